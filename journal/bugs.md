@@ -43,6 +43,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Lines with `-u` or `--wrap` went to GNU ld for nothing](bugs/agreed-links-still-cannot-be-tuned.md)
 - [A piped script that was a word of its own failed the link](bugs/piped-script-after-a-comma-fails-the-link.md)
 - [Longer OpenMP chunks still hung a wait by a fence](bugs/longer-chunks-hang-a-wait-by-fence.md)
+- [A member with `.ctors` that was never linked forbade tuning](bugs/unused-ctors-member-forbids-tuning.md)
+- [A library with its own copy of libstdc++ switched all sections off](bugs/library-with-static-libstdcxx-undoes-tuning.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)
@@ -57,6 +59,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Rivals beside a group, or in one archive, still made another program](bugs/rivals-beside-a-group-or-in-one-archive.md)
 - [A preloaded `operator new` with its own copy of libstdc++ was trusted](bugs/preloaded-new-with-static-libstdcxx-is-trusted.md)
 - [A rounding mode that a library's library set was lost](bugs/rounding-mode-set-by-an-indirect-library-is-lost.md)
+- [A table whose length only the link knows was computed fused](bugs/loop-bound-from-a-global-fuses-multiply-add.md)
+- [A table from constant records differed from the stock build's](bugs/table-from-constant-records-differs.md)
+- [Rival members of one name made another program](bugs/rivals-with-one-member-name.md)
+- [A preloaded `operator new` was trusted in a program without PIE](bugs/preloaded-new-is-trusted-without-pie.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)
@@ -160,6 +166,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A drain was refused for copies that had been abandoned](bugs/drain-refused-after-healed-partition.md)
 - [After a loss, a job took memory that was held for another's reservation](bugs/allocation-takes-reserved-room-after-loss.md)
 - [`farside status` printed the control codes in a job's name](bugs/job-name-injects-terminal-escapes.md)
+- [Doctors that ran at once blamed a healthy network](bugs/doctors-at-once-report-a-broken-network.md)
 - [A lender whose log nobody read stood still](bugs/full-log-pipe-stops-a-lender.md)
 
 ## Suspected then, or found while mending the others

@@ -239,7 +239,7 @@ fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>>
         // Evenly spread, as neighbours in the list may share a rack.
         let other = |probe| lenders[(place + 1 + probe * (lenders.len() - 1) / probes) % lenders.len()];
         let (others, address): (Vec<_>, _) = ((0..probes).map(other).collect(), lenders[place].address);
-        match farside_lender::unreached(lenders[place], &others, secret, job).as_deref() {
+        match surely_unreached(lenders[place], others, secret, job).as_deref() {
             Ok([]) => None,
             Ok(unreached @ [first, ..]) => Some(Failure(format!(
                 "{address} cannot reach {} of {probes} other lenders that it tried, such as {}, so a lost copy may not be \
@@ -256,6 +256,22 @@ fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>>
     let findings: Vec<_> = findings.into_iter().flatten().collect();
     let is_good = findings.is_empty() && probes > 0;
     Ok(if is_good { vec![Good(format!("each lender reaches the {probes} others that it tried"))] } else { findings })
+}
+
+/// A busy lender drops probes, as when many doctors run at once. So a path counts as broken only if it fails by itself too.
+fn surely_unreached<'a>(
+    lender: &Member,
+    mut others: Vec<&'a Member>,
+    secret: &Secret,
+    job: farside_wire::JobId,
+) -> std::io::Result<Vec<&'a Member>> {
+    loop {
+        others = farside_lender::unreached(lender, &others, secret, job)?;
+        if others.is_empty() || !farside_lender::unreached(lender, &others[..1], secret, job)?.is_empty() {
+            return Ok(others);
+        }
+        others.remove(0);
+    }
 }
 
 /// Judges the lender with the lowest limit on open files, for jobs on machines with this many cores.

@@ -100,7 +100,11 @@ family! {
 /// The pass takes `malloc`, `free` and `new` for ours unless the program defines them. Such a library's would read and write blocks
 /// behind a rewritten loop's buffers.
 pub(crate) fn is_in_another_library() -> bool {
-    if symbols::is_replaced_by_library(c"_Znwm", &["libstdc++", "libc++"]) {
+    // Tuning has seen every `operator new` but one that is preloaded.
+    let preloaded = crate::environment::get(farside_launch::PRELOAD_VARIABLE).unwrap_or_default().as_encoded_bytes();
+    let is_preloaded = |file: &[u8]| preloaded.split(|byte| b"/: ".contains(byte)).any(|name| name == file);
+    let is_usual = |file: &[u8]| file.is_empty() || file.starts_with(b"libstdc++") || file.starts_with(b"libc++");
+    if symbols::definers(c"_Znwm").into_iter().any(|file| is_preloaded(file) && !is_usual(file)) {
         return true;
     }
     // An executable that is not position-independent seems to define each function whose address it takes.

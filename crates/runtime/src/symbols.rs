@@ -102,24 +102,25 @@ pub(crate) fn is_defined_later(name: &CStr) -> bool {
     !Library::glibc().contains(next(name))
 }
 
-/// Whether a shared library takes the place of `name` in one whose file's name starts with one of `usual`.
-pub(crate) fn is_replaced_by_library(name: &CStr, usual: &[&str]) -> bool {
-    let is_usual = |address: usize| {
-        // SAFETY: it fills plain data, and the name that it gives is a C string.
+/// The names of the files that define `name`, without their folders.
+pub(crate) fn definers(name: &CStr) -> Vec<&'static [u8]> {
+    let mut addresses = Vec::new();
+    Library::visit_all(&mut |library| {
+        let symbol = library.find_table(DT_GNU_HASH).and_then(|_| library.definitions(name).next());
+        addresses.extend(symbol.map(|symbol| library.address_of(symbol)));
+    });
+    // This finds one in a library with only the older kind of table too.
+    addresses.extend((!addresses.is_empty()).then(|| first(name)));
+    let file_name = |address: usize| {
+        // SAFETY: it fills plain data, and the name that it gives is a C string of the loader's.
         let path = unsafe {
             let mut found = std::mem::zeroed::<libc::Dl_info>();
             (libc::dladdr(ptr::with_exposed_provenance(address), &raw mut found) != 0)
                 .then(|| CStr::from_ptr(found.dli_fname))
         };
-        let file = path.and_then(|path| path.to_bytes().rsplit(|&byte| byte == b'/').next()).unwrap_or_default();
-        usual.iter().any(|start| file.starts_with(start.as_bytes()))
+        path?.to_bytes().rsplit(|&byte| byte == b'/').next()
     };
-    let mut definitions = Vec::new();
-    Library::visit_all(&mut |library| {
-        let symbol = library.find_table(DT_GNU_HASH).and_then(|_| library.definitions(name).next());
-        definitions.extend(symbol.map(|symbol| library.address_of(symbol)));
-    });
-    definitions.into_iter().any(is_usual) && !is_usual(first(name)) && !Library::executable().contains(first(name))
+    addresses.into_iter().filter_map(file_name).collect()
 }
 
 /// Makes the C library's table name our stand-ins, and then the `replacements`. Call it last of all, before the program runs.

@@ -261,6 +261,31 @@ fn arithmetic_on_globals_and_a_table_from_a_file_of_another_level() {
 }
 
 #[test]
+fn tables_whose_length_only_the_link_knows_or_that_come_from_records() {
+    same_as_stock(
+        "echo 'int bins = 32; static const struct { double weight, steps; } records[32] = {[10] = {7, 10}, [11] = {7, 3}};
+               __attribute__((noinline)) void one(double *to) { for (int i = 0, n = bins; i < n; i++) to[i] = -1 + i * .1; }
+               __attribute__((noinline)) void two(double *to) { for (int i = 0; i < 32; i++) to[i] = -1 + records[i].steps * .1; }
+               int ask(void) { static double a[32], b[32]; one(a), two(b); return 2 * (a[10] == 0) + (b[10] == 0); }' > ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c -o job; ./job; tune ./job; ./job",
+    );
+}
+
+#[test]
+fn members_of_one_name_and_old_constructors_in_a_member_that_is_not_taken() {
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; $CC -O2 -DFIRST=bill -c main.c sum.c weight.c; REST='main.o sum.o weight.o -o job'
+         add() { echo \"$3\" > $2.c; $CC -O2 -fno-use-init-array -c $2.c; ar q $1 $2.o 2> /dev/null; }
+         BILL='int rate(void); int bill(void) { return rate(); }'
+         add all.a rate 'int rate(void) { return 100; }'; add all.a bill \"$BILL\"; add all.a rate 'int rate(void) { return 200; }'
+         $CC $REST all.a; ./job
+         add some.a bill \"$BILL\"; add some.a rate 'int rate(void) { return 300; }'
+         add some.a old 'volatile int is; __attribute__((constructor)) static void start(void) { is = 7; }'
+         $CC $REST some.a; tune ./job; ./job",
+    );
+}
+
+#[test]
 fn a_table_that_the_compiler_computes_is_the_stock_builds() {
     same_as_stock(
         "echo '#include <math.h>

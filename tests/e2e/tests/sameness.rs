@@ -72,13 +72,30 @@ fn so_does_one_that_comes_only_after_the_tuning() {
                   clang-22 -fPIC -shared left.c -o libleft.so; LINK='-L. -lleft -Wl,-rpath,.'
                   farside-c++ -O2 $0 $LINK -o job; farside tune -- ./job 4000000 > log
                   ./job 12000000; far env LD_PRELOAD=./libquota.so ./job.tuned; far env LD_PRELOAD=./libwhole.so ./job.tuned
+                  echo '#include <new>
+                        void *(*volatile taken)(std::size_t); static int takes = (taken = ::operator new, 0);' > takes.cpp
+                  farside-c++ -O2 -fno-pie -no-pie $0 takes.cpp $LINK -o job; farside tune -- ./job 4000000 > log
+                  far env LD_PRELOAD=./libquota.so ./job.tuned
                   echo 'int work(int, char **); int main(int count, char **words) { return work(count, words); }' > host.cpp
                   farside-c++ -O2 -fPIC -shared -Dmain=work $0 $LINK -o libwork.so
                   clang++-22 host.cpp -lwork $LINK -o host; farside tune -l libwork.so -- ./host 4000000 > log
                   clang++-22 -O2 -DALLOCATOR host.cpp $0 -lwork $LINK -o host; far ./host";
     let (source, folder) = (root().join("tests/programs/same/quota.cpp"), scratch());
     let printed = command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success();
-    assert_eq!(printed, "6071999816\n".repeat(4));
+    assert_eq!(printed, "6071999816\n".repeat(5));
+}
+
+#[test]
+fn a_library_with_its_own_copy_of_the_cpp_library_leaves_the_sections_on() {
+    let flags = ["-DLOOP", "-fPIC", "-shared", "-static-libstdc++"];
+    let library = Program::compile("same/no_exceptions.cpp", &flags).stock;
+    let program = Program::compile("same/quota.cpp", &["-DUSUAL", "-Wl,--no-as-needed", library.to_str().unwrap()]);
+    let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
+    let stats = folder.path().join("stats.json");
+    let options = ["--local-memory=48MiB", "--without=governor", "--stats", stats.to_str().unwrap()];
+    cluster.run(&options, program.tune(&["4000000"])).arg("12000000").success();
+    let stats: farside_launch::Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(stats.sections.iter().any(|section| section.kind == "combining"), "{:#?}", stats.sections);
 }
 
 #[test]

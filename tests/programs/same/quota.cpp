@@ -1,4 +1,5 @@
 // With -DALLOCATOR, an `operator new` that has a quota. Without, a loop whose new-handler reads the rows that it has just written.
+// With -DUSUAL that loop has the usual `operator new`.
 #include <cstdio>
 #include <cstdlib>
 #include <new>
@@ -14,7 +15,10 @@ void *operator new(std::size_t bytes) {
 
 void operator delete(void *block, std::size_t bytes) noexcept { quota_left += bytes, std::free(block); }
 #else
-extern std::size_t quota_left;
+#ifndef USUAL
+extern
+#endif
+    std::size_t quota_left;
 
 struct Batch {
     Batch *earlier;

@@ -3,7 +3,7 @@
 //! GNU ld takes from an archive only what is wanted by then, and lld goes back for what is wanted later. So they may take different
 //! members. The only sure way to tell is to ask both.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -11,7 +11,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use object::read::elf::ElfFile64;
-use object::{LittleEndian, Object, ObjectSection};
+use object::{LittleEndian, Object, ObjectSection, ObjectSymbol};
 
 use super::bundle::{Bundle, Part};
 use super::{input, lld, response};
@@ -40,13 +40,30 @@ pub fn links_otherwise(arguments: &[OsString], bundle: &Bundle, work: &Path) -> 
     let trial =
         |line: Vec<OsString>| [line, vec!["-t".into(), "-t".into(), "-o".into(), work.join("trial").into()]].concat();
     let take_others = || -> Result<bool> {
-        let by_gnu = toolchain::capture(&mut command(&trial(line(arguments)), work)?)?;
+        let by_gnu = members(&toolchain::capture(&mut command(&trial(line(arguments)), work)?)?);
         let without_lto = arguments.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
-        Ok(members(&by_gnu) != members(&toolchain::capture(&mut lld(&trial(without_lto), work)?)?))
+        let is_taken =
+            |part: &&Part| matches!(part, Part::Object { name, .. } if by_gnu.iter().any(|(_, it)| it == name));
+        let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
+        Ok(taken.iter().copied().any(has_old_constructors)
+            || has_rival_namesakes(&taken)
+            || by_gnu != members(&toolchain::capture(&mut lld(&trial(without_lto), work)?)?))
     };
-    let is_member = |part: &Part| matches!(part, Part::Object { archive: Some(_), is_lazy: true, .. });
-    bundle.parts.iter().any(has_old_constructors)
-        || bundle.parts.iter().any(is_member) && take_others().unwrap_or(false)
+    let is_member = |part: &&Part| matches!(part, Part::Object { archive: Some(_), is_lazy: true, .. });
+    let (members, others): (Vec<_>, Vec<_>) = bundle.parts.iter().partition(is_member);
+    others.into_iter().any(has_old_constructors) || !members.is_empty() && take_others().unwrap_or(false)
+}
+
+/// Whether two members of one archive have one name, so that no trace tells them apart, and define one symbol differently.
+fn has_rival_namesakes(members: &[&Part]) -> bool {
+    let mut definers = HashMap::new();
+    members.iter().any(|part| {
+        let Part::Object { name, archive, contents, .. } = part else { return false };
+        let Ok(file) = ElfFile64::<LittleEndian>::parse(&contents[..]) else { return false };
+        let defined = file.symbols().filter(|symbol| symbol.is_global() && !symbol.is_undefined() && !symbol.is_weak());
+        let mut defined = defined.filter_map(|symbol| symbol.name_bytes().ok());
+        defined.any(|symbol| *definers.entry((archive, name, symbol)).or_insert(contents) != contents)
+    })
 }
 
 /// GNU ld moves these to `.init_array` and `.fini_array`. lld leaves them where nothing runs them.

@@ -289,13 +289,19 @@ impl Relink {
             units.push(Unit { name: input.name.clone(), contents: module.to_bitcode() });
         }
         // What the first link compiled, it has also inlined between files.
-        let had_code: HashMap<_, _> =
-            self.inputs.iter().filter(|it| !it.was_bitcode).map(|it| (&it.name, it.was_o3)).collect();
+        let had_code = self.inputs.par_iter().filter(|input| !input.was_bitcode && !input.is_lazy);
+        let computed = had_code.filter_map(|input| Some((input, input.bitcode.as_ref()?))).map(|(input, bitcode)| {
+            Ok((&input.name, farside_pass::computed_functions(Module::parse(&fs::read(bitcode)?)?, input.was_o3)?))
+        });
+        let computed: HashMap<_, _> = computed.collect::<Result<_>>()?;
+        let anywhere: HashSet<_> = computed.values().flatten().map(String::as_str).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
-            let is_settled =
-                had_code.get(&unit.name).map(|&was_o3| farside_pass::settle(&module, was_o3)).transpose()?
-                    == Some(true);
+            let is_settled = computed.get(&unit.name).is_some_and(|own| {
+                farside_pass::settle(&module, &|name, is_imported| {
+                    own.contains(name) || is_imported && anywhere.contains(name)
+                })
+            });
             if !self.first.replaceable.is_empty() {
                 module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
             } else if !is_settled {

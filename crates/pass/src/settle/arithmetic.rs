@@ -11,6 +11,8 @@ use crate::rewrite::has_licence;
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
 
+const IS_COMPUTED: &str = "farside-computed";
+
 /// The C library's functions whose last bit is its own choice, and LLVM's names for them.
 #[rustfmt::skip]
 const INEXACT: &[&str] = &[
@@ -18,29 +20,62 @@ const INEXACT: &[&str] = &[
     "expm1", "hypot", "log", "log10", "log1p", "log2", "pow", "powi", "sin", "sincos", "sinh", "tan", "tanh",
 ];
 
-/// Returns whether there was anything to settle. Functions whose author has left rounding to the compiler stay as they are.
-pub fn settle(module: &Module, was_o3: bool) -> Result<bool, LlvmError> {
-    let strict = || module.unit().definitions().into_iter().filter(|function| !has_licence(&function.blocks()));
-    let (may_fold, others): (Vec<_>, Vec<_>) = strict().flat_map(open_calls).partition(|&call| may_fold(call));
-    others.iter().copied().for_each(settle_call);
-    let function_of = |call: Value| call.block().expect("an instruction").function();
-    let names = |imported| {
-        let functions = may_fold.iter().copied().map(function_of).filter(|function| function.is_imported() == imported);
-        functions.map(Function::name).collect()
-    };
-    // An imported function's own module knows its level. Here it is enough to know that it cannot have been computed at any.
-    let unfolded = &still_open(module, &names(false), was_o3)? | &still_open(module, &names(true), true)?;
-    for &call in &may_fold {
-        let function = function_of(call);
-        if unfolded.contains(&function.name()) {
+/// Returns whether there was anything to settle. `is_computed` says which functions are among their file's [`computed`] ones.
+pub fn settle(module: &Module, is_computed: &dyn Fn(&str, bool) -> bool) -> bool {
+    let mut is_changed = false;
+    for function in strict_functions(module) {
+        let name = function.name();
+        // ThinLTO adds that to a local function which another module calls.
+        let is_computed = is_computed(name.split(".llvm.").next().unwrap_or_default(), function.is_imported());
+        open_calls(function).into_iter().filter(|&call| !(is_computed && may_fold(call))).for_each(|call| {
             settle_call(call);
-        } else {
+            is_changed = true;
+        });
+        if is_computed {
             // Its caller might be optimised otherwise.
             function.remove_attribute("alwaysinline");
             function.add_attribute("noinline");
+            function.set_string_attribute(IS_COMPUTED, "yes");
+            is_changed = true;
         }
     }
-    Ok(!others.is_empty() || !may_fold.is_empty())
+    is_changed
+}
+
+/// The functions in which the first compilation computed such calls itself. It finds out by optimising `module` likewise, which
+/// must be one file's bitcode as that was saved, before any link has told it more.
+pub fn computed(module: Module, was_o3: bool) -> Result<HashSet<String>, LlvmError> {
+    let mut names = HashSet::new();
+    for function in strict_functions(&module).into_iter().filter(|function| !function.is_imported()) {
+        let (candidates, others): (Vec<_>, Vec<_>) = open_calls(function).into_iter().partition(|&call| may_fold(call));
+        others.into_iter().for_each(settle_call);
+        names.extend((!candidates.is_empty()).then(|| function.name()));
+    }
+    if names.is_empty() {
+        return Ok(names);
+    }
+    for function in module.unit().definitions() {
+        function.remove_attribute("alwaysinline");
+        function.add_attribute("noinline");
+        if names.contains(&function.name()) {
+            function.symbol().set_linkage(Linkage::LLVMExternalLinkage);
+        } else {
+            function.add_attribute("optnone");
+        }
+    }
+    if was_o3 { module.optimise() } else { module.optimise_less() }?;
+    names.retain(|name| module.unit().function(name).is_some_and(|function| open_calls(function).is_empty()));
+    Ok(names)
+}
+
+/// Whether [`settle`] has left calls open in a function. It must be compiled in sight of its file's constants.
+pub fn is_computed(function: Function) -> bool {
+    !function.string_attribute(IS_COMPUTED).is_empty()
+}
+
+/// Those whose author has not left rounding to the compiler.
+fn strict_functions(module: &Module) -> Vec<Function> {
+    module.unit().definitions().into_iter().filter(|function| !has_licence(&function.blocks())).collect()
 }
 
 fn open_calls(function: Function) -> Vec<Value> {
@@ -61,17 +96,13 @@ fn may_fold(call: Value) -> bool {
     }
 }
 
-/// Whether a value is computed from constants, and entries of constant tables, alone.
+/// Whether a value is computed from constants and local variables alone.
 fn is_self_made(value: Value) -> bool {
     let (mut seen, mut pending) = (HashSet::from([value]), vec![value]);
     while let Some(value) = pending.pop() {
         let is_computed = |callee: Function| callee.is_intrinsic() || is_inexact(&callee.name());
-        let is_unknown =
-            |address: Value| address.is_constant() || !address.is_gep() || !address.operand(0).is_constant_variable();
-        if value.is_argument()
-            || value.is_load() && is_unknown(value.operand(0))
-            || value.is_call() && !value.callee().is_some_and(is_computed)
-        {
+        let is_variable = value.is_global() && value.as_function().is_none() && !value.is_constant_variable();
+        if value.is_argument() || is_variable || value.is_call() && !value.callee().is_some_and(is_computed) {
             return false;
         }
         if value.is_instruction() {
@@ -79,26 +110,6 @@ fn is_self_made(value: Value) -> bool {
         }
     }
     true
-}
-
-/// Those of the `functions` that have open calls once a copy has been optimised as in the first compilation.
-fn still_open(module: &Module, functions: &HashSet<String>, was_o3: bool) -> Result<HashSet<String>, LlvmError> {
-    if functions.is_empty() {
-        return Ok(HashSet::new());
-    }
-    let copy = Module::parse(&module.to_bitcode())?;
-    for function in copy.unit().definitions() {
-        function.remove_attribute("alwaysinline");
-        function.add_attribute("noinline");
-        if functions.contains(&function.name()) {
-            function.symbol().set_linkage(Linkage::LLVMExternalLinkage);
-        } else {
-            function.add_attribute("optnone");
-        }
-    }
-    if was_o3 { copy.optimise() } else { copy.optimise_less() }?;
-    let is_open = |name: &&String| copy.unit().function(name).is_none_or(|function| !open_calls(function).is_empty());
-    Ok(functions.iter().filter(is_open).cloned().collect())
 }
 
 fn settle_call(call: Value) {

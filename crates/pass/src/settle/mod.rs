@@ -9,7 +9,8 @@ mod arithmetic;
 
 use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
-use crate::module::{LlvmError, Module};
+use crate::module::Module;
+pub use arithmetic::{computed as computed_functions, is_computed};
 
 /// The C library's functions that a full cluster makes fail.
 const ALLOCATORS: &[&str] =
@@ -18,9 +19,10 @@ const ALLOCATORS: &[&str] =
 /// The function that every module of C++ names if it catches exceptions, or cleans up after them.
 const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 
-/// Settles those choices in a module that was compiled with `-O3`, or with less. Returns whether there were any.
-pub fn settle(module: &Module, was_o3: bool) -> Result<bool, LlvmError> {
-    Ok(arithmetic::settle(module, was_o3)? | settle_allocations(module) | let_exceptions_through(module))
+/// Settles those choices, and returns whether there were any. `is_computed` is given a function's name and whether it is
+/// imported, and says whether it is among the [`computed_functions`] of its file.
+pub fn settle(module: &Module, is_computed: &dyn Fn(&str, bool) -> bool) -> bool {
+    arithmetic::settle(module, is_computed) | settle_allocations(module) | let_exceptions_through(module)
 }
 
 /// Whether any of a module's arithmetic may assume that no number is infinite or NaN, or that zero has no sign. Inlined beside

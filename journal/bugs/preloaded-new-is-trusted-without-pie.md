@@ -1,0 +1,11 @@
+# A preloaded `operator new` was trusted in a program without PIE
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](preloaded-new-with-static-libstdcxx-is-trusted.md) that had caused it.
+- **How it showed:** its new-handler read old values.
+- **Cause:** such an executable seems to define a function whose address it takes.
+- **Fix:** the job looks at every library that defines it, and asks whether that is in `LD_PRELOAD`. One in `/etc/ld.so.preload` is not noticed.
+- **Test:** `so_does_one_that_comes_only_after_the_tuning` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.

@@ -1,0 +1,11 @@
+# A table from constant records differed from the stock build's
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](multiply-add-of-globals-is-folded-fused.md) for globals, which had caused it.
+- **How it showed:** a last bit differed, untuned.
+- **Cause:** only entries of flat tables were given a trial.
+- **Fix:** all loads of constants and of local variables are, and such a function stays with the constants when a large module is cut.
+- **Test:** `tables_whose_length_only_the_link_knows_or_that_come_from_records` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.
