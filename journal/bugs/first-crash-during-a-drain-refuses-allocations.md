@@ -8,4 +8,5 @@
 - **Test:** `a_crash_beside_a_drained_lender…`, in the store's simulator; seen to fail without the fix.
 - **Cost:** a drained lender may hold copies again after a crash, as it could after a repair.
 - **Found by:** a tester of the operator's tools.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Two jobs filled three and four lenders beside one drained and one crashed. They got the whole cluster's share, and the
+  recalled lender emptied again once lenders joined. Beside a reservation a job still gets less than without the faults, probably by the find above.

@@ -8,4 +8,5 @@
 - **Test:** `a_pool_that_was_freed…` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
 - **Cost:** a line of the pool that is used again after a second asks the lenders again, and is sent again by the next sync.
 - **Found by:** an attempt to break the fix of the sync.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Four threads filled, synced, freed and trimmed the pool for 14 s beside forks and a lender's crash, with budgets of 256 MiB
+  and 4 GiB. No refusal, failed sync, hang or wrong value.

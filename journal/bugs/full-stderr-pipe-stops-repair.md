@@ -9,4 +9,5 @@
 - **Test:** `a_standard_error_that_takes_nothing…` in `tests/e2e/tests/repair.rs`; seen to hang without the fix.
 - **Cost:** one more thread in each job and lender. While nothing is read, only the latest 256 lines are kept, and those are lost at an exit.
 - **Found by:** a tester of the store.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A job and a lender with debug logging wrote to a full pipe, a broken pipe and /dev/full, while a lender was stopped or
+  killed; also sigwait beside the new thread, and a notice at exit, _exit, pthread_exit and with descriptor 2 closed. All held.

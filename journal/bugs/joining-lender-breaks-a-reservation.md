@@ -9,4 +9,5 @@
 - **Test:** `a_third_lender_takes_nothing_from_a_reservation…`, in the store's simulator; seen to fail without the fix.
 - **Cost:** what the third lender is too small for has no room for repair, as before it joined. `farside status` shows that.
 - **Found by:** a tester of the operator's tools.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Two jobs with reservations on two lenders; one small, two small or one large lender joined, and then crashed. Both got all
+  that they had reserved.

@@ -8,4 +8,6 @@
 - **Test:** `a_loss_gives_no_job_the_room_that_another_has_reserved`, in the store's simulator; seen to fail without the fix.
 - **Cost:** one more figure in version 13 of the protocol.
 - **Found by:** an attempt to break the fixes of placement.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Compared what a greedy job gets beside a used reservation, with and without a crash, stop or drain, on 35 random clusters;
+  144 more had up to three jobs allocate under faults. Reservations were always honoured, but a drain counts the used part of one twice, so the other job gets up to half
+  less than before (find: drain-beside-a-reservation-refuses-allocations).

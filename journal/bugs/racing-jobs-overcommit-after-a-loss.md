@@ -8,4 +8,5 @@
 - **Test:** `jobs_that_race_after_a_loss…`, in the store's simulator; seen to fail without the fix. The soak runs that story too.
 - **Cost:** one more round trip for an allocation that needed a survey, and up to 2 s after a lost race. A refusal beside other jobs can take 250 ms longer, or 10 s while they keep allocating.
 - **Found by:** an attempt to break the fixes of placement.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Four jobs filled five lenders at once after a crash, with blocks of 4, 12 and 24 MiB. They stayed within the bound, the room
+  for repair returned with a new lender, and a second crash lost nothing.

@@ -12,3 +12,5 @@
   (`crates/directory/tests/etcd.rs`, `an_old_disk_does_not_bring_back_a_withdrawn_order`).
 - **Cost:** orders have a new form in etcd, which earlier versions ignore.
 - **Attempts to break it:** a tester's notes: a resize and a drain, a wipe, `drain --cancel` and another wipe, beside two jobs; held, also at efdd73c.
+  A tester's notes: Restored an old disk after a resize had been replaced, a drain cancelled and a new resize ordered, and then gave the old orders again. The latest
+  always held. A removed quota is not listed.

@@ -1,6 +1,6 @@
 # Arithmetic in another file ignored the rounding mode
 
-**Status:** mended for the calls of `fenv.h`. A mode that is set by assembly or an intrinsic is not noticed.
+**Status:** mended, unless an object without bitcode sets the mode by an instruction.
 
 - **Found by:** a tester of users' programs.
 - **How it showed:** intervals that were computed around `fesetround` had no width, and `fetestexcept` missed a division by zero.

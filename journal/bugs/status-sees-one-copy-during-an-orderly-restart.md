@@ -10,4 +10,5 @@
   If a lender stops answering meanwhile, the alarm stands.
 - **Test:** `a_copy_that_was_seen_just_before_its_fence_is_a_second_copy` in `crates/lender/src/report.rs`; seen to fail without the further looks.
 - **Cost:** up to four rounds of reports in place of one, while some data lacks a copy.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 1,113 reports during eight orderly restarts under load raised no alarm of one copy (30 said that room for repair was
+  missing). A real loss beside a stopped job still raised it.

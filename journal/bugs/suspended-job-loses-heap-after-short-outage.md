@@ -11,4 +11,6 @@
 - **Test:** `a_suspended_job_keeps_its_memory_when_its_connections_break…` in `tests/e2e/tests/leases.rs`; seen to fail without the fix.
 - **Cost:** one more port, thread and descriptor for each agent. A job that dies while its agent is stopped keeps its memory until the agent goes on or is killed.
 - **Found by:** a tester of the store.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Suspended jobs (plain, reserved, after an exec) had their connections reset, and etcd then restarted with and without its
+  data, over ten graces. They kept their heaps, and one that was killed with its agent lost its memory. One that is killed while its agent stays stopped keeps it until
+  the agent runs again.

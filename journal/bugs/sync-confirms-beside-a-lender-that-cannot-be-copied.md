@@ -11,4 +11,5 @@
   and the store's control thread would need a path for data. The job's log and `farside status` still say nothing of refused relays.
 - **Tests:** the store's `faults`: `a_crash_is_survived_although_the_lenders_cannot_reach_each_other`, expected to fail; and
   `a_lender_says_which_others_it_cannot_reach`.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The doctor is right on 20 healthy lenders with TLS, and with one drained or paused. Eight or twelve doctors at once overrun
+  a lender's 64 probes and blame a healthy network (find: [doctors-at-once-report-a-broken-network](doctors-at-once-report-a-broken-network.md)).

@@ -12,4 +12,6 @@
 - **What is left:** by reading, a large write that always finds small ones ahead of it on its connection is still never given up.
 - **Test:** the store's `faults`: `a_write_that_cannot_pass_fails_although_reads_and_small_writes_pass_beside_it`; seen to fail without the fix.
 - **Cost:** a lender that passes only small requests is now given up like one that passes none. None in speed expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Reset every connection after a random 1, 2 or 3 MB on average, with a timeout of 10 s, to see whether jobs that used to get
+  through are now given up. A plain writer passes at 2 MB and fails at 1 MB, as before. At 1 MB a tuned scatter failed its sync in 2 of 25 runs, against 0 of 25 before,
+  which is too few to tell.

@@ -1,6 +1,6 @@
 # A twin could not read a page that a fault had mapped
 
-**Status:** mended.
+**Status:** mended. The test that showed it also failed for a second reason, and [was eased](../changed-tests.md) for that.
 
 - **How it showed:** a test of the general tier in `speculation.rs` failed about once in 25 runs: its hash tables took
   70,000-80,000 misses in place of 700. Results were right.

@@ -12,3 +12,4 @@
   without a check, and is now refused (`an_empty_lender_is_not_drained_while_another_drain_counts_on_it`; seen to fail without the fix).
   A tester's notes: The first reproducer passes. Broken if the second drain is of a new lender that is still empty because the job is suspended
   (drain-of-an-empty-lender-strands-another-drain).
+  A tester's notes: Drained two empty lenders in turn while another drain was stalled. The first, which could be spared, was accepted, and the second refused.

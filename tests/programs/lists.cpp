@@ -22,7 +22,9 @@ __attribute__((noinline)) static void outgrow(uint64_t rows) {
 static uint64_t count_keys(uint64_t rows, uint64_t salt) {
     std::unordered_map<uint64_t, uint64_t> counts;
     for (uint64_t row = 0; row < rows; row++) {
+#ifndef OUTGROWS_LATE
         if (row == 1000) outgrow(rows);
+#endif
         counts[mix(mix(row + salt) % rows)] += row;
     }
     uint64_t digest = 0;

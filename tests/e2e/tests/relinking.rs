@@ -323,6 +323,10 @@ fn arithmetic_in_another_file_follows_the_rounding_mode() {
          echo 'void down(void), up(void); double ratio(double, double); volatile double one = 1;
                int ask(void) { double x = one; down(); double low = ratio(x, 3); up(); return low < ratio(x, 3); }' > ask.c
          $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c modes.c ratio.c -lm -o job; ./job; tune ./job; ./job
+         echo '#include <xmmintrin.h>
+               __attribute__((noinline)) void down(void) { _MM_SET_ROUNDING_MODE(_MM_ROUND_DOWN); }
+               __attribute__((noinline)) void up(void) { _MM_SET_ROUNDING_MODE(_MM_ROUND_UP); }' > direct.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c direct.c ratio.c -o job; tune ./job; ./job
          $CC -O2 -fPIC -shared modes.c -lm -o libmodes.so
          $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c ratio.c -L. -lmodes -Wl,-rpath,. -o job; tune ./job; ./job
          echo 'void down(void), up(void); void lower(void) { down(); } void upper(void) { up(); }' > via.c

@@ -111,12 +111,6 @@ pub fn uses_float_environment(contents: &[u8]) -> bool {
         .any(|symbol| symbol.is_undefined() && symbol.name().is_ok_and(|name| CALLS.contains(&name)))
 }
 
-/// Whether an object's bitcode may assume that no number is infinite or NaN, or that zero has no sign.
-pub fn assumes_ordinary_numbers(contents: &[u8]) -> bool {
-    let module = bitcode(contents).and_then(|bitcode| Module::parse(bitcode).ok());
-    module.is_some_and(|module| farside_pass::assumes_ordinary_numbers(&module))
-}
-
 /// An archive with one member. lld needs no index.
 pub fn archive_of(contents: &[u8]) -> Vec<u8> {
     let header = format!("!<arch>\n{:<16}{:<12}{:<6}{:<6}{:<8}{:<10}`\n", "member.o/", 0, 0, 0, 644, contents.len());

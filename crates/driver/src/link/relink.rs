@@ -237,9 +237,10 @@ impl Relink {
                 return Ok((false, None));
             }
             let contents = fs::read(self.folder().join(&input.name))?;
-            let is_compiled_again = input.bitcode.is_some() && !input.was_bitcode;
-            let assumes = is_compiled_again.then(|| member::assumes_ordinary_numbers(&contents));
-            Ok((member::uses_float_environment(&contents), assumes))
+            let bitcode = member::bitcode(&contents).filter(|_| input.bitcode.is_some() && !input.was_bitcode);
+            let module = bitcode.map(Module::parse).transpose()?;
+            let uses = member::uses_float_environment(&contents) || module.iter().any(farside_pass::sets_rounding_mode);
+            Ok((uses, module.as_ref().map(farside_pass::assumes_ordinary_numbers)))
         };
         let found: Vec<_> = self.inputs.par_iter().map(look).collect::<Result<_>>()?;
         let uses_environment = found.iter().any(|&(uses, _)| uses)

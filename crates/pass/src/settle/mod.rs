@@ -33,6 +33,13 @@ pub fn assumes_ordinary_numbers(module: &Module) -> bool {
     })
 }
 
+/// Whether a module sets the rounding mode by an intrinsic or by assembly.
+pub fn sets_rounding_mode(module: &Module) -> bool {
+    let sets = |text: String| ["ldmxcsr", "fldcw", "llvm.set.rounding"].iter().any(|word| text.contains(word));
+    let calls = module.unit().definitions().into_iter().flat_map(Function::instructions).filter(|one| one.is_call());
+    module.unit().functions().into_iter().map(Function::name).chain(calls.filter_map(Value::assembly)).any(sets)
+}
+
 fn settle_allocations(module: &Module) -> bool {
     let declared = ALLOCATORS.iter().filter_map(|name| module.unit().function(name));
     let allocators: Vec<_> = declared.filter(|function| !function.is_defined()).collect();
