@@ -45,6 +45,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Longer OpenMP chunks still hung a wait by a fence](bugs/longer-chunks-hang-a-wait-by-fence.md)
 - [A member with `.ctors` that was never linked forbade tuning](bugs/unused-ctors-member-forbids-tuning.md)
 - [A library with its own copy of libstdc++ switched all sections off](bugs/library-with-static-libstdcxx-undoes-tuning.md)
+- [Longer OpenMP chunks still hung a wait whose barrier is an atomic addition](bugs/longer-chunks-hang-a-wait-by-atomic-add.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)

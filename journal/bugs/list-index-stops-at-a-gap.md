@@ -11,7 +11,8 @@
 - **Test:** `tests/e2e/tests/list_ranking.rs`, `a_list_is_foreseen_beyond_the_lines_that_its_arena_has_given_back`. Without the fix each
   node is a round trip.
 - **Cost:** an index also has cells for the gaps. They are not walked, but in a sparse arena they make all cells larger.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The same 12 runs walked and freed lists in arenas with gaps at the start, middle and end, from two threads: the answers were
+  right. Waits were not counted.
 
 That test's failures had a second cause, which is [a limit](../../docs/limits.md) and remains. A loop runs its original version while the heap
 fits, and can leave it only between two of its outermost iterations. If the heap outgrew the budget just before a rehash of 700,000 nodes, that

@@ -8,4 +8,6 @@
 - **Fix:** no load but one from a constant table counts as something that the first compilation could have known.
 - **Test:** `arithmetic_on_globals_and_a_table_from_a_file_of_another_level` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Twenty functions over tables, records, local arrays and other files' constants, at -O2, -O3 and -march=native. The new rule
+  for loads broke tables from constant records, 2-D tables and local arrays, and a loop bound from a global was still fused; at a507aaf all twenty match the stock build
+  at -O2 and -O3.

@@ -8,4 +8,4 @@
 - **Fix:** both are, and `-T`.
 - **Test:** `rivals_beside_a_group_or_in_one_archive…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Eight spellings of piped scripts and lists all linked, with the stock build's output and number of exports.

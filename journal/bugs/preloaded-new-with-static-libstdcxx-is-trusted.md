@@ -8,4 +8,5 @@
 - **Fix:** that library is known by its file's name, and [only preloaded ones](library-with-static-libstdcxx-undoes-tuning.md) are looked at.
 - **Test:** `so_does_one_that_comes_only_after_the_tuning` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: An allocator that was linked, preloaded over a static libstdc++, or preloaded for a dlopened library held. A program without
+  PIE that takes `&operator new` answered wrongly, and any linked library built with -static-libstdc++ switched all sections off; both reproducers pass at a507aaf.

@@ -12,3 +12,5 @@
   folded fused, even untuned ([multiply-add-of-globals-is-folded-fused](multiply-add-of-globals-is-folded-fused.md)); a table in a file of another level differs once
   tuned ([imported-table-is-tried-at-the-callers-level](imported-table-is-tried-at-the-callers-level.md)); and so do tables under three other flags
   ([tables-differ-under-other-flags](tables-differ-under-other-flags.md)).
+  A tester's notes: Ten loops over libm functions with -fno-math-errno, with and without libmvec, matched the stock build. Tables from constant records did not at
+  9e6d109, and do at a507aaf.

@@ -12,7 +12,9 @@
 - **Test:** `tests/e2e/tests/speculation.rs`, `twins_read_a_page_that_a_fault_has_mapped`. Without the fix each row is a miss. The
   same change for slices has no test of its own.
 - **Cost:** one more look at a bitmap for each sector of a line that is not shared.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Three threads whose loops read and write pages mapped by faults, beside mprotect, madvise and reads across pages, in 48 MiB
+  under three governor settings: 12 seeds gave the stock answer. Three of them first hit the 90 s timeout beside a spinning process of the tester's, and passed in 25 s
+  without it.
 
 That test also failed in its tree, about once in eight runs, for another reason, which remains. Freeing 300,000 nodes takes about 100,000
 misses, as the destructor goes from right to left and pointers are followed from left to right. In most runs the guesses that are left

@@ -184,7 +184,7 @@ fn jumps_that_pass_a_record_stay_jumps() {
 
 #[test]
 fn a_chunk_of_a_dynamic_loop_may_wait_for_the_next() {
-    for way in ["-DYIELDS", "-DFENCES"] {
+    for way in ["-DYIELDS", "-DFENCES", "-DADDS"] {
         assert_same_locally(&Program::compile("same/pairs.c", &["-fopenmp", way]), &["400"], &["2000"]);
     }
 }

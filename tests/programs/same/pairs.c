@@ -8,6 +8,10 @@
 #ifdef FENCES
 #define _Atomic
 #define sched_yield __sync_synchronize
+#elif defined ADDS
+#define _Atomic
+long turns;
+#define sched_yield() __sync_fetch_and_add(&turns, 1)
 #endif
 
 int main(int count, char **arguments) {

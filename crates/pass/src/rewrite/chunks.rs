@@ -50,12 +50,12 @@ pub fn find(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Op
 
 /// Whether an instruction could be part of a wait for another thread.
 fn may_wait(one: Value, defines: Defines) -> bool {
-    if one.is_call() {
-        return Known::called_by(one) != Some(Known::NextChunk) && Effect::of(one, defines) == Effect::Opaque;
+    if matches!(Effect::of(one, defines), Effect::Opaque | Effect::Synchronises | Effect::Acquires) {
+        return Known::called_by(one) != Some(Known::NextChunk);
     }
     let reads = one.is_load() || matches!(one.opcode(), Some(Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg));
     let sees_others = || one.is_volatile() || one.ordering() != Ordering::LLVMAtomicOrderingNotAtomic;
-    one.opcode() == Some(Opcode::LLVMFence) || reads && !one.users().is_empty() && sees_others()
+    reads && !one.users().is_empty() && sees_others()
 }
 
 fn is_begin(call: &Value) -> bool {

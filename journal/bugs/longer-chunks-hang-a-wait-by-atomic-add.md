@@ -1,0 +1,11 @@
+# Longer OpenMP chunks still hung a wait whose barrier is an atomic addition
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](longer-chunks-hang-a-wait-by-fence.md) for fences.
+- **How it showed:** the loop never ended.
+- **Cause:** an atomic whose result is unused did not count as part of a wait.
+- **Fix:** whatever may synchronise counts.
+- **Test:** `a_chunk_of_a_dynamic_loop_may_wait_for_the_next` in `tests/e2e/tests/sameness.rs`; the tester's run hung without the fix.
+- **Cost:** loops with atomics that are not relaxed keep the program's chunks. Not measured.
+- **Attempts to break it:** none yet by anyone but its author.
