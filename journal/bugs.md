@@ -176,6 +176,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job whose standard error was a full pipe repaired nothing](bugs/full-stderr-pipe-stops-repair.md)
 - [Shrinking one of three lenders gave away the room for repair](bugs/shrinking-one-of-three-leaves-no-room-for-repair.md)
 - [After a loss, a job was granted the room for another job's reservation](bugs/loss-beside-a-reservation-overcommits.md)
+- [During a drain, another job's reservation was counted twice](bugs/drain-beside-a-reservation-refuses-allocations.md)
 - [Jobs that allocated at once after a loss got more than could be repaired](bugs/racing-jobs-overcommit-after-a-loss.md)
 - [A third lender took reserved memory away](bugs/joining-lender-breaks-a-reservation.md) \*
 - [A crash beside a drained lender made allocations fail](bugs/first-crash-during-a-drain-refuses-allocations.md)

@@ -97,8 +97,10 @@ impl Shortfall {
     }
 
     /// As much of that as other jobs' reservations leave. Their shares are even, so an absent lender held what the others do.
+    /// So does one that drains: its books show the whole share as unfilled again, for copies which now lie elsewhere.
     pub fn due_bytes(&self, survey: &Survey, peers: &Peers) -> u64 {
-        let held_bytes = |peer| survey.books.get(peer).map(|books| books.others_held_bytes);
+        let held_bytes =
+            |peer| survey.books.get(peer).filter(|_| peers[*peer].takes_copies()).map(|books| books.others_held_bytes);
         let usual_bytes = self.whole.iter().filter_map(held_bytes).min().unwrap_or(0);
         let left = |peer| {
             let bytes = self.offers[peer].last_bytes.saturating_sub(held_bytes(peer).unwrap_or(usual_bytes));

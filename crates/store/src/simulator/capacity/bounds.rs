@@ -79,3 +79,25 @@ fn a_third_lender_takes_nothing_from_a_reservation_that_was_made_on_two() {
         cluster.run_until("safe again", Cluster::has_room_for_any_loss);
     }
 }
+
+#[test]
+fn a_drain_beside_a_used_reservation_takes_nothing_from_another_job() {
+    let greedy_units = |seed, count, used_units, is_drained: bool| {
+        let mut cluster = Cluster::new(seed, &Vec::from_iter((0..count).map(|host| (host, 128))), 2, 1);
+        cluster.hold(0, 58);
+        assert!(cluster.take(1, &[1]) && cluster.take(0, &vec![1; used_units]));
+        if is_drained {
+            cluster.drain(1);
+        }
+        while cluster.take(1, &[2]) {}
+        let greedy_units = cluster.granted_units() - used_units as u64;
+        let reserved_units = 26 * (count - 1);
+        assert!(cluster.take(0, &vec![1; reserved_units - used_units]), "seed {seed}: {:?}", cluster.books());
+        assert!(cluster.has_room_for_any_loss(), "seed {seed}: {:?}", cluster.books());
+        greedy_units
+    };
+    for (seed, count, used_units) in [(0, 4, 60), (1, 4, 76), (2, 5, 50), (3, 6, 120), (4, 4, 1), (5, 3, 40)] {
+        let units = |is_drained| greedy_units(seed, count, used_units, is_drained);
+        assert_eq!(units(true), units(false), "seed {seed}");
+    }
+}
