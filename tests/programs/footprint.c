@@ -194,6 +194,8 @@ static uint64_t giving_back(size_t mib) {
 
 // Writes, waits for a line of input, and reads back.
 static uint64_t reading_later(size_t mib) {
+    // Left to getchar, this allocation might come when the lenders are gone already, and wait for two of them.
+    setvbuf(stdin, checked(malloc(BUFSIZ)), _IOFBF, BUFSIZ);
     void *data = checked(memset(checked(malloc(mib * MIB)), 1, mib * MIB));
     if (farside_sync()) abort();
     fputs("written\n", stderr);
