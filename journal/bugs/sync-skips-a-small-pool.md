@@ -14,6 +14,8 @@
 - **Test:** `sync_sends_a_small_pool_too` and `sync_sends_the_pool_when_the_job_has_filled_the_lenders` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
 - **Cost:** the pool now counts against capacity and quota in every job that has far memory, in steps of 2 MiB, whether or not it ever syncs. So a job that is bound
   to its `--reserve` gets that much less of other memory. A sync reads and hashes even a small pool. Not measured.
+  A small allocation for which the pool must grow waits until two lenders answer, as a large one does. That hung `exhaustion.rs` once, when the lenders were paused
+  before `getchar` had its buffer; the test's program now allocates that first.
 - **Attempts to break it:** a tester's notes: a first sync with all lenders paused, or two of three dead, returns 0 and sends nothing (find
   [first-sync-succeeds-without-lenders](first-sync-succeeds-without-lenders.md)). Freed pool memory keeps its far memory (find
   [freed-pool-keeps-its-far-memory](freed-pool-keeps-its-far-memory.md)). Forks and syncs while four threads grew the pool held.
