@@ -8,5 +8,5 @@
 - **Fix:** a function whose table the compiler may have computed is not inlined.
 - **Test:** `arithmetic_on_globals_and_a_table_from_a_file_of_another_level` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none measured.
-- **Attempts to break it:** a tester's notes: Six pairs of levels (-O1, -O2, -O3, -Os) and two table sizes, also through an always_inline helper: all matched, untuned and
+- **Attempts to break it:** a tester's notes: Six pairs of levels (-O1, -O2, -O3, -Os) and two table sizes, also through an always_inline function: all matched, untuned and
   tuned.

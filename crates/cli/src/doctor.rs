@@ -239,13 +239,12 @@ fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>>
         // Evenly spread, as neighbours in the list may share a rack.
         let other = |probe| lenders[(place + 1 + probe * (lenders.len() - 1) / probes) % lenders.len()];
         let (others, address): (Vec<_>, _) = ((0..probes).map(other).collect(), lenders[place].address);
-        match surely_unreached(lenders[place], others, secret, job).as_deref() {
-            Ok([]) => None,
-            Ok(unreached @ [first, ..]) => Some(Failure(format!(
-                "{address} cannot reach {} of {probes} other lenders that it tried, such as {}, so a lost copy may not be \
-                 repaired. Check the firewall and the routes between them",
-                unreached.len(),
-                first.address
+        match first_unreached(lenders[place], &others, secret, job) {
+            Ok(None) => None,
+            Ok(Some(other)) => Some(Failure(format!(
+                "{address} cannot reach the lender {}, so a lost copy may not be repaired. Check the firewall and the \
+                 routes between them",
+                other.address
             ))),
             Err(error) => {
                 Some(Warning(format!("{address} did not say whether it reaches the other lenders ({error})")))
@@ -258,20 +257,20 @@ fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>>
     Ok(if is_good { vec![Good(format!("each lender reaches the {probes} others that it tried"))] } else { findings })
 }
 
-/// A busy lender drops probes, as when many doctors run at once. So a path counts as broken only if it fails by itself too.
-fn surely_unreached<'a>(
+/// A busy lender drops probes, as when many doctors run at once. So they go one at a time, and a path must fail twice.
+fn first_unreached<'a>(
     lender: &Member,
-    mut others: Vec<&'a Member>,
+    others: &[&'a Member],
     secret: &Secret,
     job: farside_wire::JobId,
-) -> std::io::Result<Vec<&'a Member>> {
-    loop {
-        others = farside_lender::unreached(lender, &others, secret, job)?;
-        if others.is_empty() || !farside_lender::unreached(lender, &others[..1], secret, job)?.is_empty() {
-            return Ok(others);
+) -> std::io::Result<Option<&'a Member>> {
+    for &other in others {
+        let fails = || farside_lender::unreached(lender, &[other], secret, job).map(|unreached| !unreached.is_empty());
+        if fails()? && fails()? {
+            return Ok(Some(other));
         }
-        others.remove(0);
     }
+    Ok(None)
 }
 
 /// Judges the lender with the lowest limit on open files, for jobs on machines with this many cores.

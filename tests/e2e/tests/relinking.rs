@@ -265,7 +265,8 @@ fn tables_whose_length_only_the_link_knows_or_that_come_from_records() {
     same_as_stock(
         "echo 'int bins = 32; static const struct { double weight, steps; } records[32] = {[10] = {7, 10}, [11] = {7, 3}};
                __attribute__((noinline)) void one(double *to) { for (int i = 0, n = bins; i < n; i++) to[i] = -1 + i * .1; }
-               __attribute__((noinline)) void two(double *to) { for (int i = 0; i < 32; i++) to[i] = -1 + records[i].steps * .1; }
+               __attribute__((noinline)) void two(double *to) { for (int i = 0; i < 32; i++) to[i] = -1 + records[i].steps * .1;
+                 for (int i = 0, n = bins; i < n; i++) to[0] += i * .3; }
                int ask(void) { static double a[32], b[32]; one(a), two(b); return 2 * (a[10] == 0) + (b[10] == 0); }' > ask.c
          $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c -o job; ./job; tune ./job; ./job",
     );
@@ -281,7 +282,25 @@ fn members_of_one_name_and_old_constructors_in_a_member_that_is_not_taken() {
          $CC $REST all.a; ./job
          add some.a bill \"$BILL\"; add some.a rate 'int rate(void) { return 300; }'
          add some.a old 'volatile int is; __attribute__((constructor)) static void start(void) { is = 7; }'
-         $CC $REST some.a; tune ./job; ./job",
+         $CC $REST some.a; tune ./job; ./job
+         echo 'extern volatile int is; int rate(void) { return is; }' > rate.c; $CC -c rate.c
+         ar rcsT thin.a bill.o rate.o old.o; $CC $REST thin.a; ./job
+         cat > unique.s <<END
+.section .data.shared, \"awG\", @progbits, shared, comdat; .type shared, @gnu_unique_object; shared: .long 0
+.section .note.GNU-stack
+END
+         unique() { echo \"$1\" > one.c; $CC -c one.c; $CC -c unique.s; ld -r one.o unique.o -o part.o; ar q both.a part.o 2> /dev/null; }
+         unique \"$BILL\"; unique 'int rate(void) { return 400; }'; $CC $REST both.a; tune ./job; ./job",
+    );
+}
+
+#[test]
+fn an_untuned_program_keeps_its_tables_under_any_flags() {
+    same_as_stock(
+        "echo '__attribute__((noinline)) void edges(double *to) { for (int i = 0; i < 32; i++) to[i] = -1 + i * .1; }
+               int ask(void) { static double all[32]; edges(all); return all[10] == 0; }' > ask.c
+         echo 'long *volatile rows; void sweep(long n) { long *to = rows; for (long i = 0; i < n; i++) to[i] += i; }' > sweep.c
+         $CC -O2 -fno-vectorize -rdynamic -DFIRST=ask main.c sum.c weight.c ask.c sweep.c -o job; ./job",
     );
 }
 

@@ -40,14 +40,15 @@ pub fn links_otherwise(arguments: &[OsString], bundle: &Bundle, work: &Path) -> 
     let trial =
         |line: Vec<OsString>| [line, vec!["-t".into(), "-t".into(), "-o".into(), work.join("trial").into()]].concat();
     let take_others = || -> Result<bool> {
-        let by_gnu = members(&toolchain::capture(&mut command(&trial(line(arguments)), work)?)?);
+        let trace = toolchain::capture(&mut command(&trial(line(arguments)), work)?)?;
         let without_lto = arguments.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
-        let is_taken =
-            |part: &&Part| matches!(part, Part::Object { name, .. } if by_gnu.iter().any(|(_, it)| it == name));
+        // A thin archive's members are not listed as such, so they are sought among all files.
+        let is_listed = |name: &String| trace.lines().any(|line| line.ends_with(name.as_str()));
+        let is_taken = |part: &&Part| matches!(part, Part::Object { name, .. } if is_listed(name));
         let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
         Ok(taken.iter().copied().any(has_old_constructors)
             || has_rival_namesakes(&taken)
-            || by_gnu != members(&toolchain::capture(&mut lld(&trial(without_lto), work)?)?))
+            || members(&trace) != members(&toolchain::capture(&mut lld(&trial(without_lto), work)?)?))
     };
     let is_member = |part: &&Part| matches!(part, Part::Object { archive: Some(_), is_lazy: true, .. });
     let (members, others): (Vec<_>, Vec<_>) = bundle.parts.iter().partition(is_member);
@@ -60,7 +61,9 @@ fn has_rival_namesakes(members: &[&Part]) -> bool {
     members.iter().any(|part| {
         let Part::Object { name, archive, contents, .. } = part else { return false };
         let Ok(file) = ElfFile64::<LittleEndian>::parse(&contents[..]) else { return false };
-        let defined = file.symbols().filter(|symbol| symbol.is_global() && !symbol.is_undefined() && !symbol.is_weak());
+        let defined = file.symbols().filter(|symbol| {
+            symbol.elf_symbol().st_bind() == object::elf::STB_GLOBAL && symbol.section_index().is_some()
+        });
         let mut defined = defined.filter_map(|symbol| symbol.name_bytes().ok());
         defined.any(|symbol| *definers.entry((archive, name, symbol)).or_insert(contents) != contents)
     })

@@ -292,15 +292,15 @@ impl Relink {
         // What the first link compiled, it has also inlined between files.
         let had_code = self.inputs.par_iter().filter(|input| !input.was_bitcode && !input.is_lazy);
         let computed = had_code.filter_map(|input| Some((input, input.bitcode.as_ref()?))).map(|(input, bitcode)| {
-            Ok((&input.name, farside_pass::computed_functions(Module::parse(&fs::read(bitcode)?)?, input.was_o3)?))
+            Ok((&input.name, farside_pass::computed_calls(Module::parse(&fs::read(bitcode)?)?, input.was_o3)?))
         });
         let computed: HashMap<_, _> = computed.collect::<Result<_>>()?;
-        let anywhere: HashSet<_> = computed.values().flatten().map(String::as_str).collect();
+        let anywhere: HashSet<_> = computed.values().flatten().collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
             let is_settled = computed.get(&unit.name).is_some_and(|own| {
-                farside_pass::settle(&module, &|name, is_imported| {
-                    own.contains(name) || is_imported && anywhere.contains(name)
+                farside_pass::settle(&module, &|call, is_imported| {
+                    own.contains(call) || is_imported && anywhere.contains(call)
                 })
             });
             if !self.first.replaceable.is_empty() {

@@ -3,7 +3,7 @@
 //! The first compilation went on after it had saved its bitcode. If it then unrolled a loop, it may have computed such calls
 //! itself, in its own way. Those are left open, and so come out as they did.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use crate::ir::{Builder, Function, Linkage, Opcode, Value};
 use crate::module::{LlvmError, Module};
@@ -11,6 +11,11 @@ use crate::rewrite::has_licence;
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
 
+/// A function's name, and a place among its open calls.
+pub type Call = (String, usize);
+
+/// A function with more blocks to try is tried as a whole.
+const MAX_TRIALS: usize = 8;
 const IS_COMPUTED: &str = "farside-computed";
 
 /// The C library's functions whose last bit is its own choice, and LLVM's names for them.
@@ -20,52 +25,65 @@ const INEXACT: &[&str] = &[
     "expm1", "hypot", "log", "log10", "log1p", "log2", "pow", "powi", "sin", "sincos", "sinh", "tan", "tanh",
 ];
 
-/// Returns whether there was anything to settle. `is_computed` says which functions are among their file's [`computed`] ones.
-pub fn settle(module: &Module, is_computed: &dyn Fn(&str, bool) -> bool) -> bool {
+/// Returns whether there was anything to settle. `is_computed` says which calls are among their file's [`computed`] ones.
+pub fn settle(module: &Module, is_computed: &dyn Fn(&Call, bool) -> bool) -> bool {
     let mut is_changed = false;
     for function in strict_functions(module) {
-        let name = function.name();
         // ThinLTO adds that to a local function which another module calls.
-        let is_computed = is_computed(name.split(".llvm.").next().unwrap_or_default(), function.is_imported());
-        open_calls(function).into_iter().filter(|&call| !(is_computed && may_fold(call))).for_each(|call| {
-            settle_call(call);
+        let name = function.name().split(".llvm.").next().unwrap_or_default().to_owned();
+        for (place, call) in open_calls(function).into_iter().enumerate() {
             is_changed = true;
-        });
-        if is_computed {
-            // Its caller might be optimised otherwise.
-            function.remove_attribute("alwaysinline");
-            function.add_attribute("noinline");
-            function.set_string_attribute(IS_COMPUTED, "yes");
-            is_changed = true;
+            if may_fold(call) && is_computed(&(name.clone(), place), function.is_imported()) {
+                // Its caller might be optimised otherwise.
+                function.remove_attribute("alwaysinline");
+                function.add_attribute("noinline");
+                function.set_string_attribute(IS_COMPUTED, "yes");
+            } else {
+                settle_call(call);
+            }
         }
     }
     is_changed
 }
 
-/// The functions in which the first compilation computed such calls itself. It finds out by optimising `module` likewise, which
-/// must be one file's bitcode as that was saved, before any link has told it more.
-pub fn computed(module: Module, was_o3: bool) -> Result<HashSet<String>, LlvmError> {
-    let mut names = HashSet::new();
+/// The calls that the first compilation computed itself. It finds out by optimising `module` likewise, which must be one file's
+/// bitcode as that was saved, before any link has told it more. Each block's calls are tried in a copy of their function.
+pub fn computed(module: Module, was_o3: bool) -> Result<HashSet<Call>, LlvmError> {
+    let mut trials = HashMap::<String, Vec<Call>>::new();
     for function in strict_functions(&module).into_iter().filter(|function| !function.is_imported()) {
-        let (candidates, others): (Vec<_>, Vec<_>) = open_calls(function).into_iter().partition(|&call| may_fold(call));
-        others.into_iter().for_each(settle_call);
-        names.extend((!candidates.is_empty()).then(|| function.name()));
+        let candidates: Vec<_> =
+            open_calls(function).into_iter().enumerate().filter(|&(_, call)| may_fold(call)).collect();
+        let blocks: Vec<_> = candidates.chunk_by(|(_, one), (_, next)| one.block() == next.block()).collect();
+        let can_copy =
+            blocks.len() <= MAX_TRIALS && function.blocks().into_iter().all(|block| block.address().is_none());
+        let is_alone = blocks.len() == 1;
+        for block in if can_copy { blocks } else { candidates.chunks(usize::MAX).collect() } {
+            let trial = if can_copy && !is_alone { function.copy(&format!("trial{}", block[0].0)) } else { function };
+            let is_other = |(place, _): &(usize, Value)| block.iter().all(|(tried, _)| tried != place);
+            open_calls(trial).into_iter().enumerate().filter(is_other).for_each(|(_, call)| settle_call(call));
+            trials.insert(trial.name(), block.iter().map(|&(place, _)| (function.name(), place)).collect());
+        }
     }
-    if names.is_empty() {
-        return Ok(names);
+    if trials.is_empty() {
+        return Ok(HashSet::new());
     }
     for function in module.unit().definitions() {
         function.remove_attribute("alwaysinline");
         function.add_attribute("noinline");
-        if names.contains(&function.name()) {
+        if trials.contains_key(&function.name()) {
             function.symbol().set_linkage(Linkage::LLVMExternalLinkage);
         } else {
             function.add_attribute("optnone");
         }
     }
     if was_o3 { module.optimise() } else { module.optimise_less() }?;
-    names.retain(|name| module.unit().function(name).is_some_and(|function| open_calls(function).is_empty()));
-    Ok(names)
+    trials.retain(|name, _| module.unit().function(name).is_some_and(|function| open_calls(function).is_empty()));
+    Ok(trials.into_values().flatten().collect())
+}
+
+/// Whether the first compilation might have computed any call of a module itself, under whatever flags.
+pub fn may_have_computed(module: &Module) -> bool {
+    strict_functions(module).into_iter().flat_map(open_calls).any(may_fold)
 }
 
 /// Whether [`settle`] has left calls open in a function. It must be compiled in sight of its file's constants.

@@ -10,7 +10,7 @@ mod arithmetic;
 use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
-pub use arithmetic::{computed as computed_functions, is_computed};
+pub use arithmetic::{computed as computed_calls, is_computed, may_have_computed};
 
 /// The C library's functions that a full cluster makes fail.
 const ALLOCATORS: &[&str] =
@@ -19,9 +19,9 @@ const ALLOCATORS: &[&str] =
 /// The function that every module of C++ names if it catches exceptions, or cleans up after them.
 const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 
-/// Settles those choices, and returns whether there were any. `is_computed` is given a function's name and whether it is
-/// imported, and says whether it is among the [`computed_functions`] of its file.
-pub fn settle(module: &Module, is_computed: &dyn Fn(&str, bool) -> bool) -> bool {
+/// Settles those choices, and returns whether there were any. `is_computed` is given a call and whether its function is
+/// imported, and says whether it is among the [`computed_calls`] of its file.
+pub fn settle(module: &Module, is_computed: &dyn Fn(&arithmetic::Call, bool) -> bool) -> bool {
     arithmetic::settle(module, is_computed) | settle_allocations(module) | let_exceptions_through(module)
 }
 

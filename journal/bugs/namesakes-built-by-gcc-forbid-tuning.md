@@ -1,0 +1,11 @@
+# Members of one name that GCC had built forbade tuning
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](rivals-with-one-member-name.md) that had caused it.
+- **How it showed:** a program with such a library could not be tuned.
+- **Cause:** GCC's unique symbols counted as rival definitions.
+- **Fix:** only plain global ones do.
+- **Test:** `members_of_one_name_and_old_constructors…` in `tests/e2e/tests/relinking.rs`. The tester's script failed before the fix, and passes.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.

@@ -1,0 +1,11 @@
+# A computed table beside other arithmetic differed from the stock build's
+
+**Status:** mended, for functions with up to eight such blocks.
+
+- **Found by:** a tester of [the fix](table-from-constant-records-differs.md) that had caused it.
+- **How it showed:** a last bit differed, untuned.
+- **Cause:** the trial gave one verdict for a whole function.
+- **Fix:** each block is tried in a copy of its own.
+- **Test:** `tables_whose_length_only_the_link_knows…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** such a function is optimised up to eight more times at a second link.
+- **Attempts to break it:** none yet by anyone but its author.

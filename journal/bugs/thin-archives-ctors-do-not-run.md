@@ -1,0 +1,11 @@
+# `.ctors` in a member of a thin archive did not run
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](unused-ctors-member-forbids-tuning.md) that had caused it.
+- **How it showed:** the constructor was skipped.
+- **Cause:** such members did not count as taken.
+- **Fix:** any file in GNU ld's trace does.
+- **Test:** `members_of_one_name_and_old_constructors…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.
