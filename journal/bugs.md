@@ -67,6 +67,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A preloaded `operator new` was trusted in a program without PIE](bugs/preloaded-new-is-trusted-without-pie.md)
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
+- [A library that gained an `operator new` after the tuning was trusted](bugs/library-that-gains-a-new-after-tuning-is-trusted.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

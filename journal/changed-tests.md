@@ -52,3 +52,6 @@
 | `lists.cpp` outgrows its budget early (49e78d0); freeing a tree has twice its old limit (dc0be8c) | **Weaker**, both. The old forms depended on timing, and so cannot be in `make test`. They are the expected failures `rehash-at-the-budget-goes-by-faults` and `freeing-a-tree-is-not-foreseen`. The rest of that split, and the split in `debugging.rs`, are as strict |
 | `a_cancelled_job_is_gone_although…` goes on if the container ends without printing "term" (2b62b83) | **Slightly weaker.** Its final assertions are the same |
 | The other tests of the store, the heap, the ports and the status, from f7f0225 to 1aa5403 | As strict or stricter. `all_copies_part_again…` now passes only because timing moved, so its open bug has no test |
+| `failed_sync.rs` is two tests again (331b321) | As strict as before 714e06e |
+| The simulator's soak leaves out seed 23636 of one story (ac592af) | **Weaker** by that seed, which is an expected failure of its own |
+| `reading_later` in `footprint.c` allocates its input's buffer before the lenders are paused (08250af) | Not yet read by anyone else |

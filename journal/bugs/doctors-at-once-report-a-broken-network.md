@@ -9,3 +9,4 @@
 - **Test:** none of its own. The tester's script failed before the fix, and passes.
 - **Cost:** a broken path is reported 5 s later, and only the first of each lender.
 - **Attempts to break it:** a tester ran 40 at once, which broke the first form of this fix. That case now passes.
+  A tester's notes: 12 at once held; of 40 at once, 12 and 9 still blamed the network (forty-doctors-still-report-a-broken-network).

@@ -9,4 +9,5 @@
   and a program can replace any function. So halted threads [go on](../../crates/runtime/src/halting.rs) once the exit has stalled for 10 s.
 - **Test:** `forks.rs`: `an_exit_does_not_need_the_programs_allocator`, `an_exit_that_needs_a_halted_threads_lock_lets_it_go_on`; seen to fail without the fix.
 - **Cost:** such a stall delays the exit by 10 s, and a call that the halt interrupted then fails with `EINTR`.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: exits beside eight allocating threads and a forked child, with Farside's malloc and preloaded jemalloc, tcmalloc and
+  mimalloc, and beside threads in `system`; held. The 10 s stall was not tried.

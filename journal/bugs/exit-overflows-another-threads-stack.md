@@ -8,4 +8,5 @@
 - **Fix:** threads are halted only while an exit waits for a forked child, and not if the program [may have a small stack](../../crates/runtime/src/small_stacks.rs): it has made a thread or a context of 128 KiB or less, or has protected so few pages.
 - **Test:** `forks.rs`: `an_exit_overflows_no_other_threads_stack`; seen to fail without the fix.
 - **Cost:** in those cases threads run on until the process ends. A larger stack that is full to its last few KiB, beside a forked child, [still overflows](../../tests/bugs/README.md).
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: checked that the signs of small stacks do not switch halting off for Rust's threads, Python (with ctypes, with ssl), libomp,
+  libgomp or three allocators; held. One `mprotect` of a page does, as the page admits. No full stack was tried.

@@ -8,4 +8,5 @@
 - **Test:** `a_lenders_reply_counts_although…`, in the store's simulator; its seed was seen to fail without the fix.
 - **Cost:** none known.
 - **Found by:** the simulator's soak.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: reran the proxy that resets writes while reads pass, with one, two and all four lenders bad, once each: the bad ones were
+  replaced, or the job ended with 69, and nothing hung. A hot slab with eight copies was not tried.

@@ -8,4 +8,5 @@
 - **Fix:** GNU ld links if two such members define one symbol.
 - **Test:** `members_of_one_name_and_old_constructors…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a program cannot be tuned.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: namesakes built by g++ that share only GNU-unique symbols are taken for rivals, so an ordinary program can no longer be
+  tuned ([namesakes-built-by-gcc-forbid-tuning](namesakes-built-by-gcc-forbid-tuning.md)).

@@ -8,4 +8,6 @@
 - **Fix:** an exit [blocks](../../crates/runtime/src/halting.rs) the signals that a program sends itself or gets from children, and ignores those without a handler if there are other threads.
 - **Test:** `forks.rs`: `an_exit_is_not_cut_short_by_the_programs_alarm`; seen to fail without the fix.
 - **Cost:** none. `SIGTERM`, `SIGINT`, `SIGHUP` and `SIGQUIT` still end a job that waits, as an operator needs them.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a child's SIGUSR1, alarms with handlers and sigwait, ITIMER_PROF, one-shot handlers, and POSIX timers (by thread and by
+  SIGRTMAX) during the wait for a child held. The job is still killed by its own timer if that sends SIGTERM, or if threads are not halted (a guard page) and a handler
+  raises the signal again.

@@ -14,3 +14,5 @@
   more, with and without a child and --stats, and 20 of a tuned program, held; so did libraries' exit handlers. Broken four ways: a hang on a halted thread's allocator
   lock (static jemalloc too), SIGSEGV on a nearly full stack, SIGSYS under a filter on `kill`'s arguments (these three are new), and an `alarm` that kills a job which has
   exited.
+  A tester's notes: without a child, 48 exits beside 48 threads that read, wrote or made system calls on far memory, and 13 exits with a lender paused, gave no wrong
+  value or status. But with a lender paused, threads run on for some tenths of a second, which the page does not list (threads-run-on-while-an-exit-waits-for-a-lender).

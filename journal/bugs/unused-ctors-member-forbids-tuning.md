@@ -8,4 +8,5 @@
 - **Fix:** only those that it takes are.
 - **Test:** `members_of_one_name_and_old_constructors…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a taken member with `.ctors` held in an ordinary archive; in a thin one its constructor no longer runs
+  ([thin-archives-ctors-do-not-run](thin-archives-ctors-do-not-run.md)).

@@ -100,11 +100,12 @@ family! {
 /// The pass takes `malloc`, `free` and `new` for ours unless the program defines them. Such a library's would read and write blocks
 /// behind a rewritten loop's buffers.
 pub(crate) fn is_in_another_library() -> bool {
-    // Tuning has seen every `operator new` but one that is preloaded.
+    // A linked library that has `std::set_new_handler` too only holds a copy of C++'s own, and tuning has seen it.
     let preloaded = crate::environment::get(farside_launch::PRELOAD_VARIABLE).unwrap_or_default().as_encoded_bytes();
     let is_preloaded = |file: &[u8]| preloaded.split(|byte| b"/: ".contains(byte)).any(|name| name == file);
     let is_usual = |file: &[u8]| file.is_empty() || file.starts_with(b"libstdc++") || file.starts_with(b"libc++");
-    if symbols::definers(c"_Znwm").into_iter().any(|file| is_preloaded(file) && !is_usual(file)) {
+    let is_foreign = |(file, is_copy): (&[u8], bool)| !is_usual(file) && (!is_copy || is_preloaded(file));
+    if symbols::definers(c"_Znwm", c"_ZSt15set_new_handlerPFvvE").into_iter().any(is_foreign) {
         return true;
     }
     // An executable that is not position-independent seems to define each function whose address it takes.

@@ -102,8 +102,8 @@ pub(crate) fn is_defined_later(name: &CStr) -> bool {
     !Library::glibc().contains(next(name))
 }
 
-/// The names of the files that define `name`, without their folders.
-pub(crate) fn definers(name: &CStr) -> Vec<&'static [u8]> {
+/// The names of the shared libraries that define `name`, without their folders, and whether each defines `mark` too.
+pub(crate) fn definers(name: &CStr, mark: &CStr) -> Vec<(&'static [u8], bool)> {
     let mut addresses = Vec::new();
     Library::visit_all(&mut |library| {
         let symbol = library.find_table(DT_GNU_HASH).and_then(|_| library.definitions(name).next());
@@ -120,7 +120,10 @@ pub(crate) fn definers(name: &CStr) -> Vec<&'static [u8]> {
         };
         path?.to_bytes().rsplit(|&byte| byte == b'/').next()
     };
-    addresses.into_iter().filter_map(file_name).collect()
+    let has_mark =
+        |library: Library| library.find_table(DT_GNU_HASH).is_some() && library.definitions(mark).next().is_some();
+    let in_libraries = addresses.into_iter().filter(|&address| !Library::executable().contains(address));
+    in_libraries.filter_map(|address| Some((file_name(address)?, has_mark(Library::around(address))))).collect()
 }
 
 /// Makes the C library's table name our stand-ins, and then the `replacements`. Call it last of all, before the program runs.

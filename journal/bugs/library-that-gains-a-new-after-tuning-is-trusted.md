@@ -1,0 +1,11 @@
+# A library that gained an `operator new` after the tuning was trusted
+
+**Status:** mended, unless that library also holds a copy of libstdc++.
+
+- **Found by:** a tester of [the fix](library-with-static-libstdcxx-undoes-tuning.md) that had reopened it.
+- **How it showed:** after an upgrade of the library, its new-handler read old values.
+- **Cause:** the job looked only at preloaded libraries.
+- **Fix:** it looks at all, and spares only a linked copy of C++'s own.
+- **Test:** `so_does_one_that_comes_only_after_the_tuning` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** a job whose `operator new` comes from a shared library runs without sections.
+- **Attempts to break it:** none yet by anyone but its author.
