@@ -47,6 +47,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A library with its own copy of libstdc++ switched all sections off](bugs/library-with-static-libstdcxx-undoes-tuning.md)
 - [Longer OpenMP chunks still hung a wait whose barrier is an atomic addition](bugs/longer-chunks-hang-a-wait-by-atomic-add.md)
 - [Members of one name that GCC had built forbade tuning](bugs/namesakes-built-by-gcc-forbid-tuning.md)
+- [A file whose name ends like an unused member's forbade tuning](bugs/file-named-like-an-unused-member-forbids-tuning.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)
@@ -68,6 +69,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
 - [A library that gained an `operator new` after the tuning was trusted](bugs/library-that-gains-a-new-after-tuning-is-trusted.md)
+- [A library that gained only `operator new[]` was trusted](bugs/library-that-gains-an-array-new-is-trusted.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -54,4 +54,4 @@
 | The other tests of the store, the heap, the ports and the status, from f7f0225 to 1aa5403 | As strict or stricter. `all_copies_part_again…` now passes only because timing moved, so its open bug has no test |
 | `failed_sync.rs` is two tests again (331b321) | As strict as before 714e06e |
 | The simulator's soak leaves out seed 23636 of one story (ac592af) | **Weaker** by that seed, which is an expected failure of its own |
-| `reading_later` in `footprint.c` allocates its input's buffer before the lenders are paused (08250af) | Not yet read by anyone else |
+| `reading_later` in `footprint.c` allocates its input's buffer before the lenders are paused (08250af) | As strict for what its two tests claim. Both forms were run under their faults |

@@ -10,3 +10,4 @@
 - **Cost:** a broken path is reported 5 s later, and only the first of each lender.
 - **Attempts to break it:** a tester ran 40 at once, which broke the first form of this fix. That case now passes.
   A tester's notes: 12 at once held; of 40 at once, 12 and 9 still blamed the network (forty-doctors-still-report-a-broken-network).
+  A tester's notes: 40 at once on eight lenders all passed, and a paused lender was not blamed on the network. No broken path was tried.

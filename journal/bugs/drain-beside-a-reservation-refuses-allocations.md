@@ -8,4 +8,6 @@
 - **Test:** `a_drain_beside_a_used_reservation…`, in the store's simulator. Without the fix its first case gets 85 units for 103.
 - **Cost:** none.
 - **Found by:** an attempt to break the fixes of placement.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 18 random clusters (4 to 7 lenders, equal and unequal, some joined after the reservation, which was 4 to 100 MiB used). A
+  greedy job got as much with a drain as without, to within one block of 4 MiB. The reservation's owner then got its rest, and syncs and repair held after the drained
+  lender or another was killed, also after `--cancel`.

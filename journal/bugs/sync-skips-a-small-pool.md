@@ -19,3 +19,5 @@
 - **Attempts to break it:** a tester's notes: a first sync with all lenders paused, or two of three dead, returns 0 and sends nothing (find
   [first-sync-succeeds-without-lenders](first-sync-succeeds-without-lenders.md)). Freed pool memory keeps its far memory (find
   [freed-pool-keeps-its-far-memory](freed-pool-keeps-its-far-memory.md)). Forks and syncs while four threads grew the pool held.
+  A tester's notes: as a second reader, ran the old and the new form of `reading_later` with both lenders paused, and with one killed and one paused. Both took their
+  input, blocked in the read of the data, and ended alike; the new form is as strict.

@@ -104,8 +104,18 @@ pub(crate) fn is_in_another_library() -> bool {
     let preloaded = crate::environment::get(farside_launch::PRELOAD_VARIABLE).unwrap_or_default().as_encoded_bytes();
     let is_preloaded = |file: &[u8]| preloaded.split(|byte| b"/: ".contains(byte)).any(|name| name == file);
     let is_usual = |file: &[u8]| file.is_empty() || file.starts_with(b"libstdc++") || file.starts_with(b"libc++");
+    let operators = [
+        c"_Znwm",
+        c"_Znam",
+        c"_ZnwmSt11align_val_t",
+        c"_ZnamSt11align_val_t",
+        c"_ZdlPv",
+        c"_ZdlPvm",
+        c"_ZdaPv",
+        c"_ZdaPvm",
+    ];
     let is_foreign = |(file, is_copy): (&[u8], bool)| !is_usual(file) && (!is_copy || is_preloaded(file));
-    if symbols::definers(c"_Znwm", c"_ZSt15set_new_handlerPFvvE").into_iter().any(is_foreign) {
+    if operators.into_iter().flat_map(|name| symbols::definers(name, c"_ZSt15set_new_handlerPFvvE")).any(is_foreign) {
         return true;
     }
     // An executable that is not position-independent seems to define each function whose address it takes.

@@ -282,7 +282,7 @@ fn members_of_one_name_and_old_constructors_in_a_member_that_is_not_taken() {
          $CC $REST all.a; ./job
          add some.a bill \"$BILL\"; add some.a rate 'int rate(void) { return 300; }'
          add some.a old 'volatile int is; __attribute__((constructor)) static void start(void) { is = 7; }'
-         $CC $REST some.a; tune ./job; ./job
+         $CC -c -xc /dev/null -o threshold.o; $CC $REST threshold.o some.a; tune ./job; ./job
          echo 'extern volatile int is; int rate(void) { return is; }' > rate.c; $CC -c rate.c
          ar rcsT thin.a bill.o rate.o old.o; $CC $REST thin.a; ./job
          cat > unique.s <<END

@@ -77,13 +77,16 @@ fn so_does_one_that_comes_only_after_the_tuning() {
                   farside-c++ -O2 -fno-pie -no-pie $0 takes.cpp $LINK -o job; farside tune -- ./job 4000000 > log
                   far env LD_PRELOAD=./libquota.so ./job.tuned
                   mkdir newer; cp libquota.so newer/libleft.so; far env LD_LIBRARY_PATH=newer ./job.tuned
+                  sed 's/operator \\(new\\|delete\\)(/operator \\1[](/' $0 > arrays.cpp
+                  clang++-22 -O2 -DALLOCATOR -fPIC -shared arrays.cpp -o newer/libleft.so
+                  farside-c++ -O2 arrays.cpp $LINK -o job; farside tune -- ./job 4000000 > log; far env LD_LIBRARY_PATH=newer ./job.tuned
                   echo 'int work(int, char **); int main(int count, char **words) { return work(count, words); }' > host.cpp
                   farside-c++ -O2 -fPIC -shared -Dmain=work $0 $LINK -o libwork.so
                   clang++-22 host.cpp -lwork $LINK -o host; farside tune -l libwork.so -- ./host 4000000 > log
                   clang++-22 -O2 -DALLOCATOR host.cpp $0 -lwork $LINK -o host; far ./host";
     let (source, folder) = (root().join("tests/programs/same/quota.cpp"), scratch());
     let printed = command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success();
-    assert_eq!(printed, "6071999816\n".repeat(6));
+    assert_eq!(printed, "6071999816\n".repeat(7));
 }
 
 #[test]

@@ -43,7 +43,8 @@ pub fn links_otherwise(arguments: &[OsString], bundle: &Bundle, work: &Path) -> 
         let trace = toolchain::capture(&mut command(&trial(line(arguments)), work)?)?;
         let without_lto = arguments.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
         // A thin archive's members are not listed as such, so they are sought among all files.
-        let is_listed = |name: &String| trace.lines().any(|line| line.ends_with(name.as_str()));
+        let is_listed =
+            |name: &String| trace.lines().any(|line| line.rsplit([')', '/']).next() == name.rsplit('/').next());
         let is_taken = |part: &&Part| matches!(part, Part::Object { name, .. } if is_listed(name));
         let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
         Ok(taken.iter().copied().any(has_old_constructors)

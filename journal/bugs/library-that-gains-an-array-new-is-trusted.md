@@ -1,0 +1,11 @@
+# A library that gained only `operator new[]` was trusted
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](library-that-gains-a-new-after-tuning-is-trusted.md) for plain `new`.
+- **How it showed:** its new-handler read old values.
+- **Cause:** the job looked for one name.
+- **Fix:** it looks for each form of `new` that tuning trusts, and for the usual forms of `delete`.
+- **Test:** `so_does_one_that_comes_only_after_the_tuning` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** as there.
+- **Attempts to break it:** none yet by anyone but its author.
