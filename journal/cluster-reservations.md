@@ -22,7 +22,7 @@ refuses to go beyond its own. The price is that such an owner's jobs must all sa
 We first told users to reserve `peak_far_bytes` and a few percent. A Python script that did so under a quota ended in `MemoryError`: over eight runs that figure was 354 or 380 MB, while its slabs came to 382 MB each time.
 So `--stats` now has `peak_reserved_bytes`, which is what the limit counts. That script, `pagerank` and `rollup` each finish with exactly that as their limit.
 
-**A job's figures go through etcd,** so that machines which run jobs still listen on no port. An update every 10 s makes 4 writes a second for 40 jobs.
+**A job's figures go through etcd,** so that `farside status` need reach no machine that runs jobs. An update every 10 s makes 4 writes a second for 40 jobs.
 
 ## What a hold does not guarantee
 

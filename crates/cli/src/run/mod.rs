@@ -80,8 +80,8 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
     /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health, while the job runs
-    // It lets Prometheus watch a running job; neither gain nor cost was measured. Off by default because a job
-    // otherwise listens on no port, and this one answers anyone. Turn it on for long jobs that are monitored. See
+    // It lets Prometheus watch a running job; neither gain nor cost was measured. Off by default because the
+    // port answers anyone, without the secret. Turn it on for long jobs that are monitored. See
     // journal/bugs/metrics-request-kills-lender.md.
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
