@@ -1,6 +1,6 @@
 # Direct I/O on a network file system could land in an evicted page
 
-**Status:** mended where `mbind` is allowed. Elsewhere one narrow case is open.
+**Status:** mended where `mbind` is allowed. Elsewhere, see [the later fix](closed-direct-read-goes-unseen.md).
 
 - **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** by reading. No file system of the test machine's kernel writes through a counted reference (its FUSE pins), so in the tests

@@ -62,7 +62,7 @@ pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
 pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use lines::Lines;
 pub use lines::fork_clock::Fork;
-pub use lines::references::Wire;
+pub use lines::references::{Wire, do_without_mbind, may_test_references};
 pub use pager::Pager;
 pub use pager::hints::{Hold, Reservation};
 pub use protocol::Intent;

@@ -6,8 +6,8 @@
 //! Nothing tells a process reliably that it does such I/O: descriptors arrive by many routes, and any process that shares one
 //! can set `O_DIRECT` on it. So **pages are tested whenever the kernel has such a file system,** though that is slow.
 //!
-//! The test needs `mbind`. Where that is forbidden, the job looks at its descriptors at each eviction instead, and ends if one is
-//! open for such I/O.
+//! The test needs `mbind`, or else transparent huge pages. With neither, the job looks at its descriptors at each eviction instead,
+//! and ends if one is open for such I/O.
 
 use std::ffi::{CStr, c_int};
 use std::fs::File;
@@ -19,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, OnceLock, PoisonError};
 
+use farside_cache::may_test_references;
 use farside_gate::{Call, Verdict};
 use farside_launch::EXIT_REFUSED;
 use farside_shelter::shelter;
@@ -50,7 +51,6 @@ static FUSE_PINS: LazyLock<bool> = LazyLock::new(|| {
     release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok()).ge([6, 9])
 });
 static IS_TESTING: AtomicBool = AtomicBool::new(false);
-static IS_TEST_FORBIDDEN: AtomicBool = AtomicBool::new(false);
 /// A ring can open and use files that are in no table of descriptors.
 static HAS_RING: AtomicBool = AtomicBool::new(false);
 /// The kernel's list of the file systems that it has.
@@ -70,11 +70,6 @@ pub(crate) fn prepare() {
     if !*FUSE_PINS && rustix::fs::statfs(connections).is_ok_and(|status| status.f_type == FUSE_CTL_SUPER_MAGIC) {
         let _ = open(connections).map(|folder| FUSE_CONNECTIONS.set(folder));
     }
-}
-
-/// The job is under a seccomp filter that forbids `mbind`, or is about to be.
-pub(crate) fn stop_testing() {
-    IS_TEST_FORBIDDEN.store(true, SeqCst);
 }
 
 /// The job is about to set up an `io_uring`.
@@ -120,20 +115,19 @@ fn danger(cause: &str) -> String {
 
 /// Has the cache test pages from now on, if the kernel allows that.
 fn try_to_test(cause: &str) -> bool {
-    if !IS_TEST_FORBIDDEN.load(SeqCst) && !IS_TESTING.load(SeqCst) {
-        if JOB.get().is_some_and(|job| job.cache.lines.check_reference_test().is_err()) {
-            stop_testing();
-        } else if !IS_TESTING.swap(true, SeqCst) {
+    if may_test_references() && !IS_TESTING.load(SeqCst) {
+        JOB.get().inspect(|job| job.cache.lines.try_reference_test());
+        if may_test_references() && !IS_TESTING.swap(true, SeqCst) {
             say(format_args!("{}. Each page is now tested before it is evicted, which is slower", danger(cause)));
         }
     }
-    !IS_TEST_FORBIDDEN.load(SeqCst)
+    may_test_references()
 }
 
 fn refuse(cause: &str) {
     say(format_args!(
-        "{}. That is refused, as far memory can then be evicted only with the help of `mbind`, which is forbidden here. Allow \
-         `mbind`, or do without direct I/O",
+        "{}. That is refused, as far memory can then be evicted only with the help of `mbind` or of transparent huge pages, \
+         and this job has neither. Allow one of them, or do without direct I/O",
         danger(cause)
     ));
 }

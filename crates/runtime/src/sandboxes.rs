@@ -71,7 +71,7 @@ type DoWithout = fn();
 /// The calls that filters often forbid, with arguments that do nothing but look like ours, and how the runtime does without each.
 const DISPENSABLE: [(c_long, &[c_int], DoWithout); 7] = [
     (libc::SYS_process_vm_readv, &[], farside_shelter::stop_peeking),
-    (libc::SYS_mbind, &[], crate::direct_io::stop_testing),
+    (libc::SYS_mbind, &[], farside_cache::do_without_mbind),
     (libc::SYS_kill, &[c_int::MAX, SIGSETXID], crate::halting::do_without_kill),
     (libc::SYS_rt_sigaction, &[SIGSETXID, 1], || {
         _ = (crate::halting::do_without_sigaction(), crate::ids::stop_following())

@@ -1,4 +1,4 @@
-// Forbids `mbind`, has a child make descriptor 9 direct, lets the kernel take a reference to a page, and closes 9. Exits with 3 if the page leaves.
+// Forbids `mbind` and huge pages, has a child make descriptor 9 direct, lets the kernel take a reference to a page, and closes 9. Exits with 3 if the page leaves.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -23,6 +23,7 @@ int main(void) {
     };
     int ends[2];
     if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}) || pipe(ends)) return 1;
+    if (prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)) return 1;
     if (!fork()) _exit(fcntl(9, F_SETFL, O_DIRECT));
     wait(NULL);
     *(heap = malloc(BYTES)) = 1;

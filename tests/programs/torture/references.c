@@ -208,8 +208,31 @@ CASE(direct_io_elsewhere) {
     check_that_referenced_pages_stay();
 }
 
-CASE(direct_io_elsewhere_without_mbind) {
+// Each thread leaves a few pages in many lines, so frames with holes are tested as well as whole ones.
+static void write_sparsely(size_t thread) {
+    enum { LINES = 24, STRIDE = LINE / 3 };
+    uint8_t *table = memset(malloc(LINES * LINE), 7, LINES * LINE);
+    for (int round = 0; round < 4; round++)
+        for (size_t at = round * PAGE; at < LINES * LINE; at += STRIDE) table[at] += thread + 1;
+    for (size_t at = 0; at < LINES * LINE; at++) CHECK(table[at] == (at % STRIDE % PAGE || at % STRIDE >= 4 * PAGE ? 7 : 8 + thread));
+    free(table);
+}
+
+CASE(direct_io_elsewhere_with_only_huge_pages) {
     forbid_mbind();
+    require(!access("/sys/kernel/mm/transparent_hugepage", F_OK) && !prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0));
+    CHECK(open("/proc/self/stat", O_RDONLY | O_DIRECT) < 0 && errno == EINVAL);
+    check_that_referenced_pages_stay();
+    under_pressure(write_sparsely);
+}
+
+static void forbid_both_tests(void) {
+    forbid_mbind();
+    CHECK(!prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0));
+}
+
+CASE(direct_io_elsewhere_without_mbind) {
+    forbid_both_tests();
     CHECK(open("/proc/self/stat", O_RDONLY | O_DIRECT) < 0 && errno == EINVAL);
     CHECK(fcntl(open("/proc/self/stat", O_RDONLY), F_SETFL, O_DIRECT) < 0 && errno == EINVAL);
     CHECK(syscall(SYS_openat2, AT_FDCWD, "/proc/self/stat", (uint64_t[3]){O_DIRECT}, 24) < 0 && errno == EINVAL);
@@ -315,7 +338,7 @@ CASE(descriptor_by_a_route) {
     const char *route = getenv("ROUTE");
     _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof(int))];
     struct mmsghdr message = {{.msg_iov = &(struct iovec){received, 1}, 1, control, sizeof control}};
-    if (getenv("WITHOUT_MBIND")) forbid_mbind();
+    if (getenv("WITHOUT_MBIND")) forbid_both_tests();
     if (!strcmp(route, "recvmsg")) CHECK(recvmsg(9, &message.msg_hdr, 0) == 1);
     if (!strcmp(route, "syscall")) CHECK(syscall(SYS_recvmsg, 9, &message, 0) == 1);
     if (!strcmp(route, "instruction")) CHECK(bare_syscall(SYS_recvmsg, 9, (long)&message, 0, 0) == 1);

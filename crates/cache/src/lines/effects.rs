@@ -128,7 +128,7 @@ impl LineGuard<'_> {
         let failure =
             |run: Range<usize>| Some(run.start + unsafe { self.try_move(&run, frame.start()) }.err()? / PAGE_BYTES);
         let first_unmoved = frozen.with_matching_frame(frame.start(), || pages.runs().find_map(failure));
-        if first_unmoved.is_some() || !lines.is_let_go(&frame) {
+        if first_unmoved.is_some() || !lines.is_let_go(&frame, pages) {
             let unmoved = PageSet::from(first_unmoved.unwrap_or(LINE_PAGES)..LINE_PAGES);
             let absence = self.begin_return(&frame, pages.without(&unmoved));
             for run in pages.without(&unmoved).runs() {
@@ -213,7 +213,7 @@ impl LineGuard<'_> {
             if lines.is_intercepting()
                 && !self.was_inherited()
                 && lines.userfault.try_move(&self.id.range(), frame.start()).is_ok()
-                && lines.is_let_go(&frame)
+                && lines.is_let_go(&frame, PageSet::ALL)
             {
                 self.drop_page_table();
                 self.unprotect_frame(&frame);

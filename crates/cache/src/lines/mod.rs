@@ -112,6 +112,8 @@ pub struct Lines {
     /// A device may be holding clean pages, to read them.
     has_devices: AtomicBool,
     needs_reference_test: OnceLock<fn() -> bool>,
+    /// Held while a test for references has filled the holes of a frame.
+    filling_a_frame: Box<Lock<()>>,
     page_map: PageMap,
     /// No chunk from this one on has been made.
     end_chunk: AtomicUsize,
@@ -138,6 +140,7 @@ impl Lines {
             intercepting: AtomicBool::new(false),
             has_devices: AtomicBool::new(false),
             needs_reference_test: OnceLock::new(),
+            filling_a_frame: Box::new(Lock::new(())),
             page_map: PageMap::open()?,
             end_chunk: AtomicUsize::new(0),
             forks: ForkClock::default(),

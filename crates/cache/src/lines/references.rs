@@ -10,7 +10,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use farside_abi::LINE_BYTES;
 
@@ -19,6 +19,20 @@ use crate::budget::Frame;
 use crate::lines::{LineGuard, Lines};
 use crate::protocol::{Event, State};
 use crate::sys;
+
+/// The two ways to test pages for references. Each is given up when the kernel refuses it.
+static MAY_MIGRATE: AtomicBool = AtomicBool::new(true);
+static MAY_COLLAPSE: AtomicBool = AtomicBool::new(true);
+
+/// For a process whose seccomp filter forbids that call.
+pub fn do_without_mbind() {
+    MAY_MIGRATE.store(false, SeqCst);
+}
+
+/// False once the kernel has refused both ways to test pages for references.
+pub fn may_test_references() -> bool {
+    MAY_MIGRATE.load(SeqCst) || MAY_COLLAPSE.load(SeqCst)
+}
 
 /// A page stays mapped and writable while this lives, unless the program frees or protects it.
 #[must_use]
@@ -71,31 +85,55 @@ impl Lines {
     }
 
     /// From now on, whenever pages have been moved out, `is_needed` says whether they must be tested for references. It
-    /// is called with a line locked. Only the first call of this counts.
+    /// is called with a line locked, and must say no unless [`may_test_references`]. Only the first call of this counts.
     pub fn test_references_if(&self, is_needed: fn() -> bool) {
         self.needs_reference_test.get_or_init(|| is_needed);
     }
 
-    /// Fails if the kernel does not let this process make that test.
-    pub fn check_reference_test(&self) -> io::Result<()> {
+    /// Tries the test, so that [`may_test_references`] knows.
+    pub fn try_reference_test(&self) {
         let frame = self.budget.slot();
-        let result = sys::is_referenced(&frame.range());
-        self.budget.return_slot(frame);
-        result.map(drop)
+        self.is_referenced(&frame, PageSet::default());
+        self.budget.release(frame, 0);
     }
 
-    /// Whether the kernel has finished writing to the pages that have just been moved into `frame`. The move itself has
+    /// Whether the kernel has finished writing to the `pages` that have just been moved into `frame`. The move itself has
     /// shown that none is pinned, and no new reference can be taken by their old addresses.
-    pub(super) fn is_let_go(&self, frame: &Frame) -> bool {
+    pub(super) fn is_let_go(&self, frame: &Frame, pages: PageSet) -> bool {
         sys::await_remote_copies();
-        if !self.needs_reference_test.get().is_some_and(|is_needed| is_needed()) {
-            return true;
+        while self.needs_reference_test.get().is_some_and(|is_needed| is_needed()) {
+            if let Some(is_referenced) = self.is_referenced(frame, pages) {
+                return !is_referenced;
+            }
         }
-        match sys::is_referenced(&frame.range()) {
-            Ok(is_referenced) => !is_referenced,
-            Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => false,
-            Err(error) => sys::broken("test pages for direct I/O with `mbind`", &error),
+        true
+    }
+
+    /// `None` if the kernel refuses every way to find out.
+    fn is_referenced(&self, frame: &Frame, pages: PageSet) -> Option<bool> {
+        let by =
+            |is_allowed: &AtomicBool, test: &dyn Fn() -> io::Result<bool>| match is_allowed.load(SeqCst).then(test)? {
+                Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => Some(true),
+                result => result.inspect_err(|_| is_allowed.store(false, SeqCst)).ok(),
+            };
+        by(&MAY_MIGRATE, &|| sys::resists_migration(&frame.range()))
+            .or_else(|| by(&MAY_COLLAPSE, &|| self.resists_collapse(frame, pages)))
+    }
+
+    /// A frame with a few pages grows to 2 MiB meanwhile. The budget's slack has room for one such at a time.
+    fn resists_collapse(&self, frame: &Frame, pages: PageSet) -> io::Result<bool> {
+        self.userfault.set_protected(&frame.range(), false);
+        if pages == PageSet::ALL {
+            return sys::resists_collapse(&frame.range(), &self.page_map);
         }
+        let _turn = self.filling_a_frame.lock();
+        let resists = sys::resists_collapse(&frame.range(), &self.page_map);
+        let _ = sys::split_huge_page(&frame.range());
+        for holes in PageSet::ALL.without(&pages).runs() {
+            // SAFETY: the test has put these pages there.
+            unsafe { sys::drop_pages(&page_range(frame.start(), &holes)) };
+        }
+        resists
     }
 
     /// From now on a device may also hold clean pages, and expect to read there what the program writes later.

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::LINE_BYTES;
-use linux_raw_sys::general::{PAGE_IS_PRESENT, PAGE_IS_SWAPPED, page_region, pm_scan_arg};
+use linux_raw_sys::general::{PAGE_IS_HUGE, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, page_region, pm_scan_arg};
 
 use super::core_dump::unless_dying;
 use super::{broken, checked};
@@ -156,7 +156,7 @@ pub(crate) fn await_remote_copies() {
 
 /// Whether the kernel holds a reference of any kind to a page in `range`. It finds out by migrating them all, which the
 /// kernel does only to pages that nobody else refers to. That copies them, and takes the best part of a millisecond.
-pub(crate) fn is_referenced(range: &Range<usize>) -> io::Result<bool> {
+pub(crate) fn resists_migration(range: &Range<usize>) -> io::Result<bool> {
     // This policy names no node, so every page counts as misplaced.
     const MPOL_LOCAL: usize = 4;
     const MPOL_MF_STRICT: usize = 1;
@@ -169,6 +169,31 @@ pub(crate) fn is_referenced(range: &Range<usize>) -> io::Result<bool> {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(true),
         result => result.map(|_| false),
     }
+}
+
+/// The same question for the 2 MiB of `frame`, by two things that the kernel also does only to pages that nobody else refers to:
+/// splitting a huge page, and collapsing small ones into one. The frame has no holes afterwards, and must not be write-protected.
+pub(crate) fn resists_collapse(frame: &Range<usize>, page_map: &PageMap) -> io::Result<bool> {
+    // The huge page of zeros cannot be split. A split may leave small pages of zeros, which a collapse takes for holes.
+    populate(frame)?;
+    split_huge_page(frame)?;
+    if page_map.is_huge(frame)? {
+        return Ok(true);
+    }
+    populate(frame)?;
+    // SAFETY: the advice changes no byte.
+    match unsafe { advise(frame, libc::MADV_COLLAPSE) } {
+        Err(error) if error.raw_os_error() == Some(libc::EAGAIN) => Ok(true),
+        // It has found no huge page, for which it looks only when it has counted the references.
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::EBUSY)) => Ok(false),
+        result => result.map(|()| false),
+    }
+}
+
+/// Splits the huge page at `frame`, unless the kernel holds a reference to it.
+pub(crate) fn split_huge_page(frame: &Range<usize>) -> io::Result<()> {
+    // SAFETY: the advice changes no byte.
+    unsafe { advise(&(frame.start..frame.start + PAGE_BYTES), libc::MADV_COLD) }
 }
 
 /// Sets the protection of `range`, and perhaps its protection key. The error is an `errno`, here and below.
@@ -222,6 +247,11 @@ impl PageMap {
             .unwrap_or_else(|error| broken("look at a line's pages", &error));
         missing_among(entries.map(u64::from_ne_bytes))
     }
+
+    fn is_huge(&self, range: &Range<usize>) -> io::Result<bool> {
+        let mut runs = [page_region { start: 0, end: 0, categories: 0 }];
+        Ok(scan(&self.0, range, PAGE_IS_HUGE, &mut runs)?.0 > 0)
+    }
 }
 
 fn missing_among(entries: [u64; LINE_PAGES]) -> PageSet {
@@ -236,27 +266,33 @@ fn missing_among(entries: [u64; LINE_PAGES]) -> PageSet {
 /// Visits each run of mapped pages in `range`, swapped ones too. It takes time only for those, and allocates nothing.
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
 pub(crate) fn visit_present(range: &Range<usize>, mut visit: impl FnMut(Range<usize>)) -> io::Result<()> {
-    const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
     let (pagemap, mut runs) =
         (File::open("/proc/self/pagemap")?, [page_region { start: 0, end: 0, categories: 0 }; 64]);
-    let mut start = range.start as u64;
-    while start < range.end as u64 {
-        let mut scan = pm_scan_arg {
-            size: size_of::<pm_scan_arg>() as u64,
-            start,
-            end: range.end as u64,
-            vec: runs.as_mut_ptr().expose_provenance() as u64,
-            vec_len: runs.len() as u64,
-            category_anyof_mask: (PAGE_IS_PRESENT | PAGE_IS_SWAPPED).into(),
-            // SAFETY: the other fields are integers.
-            ..unsafe { std::mem::zeroed() }
-        };
-        // SAFETY: the request and its argument match, and the kernel fills at most `runs`.
-        let count = checked(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) })?;
-        runs[..count.unsigned_abs() as usize].iter().for_each(|run| visit(run.start as usize..run.end as usize));
-        start = scan.walk_end;
+    let mut start = range.start;
+    while start < range.end {
+        let (count, end) = scan(&pagemap, &(start..range.end), PAGE_IS_PRESENT | PAGE_IS_SWAPPED, &mut runs)?;
+        runs[..count].iter().for_each(|run| visit(run.start as usize..run.end as usize));
+        start = end as usize;
     }
     Ok(())
+}
+
+/// Lists the runs of pages in `range` that are in any of the `categories`. Returns how many, and the address that it got to.
+fn scan(pagemap: &File, range: &Range<usize>, categories: u32, runs: &mut [page_region]) -> io::Result<(usize, u64)> {
+    const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
+    let mut scan = pm_scan_arg {
+        size: size_of::<pm_scan_arg>() as u64,
+        start: range.start as u64,
+        end: range.end as u64,
+        vec: runs.as_mut_ptr().expose_provenance() as u64,
+        vec_len: runs.len() as u64,
+        category_anyof_mask: categories.into(),
+        // SAFETY: the other fields are integers.
+        ..unsafe { std::mem::zeroed() }
+    };
+    // SAFETY: the request and its argument match, and the kernel fills at most `runs`.
+    let count = checked(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) })?;
+    Ok((count.unsigned_abs() as usize, scan.walk_end))
 }
 
 /// A type for which all zero bytes are a value.

@@ -15,7 +15,7 @@ use std::time::Instant;
 use farside_abi::{EXIT_REFUSED, FAR_RANGE, LINE_BYTES};
 
 pub(crate) use memory::{PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, populate, visit_present};
-pub(crate) use memory::{await_remote_copies, is_referenced, take_page};
+pub(crate) use memory::{await_remote_copies, resists_collapse, resists_migration, split_huge_page, take_page};
 pub(crate) use memory::{lock, protect, replace_huge_remains, replace_with_zeros, set_inherited, unlock};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
