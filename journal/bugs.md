@@ -70,6 +70,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
 - [A library that gained an `operator new` after the tuning was trusted](bugs/library-that-gains-a-new-after-tuning-is-trusted.md)
 - [A library that gained only `operator new[]` was trusted](bugs/library-that-gains-an-array-new-is-trusted.md)
+- [A suspended job that was killed kept its far memory](bugs/killed-job-with-a-stopped-agent-keeps-its-memory.md)
+- [A reservation that came just as etcd returned got ahead of the queue](bugs/newcomer-jumps-the-queue-as-etcd-returns.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -9,6 +9,5 @@
   of it to do the same.
 - **Test:** `tests/e2e/tests/scheduling.rs`, `the_queue_keeps_its_order_when_everyone_has_to_register_again`; seen to fail without the fix.
 - **Cost:** the queue moves again 3 s later after an outage.
-- **Left:** a job that is submitted in the moment of etcd's return can find the queue empty.
 - **Attempts to break it:** a tester's notes: nine waiting jobs, with newcomers between two wipes, two restarts and two 13 s pauses of etcd, were served in order each
   time.

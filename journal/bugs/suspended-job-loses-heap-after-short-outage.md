@@ -8,8 +8,10 @@
   A call that the kernel accepts and that is left waiting shows a stopped agent, and counts as the lease.
 - **What is left:** behind a firewall or NAT, or once its agent has been killed, such a job still has only the grace. A lender then [cannot tell it from a dead one](killed-container-keeps-its-memory.md).
   `so_does_a_suspended_job_whose_agent…` is the expected failure.
+- **Why that cannot be mended:** `SIGSTOP` gives no notice, and from then on nothing of ours runs on that machine. If its connections are gone and no call gets through, the lenders
+  receive exactly what they would if the machine had been switched off: nothing. They must keep both heaps or neither, and `--job-grace` is the operator's choice between the two.
 - **Test:** `a_suspended_job_keeps_its_memory_when_its_connections_break…` in `tests/e2e/tests/leases.rs`; seen to fail without the fix.
-- **Cost:** one more port, thread and descriptor for each agent. A job that dies while its agent is stopped keeps its memory until the agent goes on or is killed.
+- **Cost:** one more port, thread and descriptor for each agent.
 - **Found by:** a tester of the store.
 - **Attempts to break it:** a tester's notes: Suspended jobs (plain, reserved, after an exec) had their connections reset, and etcd then restarted with and without its
   data, over ten graces. They kept their heaps, and one that was killed with its agent lost its memory. One that is killed while its agent stays stopped keeps it until

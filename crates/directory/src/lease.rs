@@ -9,7 +9,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE};
-use crate::{access, signed};
+use crate::{access, records, signed};
 
 /// How long a lease outlasts its last renewal.
 pub const LEASE_TIME: Duration = Duration::from_secs(10);
@@ -110,6 +110,15 @@ impl<R> Holder<R> {
         }
     }
 
+    /// Tells newcomers, who have not seen the outage, that others' entries may be missing for a while.
+    async fn announce_settling(&self) -> Result<(), Error> {
+        let mut client = self.connection.client().await?;
+        let lease = self.connection.bounded(client.lease_grant(SETTLING_TIME.as_secs().cast_signed(), None)).await?;
+        let mark = signed::sign(&self.connection.secret, records::SETTLING, records::MARK);
+        let options = PutOptions::new().with_lease(lease.id());
+        self.connection.bounded(client.put(records::SETTLING, mark, Some(options))).await.map(drop)
+    }
+
     async fn write(&mut self, client: &mut Client, lease: i64) -> Result<(), Error> {
         let put = |(key, value, is_leased): Entry| {
             let value = signed::sign(&self.connection.secret, &key, &value);
@@ -126,6 +135,9 @@ impl<R> Holder<R> {
             tracing::warn!(%error, "the lease could not be renewed; carrying on, and trying again");
             // A new lease takes the key over from the old one, whether or not that one has lapsed.
             self.settles_at.send_replace(None);
+            while self.announce_settling().await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
             lease = self.await_grant().await;
             self.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
             tracing::info!("registered with the directory again");

@@ -91,6 +91,11 @@ impl Directory {
         Ok(records::parse_jobs(&self.connection.secret, &self.runtime.block_on(self.connection.attempt(read))?))
     }
 
+    /// Whether an outage has only just ended, so that entries may still be missing.
+    pub fn is_settling(&self) -> Result<bool, Error> {
+        Ok(!records::entries(&self.connection.secret, &self.get(records::SETTLING)?).is_empty())
+    }
+
     /// Whether there is a notice of the job's exit.
     pub fn has_exited(&self, job: JobId) -> Result<bool, Error> {
         Ok(!records::entries(&self.connection.secret, &self.get(&records::exit_key(job))?).is_empty())

@@ -11,6 +11,7 @@
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
+//! | `settling` | [`MARK`] | a few seconds after anyone has had to register again |
 //! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes, or `null` | for good |
 //!
 //! All values but quotas are [signed](crate::signed). A quota guards only against mistakes, and outlasts a change of the secret.
@@ -32,6 +33,7 @@ pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
+pub(crate) const SETTLING: &str = "/farside/1/settling";
 pub(crate) const QUOTAS: &str = "/farside/1/quotas/";
 
 /// The value of a key that says all by being there.
@@ -226,7 +228,11 @@ pub(crate) fn parse_jobs(secret: &Secret, pairs: &[KeyValue]) -> Jobs {
     let created: BTreeMap<_, _> = pairs.iter().map(|pair| (pair.key(), pair.create_revision())).collect();
     let (mut places, mut last_place) = (BTreeMap::new(), 0);
     for job in &leased {
-        let place = job.place.unwrap_or_else(|| created[job_key(job.id).as_bytes()].max(last_place + 1));
+        let place = job.place.unwrap_or_else(|| {
+            // Those may have registered again only after it. Only their clocks show that they were first.
+            let older = leased.iter().filter(|it| it.submitted_at < job.submitted_at).filter_map(|it| it.place);
+            created[job_key(job.id).as_bytes()].max(older.fold(last_place, i64::max) + 1)
+        });
         places.insert(job.id, place);
         last_place = last_place.max(place);
     }

@@ -236,3 +236,14 @@ fn an_old_disk_does_not_bring_back_a_withdrawn_order() {
     wait_until(&|| directory.roster().is_ok_and(|roster| matches!(&roster[..], [it] if !it.member.draining)));
     order(true);
 }
+
+#[test]
+fn newcomers_queue_behind_a_job_that_brings_its_place_from_before_etcd_lost_its_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    let _registrations = [(2, 20, None), (3, 20, None), (1, 10, Some(1000))].map(|(id, submitted_at, place)| {
+        directory.register_job(&JobRecord { submitted_at, place, is_waiting: true, ..job(id) }).unwrap()
+    });
+    assert_eq!(Vec::from_iter(directory.jobs().unwrap().leased.iter().map(|job| job.id.0)), [1, 2, 3]);
+}

@@ -94,6 +94,16 @@ fn a_suspended_job_keeps_its_memory_when_its_connections_break_and_loses_it_afte
     wait_until_empty(&cluster);
 }
 
+#[test]
+fn a_suspended_job_that_is_killed_gives_its_memory_back_although_its_agent_is_stopped() {
+    let cluster = Cluster::start(2, "128MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    [agents(&cluster)[0], ledger.process.pid()].into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    drop(ledger);
+    wait_until_empty(&cluster);
+    wait_until("the agent to end", || agents(&cluster).is_empty());
+}
+
 /// An open bug, which tests/bugs/README.md describes. To the lenders, an agent behind a firewall is like this one.
 #[test]
 #[should_panic(expected = "its memory was taken")]

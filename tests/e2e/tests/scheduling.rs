@@ -1,5 +1,7 @@
 //! Jobs' names and figures, ending a job, reservations and their queue, and quotas.
 
+use std::time::{Duration, Instant};
+
 use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, command, skip, tools, wait_until};
 
 fn states(cluster: &Cluster) -> String {
@@ -221,6 +223,17 @@ fn the_queue_keeps_its_order_when_everyone_has_to_register_again() {
     wait_until("the slow job", || directory.jobs().unwrap().leased.len() == 3);
     let _newcomer = queued(&cluster, &["--name=3", "--reserve=64MiB"], "waiting");
     assert_eq!(states(&cluster), "0 running, 1 waiting, 2 waiting, 3 waiting");
+}
+
+#[test]
+fn a_reservation_that_comes_just_as_etcd_returns_gives_the_queue_time_to_register_again() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let directory = cluster.directory();
+    let before = Instant::now();
+    cluster.wipe_etcd();
+    wait_until("the lenders", || directory.members().is_ok_and(|members| members.len() == 2));
+    Ledger::start(&cluster, &["--reserve=2MiB"]).run(&["check"]);
+    assert!(before.elapsed() >= Duration::from_secs(3), "it started after {:?}", before.elapsed());
 }
 
 #[test]

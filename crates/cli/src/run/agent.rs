@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
@@ -81,6 +81,7 @@ pub fn start(request: &Request) -> Result<OwnedFd> {
 pub fn serve() -> Result<()> {
     let link = Link::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let request = link.receive().context("an agent is started only by `farside run`")?;
+    resume_on_news(&link);
     let (mut agent, process) = match Agent::admit(request, &link) {
         Ok(admitted) => admitted,
         Err(error) => return Ok(link.send(&Verdict::Refused(format!("{error:#}")))?),
@@ -280,6 +281,18 @@ impl Agent {
         }
         // One that panicked has nothing left to report.
         self.reporters.drain(..).for_each(|reporter| drop(reporter.join()));
+    }
+}
+
+/// Has the kernel send SIGCONT when the job's socket closes, or a new program calls on it. A scheduler suspends the agent
+/// with its job, and whoever then kills only the job would leave nobody to report the exit.
+fn resume_on_news(link: &Link) {
+    const F_SETSIG: libc::c_int = 10;
+    for (command, argument) in
+        [(libc::F_SETOWN, std::process::id().cast_signed()), (F_SETSIG, libc::SIGCONT), (libc::F_SETFL, libc::O_ASYNC)]
+    {
+        // SAFETY: each takes an integer. Should one fail, every signal is blocked, so none can do harm.
+        unsafe { libc::fcntl(link.as_fd().as_raw_fd(), command, argument) };
     }
 }
 

@@ -86,14 +86,20 @@ impl Waiter {
     pub fn try_reserve(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
         let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
         let silence = || Ok(Turn::Wait("etcd does not answer".to_owned()));
+        // If the mark has gone before the lists are read, they are complete.
+        let is_settling = directory.is_settling().unwrap_or(true);
         let lists =
             directory.quotas().and_then(|quotas| Ok((quotas, jobs::list(directory, secret)?, directory.members()?)));
         let Ok((quotas, jobs, mut members)) = lists else { return silence() };
         let quota = quotas.get(&job.owner).copied();
         check_quota(&job, quota)?;
-        listing.edit(|record| record.place = record.place.or(jobs.places.get(&job.id).copied()));
+        if !is_settling {
+            listing.edit(|record| record.place = record.place.or(jobs.places.get(&job.id).copied()));
+        }
         if !listing.lock().is_settled() {
             return Ok(Turn::Wait(queue::REGISTERING.to_owned()));
+        } else if is_settling {
+            return Ok(Turn::Wait("others are registering with etcd again".to_owned()));
         }
 
         members.retain(|member| !member.draining);
