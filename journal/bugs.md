@@ -72,6 +72,14 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A library that gained only `operator new[]` was trusted](bugs/library-that-gains-an-array-new-is-trusted.md)
 - [A suspended job that was killed kept its far memory](bugs/killed-job-with-a-stopped-agent-keeps-its-memory.md)
 - [A reservation that came just as etcd returned got ahead of the queue](bugs/newcomer-jumps-the-queue-as-etcd-returns.md)
+- [A program's replacement of a function was ignored by a library that it loaded only through another](bugs/override-is-lost-for-an-indirect-library.md)
+- [`--as-needed` dropped libraries that the stock link keeps](bugs/as-needed-drops-a-library-that-stock-keeps.md)
+- [`LD_RUN_PATH` was ignored](bugs/ld-run-path-is-ignored.md)
+- [A program with a library from /usr/local/lib could not be tuned](bugs/library-in-usr-local-forbids-tuning.md)
+- [`--wrap` also caught the calls inside the file that defines the function](bugs/wrap-catches-calls-inside-the-defining-file.md)
+- [Variables that only a linker script gathers vanished](bugs/script-kept-table-is-dropped.md)
+- [A program whose assembly names one of its globals could not be tuned](bugs/tune-fails-on-global-named-in-assembly.md)
+- [`-Wa,--defsym` and `-femulated-tls` were lost at the second link](bugs/assembler-flags-are-lost-at-the-second-link.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -53,8 +53,19 @@ pub fn main() -> Result<ExitCode> {
         "-fembed-bitcode=bitcode",
         "-fembed-bitcode=marker",
     ];
+    // Bitcode does not record these, so it would come out otherwise.
+    let is_unrecorded =
+        expanded.iter().filter_map(|argument| argument.to_str()).any(|argument| {
+            argument == "-femulated-tls" || argument.starts_with("-Wa,") && argument.contains("-defsym")
+        }) || expanded.windows(2).any(|pair| pair[0] == "-Xassembler" && pair[1].to_string_lossy().contains("-defsym"));
     // Assembly text is made to be read or edited, and bitcode in it would outlive the edits. And clang embeds bitcode only once.
-    if embeds.into_iter().any(has) || has("-S") || has("--assemble") || cannot_seal || (is_intel && !can_repeat) {
+    if is_unrecorded
+        || embeds.into_iter().any(has)
+        || has("-S")
+        || has("--assemble")
+        || cannot_seal
+        || (is_intel && !can_repeat)
+    {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     let level = expanded.iter().rfind(|argument| argument.as_bytes().starts_with(b"-O"));

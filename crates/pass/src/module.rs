@@ -73,6 +73,12 @@ impl Module {
         self.unit().assembly_reads_files()
     }
 
+    /// The words of its assembly, any of which may name a symbol.
+    pub fn assembly_words(&self) -> HashSet<String> {
+        let is_gap = |letter: char| !letter.is_alphanumeric() && !"_.".contains(letter);
+        self.unit().all_assembly().flat_map(|text| Vec::from_iter(text.split(is_gap).map(str::to_owned))).collect()
+    }
+
     /// Checks that the module is well formed.
     pub fn verify(&self) -> Result<(), LlvmError> {
         let mut message = null_mut();

@@ -1,6 +1,6 @@
 //! Farside's second link gives the program that the first link gave.
 
-use farside_e2e::{Run, command, root, scratch};
+use farside_e2e::{Run, command, root, scratch, skip};
 
 /// Runs `script` on a copy of `tests/programs/build/links`, with the stock tools and with Farside's, and compares what they
 /// print. In the script, `tune PROGRAM` and `tune_library LIBRARY PROGRAM` replace a file by its tuned form, if they can.
@@ -215,6 +215,62 @@ fn what_lld_would_link_otherwise_than_gnu_ld() {
          $CC $REST -DFIRST=started -fno-use-init-array old.c -o job; ./job",
     );
     assert!(printed.contains("\n200\n") && printed.ends_with("\n7\n"), "{printed}");
+}
+
+#[test]
+fn what_gnu_ld_does_for_the_libraries_of_libraries() {
+    let printed = same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; $CC -O2 -DFIRST=bill -c main.c sum.c weight.c; REST='main.o sum.o weight.o -o job -L.'
+         library() { name=$1; echo \"$2\" > $1.c; shift 2; $CC -O2 -fPIC -shared $name.c -o lib$name.so -L. $*; }
+         library fees 'int rate(void) { return 100; } int fee(void) { return rate(); }' -O0 -Wl,-soname,libfees.so
+         library bills 'int fee(void); int bill(void) { return fee(); }' -lfees -Wl,-rpath,.
+         echo 'int rate(void) { return 200; }' > rate.c
+         $CC -O2 $REST rate.c -lbills -Wl,-rpath,.; ./job; tune ./job; ./job
+         library bills 'int fee(void); int bill(void) { return fee(); }'
+         library loud 'int puts(const char *); __attribute__((constructor)) void greet(void) { puts(__func__); }'
+         echo 'void greet(void); void dead(void) { greet(); }' > dead.c
+         LD_RUN_PATH=. $CC -O2 $REST -ffunction-sections dead.c -Wl,--gc-sections,--as-needed -lbills -lfees -lloud
+         ./job; tune ./job; ./job",
+    );
+    assert!(printed.contains("\n200\n") && printed.contains("greet"), "{printed}");
+}
+
+#[test]
+fn a_file_that_calls_its_own_wrapped_function_and_a_map_in_a_folder() {
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; mkdir maps; $CC -O2 -c weight.c; ar rc weight.a weight.o
+         echo 'int rate(void) { return 1; } int bill(void) { return rate(); }' > bill.c
+         echo 'int __wrap_rate(void) { return 2; }' > wrap.c
+         $CC -O0 -DFIRST=bill main.c sum.c bill.c wrap.c weight.a -Wl,--wrap=rate -o job; ./job
+         $CC -O0 main.c sum.c weight.a -Wl,-Map=maps/ -o job; ls maps",
+    );
+}
+
+#[test]
+fn symbols_that_only_a_script_or_assembly_uses() {
+    same_as_stock(
+        r#"echo '__attribute__((section(".rules.1"))) int one = 1; __attribute__((section(".rules.2"))) int two = 2;
+                 extern int first[], last[]; int how_many(void) { return last - first; }' > rules.c
+           echo 'SECTIONS { .rules : { first = .; KEEP(*(SORT(.rules.*))) last = .; } } INSERT AFTER .data;' > rules.ld
+           $CC -O2 -DFIRST=how_many main.c sum.c weight.c rules.c -Wl,-T,rules.ld -o job; ./job; tune ./job; ./job
+           echo 'int ticks = 7;' > ticks.c
+           echo 'int ask(void) { int it; __asm__(".ifdef NONE; xor %0, %0; .else; mov ticks(%%rip), %0; .endif" : "=r"(it)); return it; }' > ask.c
+           for flags in -O2 '-O2 -fno-integrated-as -Wa,--defsym,NONE=1'; do
+             $CC $flags -c ask.c; $CC -O2 -DFIRST=ask main.c sum.c weight.c ticks.c ask.o -o job; ./job; tune ./job; ./job
+           done"#,
+    );
+}
+
+#[test]
+fn a_library_in_a_folder_that_only_gnu_ld_knows() {
+    if command("unshare").args(["--map-root-user", "--mount", "true"]).finish().status != 0 {
+        return skip("no mount namespace can be made");
+    }
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; mkdir local; $CC -O2 -fPIC -shared weight.c -o local/libweight.so
+         unshare --map-root-user --mount sh -ec \"mount --bind local /usr/local/lib; $CC -O2 main.c sum.c -lweight -o job
+                                                  export LD_LIBRARY_PATH=/usr/local/lib; [ $CC = clang-22 ] || farside tune -o job -- ./job > log; ./job\"",
+    );
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Where lld and GNU ld, which the stock compiler uses, make different programs of one line.
 //!
 //! GNU ld takes from an archive only what is wanted by then, and lld goes back for what is wanted later. So they may take different
-//! members. The only sure way to tell is to ask both.
+//! members. They also differ in what they export, and in which libraries they keep. The only sure way to tell is to ask both.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -11,10 +11,11 @@ use std::process::Command;
 
 use anyhow::Result;
 use object::read::elf::ElfFile64;
-use object::{LittleEndian, Object, ObjectSection, ObjectSymbol};
+use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, RelocationTarget};
 
-use super::bundle::{Bundle, Part};
-use super::{input, lld, response};
+use super::bundle::Part;
+use super::line::{self, REPORTS, Word};
+use super::{Interface, always_needed, input, lld, response};
 use crate::toolchain;
 
 /// The options with which lld does as GNU ld does by default. They go first, so that the user's own win.
@@ -35,25 +36,97 @@ pub fn command(arguments: &[OsString], work: &Path) -> Result<Command> {
     Ok(ld)
 }
 
-/// Whether lld would make another program of `arguments`, which `bundle` holds, than GNU ld does.
-pub fn links_otherwise(arguments: &[OsString], bundle: &Bundle, work: &Path) -> bool {
-    let trial =
-        |line: Vec<OsString>| [line, vec!["-t".into(), "-t".into(), "-o".into(), work.join("trial").into()]].concat();
-    let take_others = || -> Result<bool> {
-        let trace = toolchain::capture(&mut command(&trial(line(arguments)), work)?)?;
-        let without_lto = arguments.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
-        // A thin archive's members are not listed as such, so they are sought among all files.
-        let is_listed =
-            |name: &String| trace.lines().any(|line| line.rsplit([')', '/']).next() == name.rsplit('/').next());
-        let is_taken = |part: &&Part| matches!(part, Part::Object { name, .. } if is_listed(name));
-        let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
-        Ok(taken.iter().copied().any(has_old_constructors)
-            || has_rival_namesakes(&taken)
-            || members(&trace) != members(&toolchain::capture(&mut lld(&trial(without_lto), work)?)?))
+/// What lld must be told besides `arguments` to look for libraries where GNU ld does, now and when the program runs.
+pub fn library_paths(arguments: &[OsString]) -> Vec<OsString> {
+    let words = line::parse(arguments);
+    let has = |names| line::values(&words, names).next().is_some();
+    let mut added = Vec::new();
+    if !has(&["nostdlib", "sysroot", "T", "script"]) {
+        let script = toolchain::capture(Command::new("ld").arg("--verbose")).unwrap_or_default();
+        let folders = script.split("SEARCH_DIR(\"").skip(1).filter_map(|rest| rest.split('"').next());
+        added.extend(folders.map(|folder| format!("-L{}", folder.trim_start_matches('=')).into()));
+    }
+    if let Some(path) = std::env::var_os("LD_RUN_PATH").filter(|path| !path.is_empty() && !has(&["rpath", "R"])) {
+        added.extend(["-rpath".into(), path]);
+    }
+    added
+}
+
+/// The arguments after which lld makes the program that GNU ld makes of `arguments`; or `None` if there are no such.
+pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> {
+    let words = line::parse(arguments);
+    let bundle = input::collect(&words);
+    let is_member = |part: &Part| matches!(part, Part::Object { archive: Some(_), is_lazy: true, .. });
+    let wrapped: Vec<_> = line::values(&words, &["wrap"]).collect();
+    let is_odd = |part: &Part| has_old_constructors(part) || uses_own(part, &wrapped);
+    if bundle.parts.iter().any(|part| !is_member(part) && is_odd(part)) {
+        return None;
+    }
+    // If either fails, it is the other that links.
+    let Ok((ours, theirs)) = trials(&words, work) else { return Some(Vec::new()) };
+
+    // A thin archive's members are not listed as such, so they are sought among all files.
+    let files: HashSet<_> = theirs.trace.lines().filter_map(|line| line.rsplit([')', '/']).next()).collect();
+    let is_taken = |part: &&Part| matches!(part, Part::Object { name, .. } if files.contains(name.as_str()));
+    let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
+    if taken.iter().copied().any(is_odd)
+        || has_rival_namesakes(&taken)
+        || members(&theirs.trace) != members(&ours.trace)
+    {
+        return None;
+    }
+    let (Some(stock), Some(own)) = (&theirs.interface, &ours.interface) else { return Some(Vec::new()) };
+
+    // GNU ld also serves the libraries that are loaded only for other libraries.
+    let exports = stock.exports_beyond(own).map(|name| format!("--export-dynamic-symbol={name}").into());
+    let mut added: Vec<OsString> = if stock.interpreter.is_some() { exports.collect() } else { Vec::new() };
+    // And under `--as-needed` it keeps those that only a library, or only dead code, refers to.
+    for name in stock.needed.iter().filter(|name| !own.needed.contains(name)) {
+        let has_soname =
+            |path: &&str| std::fs::read(path).is_ok_and(|file| input::soname(&file).as_ref() == Some(name));
+        let path = theirs.trace.lines().find(has_soname).or(name.contains('/').then_some(name));
+        added.extend(always_needed(path.map_or_else(|| format!("-l:{name}").into(), OsString::from)));
+    }
+    Some(added)
+}
+
+/// A link that is only looked at.
+struct Trial {
+    /// The files that it read.
+    trace: String,
+    /// A static program has none.
+    interface: Option<Interface>,
+}
+
+/// By lld, and by GNU ld. Both take the objects' machine code, and write none of the user's files.
+fn trials(words: &[Word], work: &Path) -> Result<(Trial, Trial)> {
+    let (output, mut arguments) = (work.join("trial"), Vec::<OsString>::new());
+    for word in words {
+        match word {
+            Word::Input(path) => arguments.push(path.into()),
+            Word::Option { name, .. } if REPORTS.contains(&name.as_str()) => {}
+            Word::Option { name, .. } if name == "dependency-file" || name == "fat-lto-objects" => {}
+            Word::Option { spelling, .. } => arguments.extend(spelling.iter().map(OsString::from)),
+        }
+    }
+    arguments.extend(["--strip-debug".into(), "-t".into(), "-t".into(), "-o".into(), output.clone().into()]);
+    let trial = |mut linker: Command| -> Result<Trial> {
+        let trace = toolchain::capture(&mut linker)?;
+        Ok(Trial { trace, interface: Interface::of(&std::fs::read(&output)?).ok() })
     };
-    let is_member = |part: &&Part| matches!(part, Part::Object { archive: Some(_), is_lazy: true, .. });
-    let (members, others): (Vec<_>, Vec<_>) = bundle.parts.iter().partition(is_member);
-    others.into_iter().any(has_old_constructors) || !members.is_empty() && take_others().unwrap_or(false)
+    let theirs = trial(command(&line(&arguments), work)?)?;
+    Ok((trial(lld(&arguments, work)?)?, theirs))
+}
+
+/// Whether an object refers to one of `symbols` that it defines itself. lld wraps such a reference, and GNU ld does not.
+fn uses_own(part: &Part, symbols: &[&str]) -> bool {
+    let Part::Object { contents, .. } = part else { return false };
+    let Ok(file) = ElfFile64::<LittleEndian>::parse(&contents[..]) else { return false };
+    let is_wrapped = |name| symbols.contains(&name);
+    let own = file.symbols().filter(|it| it.is_global() && !it.is_undefined() && it.name().is_ok_and(is_wrapped));
+    own.map(|symbol| RelocationTarget::Symbol(symbol.index())).any(|target| {
+        file.sections().flat_map(|section| section.relocations()).any(|(_, relocation)| relocation.target() == target)
+    })
 }
 
 /// Whether two members of one archive have one name, so that no trace tells them apart, and define one symbol differently.

@@ -163,7 +163,8 @@ fn elf_type(contents: &[u8]) -> Option<u16> {
     Some(FileHeader64::<LittleEndian>::parse(contents).ok()?.e_type(LittleEndian))
 }
 
-fn soname(library: &[u8]) -> Option<String> {
+/// A shared library's name for itself.
+pub fn soname(library: &[u8]) -> Option<String> {
     let endian = Endianness::Little;
     let sections = FileHeader64::<Endianness>::parse(library).ok()?.sections(endian, library).ok()?;
     let (entries, strings) = sections.dynamic(endian, library).ok()??;

@@ -2,7 +2,7 @@
 //!
 //! It is read from the file, not from the link line, as `cmake --install` and `patchelf` edit files after they are linked.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use farside_abi::RUNTIME_LIBRARY;
@@ -38,6 +38,8 @@ pub struct Interface {
     calls_vector_library: bool,
     /// Each in words, with its version, kind and visibility; and its bare name.
     exports: BTreeMap<String, String>,
+    /// The names of all that it defines for the loader, copies included.
+    symbols: BTreeSet<String>,
 }
 
 impl Interface {
@@ -86,6 +88,8 @@ impl Interface {
         }
 
         self.calls_vector_library = table.symbols().any(|symbol| symbol.name_bytes().is_ok_and(is_vector_function));
+        let defined = table.symbols().filter(|symbol| !symbol.is_undefined());
+        self.symbols = defined.map(|symbol| text(symbol.name_bytes().unwrap_or_default())).collect();
         let versions = file.elf_section_table().versions(LittleEndian, file.data())?.unwrap_or_default();
         // An executable's copy of a library's variable is the code generator's choice, and changes nothing.
         for symbol in table.symbols().filter(|symbol| is_export(symbol) && !copies.contains(&symbol.address())) {
@@ -99,6 +103,11 @@ impl Interface {
 
         self.structors = Structors::of(file, &pointers);
         Ok(())
+    }
+
+    /// The names that it exports, and `other` does not.
+    pub fn exports_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a String> {
+        self.symbols.difference(&other.symbols)
     }
 
     /// Leaves out the exports that are only [copies](super::member::copies).

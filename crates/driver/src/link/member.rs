@@ -2,7 +2,7 @@
 
 use farside_pass::Module;
 use object::read::elf::{ElfFile64, ElfSymbol64, SectionHeader};
-use object::{LittleEndian, Object, ObjectSymbol, elf};
+use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, elf};
 
 use crate::{seal, section};
 
@@ -62,6 +62,19 @@ pub fn copies(contents: &[u8]) -> Vec<String> {
             && section.is_some_and(|section| section.sh_flags(LittleEndian) & u64::from(elf::SHF_GROUP) != 0)
     };
     file.symbols().filter(is_copy).filter_map(|symbol| Some(symbol.name().ok()?.to_owned())).collect()
+}
+
+/// The symbols that the machine code defines for other files, each with whether the program has chosen its section.
+pub fn definitions(contents: &[u8]) -> Vec<(String, bool)> {
+    const USUAL: &[&str] = &["bss", "data", "lbss", "ldata", "lrodata", "ltext", "rodata", "tbss", "tdata", "text"];
+    let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return Vec::new() };
+    let describe = |symbol: ElfSymbol64<LittleEndian>| {
+        let section = symbol.section_index().and_then(|index| file.section_by_index(index).ok());
+        let kind =
+            section.and_then(|section| Some(section.name().ok()?.split('.').nth(1).unwrap_or_default().to_owned()));
+        Some((symbol.name().ok()?.to_owned(), kind.is_some_and(|kind| !USUAL.contains(&kind.as_str()))))
+    };
+    file.symbols().filter(|symbol| symbol.is_global() && !symbol.is_undefined()).filter_map(describe).collect()
 }
 
 /// Whether the machine code calls vector forms of `exp` and its like, as it does with `-fveclib`. They round otherwise than the

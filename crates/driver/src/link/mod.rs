@@ -60,31 +60,29 @@ pub fn main() -> Result<ExitCode> {
     let is_like_gnu = env::var_os(USER_LLD_VARIABLE).is_none();
     if is_like_gnu {
         users.splice(..0, gnu::DEFAULTS.map(OsString::from));
+        users.extend(gnu::library_paths(&users));
     }
+    let product = line::product(&line::parse(&users));
+    let runtime = if product == Product::Executable { runtime_arguments()? } else { Vec::new() };
+    // A library does not bring the runtime in. Its heap is the process's concern.
+    if product == Product::SharedLibrary {
+        let sync = work.path().join("farside_sync.o");
+        let text = LIBRARY_SYNC.replace("FAR_BASE", &farside_abi::FAR_BASE.to_string());
+        std::fs::write(&sync, Module::parse(text.as_bytes())?.into_object()?)?;
+        users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
+    }
+    let amendments = is_like_gnu.then(|| gnu::amendments(&[&runtime[..], &users].concat(), work.path()));
+    let first = FirstLink { is_like_gnu, prefers_gnu: amendments == Some(None), work: work.path() };
+    users.extend(amendments.flatten().unwrap_or_default());
+
     let words = line::parse(&users);
-    let first = FirstLink { is_like_gnu, work: work.path() };
-    let status = match line::product(&words) {
-        Product::Executable => {
-            let bundle = input::collect(&words);
-            let stored = bundle.to_bytes()?;
-            let (status, is_by_lld) = first.run(&[runtime_arguments()?, users].concat(), &bundle, Some(&stored))?;
-            if status.success() && is_by_lld {
-                // Whatever stops a link with hints, the program is there without them.
-                let _ = untuned::add_hints(bundle, &stored, &words);
-            }
-            status
-        }
-        // A library does not bring the runtime in. Its heap is the process's concern.
-        Product::SharedLibrary => {
-            let sync = work.path().join("farside_sync.o");
-            let text = LIBRARY_SYNC.replace("FAR_BASE", &farside_abi::FAR_BASE.to_string());
-            std::fs::write(&sync, Module::parse(text.as_bytes())?.into_object()?)?;
-            users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
-            let bundle = input::collect(&line::parse(&users));
-            first.run(&users, &bundle, Some(&bundle.to_bytes()?))?.0
-        }
-        Product::Other => first.run(&users, &input::collect(&words), None)?.0,
-    };
+    let bundle = input::collect(&words);
+    let stored = (product != Product::Other).then(|| bundle.to_bytes()).transpose()?;
+    let (status, is_by_lld) = first.run(&[runtime, users].concat(), stored.as_deref())?;
+    if let Some(stored) = stored.filter(|_| product == Product::Executable && status.success() && is_by_lld) {
+        // Whatever stops a link with hints, the program is there without them.
+        let _ = untuned::add_hints(bundle, &stored, &words);
+    }
     if status.success() {
         seal::close(line::output(&words), seal::IN_PROGRAM)?;
     }
@@ -112,13 +110,15 @@ fn copy_pipes(arguments: &mut [OsString], work: &Path) -> Result<()> {
 struct FirstLink<'a> {
     /// The stock compiler would have used GNU ld.
     is_like_gnu: bool,
+    /// lld would make another program.
+    prefers_gnu: bool,
     work: &'a Path,
 }
 
 impl FirstLink<'_> {
     /// Links with lld, and adds the bundle if it is `stored`. If lld fails or would make another program, GNU ld links, and what that
     /// makes cannot be tuned. Returns the status, and whether it is lld's.
-    fn run(&self, arguments: &[OsString], bundle: &Bundle, stored: Option<&[u8]>) -> Result<(ExitStatus, bool)> {
+    fn run(&self, arguments: &[OsString], stored: Option<&[u8]>) -> Result<(ExitStatus, bool)> {
         let by_lld = || {
             let carrier = stored.map(|stored| carrier(stored, self.work)).transpose()?;
             toolchain::run_in_our_place(&mut lld(&[arguments, carrier.as_slice()].concat(), self.work)?)
@@ -128,8 +128,7 @@ impl FirstLink<'_> {
             arguments.extend(stored.map(|_| carrier(Bundle::BY_GNU_LD, self.work)).transpose()?);
             toolchain::run_in_our_place(&mut gnu::command(&arguments, self.work)?)
         };
-        let prefers_gnu = self.is_like_gnu && gnu::links_otherwise(arguments, bundle, self.work);
-        let (output, is_by_lld) = match prefers_gnu.then(by_gnu) {
+        let (output, is_by_lld) = match self.prefers_gnu.then(by_gnu) {
             Some(Ok(output)) if output.status.success() => (output, false),
             _ => {
                 let output = by_lld()?;
@@ -169,13 +168,12 @@ fn runtime_arguments() -> Result<Vec<OsString>> {
 }
 
 fn runtime_library(folder: &Path) -> [OsString; 5] {
-    [
-        "--push-state".into(),
-        "-Bdynamic".into(),
-        "--no-as-needed".into(),
-        folder.join(farside_abi::RUNTIME_LIBRARY).into(),
-        "--pop-state".into(),
-    ]
+    always_needed(folder.join(farside_abi::RUNTIME_LIBRARY).into())
+}
+
+/// What links to a shared library, whatever options are in force, and whether or not anything refers to it.
+fn always_needed(library: OsString) -> [OsString; 5] {
+    ["--push-state".into(), "-Bdynamic".into(), "--no-as-needed".into(), library, "--pop-state".into()]
 }
 
 /// lld, with its arguments in a file in `work`: there may be more than a command line holds.

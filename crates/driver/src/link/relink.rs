@@ -274,6 +274,7 @@ impl Relink {
         // With no passes to speak of, what lld saves after "optimising" is what it imported; then it stops.
         let stop_early = ["--lto-O3", "--lto-newpm-passes=globaldce", "--save-temps=opt", "--lto-emit-llvm"];
         arguments.extend(stop_early.map(OsString::from));
+        arguments.extend(self.used_unseen()?.iter().map(|name| format!("--undefined={name}").into()));
         arguments.push(format!("--mllvm=-import-instr-limit={import_instructions}").into());
         arguments.extend(["-o".into(), self.folder().join(MERGED).into()]);
         toolchain::capture(&mut lld(&arguments, self.folder())?)?;
@@ -311,6 +312,26 @@ impl Relink {
             Ok((module.to_bitcode(), ()))
         };
         Ok(in_parallel(&units, guard)?.0)
+    }
+
+    /// The symbols that ThinLTO might take for dead or private, although assembly names them, or they are found by their section.
+    fn used_unseen(&self) -> Result<Vec<String>> {
+        let look = |input: &Input| {
+            let module =
+                input.bitcode.iter().map(|path| Ok(Module::parse(&fs::read(path)?)?)).collect::<Result<Vec<_>>>()?;
+            let words: HashSet<_> = module.iter().flat_map(Module::assembly_words).collect();
+            Ok((member::definitions(&fs::read(self.folder().join(&input.name))?), words))
+        };
+        let found: Vec<_> = self.inputs.par_iter().filter(|input| !input.is_lazy).map(look).collect::<Result<_>>()?;
+        let words: HashSet<_> = found.iter().flat_map(|(_, words)| words).collect();
+        // A script can gather any section.
+        let has_script = line::values(&line::parse(&self.rest), &["script"]).next().is_some();
+        let defined = found.iter().flat_map(|(definitions, _)| definitions);
+        let used = defined.filter(|(name, is_placed)| has_script || *is_placed || words.contains(name));
+        Ok(used
+            .map(|(name, _)| name.clone())
+            .filter(|name| !self.copies.contains(name) || words.contains(name))
+            .collect())
     }
 
     /// The second half. `objects` are what became of the modules, any number for each; `sections` are carried along, unloaded.

@@ -29,9 +29,14 @@ impl Unit {
 
     /// Whether any of its assembly, in a function or outside, has the assembler read a file.
     pub fn assembly_reads_files(self) -> bool {
-        let inline = self.definitions().into_iter().flat_map(Function::instructions).filter_map(|call| call.assembly());
-        let mut texts = inline.chain([self.assembly()]).map(|text| text.to_lowercase());
+        let mut texts = self.all_assembly().map(|text| text.to_lowercase());
         texts.any(|text| text.contains(".incbin") || text.contains(".include"))
+    }
+
+    /// Each piece of its assembly, in a function or outside.
+    pub fn all_assembly(self) -> impl Iterator<Item = String> {
+        let inline = self.definitions().into_iter().flat_map(Function::instructions).filter_map(|call| call.assembly());
+        inline.chain([self.assembly()])
     }
 }
 
