@@ -67,6 +67,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Rival members of one name made another program](bugs/rivals-with-one-member-name.md)
 - [A preloaded `operator new` was trusted in a program without PIE](bugs/preloaded-new-is-trusted-without-pie.md)
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
+- [A table that is computed from constants differed in a last bit](bugs/tables-differ-under-other-flags.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
 - [A library that gained an `operator new` after the tuning was trusted](bugs/library-that-gains-a-new-after-tuning-is-trusted.md)
 - [A library that gained only `operator new[]` was trusted](bugs/library-that-gains-an-array-new-is-trusted.md)
@@ -296,5 +297,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`farside status` said that data had one copy while a lender was drained in good order](bugs/status-sees-one-copy-during-an-orderly-restart.md)
 - [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md) \*
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)
-- [A table that is computed from constants can differ in a last bit](bugs/tables-differ-under-other-flags.md) (open)
 - [Outside a job, a filter that kills at `prlimit64` ends a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) (open)

@@ -1,6 +1,6 @@
 # A table from a file of another level came out otherwise
 
-**Status:** mended.
+**Status:** mended, and [since then in another way](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](settled-multiply-add-differs-from-stock.md) for computed tables.
 - **How it showed:** a table of an `-O3` file differed when an `-O2` file used it.

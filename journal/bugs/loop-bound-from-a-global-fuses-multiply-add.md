@@ -1,6 +1,6 @@
 # A table whose length only the link knows was computed fused
 
-**Status:** mended.
+**Status:** mended, and [since then in another way](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](multiply-add-of-globals-is-folded-fused.md) for globals.
 - **How it showed:** a count was 2,062,500 for 1,968,750, untuned.

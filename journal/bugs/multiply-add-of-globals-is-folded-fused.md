@@ -1,6 +1,6 @@
 # `a * b + c` over globals that are never written was fused
 
-**Status:** mended.
+**Status:** mended, and [since then in another way](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](settled-multiply-add-differs-from-stock.md) for computed tables.
 - **How it showed:** a count was 1,571,431 for 1,428,574, untuned.

@@ -1,11 +1,11 @@
 # A table that the compiler had computed came out otherwise
 
-**Status:** mended [in part](tables-differ-under-other-flags.md).
+**Status:** mended, and [since then in another way](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](inlining-across-files-fuses-multiply-add.md) that had caused it.
 - **How it showed:** `-1 + i * 0.1` over 32 entries gave 0 where the stock build has 5.55e-17, and so another count.
 - **Cause:** the stock compiler unrolls that loop after it has saved the bitcode, and then computes it fused.
-- **Fix:** [a trial compilation](../../crates/pass/src/settle/arithmetic.rs) at the file's own level shows whether that happened. Such calls are left open.
+- **Fix:** a trial compilation at the file's own level shows whether that happened. Such calls are left open.
 - **Test:** `a_table_that_the_compiler_computes_is_the_stock_builds` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** functions with such calls are optimised once more at a second link.
 - **Attempts to break it:** a tester's notes: twelve tables under eleven sets of flags, and eight pairs of levels. It broke three ways: globals that are never written are

@@ -1,6 +1,6 @@
 # A computed table beside other arithmetic differed from the stock build's
 
-**Status:** mended, for functions with up to eight such blocks.
+**Status:** mended, and [since then in another way](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](table-from-constant-records-differs.md) that had caused it.
 - **How it showed:** a last bit differed, untuned.

@@ -1,6 +1,6 @@
 # A table from constant records differed from the stock build's
 
-**Status:** mended.
+**Status:** mended, and [since then in another way](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](multiply-add-of-globals-is-folded-fused.md) for globals, which had caused it.
 - **How it showed:** a last bit differed, untuned.

@@ -1,8 +1,16 @@
-# A table that is computed from constants can differ in a last bit
+# A table that is computed from constants differed in a last bit
 
-**Status:** mended for untuned programs, which keep their machine code if they have such a loop, and so get no hints. Open for tuned ones.
+**Status:** mended, for builds without `-flto`; but [not in coroutines](../../tests/bugs/table-in-a-coroutine-differs/run), whose first machine code already differs.
 
 - **Found by:** a tester of [the fix](settled-multiply-add-differs-from-stock.md) for computed tables.
-- **How it showed:** under `-fno-vectorize` or `-O1 -funroll-loops`, `-1 + i * .1` gave another last bit than the stock build. So does a table of which the stock compiler computes only the last few entries, at plain `-O2`; of 300 generated tables, about 4% differed. So can a table in a coroutine, or in a function with over eight blocks of such arithmetic.
-- **Cause:** the [trial compilation](settled-multiply-add-differs-from-stock.md) knows only plain `-O2` and `-O3`. Keeping such a file's machine code would be exact, but none of its loops could then be tuned. That is left to try.
-- **Test:** `tests/bugs/tables-differ-under-other-flags`, expected to fail; and `an_untuned_program_keeps_its_tables_under_any_flags` in `tests/e2e/tests/relinking.rs`, seen to fail without the fix.
+- **How it showed:** under `-fno-vectorize` or `-O1 -funroll-loops`, `-1 + i * .1` gave another last bit than the stock build once tuned. So did a table of which the stock
+  compiler computes only the last few entries, at plain `-O2`: about 4% of generated tables.
+- **Cause:** a trial compilation guessed the stock passes, and gave one verdict for all rounds of a loop. The calls that it left open were then folded, or not, by ours.
+- **Fix:** the trial is gone, and with it the rules that five earlier pages added to it. No call is left open. `farside-cc` records the flags that choose passes, and
+  [clang's own remaining passes](../../crates/pass/src/settle/folded.rs) are run again on each file, with and without folding. A function that differs between the two
+  is tuned from the stock compiler's optimised IR. A file with such arithmetic that was built with `-mllvm` or a plugin keeps its machine code, and `explain` says so.
+- **Test:** `tables_that_the_compiler_computes_in_part…` in `tests/e2e/tests/relinking.rs`, and the tables of the differential fuzzer; both seen to fail without the fix.
+- **Cost:** a second link runs the last third of the optimiser two or three times over functions with such arithmetic. A `main` with a folded table and three far loops was
+  still served by its sections, with under 0.3% of its bytes fetched by faults; but it took 1.4 times as long at `-O2`, and 2.2 times at `-O3 -march=native`, as its
+  loops were unrolled already. No function of the C and C++ jobs in `bench/` is affected.
+- **Attempts to break it:** none yet by anyone but its author: 6,750 generated tables under 15 sets of flags matched the stock build, untuned and tuned.

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::link::{INTEL_FLAG, O3_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, response};
+use crate::link::{INTEL_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, passes, response};
 use crate::{seal, toolchain};
 
 const BITCODE_FLAGS: &[&str] = &["-flto=thin", "-ffat-lto-objects"];
@@ -68,9 +68,9 @@ pub fn main() -> Result<ExitCode> {
     {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
-    let level = expanded.iter().rfind(|argument| argument.as_bytes().starts_with(b"-O"));
-    let is_o3 = level.is_some_and(|level| ["-O3", "-O4", "-Ofast"].iter().any(|name| level == name));
-    let line = [seal::OPEN, if is_intel { INTEL_FLAG } else { "" }, if is_o3 { O3_FLAG } else { "" }].join(" ");
+    let line = [&[seal::OPEN], is_intel.then_some(INTEL_FLAG).as_slice(), &passes::flags_to_record(&expanded)]
+        .concat()
+        .join(" ");
     let is_recorded = has("-frecord-command-line") || has("-frecord-gcc-switches");
     let line = if is_recorded { format!("{} {line}", expanded.join(" ".as_ref()).display()) } else { line };
     let record = ["-Xclang", "-record-command-line", "-Xclang", &line];

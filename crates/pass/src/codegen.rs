@@ -74,9 +74,10 @@ impl Module {
         self.run_pipeline("default<O3>", true)
     }
 
-    /// The same at `-O2`.
-    pub fn optimise_less(&self) -> Result<(), LlvmError> {
-        self.run_pipeline("default<O2>", true)
+    /// From now on, new values get no names, as in clang.
+    pub(crate) fn discard_names(&self) {
+        // SAFETY: the context is live.
+        unsafe { LLVMContextSetDiscardValueNames(self.context(), 1) };
     }
 
     fn run_pipeline(&self, pipeline: &str, widen_loops: bool) -> Result<(), LlvmError> {

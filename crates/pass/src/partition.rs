@@ -81,8 +81,7 @@ impl Partition<'_> {
         own.sort_by_key(|&(_, size)| Reverse(size));
         let offset = usize::from(self.first.is_some());
         for (function, size) in own {
-            let needs_variables = has_labels_in_data(function) || crate::settle::is_computed(function);
-            let is_first = needs_variables || self.first.is_some_and(|first| first(&function.name()));
+            let is_first = has_labels_in_data(function) || self.first.is_some_and(|first| first(&function.name()));
             let least = (0..self.shares).min_by_key(|&share| sizes[share]).unwrap_or(0);
             let part = if is_first { 0 } else { least + offset };
             if let Some(share) = part.checked_sub(offset) {

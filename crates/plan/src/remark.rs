@@ -116,6 +116,11 @@ pub enum Obstacle {
         /// The name of its file.
         object: String,
     },
+    /// A whole object keeps its machine code, as options such as `-mllvm` may have decided the last bits of its arithmetic.
+    UnrepeatablePasses {
+        /// The name of its file.
+        object: String,
+    },
     /// The whole function is left as it was, as its rewrite was not valid code.
     InvalidRewrite {
         /// Its symbol.

@@ -361,6 +361,15 @@ fn an_untuned_program_keeps_its_tables_under_any_flags() {
 }
 
 #[test]
+fn tables_that_the_compiler_computes_in_part_or_only_under_some_flags() {
+    same_as_stock(
+        "for flags in -O2 '-O2 -fno-vectorize' '-O1 -funroll-loops' '-O3 -fno-math-errno' '-O2 -mllvm -unroll-threshold=900'; do
+           $CC $flags -DFIRST=tables main.c sum.c weight.c tables.c -lm -o job; ./job; tune ./job; ./job
+         done",
+    );
+}
+
+#[test]
 fn a_table_that_the_compiler_computes_is_the_stock_builds() {
     same_as_stock(
         "echo '#include <math.h>

@@ -1,6 +1,7 @@
 //! One object of a link: its machine code, its bitcode, and which of the two a second link may use.
 
 use farside_pass::Module;
+use farside_plan::Obstacle;
 use object::read::elf::{ElfFile64, ElfSymbol64, SectionHeader};
 use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, elf};
 
@@ -18,14 +19,15 @@ const VECTOR_FUNCTION_PREFIX: &[u8] = b"_ZGV";
 /// Bitcode does not say that its assembly is in this syntax, so `farside-cc` records the flag beside the object's seal.
 pub const INTEL_FLAG: &str = "-masm=intel";
 
-/// Nor does it say how hard it was optimised afterwards.
-pub const O3_FLAG: &str = "-O3";
+/// The flags that `farside-cc` has recorded in an object.
+pub fn recorded_flags(contents: &[u8]) -> Vec<String> {
+    let line = String::from_utf8_lossy(section::find(contents, seal::IN_OBJECT).unwrap_or_default());
+    let ours = line.rsplit_once(seal::PREFIX).and_then(|(_, rest)| rest.split('\0').next());
+    ours.unwrap_or_default().split_whitespace().skip(1).map(str::to_owned).collect()
+}
 
-/// Whether `farside-cc` has recorded `flag` in an object.
-pub fn was_built_with(contents: &[u8], flag: &str) -> bool {
-    let line = section::find(contents, seal::IN_OBJECT).unwrap_or_default();
-    let ours = memchr::memmem::rfind(line, seal::PREFIX.as_bytes()).map_or(line, |start| &line[start..]);
-    memchr::memmem::find(ours, flag.as_bytes()).is_some()
+fn was_built_with(contents: &[u8], flag: &str) -> bool {
+    recorded_flags(contents).iter().any(|recorded| recorded == flag)
 }
 
 /// Whether `contents` is a bitcode file.
@@ -77,19 +79,39 @@ pub fn definitions(contents: &[u8]) -> Vec<(String, bool)> {
     file.symbols().filter(|symbol| symbol.is_global() && !symbol.is_undefined()).filter_map(describe).collect()
 }
 
+/// Why the fat object `name` must keep its machine code, if it must.
+pub fn obstacle(name: &str, contents: &[u8]) -> Option<Obstacle> {
+    let object = name.to_owned();
+    if calls_vector_library(contents) {
+        Some(Obstacle::VectorLibrary { object })
+    } else if seal::is_broken(contents, seal::IN_OBJECT) {
+        Some(Obstacle::Edited { object })
+    } else if has_fragile_assembly(contents) {
+        Some(Obstacle::Assembly { object })
+    } else {
+        has_unrepeatable_arithmetic(contents).then_some(Obstacle::UnrepeatablePasses { object })
+    }
+}
+
 /// Whether the machine code calls vector forms of `exp` and its like, as it does with `-fveclib`. They round otherwise than the
 /// plain forms, and the bitcode does not say which calls were to use them.
-pub fn calls_vector_library(contents: &[u8]) -> bool {
+fn calls_vector_library(contents: &[u8]) -> bool {
     let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return false };
     file.symbols().any(|symbol| symbol.is_undefined() && symbol.name_bytes().is_ok_and(is_vector_function))
 }
 
 /// Whether an object's bitcode has assembly that could come out otherwise in another compilation: it reads files, or it stands
 /// outside any function and is in Intel's syntax.
-pub fn has_fragile_assembly(contents: &[u8]) -> bool {
+fn has_fragile_assembly(contents: &[u8]) -> bool {
     let Some(module) = bitcode(contents).and_then(|bitcode| Module::parse(bitcode).ok()) else { return false };
     let is_intel = was_built_with(contents, INTEL_FLAG);
     module.assembly_reads_files() || (is_intel && !module.assembly_only_declares())
+}
+
+/// Whether the compiler may have computed some of an object's arithmetic itself, by passes that cannot be run again.
+fn has_unrepeatable_arithmetic(contents: &[u8]) -> bool {
+    let bitcode = bitcode(contents).filter(|_| was_built_with(contents, super::passes::UNREPEATABLE_FLAG));
+    bitcode.and_then(|bitcode| Module::parse(bitcode).ok()).is_some_and(|module| farside_pass::has_open_calls(&module))
 }
 
 /// Machine code for bitcode whose assembly reads files, which may be others by the time that it is tuned.

@@ -23,8 +23,9 @@ use tempfile::TempDir;
 use super::bundle::{Bundle, Part};
 use super::interface::Interface;
 use super::line::{self, Word};
+use super::passes::Passes;
 use super::structors::Structors;
-use super::unit::{Unit, in_parallel};
+use super::unit::{Unit, in_parallel, pool};
 use super::{SEAL, USUAL_HOMES, lld, member, runtime_library};
 use crate::{seal, section, toolchain};
 
@@ -49,7 +50,8 @@ struct Input {
     is_lazy: bool,
     /// The first link compiled it, and so put its code after all other objects.
     was_bitcode: bool,
-    was_o3: bool,
+    /// The recorded flags of its compilation.
+    flags: Vec<String>,
     /// ThinLTO is shown only its machine code, so its bitcode neither lends functions nor borrows any.
     stands_alone: bool,
 }
@@ -86,6 +88,7 @@ impl Relink {
             whole_line.extend(relink.unpack_part(index + 1, part, bundle.opens_rust_library, libraries)?);
         }
         relink.put_in_order(whole_line.clone())?;
+        relink.restore_folded_calls()?;
         relink.keep_arithmetic_apart(&users_libraries)?;
         relink.first_line = whole_line;
 
@@ -152,23 +155,17 @@ impl Relink {
                 let bitcode = match member::bitcode(&contents).or_else(of_rust) {
                     None => None,
                     Some(_) if was_bitcode => Some(path.clone()),
-                    Some(_) if member::calls_vector_library(&contents) => {
-                        self.kept_as_built.push((given.clone(), Obstacle::VectorLibrary { object: given }));
-                        None
-                    }
-                    Some(_) if seal::is_broken(&contents, seal::IN_OBJECT) => {
-                        self.kept_as_built.push((given.clone(), Obstacle::Edited { object: given }));
-                        None
-                    }
-                    Some(_) if member::has_fragile_assembly(&contents) => {
-                        self.kept_as_built.push((given.clone(), Obstacle::Assembly { object: given }));
-                        None
-                    }
-                    Some(bitcode) => Some(self.write(&format!("{name}.thin"), bitcode)?),
+                    Some(bitcode) => match member::obstacle(&given, &contents) {
+                        Some(obstacle) => {
+                            self.kept_as_built.push((given, obstacle));
+                            None
+                        }
+                        None => Some(self.write(&format!("{name}.thin"), bitcode)?),
+                    },
                 };
-                let was_o3 = member::was_built_with(&contents, member::O3_FLAG);
+                let flags = member::recorded_flags(&contents);
                 let stands_alone = member::has_indirect_function(&contents);
-                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, was_o3, stands_alone });
+                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, flags, stands_alone });
                 return Ok(object_arguments(path, is_lazy));
             }
             Part::File { prefix, contents } => {
@@ -228,6 +225,19 @@ impl Relink {
         let spare = |input: Input| Input { bitcode: input.bitcode.filter(|_| !input.stands_alone), ..input };
         self.inputs.extend(unused.into_iter().flatten().map(spare));
         Ok(())
+    }
+
+    /// The objects that were linked as machine code and will be compiled again, and their bitcode. What the first link compiled, it has
+    /// also inlined between files.
+    fn fat_objects(&self) -> impl Iterator<Item = (&Input, &PathBuf)> {
+        let had_code = self.inputs.iter().filter(|input| !input.was_bitcode && !input.is_lazy);
+        had_code.filter_map(|input| Some((input, input.bitcode.as_ref()?)))
+    }
+
+    fn restore_folded_calls(&self) -> Result<()> {
+        let (passes, objects) = (Passes::default(), self.fat_objects().collect::<Vec<_>>());
+        let restore = |(input, bitcode): (&Input, &PathBuf)| passes.restore_folded_calls(bitcode, &input.flags);
+        pool()?.install(|| objects.into_par_iter().try_for_each(restore))
     }
 
     /// Lets those objects stand alone whose arithmetic is right only while the compiler sees no further than their file.
@@ -290,20 +300,10 @@ impl Relink {
             module.keep_copies();
             units.push(Unit { name: input.name.clone(), contents: module.to_bitcode() });
         }
-        // What the first link compiled, it has also inlined between files.
-        let had_code = self.inputs.par_iter().filter(|input| !input.was_bitcode && !input.is_lazy);
-        let computed = had_code.filter_map(|input| Some((input, input.bitcode.as_ref()?))).map(|(input, bitcode)| {
-            Ok((&input.name, farside_pass::computed_calls(Module::parse(&fs::read(bitcode)?)?, input.was_o3)?))
-        });
-        let computed: HashMap<_, _> = computed.collect::<Result<_>>()?;
-        let anywhere: HashSet<_> = computed.values().flatten().collect();
+        let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
-            let is_settled = computed.get(&unit.name).is_some_and(|own| {
-                farside_pass::settle(&module, &|call, is_imported| {
-                    own.contains(call) || is_imported && anywhere.contains(call)
-                })
-            });
+            let is_settled = had_code.contains(&unit.name) && farside_pass::settle(&module);
             if !self.first.replaceable.is_empty() {
                 module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
             } else if !is_settled {

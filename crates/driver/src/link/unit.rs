@@ -23,6 +23,11 @@ impl Unit {
     }
 }
 
+/// Threads on which LLVM can work.
+pub fn pool() -> Result<rayon::ThreadPool> {
+    Ok(rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build()?)
+}
+
 /// Gives each unit new contents, and gathers what else `work` returns. Both are in the order of `units`.
 pub fn in_parallel<T: Send>(
     units: &[Unit],
@@ -35,8 +40,7 @@ pub fn in_parallel<T: Send>(
         let (contents, result) = work(unit).with_context(|| format!("in the module {}", unit.name))?;
         Ok((index, (Unit { name: unit.name.clone(), contents }, result)))
     };
-    let pool = rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build()?;
-    let mut done = pool.install(|| queue.into_iter().par_bridge().map(work_on).collect::<Result<Vec<_>>>())?;
+    let mut done = pool()?.install(|| queue.into_iter().par_bridge().map(work_on).collect::<Result<Vec<_>>>())?;
     done.sort_by_key(|&(index, _)| index);
     Ok(done.into_iter().map(|(_, pair)| pair).unzip())
 }

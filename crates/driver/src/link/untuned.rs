@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use farside_pass::Module;
 
 use super::line::{self, REPORTS, Word};
-use super::{Bundle, Interface, Part, Relink, in_parallel, member, replace};
+use super::{Bundle, Interface, Relink, in_parallel, replace};
 
 /// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
 pub const ORDINARY_IMPORT_INSTRUCTIONS: usize = 100;
@@ -16,9 +16,6 @@ pub const ORDINARY_IMPORT_INSTRUCTIONS: usize = 100;
 pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     let is_for_debugging = line::values(words, &["plugin-opt"]).any(|option| option == "O0" || option == "O1");
     if is_for_debugging || line::values(words, REPORTS).next().is_some() || bundle.is_large() {
-        return Ok(());
-    }
-    if bundle.parts.iter().any(may_hold_computed_table) {
         return Ok(());
     }
     let output = line::output(words);
@@ -50,13 +47,4 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
         Ok((module.into_object()?, ()))
     })?;
     Ok(replace(output, &relink.link(&objects, &[(Bundle::SECTION, stored)])?)?)
-}
-
-/// Only its machine code is sure to have such a table's last bits.
-fn may_hold_computed_table(part: &Part) -> bool {
-    let Part::Object { contents, .. } = part else { return false };
-    let bitcode = member::bitcode(contents).filter(|_| !member::is_bitcode(contents));
-    bitcode
-        .and_then(|bitcode| Module::parse(bitcode).ok())
-        .is_some_and(|module| farside_pass::may_have_computed(&module))
 }

@@ -185,6 +185,16 @@ impl Builder {
         Value(ffi!(LLVMBuildInsertValue(self.0, aggregate.0, value.0, member, UNNAMED)))
     }
 
+    /// One lane of a vector.
+    pub fn lane(&self, vector: Value, lane: u32) -> Value {
+        Value(ffi!(LLVMBuildExtractElement(self.0, vector.0, self.unit().i32(lane).0, UNNAMED)))
+    }
+
+    /// The vector with one lane replaced.
+    pub fn with_lane(&self, vector: Value, lane: u32, value: Value) -> Value {
+        Value(ffi!(LLVMBuildInsertElement(self.0, vector.0, value.0, self.unit().i32(lane).0, UNNAMED)))
+    }
+
     /// A phi with no edges yet.
     pub fn phi(&self, ty: Type) -> Value {
         Value(ffi!(LLVMBuildPhi(self.0, ty.0, UNNAMED)))

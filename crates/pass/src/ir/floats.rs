@@ -1,11 +1,11 @@
 //! What lets LLVM change the results of floating-point arithmetic.
 
-use super::{Value, text};
+use super::{Function, Value, text};
 use llvm_sys::{
     LLVMFastMathAllowContract, LLVMFastMathAllowReassoc, LLVMFastMathAllowReciprocal, LLVMFastMathApproxFunc,
     LLVMFastMathNoInfs, LLVMFastMathNoNaNs, LLVMFastMathNoSignedZeros,
 };
-use llvm_sys::{core::*, prelude::LLVMValueRef};
+use llvm_sys::{core::*, debuginfo::*, prelude::LLVMValueRef};
 
 unsafe extern "C" {
     /// `llvm::Instruction::copyFastMathFlags`. The C API's setter can only add flags.
@@ -13,7 +13,36 @@ unsafe extern "C" {
     fn replace_fast_math_flags(instruction: LLVMValueRef, flags: u32);
 }
 
+impl Function {
+    /// Declares an intrinsic of floating-point arithmetic for so many lanes; one lane is the plain number. None for other functions.
+    pub fn vector_form(self, lanes: u32) -> Option<Function> {
+        let parameters = self.is_intrinsic().then(|| self.parameters())?;
+        let (first, last) = (parameters.first()?.ty(), parameters.last()?.ty());
+        let number = first.element().unwrap_or(first);
+        let mut types = vec![if lanes == 1 { number } else { number.vector(lanes) }.0];
+        // The exponent of `powi` is in its name too.
+        types.extend(last.int_bits().map(|_| last.0));
+        let id = ffi!(LLVMGetIntrinsicID(self.0));
+        Some(Function(ffi!(LLVMGetIntrinsicDeclaration(self.unit().0, id, types.as_mut_ptr(), types.len()))))
+    }
+}
+
 impl Value {
+    /// Forbids LLVM to unroll the loop whose back edge this is, unless the edge has hints already.
+    pub fn forbid_unrolling(self) {
+        if self.has_metadata("llvm.loop") {
+            return;
+        }
+        let (context, hint) = (self.context(), "llvm.loop.unroll.disable");
+        let node = |parts: &mut [_]| ffi!(LLVMMDNodeInContext2(context, parts.as_mut_ptr(), parts.len()));
+        // A loop's hints begin with a reference to themselves.
+        let itself = ffi!(LLVMTemporaryMDNode(context, std::ptr::null_mut(), 0));
+        let hints =
+            node(&mut [itself, node(&mut [ffi!(LLVMMDStringInContext2(context, hint.as_ptr().cast(), hint.len()))])]);
+        ffi!(LLVMSetMetadata(self.0, self.metadata_kind("llvm.loop"), LLVMMetadataAsValue(context, hints)));
+        ffi!(LLVMMetadataReplaceAllUsesWith(itself, hints));
+    }
+
     fn fast_math_flags(self) -> u32 {
         let has_flags = self.is_instruction() && ffi!(LLVMCanValueUseFastMathFlags(self.0)) != 0;
         if has_flags { ffi!(LLVMGetFastMathFlags(self.0)) } else { 0 }

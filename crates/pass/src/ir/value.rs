@@ -54,11 +54,6 @@ impl Value {
         self.is(LLVMIsAGlobalValue)
     }
 
-    /// Whether this is a global variable that is never written.
-    pub fn is_constant_variable(self) -> bool {
-        !ffi!(LLVMIsAGlobalVariable(self.0)).is_null() && ffi!(LLVMIsGlobalConstant(self.0)) != 0
-    }
-
     /// Whether this is `undef` or `poison`.
     pub fn is_undefined(self) -> bool {
         self.is(LLVMIsAUndefValue)

@@ -6,11 +6,12 @@
 //! and taken to have succeeded. A second link inlines more than the stock build, so all are settled before it begins.
 
 mod arithmetic;
+mod folded;
 
 use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
-pub use arithmetic::{computed as computed_calls, is_computed, may_have_computed};
+pub use folded::{has_open_calls, with_folded_calls};
 
 /// The C library's functions that a full cluster makes fail.
 const ALLOCATORS: &[&str] =
@@ -19,10 +20,10 @@ const ALLOCATORS: &[&str] =
 /// The function that every module of C++ names if it catches exceptions, or cleans up after them.
 const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 
-/// Settles those choices, and returns whether there were any. `is_computed` is given a call and whether its function is
-/// imported, and says whether it is among the [`computed_calls`] of its file.
-pub fn settle(module: &Module, is_computed: &dyn Fn(&arithmetic::Call, bool) -> bool) -> bool {
-    arithmetic::settle(module, is_computed) | settle_allocations(module) | let_exceptions_through(module)
+/// Settles those choices, and returns whether there were any. What the first compilation computed itself must be
+/// [in the module](with_folded_calls) already.
+pub fn settle(module: &Module) -> bool {
+    arithmetic::settle(module.unit()) | settle_allocations(module) | let_exceptions_through(module)
 }
 
 /// Whether any of a module's arithmetic may assume that no number is infinite or NaN, or that zero has no sign. Inlined beside

@@ -35,9 +35,10 @@ fn left_as_built(report: &Report) -> String {
     let paragraph = |remark: &Remark| {
         let Outcome::LeftAlone { obstacle, .. } = &remark.outcome else { return None };
         let what = match obstacle {
-            Obstacle::VectorLibrary { object } | Obstacle::Assembly { object } | Obstacle::Edited { object } => {
-                object.clone()
-            }
+            Obstacle::VectorLibrary { object }
+            | Obstacle::Assembly { object }
+            | Obstacle::Edited { object }
+            | Obstacle::UnrepeatablePasses { object } => object.clone(),
             Obstacle::InvalidRewrite { function } | Obstacle::TooMuchWork { function } => {
                 format!("`{}` at {}", demangle(function), remark.location)
             }
@@ -287,6 +288,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::Edited { .. } => (
             "it was edited after it was compiled, and compiling it again would undo that",
             "Move its loops to a file that is linked as it was compiled.",
+        ),
+        Obstacle::UnrepeatablePasses { .. } => (
+            "options such as -mllvm steered its compilation, and another could change the last bits of its arithmetic",
+            "Build it without those, or move its floating-point arithmetic to a file of its own.",
         ),
         Obstacle::InvalidRewrite { .. } => (
             "Farside could not rewrite it correctly",

@@ -1,0 +1,72 @@
+//! The passes that clang ran on a file after it had saved the bitcode.
+//!
+//! Bitcode does not say which they were. So `farside-cc` records the flags that choose them, and clang is asked again.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::path::Path;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result};
+use farside_pass::Module;
+
+use crate::toolchain;
+
+/// Recorded in place of flags that steer LLVM in ways which a list of passes does not show.
+pub const UNREPEATABLE_FLAG: &str = "-mllvm";
+
+/// What the names of the flags contain that switch passes on and off.
+const SWITCHES: &[&str] = &["vectorize", "unroll", "loop-", "-matrix"];
+/// How the flags start that cannot be repeated.
+const STEER: &[&str] = &["-mllvm", "-fpass-plugin", "-fprofile-sample-use", "-fauto-profile", "--config"];
+
+/// Those of a compilation's `arguments` that are to be recorded.
+pub fn flags_to_record(arguments: &[OsString]) -> Vec<&str> {
+    let (mut flags, mut before) = (vec!["-O0"], "");
+    for flag in arguments.iter().map(|argument| argument.to_str().unwrap_or_default()) {
+        let is_switch = SWITCHES.iter().any(|word| flag.contains(word)) && !flag.contains(['/', ' ', '=']);
+        let is_level = flag.starts_with("-O") || flag.starts_with("--optimize");
+        if STEER.iter().any(|start| flag.starts_with(start)) || before == "-Xclang" && (is_switch || is_level) {
+            flags.push(UNREPEATABLE_FLAG);
+        } else if (is_level || is_switch && flag.starts_with("-f")) && !before.starts_with("-X") {
+            flags.push(flag);
+        }
+        before = flag;
+    }
+    flags
+}
+
+/// The lists of passes that clang has given so far, by their flags.
+#[derive(Default)]
+pub struct Passes(Mutex<HashMap<Vec<String>, String>>);
+
+impl Passes {
+    /// Puts into the file `bitcode` whatever arithmetic the compiler did after saving it, under the recorded `flags`.
+    pub fn restore_folded_calls(&self, bitcode: &Path, flags: &[String]) -> Result<()> {
+        let contents = std::fs::read(bitcode)?;
+        if !farside_pass::has_open_calls(&Module::parse(&contents)?) {
+            return Ok(());
+        }
+        let Some(folded) = farside_pass::with_folded_calls(&contents, &self.under(flags)?)? else { return Ok(()) };
+        // Only clang can add the summary that ThinLTO needs.
+        let plain = bitcode.with_added_extension("folded");
+        std::fs::write(&plain, folded)?;
+        let mut clang = toolchain::llvm_tool("clang");
+        clang.args(["-c", "-flto=thin", "-O0", "-xir"]).arg(plain);
+        toolchain::capture(clang.arg("-o").arg(bitcode)).map(drop)
+    }
+
+    fn under(&self, flags: &[String]) -> Result<String> {
+        let mut known = self.0.lock().expect("nothing panics");
+        if !known.contains_key(flags) {
+            let mut clang = toolchain::llvm_tool("clang");
+            // An earlier release recorded no level but `-O3`.
+            clang.arg("-O2").args(flags).args(["-flto=thin", "-ffat-lto-objects", "-mllvm", "-print-pipeline-passes"]);
+            let all = toolchain::capture(clang.args(["-c", "-xc", "/dev/null", "-o", "-"]))?;
+            // The passes on either side of these compute nothing.
+            let later = all.rsplit_once("lowertypetests,").and_then(|(_, rest)| rest.split_once(",alloc-token"));
+            known.insert(flags.to_vec(), later.context("cannot tell which passes clang runs")?.0.to_owned());
+        }
+        Ok(known[flags].clone())
+    }
+}
