@@ -32,7 +32,10 @@ groups:
         annotations:
           summary: "{{ $value | humanize1024 }}B of {{ $labels.instance }} may find no room if a lender is lost. Add a lender."
       - alert: FarsideClusterNearlyFull
-        expr: sum(farside_lender_used_bytes) / sum(farside_lender_capacity_bytes - farside_lender_slack_bytes) > 0.9
+        # With three lenders or more, the room of the largest is kept for repairs.
+        expr: >
+          sum(farside_lender_used_bytes + farside_lender_held_bytes) > 0.9 * (sum(farside_lender_committed_bytes)
+          - max(farside_lender_committed_bytes) * (count(farside_lender_committed_bytes > 0) > bool 2))
         for: 5m
         labels: { severity: warning }
         annotations:

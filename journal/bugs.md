@@ -81,6 +81,16 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Variables that only a linker script gathers vanished](bugs/script-kept-table-is-dropped.md)
 - [A program whose assembly names one of its globals could not be tuned](bugs/tune-fails-on-global-named-in-assembly.md)
 - [`-Wa,--defsym` and `-femulated-tls` were lost at the second link](bugs/assembler-flags-are-lost-at-the-second-link.md)
+- [Assembly that names a global computed wrongly](bugs/assembly-that-names-a-global-computes-wrongly.md)
+- [An initialiser that a variable puts into `.init_array` never ran](bugs/init-array-entry-is-dropped.md)
+- [Tuning failed on an assembler's macro, and on `__builtin_constant_p`](bugs/tune-fails-on-what-it-inlines-between-files.md)
+- [A version script with overlapping patterns hid a symbol](bugs/version-script-patterns-match-otherwise.md)
+- [`cargo farside` ignored `build.rustc-wrapper`](bugs/cargo-farside-drops-the-configured-wrapper.md)
+- [A drain that was called off waited on, and then said that the lender could be stopped](bugs/drain-and-its-order-part-ways.md)
+- [A lender that only etcd could hear held up the queue for good](bugs/unreachable-lender-blocks-the-queue.md)
+- [Under Slurm a cancelled or crashed job kept its far memory for an hour](bugs/scancel-keeps-far-memory-for-an-hour.md)
+- [A full cluster raised no alert, and `farside doctor` called its memory free](bugs/full-cluster-raises-no-alert.md)
+- [The guide's step for a lender broke an installation on the same machine](bugs/guides-lender-step-breaks-make-install.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

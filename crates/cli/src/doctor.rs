@@ -75,8 +75,9 @@ pub fn run(options: &Options) -> Result<i32> {
     examination.note("kernel", kernel())?;
     examination.note("huge pages", huge_pages(&std::fs::read_to_string(HUGE_PAGES).unwrap_or_default()))?;
     examination.note("file limit", descriptors())?;
-    if tools::beside_us(tools::TUNER)?.exists() {
-        examination.note("runtime", runtime()?)?;
+    let has_tuner = tools::beside_us(tools::TUNER)?.exists();
+    examination.note("runtime", runtime(has_tuner)?)?;
+    if has_tuner {
         examination.note("LLVM", llvm()?)?;
         examination.note("rustc", rustc(output_of(Command::new("rustc").arg("-vV"))))?;
     } else {
@@ -120,11 +121,13 @@ fn descriptors() -> Finding {
     }
 }
 
-fn runtime() -> Result<Finding> {
+fn runtime(has_tuner: bool) -> Result<Finding> {
     let path = tools::beside_us(RUNTIME_LIBRARY)?;
     Ok(match path.exists() {
         true => Good(path.display().to_string()),
-        false => Failure(format!("{} is missing. Install Farside again", path.display())),
+        false if has_tuner => Failure(format!("{} is missing. Install Farside again", path.display())),
+        // A lender needs none.
+        false => Warning(format!("{} is missing, so no job can start here", path.display())),
     })
 }
 
@@ -217,7 +220,11 @@ fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duratio
         Ok(_) if !has_lease => Failure(cluster::without_lease(address)),
         Ok((report, took)) => {
             let counters = &report.counters;
-            let free_bytes = (counters.capacity_bytes - counters.slack_bytes).saturating_sub(counters.used_bytes);
+            let taken_bytes = counters.used_bytes + counters.slack_bytes + counters.held_bytes;
+            let free_bytes = counters.capacity_bytes.saturating_sub(taken_bytes);
+            if member.draining {
+                return Good(format!("{address} is drained and takes no slabs; it answered in {took:.1?}"));
+            }
             let text = format!("{address} has {} free, and answered in {took:.1?}", show_size(free_bytes));
             if free_bytes == 0 { Warning(format!("{text}. Add lenders, or end jobs")) } else { Good(text) }
         }

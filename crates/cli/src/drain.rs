@@ -4,11 +4,12 @@
 //! writes while a copy is made.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farside_directory::{Directory, LenderRecord};
+use farside_directory::{Directory, LEASE_TIME, LenderRecord};
 use farside_lender::Report;
 use farside_wire::{Member, Secret, most_heap_bytes};
 
@@ -60,6 +61,10 @@ pub fn run(options: &Options) -> Result<()> {
     };
     if options.cancel {
         directory.set_draining(member.id, false)?;
+        // The roster may be that of an old disk of etcd's.
+        if let Err(error) = cluster::query(member, &secret, QUERY_TIMEOUT) {
+            ensure!(error.kind() != ErrorKind::AddrInUse, "cannot ask {address}: {error}. Try again in a moment");
+        }
         eprintln!("{address} takes new slabs again.");
     } else if options.forget {
         let is_member = directory.members()?.iter().any(|each| each.id == member.id);
@@ -80,7 +85,7 @@ pub fn run(options: &Options) -> Result<()> {
             }
             std::thread::sleep(POLL_INTERVAL);
         }
-        let has_promises = !wait_until_empty(member, &secret, options.patience)?.promises.is_empty();
+        let has_promises = !wait_until_empty(&directory, member, &secret, options.patience)?.promises.is_empty();
         eprintln!("{address} is empty, and may be stopped.");
         if has_promises {
             eprintln!(
@@ -137,16 +142,26 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     )
 }
 
-fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Result<Report> {
+fn wait_until_empty(directory: &Directory, member: &Member, secret: &Secret, patience: Duration) -> Result<Report> {
     let (mut last_bytes, mut changed, mut told) = (u64::MAX, Instant::now(), None::<Instant>);
+    let mut unmarked_since = None;
     loop {
+        // After etcd has lost its data, the lender soon writes the order again.
+        let is_unmarked =
+            directory.roster().is_ok_and(|all| all.iter().any(|it| it.member.id == member.id && !it.member.draining));
+        unmarked_since = is_unmarked.then(|| unmarked_since.unwrap_or_else(Instant::now));
+        ensure!(
+            unmarked_since.is_none_or(|since| since.elapsed() < LEASE_TIME),
+            "{} is no longer being drained: the order was taken back, or lost. Do not stop it",
+            member.address
+        );
         let report = ask(member, secret)?;
         // Jobs rely on the room that it has promised for repairs, too.
         let bytes = report.counters.used_bytes + report.counters.slack_bytes;
         if bytes != last_bytes {
             (last_bytes, changed) = (bytes, Instant::now());
         }
-        if bytes == 0 && changed.elapsed() >= SETTLING_TIME {
+        if bytes == 0 && !is_unmarked && changed.elapsed() >= SETTLING_TIME {
             return Ok(report);
         }
         if bytes > 0 && changed.elapsed() >= patience {

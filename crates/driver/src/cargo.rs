@@ -85,7 +85,9 @@ fn set_up_for_cargo(program: &OsStr, arguments: &[OsString]) -> Result<Command> 
     check_rustc()?;
     let home = toolchain::home()?;
     let target = TARGET.replace('-', "_");
-    let users_wrapper = env::var_os(INNER_WRAPPER_VARIABLE).or(env::var_os("RUSTC_WRAPPER"));
+    // A configuration that cannot be read is for cargo to report.
+    let configured = || Some(cargo_config2::Config::load().ok()?.build.rustc_wrapper?.into());
+    let users_wrapper = env::var_os(INNER_WRAPPER_VARIABLE).or(env::var_os("RUSTC_WRAPPER")).or_else(configured);
 
     let mut cargo = Command::new(program);
     cargo.args(arguments);

@@ -25,7 +25,11 @@ pub(crate) fn dial(
     socket.set_write_timeout(Some(timeout))?;
     let mut stream = Stream::new(socket);
     let (found, _) = stream.shake(&mut Caller::new(lender, role), secret).map_err(name_silence)?;
-    if found == lender { Ok(stream) } else { Err(io::Error::other("another lender answers at its address")) }
+    if found == lender {
+        Ok(stream)
+    } else {
+        Err(io::Error::new(io::ErrorKind::AddrInUse, "another lender answers at its address"))
+    }
 }
 
 /// Reads one message of a fixed size.

@@ -90,7 +90,7 @@ pub struct CopyReport {
 }
 
 /// Asks a lender for its counters and copies, and gives up when it is silent for `timeout`. Another lender at its address
-/// does not count.
+/// is [`io::ErrorKind::AddrInUse`].
 ///
 /// A wrong secret is [`io::ErrorKind::PermissionDenied`], and another protocol version [`io::ErrorKind::Unsupported`].
 pub fn query(lender: LenderId, address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<Report> {

@@ -175,6 +175,16 @@ fn cargo_with_a_build_script_a_macro_and_the_users_flags() {
 }
 
 #[test]
+fn cargo_with_a_wrapper_in_its_configuration() {
+    check(
+        "crate",
+        r#"mkdir .cargo; echo 'build.rustc-wrapper = "./wrap"' > .cargo/config.toml
+           printf '#!/bin/sh\nexec "$@" --cfg configured\n' > wrap; chmod +x wrap
+           $CARGO build -q --release; cp $(find target -path '*/release/job') ../out"#,
+    );
+}
+
+#[test]
 fn cargo_with_fat_lto_and_stripping() {
     let script =
         "RUSTFLAGS='--cfg configured' $CARGO build -q --profile fat; cp $(find target -path '*/fat/job') ../out";

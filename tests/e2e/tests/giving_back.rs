@@ -155,6 +155,29 @@ fn a_drain_that_stands_still_raises_the_alert() {
     finish(ledger);
 }
 
+#[test]
+fn a_drain_that_somebody_calls_off_fails() {
+    let cluster = Cluster::start(4, "192MiB");
+    let (ledger, address) = (Ledger::filled(&cluster, &[]), cluster.address(0).to_string());
+    ledger.process.signal(Signal::STOP);
+    let drain = cluster.farside(&["drain", &address]).start();
+    drain.wait_for_output("to move");
+    cluster.farside(&["drain", "--cancel", &address]).success();
+    drop(ledger);
+    drain.finish().failure(1, &["no longer being drained"]);
+}
+
+#[test]
+fn a_drain_is_not_called_off_in_the_name_of_the_lender_that_had_the_address_before() {
+    let cluster = Cluster::start(1, "8MiB");
+    let directory = cluster.directory();
+    let mut former = directory.roster().unwrap().remove(0);
+    former.member.id.0 ^= 1;
+    let _old_entry = directory.register_lender(&former).unwrap();
+    let cancel = cluster.farside(&["drain", "--cancel", &cluster.address(0).to_string()]).finish();
+    cancel.failure(1, &["another lender answers"]);
+}
+
 /// The machine's file is a pipe, so that the test sees each look at it.
 #[test]
 fn a_growing_lender_keeps_looking_whether_the_memory_is_still_spare() {

@@ -79,6 +79,20 @@ fn a_lender_logs_json_and_leaves_the_roster_when_it_is_stopped_empty() {
 }
 
 #[test]
+fn the_doctor_takes_neither_reserved_nor_drained_memory_for_free_and_misses_the_runtime() {
+    let cluster = Cluster::start(3, "64MiB");
+    cluster.farside(&["drain", &cluster.address(0).to_string()]).success();
+    let mut ledger = Ledger::start(&cluster, &["--reserve=32MiB"]);
+    ledger.run(&["check"]);
+
+    let folder = tempfile::tempdir_in(farside_e2e::tools()).unwrap();
+    std::fs::hard_link(farside_e2e::tools().join("farside"), folder.path().join("farside")).unwrap();
+    let findings = cluster.command(folder.path().join("farside")).arg("doctor").finish().stdout;
+    let is_overstated = findings.lines().any(|line| line.contains(" has 6") && line.contains("MiB free"));
+    assert!(!is_overstated && findings.contains("no job can start here"), "{findings}");
+}
+
+#[test]
 fn the_doctor_names_a_dead_lender_until_it_is_forgotten() {
     let cluster = Cluster::start(3, "8MiB");
     cluster.farside(&["doctor"]).success();

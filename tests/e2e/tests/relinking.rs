@@ -262,6 +262,34 @@ fn symbols_that_only_a_script_or_assembly_uses() {
 }
 
 #[test]
+fn variables_that_assembly_changes_or_that_list_an_initialiser() {
+    same_as_stock(
+        r#"echo 'long mode; int is; static void start(void) { is = 100; }
+                 __attribute__((section(".init_array"))) void (*entry)(void) = start;
+                 int ask(void) { if (is) mode = 5; __asm__ volatile("incq mode(%%rip)" ::: "memory"); return mode + is; }' > ask.c
+           $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c -o job; ./job; tune ./job; ./job"#,
+    );
+}
+
+#[test]
+fn functions_that_mean_something_else_in_another_file() {
+    same_as_stock(
+        r#"echo '__asm__(".macro twice; addl %eax, %eax; .endm"); int one(int x) { __asm__("twice" : "+a"(x)); return x; }' > one.c
+           echo 'int two(int x) { return __builtin_constant_p(x) ? 1000 : x; }' > two.c
+           echo 'int one(int), two(int); int ask(void) { return one(7) + two(7); }' > ask.c
+           $CC -O2 -DFIRST=ask main.c sum.c weight.c one.c two.c ask.c -o job; ./job; tune ./job; ./job"#,
+    );
+}
+
+#[test]
+fn a_version_script_whose_patterns_overlap() {
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; echo 'ONE { global: w*; }; TWO { local: we*; };' > versions
+         $CC -O2 -fPIC -shared weight.c -Wl,--version-script=versions -o libweight.so; nm -D libweight.so | grep -o ' T .*'",
+    );
+}
+
+#[test]
 fn a_library_in_a_folder_that_only_gnu_ld_knows() {
     if command("unshare").args(["--map-root-user", "--mount", "true"]).finish().status != 0 {
         return skip("no mount namespace can be made");

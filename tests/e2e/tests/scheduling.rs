@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, command, skip, tools, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, command, root, scratch, skip, tools, wait_until};
 
 fn states(cluster: &Cluster) -> String {
     let jobs: Vec<_> = cluster.status().jobs.iter().map(|job| format!("{} {}", job.name, job.state)).collect();
@@ -234,6 +234,38 @@ fn a_reservation_that_comes_just_as_etcd_returns_gives_the_queue_time_to_registe
     wait_until("the lenders", || directory.members().is_ok_and(|members| members.len() == 2));
     Ledger::start(&cluster, &["--reserve=2MiB"]).run(&["check"]);
     assert!(before.elapsed() >= Duration::from_secs(3), "it started after {:?}", before.elapsed());
+}
+
+#[test]
+fn a_reservation_that_needs_a_lender_which_only_etcd_hears_lets_others_pass() {
+    let cluster = Cluster::proxied(4, "128MiB");
+    cluster.partition(0);
+    let mut large = queued(&cluster, &["--reserve=128MiB", "--unreachable-timeout=5s"], "later jobs may pass it");
+    Ledger::start(&cluster, &["--reserve=2MiB"]).run(&["check"]);
+    cluster.heal(0);
+    large.run(&["check"]);
+}
+
+/// Slurm sends SIGTERM to the script, and kills all its processes as soon as the script has ended. So does this container.
+#[test]
+fn the_batch_script_of_the_slurm_guide_frees_a_job_that_is_cancelled_or_crashes() {
+    if !has_containers() {
+        return;
+    }
+    let (cluster, folder) = (Cluster::start(2, "128MiB"), scratch());
+    let guide = std::fs::read_to_string(root().join("docs/slurm.md")).unwrap();
+    let script = guide.split("```").find_map(|block| block.strip_prefix("bash file=nightly.sbatch\n")).unwrap();
+    std::fs::write(folder.path().join("nightly.sbatch"), script).unwrap();
+    for end in ["os.kill(os.getppid(), 15); os.read(os.pipe()[0], 1)", "os.kill(os.getpid(), 9)"] {
+        let program =
+            format!("#!/usr/bin/python3\nimport os\nkept = bytearray(96 << 20)\nprint('held', flush=True)\n{end}\n");
+        std::fs::write(folder.path().join("readings.tuned"), program).unwrap();
+        let batch = "chmod +x readings.tuned; SLURM_MEM_PER_NODE=200 SLURMD_NODENAME=one SLURM_JOB_ID=1 bash nightly.sbatch; cat answer.1.1";
+        let printed =
+            cluster.command("unshare").args(CONTAINER).args(["sh", "-c", batch]).current_dir(&folder).success();
+        assert!(printed.contains("held"), "{printed}");
+        wait_until("the memory to come back", || cluster.status().used_bytes() == 0);
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, RelocationTarget
 
 use super::bundle::Part;
 use super::line::{self, REPORTS, Word};
-use super::{Interface, always_needed, input, lld, response};
+use super::{Interface, always_needed, input, lld, member, response};
 use crate::toolchain;
 
 /// The options with which lld does as GNU ld does by default. They go first, so that the user's own win.
@@ -76,6 +76,19 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
         return None;
     }
     let (Some(stock), Some(own)) = (&theirs.interface, &ours.interface) else { return Some(Vec::new()) };
+
+    // They differ over patterns in a version script, which no argument mends.
+    let definitions = taken.iter().flat_map(|part| match part {
+        Part::Object { contents, .. } => member::definitions(contents),
+        _ => Vec::new(),
+    });
+    let has_versions = line::values(&words, &["version-script"]).next().is_some();
+    if has_versions && stock.interpreter.is_none() {
+        let differing: HashSet<_> = stock.exports_unlike(own).collect();
+        if definitions.into_iter().any(|(name, _)| differing.contains(&name)) {
+            return None;
+        }
+    }
 
     // GNU ld also serves the libraries that are loaded only for other libraries.
     let exports = stock.exports_beyond(own).map(|name| format!("--export-dynamic-symbol={name}").into());

@@ -110,6 +110,12 @@ impl Interface {
         self.symbols.difference(&other.symbols)
     }
 
+    /// The names that it and `other` do not both export, in the same way.
+    pub fn exports_unlike<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a String> {
+        let is_in_both = |words: &String| self.exports.contains_key(words) && other.exports.contains_key(words);
+        self.exports.iter().chain(&other.exports).filter(move |(words, _)| !is_in_both(words)).map(|(_, name)| name)
+    }
+
     /// Leaves out the exports that are only [copies](super::member::copies).
     pub fn without(mut self, copies: &HashSet<String>) -> Self {
         self.exports.retain(|_, name| !copies.contains(name));

@@ -164,7 +164,7 @@ impl Relink {
                     },
                 };
                 let flags = member::recorded_flags(&contents);
-                let stands_alone = member::has_indirect_function(&contents);
+                let stands_alone = member::has_indirect_function(&contents) || member::has_outer_assembly(&contents);
                 self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, flags, stands_alone });
                 return Ok(object_arguments(path, is_lazy));
             }

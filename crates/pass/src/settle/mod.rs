@@ -23,7 +23,10 @@ const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 /// Settles those choices, and returns whether there were any. What the first compilation computed itself must be
 /// [in the module](with_folded_calls) already.
 pub fn settle(module: &Module) -> bool {
-    arithmetic::settle(module.unit()) | settle_allocations(module) | let_exceptions_through(module)
+    arithmetic::settle(module.unit())
+        | settle_allocations(module)
+        | let_exceptions_through(module)
+        | settle_constant_tests(module)
 }
 
 /// Whether any of a module's arithmetic may assume that no number is infinite or NaN, or that zero has no sign. Inlined beside
@@ -39,6 +42,12 @@ pub fn sets_rounding_mode(module: &Module) -> bool {
     let sets = |text: String| ["ldmxcsr", "fldcw", "llvm.set.rounding"].iter().any(|word| text.contains(word));
     let calls = module.unit().definitions().into_iter().flat_map(Function::instructions).filter(|one| one.is_call());
     module.unit().functions().into_iter().map(Function::name).chain(calls.filter_map(Value::assembly)).any(sets)
+}
+
+/// `__builtin_constant_p` sees no further than its own file.
+fn settle_constant_tests(module: &Module) -> bool {
+    let has_any = module.unit().functions().into_iter().any(|function| function.name().starts_with("llvm.is.constant"));
+    has_any && module.run_passes("function(lower-constant-intrinsics)").is_ok()
 }
 
 fn settle_allocations(module: &Module) -> bool {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use farside_directory::{Directory, JobRecord, LenderRecord};
-use farside_wire::{JobId, Member, Secret};
+use farside_wire::{JobId, LenderId, Member, Secret};
 
 use super::listing::Listing;
 use crate::cluster::{self, QUERY_TIMEOUT};
@@ -75,11 +75,13 @@ pub struct Waiter {
     too_large_since: Option<Instant>,
     /// Since when it has not even fitted with those that are down, drained or resized.
     impossible_since: Option<Instant>,
+    /// The members that did not answer when they were last asked.
+    silent: Vec<LenderId>,
 }
 
 impl Waiter {
     pub fn new(patience: Duration) -> Self {
-        Self { patience, too_large_since: None, impossible_since: None }
+        Self { patience, too_large_since: None, impossible_since: None, silent: Vec::new() }
     }
 
     /// Takes the reservation, if it is the job's turn and there is room.
@@ -103,6 +105,10 @@ impl Waiter {
         }
 
         members.retain(|member| !member.draining);
+        let doubtful = members.iter().filter(|it| before.silent.contains(&it.id));
+        let answers = doubtful.clone().zip(cluster::query_all(doubtful, secret));
+        self.silent = answers.filter(|(_, answer)| answer.is_err()).map(|(it, _)| it.id).collect();
+        members.retain(|member| !self.silent.contains(&member.id));
         let empty: Vec<_> = members.iter().map(|it| (it.host.as_str(), it.capacity_bytes)).collect();
         if shares::divide(job.reserved_bytes, &empty).is_none() {
             let Ok(roster) = directory.roster() else { return silence() };
@@ -121,20 +127,22 @@ impl Waiter {
         } else if let Some(reason) = queue::obstacle(job.id, &jobs::all(jobs), &quotas) {
             return Ok(Turn::Wait(reason));
         }
-        Ok(match take_holds(&job, members, secret) {
+        Ok(match take_holds(&job, members, secret, &mut self.silent) {
             Some(holds) => Turn::Granted { holds, limit_bytes: quota.map(|_| job.reserved_bytes) },
             None => Turn::Wait("it is next, but the lenders have no room yet".to_owned()),
         })
     }
 }
 
-fn take_holds(job: &JobRecord, members: Vec<Member>, secret: &Secret) -> Option<Holds> {
+/// Adds those that do not answer to `silent`.
+fn take_holds(job: &JobRecord, members: Vec<Member>, secret: &Secret, silent: &mut Vec<LenderId>) -> Option<Holds> {
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let rooms = cluster::ask_all(members.iter(), |member| {
         farside_lender::hold(member, secret, job.id, 0, None, QUERY_TIMEOUT).ok()?;
         let counters = cluster::query(member, secret, QUERY_TIMEOUT).ok()?.counters;
         Some(counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes))
     });
+    silent.extend(members.iter().zip(&rooms).filter(|(_, room)| room.is_none()).map(|(it, _)| it.id));
     let rooms: Vec<_> = members.iter().zip(rooms).map(|(it, room)| (it.host.as_str(), room.unwrap_or(0))).collect();
     if let Some(shares) = shares::divide(job.reserved_bytes, &rooms) {
         let holds = Holds(members.into_iter().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
