@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use farside_transport::Stream;
-use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES};
+use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES, Outcome, PIECE_BYTES};
 use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
-use farside_wire::{Class, JobId};
+use farside_wire::{Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
@@ -256,7 +256,9 @@ impl Connection {
 
     fn obey(&mut self, job: JobId, session: u64, turn: &mut Turn<'_>) -> io::Result<bool> {
         let Some((command, frame_bytes)) = control::decode::<Command>(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
-            let frame_bytes = self.inbox.bytes().len() + COMMAND_BATCH_BYTES / 2;
+            let is_large = self.inbox.bytes().len() > COMMAND_BATCH_BYTES / 2;
+            let frame_bytes =
+                COMMAND_BATCH_BYTES / 2 + if is_large { MAX_MESSAGE_BYTES } else { self.inbox.bytes().len() };
             return Ok(self.inbox.fill(
                 &mut self.socket,
                 turn.buffers,
@@ -266,11 +268,12 @@ impl Connection {
             )? > 0);
         };
         let state = turn.state;
+        let probed = if let Command::Reach(lender, address) = command { Some((lender, address)) } else { None };
         let step = state.ledger.write().handle_command(job, session, command, |bytes| state.allocate(bytes));
         match step {
             Step::Answer(answer) => {
                 self.answer(answer, state, turn.buffers);
-                if let Command::Reach(lender, address) = command {
+                if let Some((lender, address)) = probed {
                     reach::start(state, turn.worker, self.id, job, lender, address);
                 }
             }
@@ -278,6 +281,22 @@ impl Connection {
                 let answer = state.ledger.read().announce_pull(job, &order);
                 self.answer(answer, state, turn.buffers);
                 pull::start(state, turn.worker, self.id, job, order, copy);
+            }
+            Step::Fetch(place, copy) => {
+                let piece = pull::fetch(&copy, place).ok_or(FrameError::Malformed)?;
+                state.ledger.read().count_served(PIECE_BYTES as u64);
+                let answer = state.ledger.read().answer(job, Outcome::Fetched(place, piece));
+                self.answer(answer, state, turn.buffers);
+                turn.spend(PIECE_BYTES);
+            }
+            Step::Deliver(place, piece, copy) => {
+                if !pull::deliver(&copy, place, &piece) {
+                    return Err(FrameError::Malformed.into());
+                }
+                let answer = state.ledger.write().finish_piece(job, place, &copy);
+                self.answer(answer, state, turn.buffers);
+                turn.tally().written_bytes.add(PIECE_BYTES as u64);
+                turn.spend(PIECE_BYTES);
             }
             Step::Close => return Err(io::ErrorKind::ConnectionAborted.into()),
             Step::Retry => {

@@ -31,6 +31,11 @@ impl Fill {
         }
     }
 
+    /// Whether this piece is the one to land next.
+    pub(crate) fn is_next(&self, range: &Range<usize>) -> bool {
+        self.pieces.front().is_some_and(|piece| piece.range == *range)
+    }
+
     /// Notes bytes that a write sets. No piece may land between this call and the write.
     pub fn note_bytes(&mut self, bytes: Range<usize>) {
         let (Some(first), Some(last)) = (self.pieces.front(), self.pieces.back()) else { return };

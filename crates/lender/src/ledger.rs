@@ -7,11 +7,12 @@
 //! `Free` that lingered in an abandoned connection cannot drop a copy that was made after it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use farside_wire::control::{Answer, Books, Claim, Command, Help, Outcome, Pull, Room};
+use farside_wire::control::{Answer, Books, CARRIED_PIECES, Claim, Command, Help, Outcome, Piece, Place, Pull, Room};
 use farside_wire::data::Status;
 use farside_wire::{Epoch, JobId, LenderId, Member, SlabId, is_slab_size};
 use parking_lot::{Mutex, MutexGuard};
@@ -64,6 +65,20 @@ impl<M> Replica<M> {
         self.fill.lock()
     }
 
+    /// Lands a piece that the job has carried, as [`Fill::land`] does, and expects one more. False if it is out of turn.
+    pub fn land_carried(&self, place: Place, store: impl FnMut(Range<usize>)) -> bool {
+        let mut fill = self.fill();
+        let is_next = fill.is_next(&place.range());
+        if is_next {
+            fill.land(store);
+            let further = place.ahead(CARRIED_PIECES);
+            if further.is_within(self.bytes) {
+                fill.expect(further.range());
+            }
+        }
+        is_next
+    }
+
     fn is_complete(&self) -> bool {
         self.is_complete.load(Ordering::Relaxed)
     }
@@ -103,6 +118,10 @@ pub enum Step<M> {
     Retry,
     /// Send [`Ledger::announce_pull`], fill this copy from its source, then call [`Ledger::finish_pull`].
     Pull(Pull, Arc<Replica<M>>),
+    /// Read this piece of the copy, and answer [`Outcome::Fetched`].
+    Fetch(Place, Arc<Replica<M>>),
+    /// Call [`Replica::land_carried`], and then [`Ledger::finish_piece`].
+    Deliver(Place, Piece, Arc<Replica<M>>),
     /// The session is over. Close its connection.
     Close,
 }
@@ -360,6 +379,11 @@ impl<M> Ledger<M> {
             Command::Pull(pull) => {
                 let room_bytes = self.room_for_copy(job, pull.slab, pull.claim);
                 match self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate) {
+                    Some(copy) if pull.is_carried => {
+                        let first = Place { slab: pull.slab, epoch: pull.epoch, index: 0 };
+                        (0..CARRIED_PIECES).for_each(|index| copy.fill().expect(first.ahead(index).range()));
+                        Outcome::Pulling(pull.slab, pull.epoch)
+                    }
                     Some(copy) => {
                         self.recount_hold(job);
                         return Step::Pull(pull, copy);
@@ -367,6 +391,15 @@ impl<M> Ledger<M> {
                     None if pull.bytes > room_bytes => Outcome::NoRoomToPull(pull.slab, pull.epoch),
                     None => Outcome::NotPulled(pull.slab, pull.epoch),
                 }
+            }
+            Command::Fetch(place) => {
+                let copy = self.admit_read(job, place.slab, place.epoch).ok();
+                let copy = copy.filter(|copy| place.is_within(copy.bytes));
+                return copy.map_or(Step::Close, |copy| Step::Fetch(place, copy));
+            }
+            Command::Deliver(place, piece) => {
+                let copy = account.copies.get(&place.slab).filter(|copy| copy.first_epoch == place.epoch);
+                return copy.map_or(Step::Close, |copy| Step::Deliver(place, piece, Arc::clone(copy)));
             }
             Command::Free { slab } => {
                 self.discard(job, slab);
@@ -409,6 +442,12 @@ impl<M> Ledger<M> {
             }
         }
         self.answer(job, outcome)
+    }
+
+    /// A carried piece has landed. With the last, the copy becomes readable.
+    pub fn finish_piece(&mut self, job: JobId, place: Place, copy: &Replica<M>) -> Answer {
+        copy.is_complete.fetch_or(!place.ahead(1).is_within(copy.bytes), Ordering::Relaxed);
+        self.answer(job, Outcome::Delivered(place))
     }
 
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
@@ -660,7 +699,8 @@ mod tests {
         let (slab, epoch, bytes) = (SlabId(slab), Epoch(1), SLAB_UNIT_BYTES);
         let claim = replaces.map(LenderId).map_or(Claim::Unpromised, Claim::Repair);
         let (source, address, patience) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
-        let pull = Pull { slab, epoch, bytes, source, address, claim, patience, longest_silence: patience };
+        let pull =
+            Pull { slab, epoch, bytes, source, address, claim, patience, longest_silence: patience, is_carried: false };
         run(ledger, Command::Pull(pull)).is_none()
     }
 
@@ -733,7 +773,7 @@ mod tests {
         let mut ledger = ledger_with_slab(1);
         let permit = ledger.admit_write(JOB, SLAB, Epoch(0)).unwrap();
         let fence = Command::Fence { slab: SLAB, epoch: Epoch(1) };
-        assert_eq!(run(&mut ledger, fence), None);
+        assert_eq!(run(&mut ledger, fence.clone()), None);
         assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0)).err(), Some(Status::WrongEpoch));
         drop(permit);
         assert_eq!(run(&mut ledger, fence), Some(Outcome::Fenced(SLAB, Epoch(1))));

@@ -7,18 +7,23 @@
 //! A source that is silent may be cut off, or just serving many others over a slow link. A new handshake tells which, as
 //! handshakes are served first. If it succeeds, the pull goes on from the piece where it was, with twice the patience.
 //! A path may pass handshakes and nothing large, so the job also says how much silence is too much.
+//!
+//! Where pulls fail, the job *carries* the copy instead: it fetches each piece in its session with the source, and delivers it in
+//! its session with the target. Those pieces land as a pull's do.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use farside_transport::Stream;
-use farside_wire::control::Pull;
-use farside_wire::data::{Header, Request, Shape, Status, Trailer};
+use farside_wire::control::{Piece, Place, Pull};
+use farside_wire::data::{Body, Header, Request, Shape, Status, Trailer};
 use farside_wire::handshake::Role;
 use farside_wire::{Checksum, Class, JobId};
 use zerocopy::IntoBytes;
 
+use crate::access::Access;
 use crate::dial::{dial, receive};
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
@@ -111,21 +116,38 @@ fn receive_pieces(
         if reply.status != Status::Done {
             return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
         }
-        let offset = piece * PIECE_BYTES;
-        let start = copy.memory().open(offset.into()..(offset + PIECE_BYTES).into()).expect("within the slab");
-        copy.fill().land(|run| {
-            #[cfg(feature = "regenerating")]
-            if let Some(regenerated) = &copy.memory().regenerated {
-                return regenerated.store(offset as usize + run.start, &data[run]);
-            }
-            // SAFETY: the piece was opened, and writes to an incomplete copy hold the lock that is held here.
-            unsafe {
-                start.add(offset as usize + run.start).copy_from_nonoverlapping(data[run.clone()].as_ptr(), run.len())
-            };
-        });
+        let store = storing(copy.memory(), (piece * PIECE_BYTES) as usize, &data).expect("within the slab");
+        copy.fill().land(store);
         *done_pieces = piece + 1;
         state.tallies[worker].written_bytes.add(PIECE_BYTES.into());
         state.inbound.wait_to_carry(data.len());
     }
     Ok(())
+}
+
+/// Reads a piece for the job to carry.
+pub(crate) fn fetch(copy: &Replica<Region>, place: Place) -> Option<Piece> {
+    let (mut piece, range) = (Piece::default(), place.range());
+    let shape = Shape::range(false, range.start.try_into().ok()?, range.len().try_into().ok()?);
+    let body = Body::parse(&shape, &[]).ok()?;
+    Access::new(copy.memory(), &shape, &body, 0..range.len())?.read(&mut *piece.0);
+    Some(piece)
+}
+
+/// False if the piece is out of turn.
+pub(crate) fn deliver(copy: &Replica<Region>, place: Place, piece: &Piece) -> bool {
+    storing(copy.memory(), place.range().start, &*piece.0).is_some_and(|store| copy.land_carried(place, store))
+}
+
+/// What [`Fill::land`](crate::fill::Fill::land) needs to store a piece at `offset`. `None` if that is past the slab's end.
+fn storing(memory: &Region, offset: usize, data: &[u8]) -> Option<impl FnMut(Range<usize>)> {
+    let start = memory.open(offset as u64..(offset + data.len()) as u64)?;
+    Some(move |run: Range<usize>| {
+        #[cfg(feature = "regenerating")]
+        if let Some(regenerated) = &memory.regenerated {
+            return regenerated.store(offset + run.start, &data[run]);
+        }
+        // SAFETY: the piece was opened, and writes to an incomplete copy hold the lock under which it lands.
+        unsafe { start.add(offset + run.start).copy_from_nonoverlapping(data[run.clone()].as_ptr(), run.len()) };
+    })
 }

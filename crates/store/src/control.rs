@@ -25,6 +25,10 @@ use crate::protocol::{
 use crate::socket::{self, Socket};
 
 const STACK_BYTES: usize = 256 << 10;
+/// Several pieces of a carried copy, as each turn of the thread costs more than one of them.
+const RECEIVE_BYTES: usize = 64 << 10;
+/// What a session's empty buffer may keep. A job may carry copies between any of hundreds of lenders.
+const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// At leisure, the thread lets answers gather for this long. Looking at every session for each pong would cost the square
 /// of the number of lenders.
 const GATHER_FOR: Duration = Duration::from_millis(10);
@@ -172,6 +176,7 @@ impl Control {
             shared: Arc::clone(&shared),
             coordinator,
             sessions: BTreeMap::new(),
+            buffer: vec![0; RECEIVE_BYTES],
             waiting: None,
             members: Vec::new(),
         };
@@ -211,10 +216,18 @@ struct Session {
     received: Vec<u8>,
 }
 
+fn consume(buffer: &mut Vec<u8>, bytes: usize) {
+    buffer.drain(..bytes);
+    if buffer.is_empty() {
+        buffer.shrink_to(IDLE_BUFFER_BYTES);
+    }
+}
+
 struct Driver {
     shared: Arc<Shared>,
     coordinator: Coordinator,
     sessions: BTreeMap<Peer, Session>,
+    buffer: Vec<u8>,
     /// The membership, while some of its lenders have no socket; and how many have one.
     waiting: Option<(Vec<Member>, usize)>,
     /// The latest list, whoever gave it.
@@ -323,16 +336,15 @@ impl Driver {
             self.coordinator.handle_handshake(peer);
             return Ok(());
         }
-        let mut piece = [0; 16 << 10];
-        let bytes = session.socket.receive(&mut [IoSliceMut::new(&mut piece)])?;
-        session.received.extend_from_slice(&piece[..bytes]);
+        let bytes = session.socket.receive(&mut [IoSliceMut::new(&mut self.buffer)])?;
+        session.received.extend_from_slice(&self.buffer[..bytes]);
         let mut used_bytes = 0;
         while let Some((answer, bytes)) = control::decode::<Answer>(&session.received[used_bytes..], MAX_ANSWER_BYTES)?
         {
             used_bytes += bytes;
             self.coordinator.handle_answer(peer, &answer);
         }
-        session.received.drain(..used_bytes);
+        consume(&mut session.received, used_bytes);
         Ok(())
     }
 
@@ -388,7 +400,7 @@ impl Driver {
         for (&peer, Session { socket, unsent, .. }) in &mut self.sessions {
             if socket.is_open() && !unsent.is_empty() {
                 match socket.send(&[IoSlice::new(unsent)]) {
-                    Ok(bytes) => drop(unsent.drain(..bytes)),
+                    Ok(bytes) => consume(unsent, bytes),
                     Err(loss) => drop(lost.insert(peer, loss)),
                 }
             }

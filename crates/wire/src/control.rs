@@ -1,12 +1,13 @@
 //! The commands by which a job creates, fences, copies and frees its slabs, and their framing.
 //!
 //! A lender carries out a session's commands in order, and answers each once. Only a [`Command::Pull`] that
-//! has begun gets a second answer, when it ends; and a [`Command::Reach`] that succeeds.
+//! has begun gets a second answer, when it ends, unless it is carried; and a [`Command::Reach`] that succeeds.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Checksum, Epoch, FrameError, JobId, LenderId, Member, SlabId};
@@ -20,6 +21,12 @@ const PREFIX_BYTES: usize = 8;
 
 /// More than fits in a jumbo frame.
 const PADDING_BYTES: usize = 16 << 10;
+
+/// A job carries a copy in pieces that are no larger than a probe, so that they hold up no other answer for longer.
+pub const PIECE_BYTES: usize = PADDING_BYTES;
+/// The target of a carried copy expects this many pieces at its start, and one more for each that it has taken.
+/// The job must fetch no piece before it is expected, or that could undo a write.
+pub const CARRIED_PIECES: u32 = 16;
 
 /// Bytes that mean nothing, and make a message large.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,8 +44,66 @@ impl<'de> Deserialize<'de> for Padding {
     }
 }
 
-/// What a job tells a lender.
+/// Which piece of a carried copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The slab.
+    pub slab: SlabId,
+    /// That of its [`Pull`].
+    pub epoch: Epoch,
+    /// Counts from the slab's start.
+    pub index: u32,
+}
+
+impl Place {
+    /// Its bytes of the slab.
+    pub fn range(self) -> Range<usize> {
+        let start = self.index as usize * PIECE_BYTES;
+        start..start + PIECE_BYTES
+    }
+
+    /// Whether a slab of this size has such a piece.
+    pub fn is_within(self, slab_bytes: u64) -> bool {
+        self.range().end as u64 <= slab_bytes
+    }
+
+    /// The place that lies so many pieces further on.
+    pub fn ahead(self, pieces: u32) -> Self {
+        Self { index: self.index.saturating_add(pieces), ..self }
+    }
+}
+
+/// The contents of a [`Place`].
+#[derive(Clone, PartialEq, Eq)]
+pub struct Piece(pub Box<[u8; PIECE_BYTES]>);
+
+impl Default for Piece {
+    fn default() -> Self {
+        Self(Box::new([0; PIECE_BYTES]))
+    }
+}
+
+impl std::fmt::Debug for Piece {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Piece")
+    }
+}
+
+impl Serialize for Piece {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&*self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Piece {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = Box::<[u8]>::from(<&[u8]>::deserialize(deserializer)?);
+        bytes.try_into().map(Self).map_err(|_| D::Error::custom("a piece of the wrong size"))
+    }
+}
+
+/// What a job tells a lender.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Asks for a sign of life.
     Ping,
@@ -112,6 +177,10 @@ pub enum Command {
     Appeal(Help),
     /// Says that the job has done what it could about the appeals so far. It is answered as a ping.
     Helped,
+    /// Asks the source of a carried copy for a piece.
+    Fetch(Place),
+    /// Gives the target its next piece. The last makes the copy complete.
+    Deliver(Place, Piece),
 }
 
 /// What one job asks of the others.
@@ -156,7 +225,7 @@ pub struct Books {
     pub helpers: Vec<(JobId, u64)>,
 }
 
-/// A lender-to-lender copy.
+/// A copy from one lender to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pull {
     /// The slab.
@@ -175,6 +244,8 @@ pub struct Pull {
     pub patience: Duration,
     /// How long it may be silent in all, between one piece and the next.
     pub longest_silence: Duration,
+    /// The target does not call the source. The job brings it the pieces, by [`Command::Fetch`] and [`Command::Deliver`].
+    pub is_carried: bool,
 }
 
 /// A lender's answer to a [`Command`].
@@ -249,6 +320,10 @@ pub enum Outcome {
     Members(Vec<Member>),
     /// The lender's books.
     Books(Books),
+    /// The piece that was asked for.
+    Fetched(Place, Piece),
+    /// The piece is in the new copy.
+    Delivered(Place),
 }
 
 impl Outcome {

@@ -19,7 +19,7 @@ use crate::{Class, JobId, LenderId, Secret, random_bytes};
 
 const MAGIC: [u8; 6] = *b"farsid";
 /// Changes whenever old and new peers could misunderstand each other.
-pub const VERSION: u16 = 13;
+pub const VERSION: u16 = 14;
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -28,6 +28,7 @@ SHORT = [
     ["tls-switched-on", "bit-flip", "bit-flip-during-updates"],
     ["kill-during-updates", "shared-sync-with-one-lender", "drain-taken-back"],
     ["compressible-cells"],
+    ["lenders-apart"],
     ["idle-sync-with-one-lender", "holder-killed-after-sync"],
 ]
 SCENARIOS_A_CLUSTER = 20

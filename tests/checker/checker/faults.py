@@ -6,6 +6,8 @@ A fault is recorded, and so counted, only when it has really struck.
 import random
 import time
 
+SESSION_GREETING = b"\x02"  # How the connection begins on which a job gives a lender its commands, unless that has TLS.
+
 
 def is_lender(name):
     return name.startswith("lender")
@@ -86,6 +88,25 @@ def black_hole(stage, lender):
 
     def cure():
         untap()
+        stage.network.for_each_connection(lambda connection: connection.silent and connection.reset())
+
+    return cure
+
+
+def no_copying(stage):
+    """Lenders reach each other no more, and the copies that jobs carry in their stead are lost. Reads and writes pass."""
+
+    def swallow(chunk):
+        caller, called = chunk.connection.nodes
+        is_session = is_lender(called) and chunk.connection.ends[0].first_byte == SESSION_GREETING
+        if is_session and chunk.sender == caller and len(chunk.data) > 4000:
+            chunk.data, chunk.connection.silent = b"", True
+
+    untap, heal = stage.network.tap(swallow), hold(stage, "lenders apart", "", lambda *ends: all(map(is_lender, ends)))
+
+    def cure():
+        untap()
+        heal()
         stage.network.for_each_connection(lambda connection: connection.silent and connection.reset())
 
     return cure

@@ -205,7 +205,7 @@ def sync_after_unnoticed_loss(stage):
 
 
 def sync_when_no_repair_can_end(stage):
-    """A lender dies while the others cannot reach each other. A sync must fail: it may neither succeed nor hang."""
+    """A lender dies while no copy can be made. A sync must fail: it may neither succeed nor hang."""
     stage.finish_jobs()
     stage.start_jobs(Shape(unreachable_seconds=10))
     stage.settle()
@@ -213,7 +213,7 @@ def sync_when_no_repair_can_end(stage):
     with stage.record.condition("troubled"):
         with stage.quiet():
             stage.sync()
-            heal = faults.hold(stage, "lenders apart", "", scenarios.between_lenders)
+            heal = faults.no_copying(stage)
             restart = faults.kill(stage, lender)
             if stage.sync():
                 raise Broken("saved", "every sync succeeded, though nothing can have been repaired")
@@ -253,7 +253,7 @@ def rejected_lender_has_the_last_copy(stage):
     """A firewall rejects a living lender's callers while jobs write and no repair can end. Then another lender dies."""
     rejected, other = stage.random.sample(stage.cluster.holders()[:4], 2)
     with stage.record.condition("troubled"):
-        heal = faults.hold(stage, "lenders apart", "", scenarios.between_lenders)
+        heal = faults.no_copying(stage)
         admit = stage.cluster.refuse_callers(rejected)
         stage.fault("callers rejected", rejected.name)
         asked = stage.ask_all(lambda job: job.sweep("write"))

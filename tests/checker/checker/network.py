@@ -59,6 +59,7 @@ class End(asyncio.Protocol):
         self.transport = None
         self.waiting = collections.deque()
         self.full = False
+        self.first_byte = None
 
     @property
     def other(self):
@@ -72,6 +73,7 @@ class End(asyncio.Protocol):
         return Chunk(self.connection.nodes[self.side], self.connection.nodes[1 - self.side], data, self.connection)
 
     def data_received(self, data):
+        self.first_byte = self.first_byte or data[:1]
         if not self.connection.silent:
             self.waiting.append(chunk := self.chunk(data))
             for action in self.connection.network.taps:

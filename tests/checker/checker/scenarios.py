@@ -106,6 +106,18 @@ def between_lenders(sender, receiver):
     return is_lender(sender) and is_lender(receiver)
 
 
+def lenders_apart(stage):
+    """No lender reaches another, and the jobs reach all. One dies and one is drained, and each time the jobs must do everything."""
+    heal = faults.hold(stage, "lenders apart", "", between_lenders)
+    restart = faults.kill(stage, stage.victim())
+    stage.sweep("write_field")
+    stage.sync()
+    restart()
+    stage.settle()
+    drain(False, stage)
+    heal()
+
+
 def kill_until_repair(stage, lender, struck):
     """A lender may hold only third copies, and its death then needs no repair. If `farside status` says so, another dies."""
     restarts = [faults.kill(stage, lender)]
@@ -530,6 +542,7 @@ def catalogue():
         "job-paused-long": partial(job_paused, 50),  # Beyond the grace: its connections still stand.
         "job-cut-off-long": partial(job_cut_off, 25),
         "etcd-down-long": partial(etcd_away, 3, 50),
+        "lenders-apart": lenders_apart,
         "large-packets-lost": large_packets_lost,
         "each-holder-killed-after-sync": partial(holders_killed_after_sync, 100),
         "job-killed": job_killed,

@@ -7,7 +7,8 @@
 //!    route's epoch, and completes when all have acknowledged it. A copy joins a route only by being pulled from one
 //!    that was on it, after that one was fenced: so whatever the source acknowledged in older epochs is in the new copy.
 //!    The route takes no writes until all its copies are in the new epoch. Those that it takes during the pull go to the
-//!    source first and then to the new copy, whose lender sees to it that the pull does not undo them.
+//!    source first and then to the new copy, whose lender sees to it that the pull does not undo them. The same holds
+//!    if the job carries the pieces of the pull.
 //! 2. **So any copy on the route may be read.** A dispatcher checks that its route is current when a read is
 //!    submitted, which is after any write that the read must see has completed.
 //! 3. **Nothing lands late.** A write is sent once in an epoch. If its fate is unknown, it is sent again only after

@@ -29,7 +29,9 @@ impl fmt::Display for Unreachable {
         if self.lacks_second_copy {
             let why = match self.lacks_room {
                 true => "no other lender that answers has room",
-                false => "no new copy could be made. Check that the other lenders answer, and can reach each other",
+                false => {
+                    "no new copy could be made. Check that the other lenders answer, and that large packets reach them"
+                }
             };
             write!(f, "far memory cannot be written twice: {lenders} is unreachable, and {why}")
         } else {

@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use farside_lender::credits::{Credits, Mark};
 use farside_lender::ledger::{Ledger, Replica, Step, WritePermit};
-use farside_wire::control::{Outcome, Pull};
+use farside_wire::control::{Outcome, PIECE_BYTES, Piece, Place, Pull};
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
 use farside_wire::{Class, LenderId, Member, SlabId};
@@ -19,6 +20,37 @@ use crate::protocol::Loss;
 pub type Memory = Cell<Cells>;
 
 const CELLS_IN_FLIGHT: usize = 2;
+
+/// The byte that stands for a cell. The cells begin pieces, from the first to the last.
+fn byte_of(cell: usize, copy: &Replica<Memory>) -> Range<usize> {
+    let last_piece = usize::try_from(copy.bytes()).unwrap() / PIECE_BYTES - 1;
+    let start = last_piece * cell / (CELLS - 1) * PIECE_BYTES;
+    start..start + 1
+}
+
+fn cell_at(place: Place, copy: &Replica<Memory>) -> Option<&Cell<Value>> {
+    let cell = (0..CELLS).find(|&cell| byte_of(cell, copy).start == place.range().start)?;
+    Some(&copy.memory().as_array_of_cells()[cell])
+}
+
+fn fetch(place: Place, copy: &Replica<Memory>) -> Piece {
+    let mut piece = Piece::default();
+    piece.0[..Value::BYTES].copy_from_slice(&cell_at(place, copy).map(Cell::get).unwrap_or_default().to_bytes());
+    piece
+}
+
+fn deliver(place: Place, piece: &Piece, copy: &Replica<Memory>, network: &mut Network) {
+    let mut is_stored = false;
+    assert!(copy.land_carried(place, |run| is_stored |= run.start == 0), "a piece came out of turn");
+    if !is_stored {
+        network.count("carried piece kept a newer cell");
+    } else if let Some(cell) = cell_at(place, copy) {
+        cell.set(Value::from_bytes(&*piece.0));
+    }
+    if !place.ahead(1).is_within(copy.bytes()) {
+        network.count("copy carried");
+    }
+}
 
 struct Relay {
     connection: u64,
@@ -52,7 +84,7 @@ impl Pulling {
     fn advance(&mut self, original: &Cells, pull_time: Duration, network: &mut Network) {
         self.heard_at = network.now;
         if self.next_cell < CELLS && self.coming.len() < CELLS_IN_FLIGHT {
-            self.copy.fill().expect(self.next_cell..self.next_cell + 1);
+            self.copy.fill().expect(byte_of(self.next_cell, &self.copy));
             let delay = if pull_time.is_zero() { pull_time } else { pull_time.mul_f64(network.rng.f64()) };
             self.coming.push_back((network.now + delay, original[self.next_cell]));
             self.next_cell += 1;
@@ -122,7 +154,8 @@ impl Lender {
             if let Some((permit, frame)) = self.accepted.get_mut(&id).and_then(|accepted| accepted.applying.take()) {
                 let (memory, writes) = (permit.replica().memory(), frame.writes.unwrap());
                 if let Some(mut fill) = permit.fill() {
-                    (0..CELLS).filter(|&cell| writes[cell].is_some()).for_each(|cell| fill.note_bytes(cell..cell + 1));
+                    let written = (0..CELLS).filter(|&cell| writes[cell].is_some());
+                    written.for_each(|cell| fill.note_bytes(byte_of(cell, permit.replica())));
                     network.count("write to a copy being filled");
                 }
                 self.applied.insert(frame.token);
@@ -154,8 +187,8 @@ impl Lender {
                     );
                     network.send_to_job(id, ToJob::Welcome(self.member.id));
                 }
-                (Some(&ToLender::Command(command)), Some(Role::Control(job, session))) => {
-                    match self.ledger.handle_command(job, session, command, |_| Some(Memory::default())) {
+                (Some(ToLender::Command(command)), Some(Role::Control(job, session))) => {
+                    match self.ledger.handle_command(job, session, command.clone(), |_| Some(Memory::default())) {
                         Step::Answer(answer) => network.send_to_job(id, ToJob::Answer(answer)),
                         Step::Pull(order, copy) => {
                             network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(job, &order)));
@@ -167,6 +200,14 @@ impl Lender {
                                 coming: VecDeque::new(),
                                 heard_at: network.now,
                             });
+                        }
+                        Step::Fetch(place, copy) => {
+                            let outcome = Outcome::Fetched(place, fetch(place, &copy));
+                            network.send_to_job(id, ToJob::Answer(self.ledger.answer(job, outcome)));
+                        }
+                        Step::Deliver(place, piece, copy) => {
+                            deliver(place, &piece, &copy, network);
+                            network.send_to_job(id, ToJob::Answer(self.ledger.finish_piece(job, place, &copy)));
                         }
                         Step::Retry => return network.count("fence waited for a write"),
                         Step::Close => network.count("late command refused"),
@@ -214,7 +255,12 @@ impl Lender {
                 }
             }
         }
-        relay.is_open
+        // Its job has hung up, so a relay that would wait for ever is closed.
+        let is_open = relay.is_open;
+        if !is_open && network.connections[&id].is_abandoned && network.is_severed(relay.connection) {
+            self.forget(id, network);
+        }
+        is_open
     }
 
     fn begin(&mut self, id: u64, frame: Frame, is_late: bool, network: &mut Network) {
@@ -256,8 +302,8 @@ impl Lender {
 pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
     for mut pull in std::mem::take(&mut lenders[index].pulls) {
         let source = lenders.iter().find(|lender| lender.member.id == pull.order.source).unwrap();
-        let outage_ends = [source.machine, lenders[index].machine].map(|machine| network.outages[machine].from_lenders);
-        let is_silent = outage_ends.iter().any(|&end| network.now < end) || network.now < source.paused_until;
+        let is_silent =
+            network.now < network.apart_until([source.machine, lenders[index].machine]).max(source.paused_until);
         let mut has_failed = !source.is_alive || network.now - pull.heard_at > pull.order.patience;
         if !has_failed && !is_silent {
             match source.ledger.admit_read(JOB, pull.order.slab, pull.order.epoch) {

@@ -95,6 +95,12 @@ fn writes_go_on_during_slow_pulls_and_none_is_undone() {
 }
 
 #[test]
+fn repairs_and_drains_end_although_lenders_never_reach_each_other_again() {
+    let tally = run_each(0..300, |seed| World::new(seed).run_apart());
+    assert!(tally.contains_key("copy carried") && tally.contains_key("carried piece kept a newer cell"), "{tally:#?}");
+}
+
+#[test]
 fn whatever_is_granted_leaves_room_for_its_repair() {
     run_in_clusters(0..200, capacity::run);
 }
@@ -179,6 +185,7 @@ fn many_seeds_lose_nothing() {
     let seeds = first..first + number("SIMULATOR_SEEDS", 100_000);
     println!("{:#?}", run(seeds.clone()));
     println!("{:#?}", run_with_slow_pulls(seeds.clone()));
+    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_apart()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
     for play in [
         capacity::run,

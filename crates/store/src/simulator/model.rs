@@ -14,6 +14,19 @@ pub struct Value {
     version: u32,
 }
 
+impl Value {
+    pub const BYTES: usize = size_of::<usize>() + size_of::<u32>();
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.owner.to_le_bytes()[..], &self.version.to_le_bytes()].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let (owner, version) = (bytes.first_chunk().unwrap(), bytes[..Self::BYTES].last_chunk().unwrap());
+        Self { owner: usize::from_le_bytes(*owner), version: u32::from_le_bytes(*version) }
+    }
+}
+
 pub type Cells = [Value; CELLS];
 
 /// A request.

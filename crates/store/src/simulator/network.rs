@@ -1,6 +1,6 @@
 //! Connections like TCP's: in order and without gaps, but as late as can be, and liable to end at any message.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -91,6 +91,8 @@ pub struct Network {
     pub connections: BTreeMap<u64, Connection>,
     /// By machine.
     pub outages: Vec<Outage>,
+    /// Pairs of machines that never reach each other again. The job reaches both.
+    pub severed: BTreeSet<[usize; 2]>,
     max_delay_us: u64,
     last_connection: u64,
 }
@@ -103,8 +105,8 @@ impl Network {
     pub fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         let max_delay_us = rng.choice([20, 2_000, 30_000]).unwrap();
-        let (now, tally, connections, outages, last_connection) = Default::default();
-        Self { now, rng, tally, connections, outages, max_delay_us, last_connection }
+        let (now, tally, connections, outages, severed, last_connection) = Default::default();
+        Self { now, rng, tally, connections, outages, severed, max_delay_us, last_connection }
     }
 
     pub fn count(&mut self, event: &'static str) {
@@ -164,8 +166,22 @@ impl Network {
     /// Whether messages get through on a connection, in the direction whose outages `direction` picks.
     pub fn is_up(&self, id: u64, direction: fn(&Outage) -> Duration) -> bool {
         let Connection { machine, relay_machine, stalled_until, .. } = self.connections[&id];
-        let between = |other: usize| self.outages[machine].from_lenders.max(self.outages[other].from_lenders);
+        let between = |other| self.apart_until([machine, other]);
         self.now >= stalled_until.max(relay_machine.map_or(direction(&self.outages[machine]), between))
+    }
+
+    /// Until when nothing passes between the lenders on two machines.
+    pub fn apart_until(&self, [one, other]: [usize; 2]) -> Duration {
+        if self.severed.contains(&[one, other]) || self.severed.contains(&[other, one]) {
+            return Duration::MAX;
+        }
+        self.outages[one].from_lenders.max(self.outages[other].from_lenders)
+    }
+
+    /// Whether nothing will ever pass on a connection.
+    pub fn is_severed(&self, id: u64) -> bool {
+        let Connection { machine, relay_machine, .. } = self.connections[&id];
+        relay_machine.is_some_and(|other| self.apart_until([machine, other]) == Duration::MAX)
     }
 
     /// Breaks a connection. The job hears of that at once, while the lender may still get some of what was sent.

@@ -151,6 +151,20 @@ impl World {
         self.recover()
     }
 
+    /// Besides the usual faults, some or all lenders are cut off from each other for good, also those that have yet to join.
+    pub fn run_apart(mut self) -> Tally {
+        const MACHINES: usize = 20;
+        let (chances, outcast) = (self.network.rng.choice([1, 2, 10]).unwrap(), self.network.rng.usize(..4));
+        let pairs = (0..MACHINES).flat_map(|one| (0..one).map(move |other| [one, other]));
+        let severed = pairs.filter(|pair| pair.contains(&outcast) || self.network.one_in(chances)).collect();
+        while !self.network.one_in(100) {
+            self.allocate();
+            self.step(true);
+        }
+        self.network.severed = severed;
+        self.run_with_slow_pulls(0)
+    }
+
     fn recover(mut self) -> Tally {
         // However full the cluster was, there is room for repair now.
         self.add_lender(None, 100);
@@ -203,7 +217,7 @@ impl World {
             }
             let connection = &network.connections[&id];
             if connection.is_abandoned
-                && (!lender.is_alive || connection.to_lender.is_empty())
+                && (!lender.is_alive || connection.to_lender.is_empty() || network.is_severed(id))
                 && !lender.is_applying(id)
             {
                 lenders.iter_mut().for_each(|lender| lender.forget(id, network));

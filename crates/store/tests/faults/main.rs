@@ -243,9 +243,7 @@ fn a_lender_says_which_others_it_cannot_reach() {
     assert_eq!(answer, Some(1));
 }
 
-/// An open bug: only lenders carry copies, although the job reaches them all.
 #[test]
-#[should_panic = "no repair"]
 fn a_crash_is_survived_although_the_lenders_cannot_reach_each_other() {
     let mut cluster = LocalCluster::start(3, 20 << 20);
     let (store, mischief) =
@@ -256,6 +254,37 @@ fn a_crash_is_survived_although_the_lenders_cannot_reach_each_other() {
     let holder = (0..3).find(|&lender| cluster.lender(lender).counters().used_bytes > 0).unwrap();
     cluster.kill(holder);
     store.sync().expect("no repair");
+}
+
+/// The slabs are full of noise, and are written while they move. In the end only copies that the job has carried are left.
+#[test]
+fn the_job_carries_every_byte_of_a_drain_and_of_a_repair_between_lenders_that_cannot_reach_each_other() {
+    let mut cluster = LocalCluster::start(4, 20 << 20);
+    let (store, mut members) = (Store::new(patient(&cluster)).unwrap(), cluster.members());
+    for member in &mut members {
+        let (address, mischief) = proxy::start(member.address, 0);
+        mischief.rejects_lenders.store(true, Ordering::Relaxed);
+        member.address = address;
+    }
+    store.set_members(members[..2].to_vec());
+    let mut heap = Heap::new(&store, 3);
+    for (slab, contents) in &mut heap.slabs {
+        heap.rng.fill(contents);
+        testing::write(&mut heap.channel, *slab, 0, contents).unwrap();
+    }
+    members[0].draining = true;
+    store.set_members(members.clone());
+    eventually(|| {
+        heap.write(|| ());
+        cluster.lender(0).counters().used_bytes == 0
+    });
+    cluster.kill(0);
+    heap.write(|| cluster.kill(1));
+    store.sync().unwrap();
+    cluster.kill(2);
+    for (slab, contents) in &heap.slabs {
+        assert!(testing::read(&mut heap.channel, *slab, 0, SLAB_BYTES).unwrap() == *contents);
+    }
 }
 
 #[test]

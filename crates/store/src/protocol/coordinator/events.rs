@@ -25,6 +25,8 @@ pub(super) struct Events {
     lost: BTreeSet<Peer>,
     /// When each lender's loss was last told of.
     told_at: BTreeMap<Peer, Duration>,
+    /// When it last told of a copy that the job carries.
+    carrying_told_at: Option<Duration>,
     repair: Option<Repair>,
     same_host_reviews: u32,
     no_standby_reviews: u32,
@@ -61,6 +63,17 @@ impl Events {
         self.lines.push(format!(
             "lender {from} passes no writes on to lender {to}, so this job sends both copies itself. Check the network between them"
         ));
+    }
+
+    pub fn handle_carrying(&mut self, pair: [Peer; 2], peers: &Peers) {
+        if self.carrying_told_at.is_none_or(|at| peers.now >= at + RETELL_AFTER) {
+            self.carrying_told_at = Some(peers.now);
+            let [from, to] = pair.map(|peer| peers[peer].member.address);
+            self.lines.push(format!(
+                "copying between lenders has failed, so this job carries data from lender {from} to lender {to} itself. \
+                 That is slow: check the network between them"
+            ));
+        }
     }
 
     pub fn handle_copied(&mut self, bytes: u64) {

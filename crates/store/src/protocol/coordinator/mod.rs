@@ -1,6 +1,7 @@
 //! The authority on where a job's slabs are. A heap has one writer, so no consensus is needed: just this.
 
 mod backlog;
+mod detours;
 mod events;
 mod heat;
 mod layout;
@@ -244,8 +245,18 @@ impl Coordinator {
             }
             Outcome::Fenced(id, epoch) => find(slabs, id).and_then(|slab| slab.handle_fenced(peer, epoch, peers)),
             Outcome::Pulling(id, epoch) => {
-                find(slabs, id).into_iter().for_each(|slab| slab.handle_pulling(peer, epoch));
+                find(slabs, id).into_iter().for_each(|slab| slab.handle_pulling(peer, epoch, peers));
                 None
+            }
+            Outcome::Fetched(place, ref piece) => {
+                if let Some(target) = find(slabs, place.slab).and_then(|slab| slab.handle_fetched(peer, place)) {
+                    peers.send(target, Command::Deliver(place, piece.clone()));
+                    self.events.handle_carrying([peer, target], peers);
+                }
+                None
+            }
+            Outcome::Delivered(place) => {
+                find(slabs, place.slab).and_then(|slab| slab.handle_delivered(peer, place, peers))
             }
             Outcome::Pulled(id, epoch) | Outcome::NoRoomToPull(id, epoch) | Outcome::NotPulled(id, epoch) => {
                 find(slabs, id).and_then(|slab| slab.handle_pulled(peer, epoch, &answer.outcome, peers))

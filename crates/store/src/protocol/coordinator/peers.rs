@@ -11,6 +11,7 @@ use std::time::Duration;
 use farside_wire::control::{Answer, Command, Outcome, Padding, Room};
 use farside_wire::{Member, SlabId};
 
+use super::detours::Detours;
 use crate::protocol::config::{Config, LEAST_PATIENCE};
 use crate::protocol::view::{Contact, Peer, View};
 
@@ -201,6 +202,7 @@ pub(super) struct Peers {
     pub failing_after: Duration,
     /// No lender is asked to stand by for now. See [`super::shortfall`].
     pub are_standbys_waived: bool,
+    pub detours: Detours,
     pub now: Duration,
     beat_at: Duration,
 }
@@ -237,6 +239,7 @@ impl Peers {
             failing_after,
             patience: least_patience,
             are_standbys_waived: false,
+            detours: Detours::default(),
             now,
             beat_at,
         }
@@ -426,7 +429,7 @@ impl Peers {
     /// Sends a command that gives memory back: now, or first thing in a later session.
     pub fn send_surely(&mut self, peer: Peer, command: Command) {
         if self[peer].has_session {
-            self.send(peer, command);
+            self.send(peer, command.clone());
         }
         if self[peer].health != Health::Gone {
             self[peer].frees.push_back(command);

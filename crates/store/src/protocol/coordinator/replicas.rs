@@ -8,12 +8,15 @@
 //! A pull takes as long as its slab is large. If every copy on the route is kept, as in a drain, writes that are waiting go on
 //! beside it: to those copies and then to the new one. In a repair they wait. The new copy cannot be read until it is complete, so
 //! a write would not outlive the source; and the lost lender's copy, which may yet turn out to be the last, would miss it.
+//!
+//! Where [pulls fail](super::detours), the job carries the pieces from the source to the target. Nothing else differs: it fetches them only
+//! after the source's fence, and each only once the target has said that it expects it.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use farside_wire::control::{Claim, Command, Outcome, Pull};
+use farside_wire::control::{CARRIED_PIECES, Claim, Command, Outcome, Place, Pull};
 use farside_wire::{Epoch, Risks, SlabId};
 
 use super::layout::Spot;
@@ -40,6 +43,7 @@ struct NewCopy {
     source: Peer,
     target: Peer,
     claim: Claim,
+    is_carried: bool,
     began: Duration,
     stage: Stage,
 }
@@ -237,16 +241,19 @@ impl Replicas {
             // A repair finds the room by itself.
             return;
         }
-        self.standbys.planned = Some(goal);
         if let Some(&target) = goal.copies.iter().find(|peer| !self.copies.contains(peer)) {
+            let source = self.copies.iter().copied().min_by_key(|&peer| peers[peer].pulls_out).expect("it has two");
+            let new = NewCopy::new(source, target, claim, peers);
+            if new.is_carried && peers.detours.is_busy(false) {
+                return;
+            }
             self.leaving = self.copies.iter().copied().filter(|peer| !goal.copies.contains(peer)).collect();
             self.is_rearranging = true;
-            let source = self.copies.iter().copied().min_by_key(|&peer| peers[peer].pulls_out).expect("it has two");
-            let new = NewCopy { source, target, claim, began: peers.now, stage: Stage::Ordered };
             self.start(self.copies.clone(), Some(new), peers);
         } else {
             self.standbys.release_unsound(goal, peers);
         }
+        self.standbys.planned = Some(goal);
     }
 
     /// Whether its lenders' books are about to change.
@@ -362,37 +369,50 @@ impl Replicas {
                 claim: new.claim,
                 patience: self.pull_patience(peers),
                 longest_silence: self.longest_silence(peer, peers),
+                is_carried: new.is_carried,
             };
             peers.send(new.target, Command::Pull(pull));
         }
         self.commit(peers)
     }
 
-    pub fn handle_pulling(&mut self, peer: Peer, epoch: Epoch) {
-        let new = self.change.as_mut().and_then(|change| change.new.as_mut());
-        new.into_iter()
-            .filter(|new| new.target == peer && epoch == self.epoch)
-            .for_each(|new| new.stage = Stage::Begun);
+    pub fn handle_pulling(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) {
+        let first = Place { slab: self.id, epoch, index: 0 };
+        let Some(new) = self.new_copy(epoch).filter(|new| new.target == peer) else { return };
+        new.stage = Stage::Begun;
+        if new.is_carried {
+            (0..CARRIED_PIECES).for_each(|index| peers.send(new.source, Command::Fetch(first.ahead(index))));
+        }
+    }
+
+    /// The lender that the piece should go to, if it is still wanted.
+    pub fn handle_fetched(&mut self, peer: Peer, place: Place) -> Option<Peer> {
+        self.new_copy(place.epoch).filter(|new| new.source == peer).map(|new| new.target)
+    }
+
+    /// Returns the bytes that were copied, if this completes a change.
+    pub fn handle_delivered(&mut self, peer: Peer, place: Place, peers: &mut Peers) -> Option<u64> {
+        let (bytes, further) = (self.bytes, place.ahead(CARRIED_PIECES));
+        let new = self.new_copy(place.epoch).filter(|new| new.target == peer)?;
+        if further.is_within(bytes) {
+            peers.send(new.source, Command::Fetch(further));
+        } else if !place.ahead(1).is_within(bytes) {
+            new.stage = Stage::Complete;
+        }
+        self.commit(peers)
     }
 
     /// Returns the bytes that were copied, if this completes a change.
     pub fn handle_pulled(&mut self, peer: Peer, epoch: Epoch, outcome: &Outcome, peers: &mut Peers) -> Option<u64> {
-        let new = self.change.as_mut()?.new.as_mut().filter(|new| new.target == peer && epoch == self.epoch)?;
+        let new = self.new_copy(epoch).filter(|new| new.target == peer)?;
         if matches!(outcome, Outcome::Pulled(..)) {
             new.stage = Stage::Complete;
         } else if matches!(outcome, Outcome::NoRoomToPull(..)) {
             self.refusals.push(peer);
             self.abort(peers);
         } else {
-            let (took, source) = (peers.now - new.began, new.source);
-            if self.lost(peers).is_some() {
-                // One of the first may have gone well for a long time, and then met with an accident.
-                let is_early = self.failed_pulls < HOPELESS_PULLS;
-                self.hopeless_for += if is_early { took.min(self.longest_silence(source, peers)) } else { took };
-            }
-            (self.failed_pulls, self.rests_until) = (self.failed_pulls + 1, peers.now + took * REST_FACTOR);
-            peers[peer].shunned_until = peers.now + SHUN_FOR;
-            self.abort(peers);
+            let new = *new;
+            self.fail(new, peers);
         }
         self.commit(peers)
     }
@@ -401,7 +421,10 @@ impl Replicas {
     pub fn handle_loss(&mut self, peer: Peer, peers: &mut Peers) {
         self.standbys.handle_loss(peer, peers);
         let takes_part = |change: &Change| change.kept.contains(&peer) || change.new.is_some_and(|n| n.target == peer);
-        if self.change.as_ref().is_some_and(takes_part) {
+        let is_carried_by = |new: &NewCopy| new.is_carried && [new.source, new.target].contains(&peer);
+        if let Some(new) = self.change.as_ref().and_then(|change| change.new).filter(is_carried_by) {
+            self.fail(new, peers);
+        } else if self.change.as_ref().is_some_and(takes_part) {
             self.abort(peers);
         }
     }
@@ -410,6 +433,29 @@ impl Replicas {
         self.abort(peers);
         self.standbys.release(peers);
         self.copies.iter().for_each(|&peer| peers.free(peer, self.id));
+    }
+
+    /// The one that is being made, if that was ordered in `epoch`.
+    fn new_copy(&mut self, epoch: Epoch) -> Option<&mut NewCopy> {
+        self.change.as_mut()?.new.as_mut().filter(|_| epoch == self.epoch)
+    }
+
+    /// The next try goes the other way: through the job after a pull, and by a pull after that.
+    fn fail(&mut self, NewCopy { source, target, is_carried, began, .. }: NewCopy, peers: &mut Peers) {
+        let took = peers.now - began;
+        if self.lost(peers).is_some() {
+            // One of the first may have gone well for a long time, and then met with an accident.
+            let is_early = self.failed_pulls < HOPELESS_PULLS;
+            self.hopeless_for += if is_early { took.min(self.longest_silence(source, peers)) } else { took };
+        }
+        (self.failed_pulls, self.rests_until) = (self.failed_pulls + 1, peers.now + took * REST_FACTOR);
+        peers[target].shunned_until = peers.now + SHUN_FOR;
+        if is_carried {
+            [source, target].into_iter().for_each(|peer| peers.detours.forget(peer));
+        } else {
+            peers.detours.handle_failed_pull([source, target], took, peers.now);
+        }
+        self.abort(peers);
     }
 
     fn pull_patience(&self, peers: &Peers) -> Duration {
@@ -530,7 +576,8 @@ impl Replicas {
                     (Purpose::LastDrain(left), ..) => Claim::Shortfall(id(left)),
                     _ => Claim::Unpromised,
                 };
-                Search::Found(NewCopy { source, target, claim, began: peers.now, stage: Stage::Ordered })
+                let new = NewCopy::new(source, target, claim, peers);
+                if new.is_carried && peers.detours.is_busy(self.is_urgent) { Search::Busy } else { Search::Found(new) }
             }
         }
     }
@@ -541,7 +588,8 @@ impl Replicas {
         for &peer in &kept {
             peers.send(peer, Command::Fence { slab: self.id, epoch: self.epoch });
         }
-        if let Some(NewCopy { source, target, .. }) = new {
+        if let Some(NewCopy { source, target, is_carried, .. }) = new {
+            peers.detours.carried += usize::from(is_carried);
             peers.charge(target, self.bytes);
             peers[source].pulls_out += 1;
             peers[target].pulls_in += 1;
@@ -575,7 +623,13 @@ impl Replicas {
 }
 
 impl NewCopy {
+    fn new(source: Peer, target: Peer, claim: Claim, peers: &Peers) -> Self {
+        let is_carried = peers.detours.is_needed([source, target], peers.now);
+        Self { source, target, claim, is_carried, began: peers.now, stage: Stage::Ordered }
+    }
+
     fn end(self, peers: &mut Peers) {
+        peers.detours.carried -= usize::from(self.is_carried);
         peers[self.source].pulls_out -= 1;
         peers[self.target].pulls_in -= 1;
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farside_lender::ledger::{Ledger, Replica, Step};
-use farside_wire::control::{Answer, Command, Pull};
+use farside_wire::control::{Answer, Command, Outcome, Piece, Pull};
 use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, SlabId};
 
 use super::network::address_of;
@@ -76,7 +76,7 @@ struct Cluster {
     lenders: Vec<Lender>,
     jobs: Vec<Job>,
     most_slab_units: u64,
-    /// While it lasts, every pull fails.
+    /// While it lasts, every pull fails, also those that the job carries.
     are_pulls_failing: bool,
 }
 
@@ -294,9 +294,16 @@ impl Job {
 impl Session {
     fn serve_one(&mut self, job: JobId, ledger: &mut Ledger<()>, fills_copies: bool) {
         ledger.open_session(job, self.number);
+        if let (Some(Command::Pull(pull)), false) = (self.commands.front_mut(), fills_copies) {
+            pull.is_carried = false;
+        }
         match self.commands.pop_front().map(|command| ledger.handle_command(job, self.number, command, |_| Some(()))) {
             Some(Step::Answer(answer)) => self.answers.push_back(answer),
             Some(Step::Pull(pull, copy)) => self.pulls.push((pull, copy)),
+            Some(Step::Fetch(place, _)) => {
+                self.answers.push_back(ledger.answer(job, Outcome::Fetched(place, Piece::default())))
+            }
+            Some(Step::Deliver(place, _, copy)) => self.answers.push_back(ledger.finish_piece(job, place, &copy)),
             Some(step) => unreachable!("{step:?}"),
             None => self
                 .answers
