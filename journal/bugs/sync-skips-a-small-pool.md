@@ -1,6 +1,6 @@
 # A sync skipped a small pool, or one for which there was no room
 
-**Status:** mended, but for a job that has had no far memory and finds the cluster full.
+**Status:** mended.
 
 - **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a job wrote 1 MiB in small blocks, its sync returned 0, and nothing was sent. So too with a larger pool in a full cluster.
@@ -8,11 +8,11 @@
   memory that was granted has its room on the lenders.
 - **Fix:** the copy has [slabs of its own](../../crates/cache/src/space/pool_room.rs). They are reserved before the job's first far memory or at its first sync, and from then
   on before the pool grows. If that is refused, the block comes from the general arena or is refused too; heavy users of the pool stop 512 KiB short, so that a
-  program can still report it. A job that has had no far memory reserves nothing, so in a full cluster its sync still skips the pool.
-- **What was tried:** returning -1 there. That failed the syncs of refused jobs in `fleet.rs`, against promise 10. Reserving at every job's start is left to try; it would not
-  help a job that starts in a full cluster.
-- **Test:** `sync_sends_a_small_pool_too` and `sync_sends_the_pool_when_the_job_has_filled_the_lenders` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
-- **Cost:** the pool now counts against capacity and quota in every job that has far memory, in steps of 2 MiB, whether or not it ever syncs. So a job that is bound
+  program can still report it. A job that has had no far memory reserves nothing, so in a full cluster its sync fails, with `ENOMEM`.
+- **What was tried:** returning 0 there, for the sake of the refused jobs in `fleet.rs`. That was a false answer. Reserving at every job's start would not
+  help a job that starts in a full cluster, nor that test: its 41 pools and its first heap take 322 MiB of 312.
+- **Test:** `a_first_sync_fails_if_the_lenders_have_no_room…`, `sync_sends_a_small_pool_too` and `sync_sends_the_pool_when_the_job_has_filled_the_lenders` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
+- **Cost:** that failed sync, where no lender's loss could have harmed the job. The pool now counts against capacity and quota in every job that has far memory, in steps of 2 MiB, whether or not it ever syncs. So a job that is bound
   to its `--reserve` gets that much less of other memory. A sync reads and hashes even a small pool. Not measured.
   A small allocation for which the pool must grow waits until two lenders answer, as a large one does. That hung `exhaustion.rs` once, when the lenders were paused
   before `getchar` had its buffer; the test's program now allocates that first.

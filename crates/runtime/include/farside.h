@@ -7,7 +7,7 @@ extern "C" {
 #endif
 
 /* Returns 0 once every heap write that happened before the call is on two lenders; else -1, with errno.
- * A job that has had no far memory at all depends on no lender. If the lenders are full, its heap is not sent.
+ * That is EIO if two lenders were not in reach, or ENOMEM if the job has had no far memory yet and the lenders are full.
  * Outside `farside run` there is no far memory, and it returns 0 at once. */
 int farside_sync(void);
 

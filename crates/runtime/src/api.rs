@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_int};
 
+use farside_cache::SyncError;
 use farside_heap::{Site, Tag};
 
 use crate::glibc::{say, set_errno};
@@ -13,12 +14,12 @@ use crate::thread::Thread;
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync() -> c_int {
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
-    let synced = Thread::current().inside(|| job.cache.sync().map_err(|why| say(format_args!("cannot sync: {why}"))));
-    if synced.is_err() {
-        set_errno(libc::EIO);
-        return -1;
-    }
-    0
+    let errno = Thread::current().inside(|| {
+        let why = job.cache.sync().err()?;
+        say(format_args!("cannot sync: {why}"));
+        Some(if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO })
+    });
+    errno.map(set_errno).map_or(0, |()| -1)
 }
 
 /// A shared library has a `farside_sync` of its own, which calls this if it is there.

@@ -18,7 +18,11 @@ fn forty_jobs_that_allocate_at_once_in_a_nearly_full_cluster_are_each_granted_or
     let granted = answers.iter().filter(|&answer| answer == "ok").count() as u64;
     assert!(answers.iter().any(|answer| answer == "refused"), "{answers:?}");
 
-    jobs.iter_mut().for_each(|job| job.run(&["write"]));
+    // Forty-one local pools and the first job's heap are more than the lenders hold. So a job with no far memory may find no room to sync.
+    for (job, granted) in jobs.iter_mut().zip(&answers) {
+        let synced = job.ask("write");
+        assert!(synced == "ok" || (synced == "refused" && granted == "refused"), "{synced} after {granted}");
+    }
     let status = cluster.status();
     assert!(status.used_bytes() >= 2 * (240 + 16 * granted) * MIB, "all that was granted has two copies");
     assert!(status.lenders.iter().all(|lender| lender.used_bytes + lender.slack_bytes <= lender.capacity_bytes));

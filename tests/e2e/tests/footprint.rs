@@ -160,10 +160,11 @@ fn a_pool_that_was_freed_gives_its_room_back_and_is_sent_again_when_it_is_used_a
 }
 
 #[test]
-fn a_full_cluster_does_not_fail_the_sync_of_a_job_without_far_memory() {
+fn a_first_sync_fails_if_the_lenders_have_no_room_for_the_pool() {
     let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(3, "16MiB"));
     let outcome = cluster.run(&["--local-memory", "2GiB"], &program.far).args(["synced_without_room", "24"]).finish();
-    assert_eq!(outcome.success(), "0\n");
+    assert!(outcome.stderr.contains("cannot sync"), "{outcome:?}");
+    assert_eq!(outcome.success(), "12\n", "ENOMEM");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //
 //   allocate MIB   adds a block                        answers "ok" or "refused"
 //   free           frees the newest block
-//   write          gives every word a new value, then syncs
+//   write          gives every word a new value, then syncs; "refused" if the lenders have no room even for that
 //   check          compares every word with its latest value
 //   exec           starts the program again, with an empty heap
 //   churn          writes and checks until the next command arrives
@@ -48,7 +48,7 @@ static const char *write_all(void) {
         uint64_t generation = block->generation = ++generations;
         for (size_t i = 0, count = block->count; i < count; i++) block->words[i] = value(generation, i);
     }
-    return farside_sync() == 0 ? "ok" : "sync failed";
+    return farside_sync() == 0 ? "ok" : errno == ENOMEM ? "refused" : "sync failed";
 }
 
 static const char *check_all(void) {

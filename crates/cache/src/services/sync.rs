@@ -10,7 +10,7 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
-use farside_store::{Class, Op, Unreachable};
+use farside_store::{Class, Op, Refused, Unreachable};
 
 use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::queue::Need;
@@ -35,6 +35,9 @@ pub enum SyncError {
     /// The job has had no far memory yet, and so no room for the copy of its local pool.
     #[error("fewer than two lenders answer and take copies")]
     TooFewLenders,
+    /// Likewise, and the lenders are full.
+    #[error(transparent)]
+    Refused(Refused),
 }
 
 fn is_dirty(line: &LineGuard) -> bool {
@@ -66,11 +69,11 @@ impl Saver {
 
     pub fn sync(&self) -> Result<(), SyncError> {
         let _stall = self.counters.stall();
-        // Only a job that has had no far memory can be refused. All its heap is then local, and no lender's loss can harm it.
-        let pool = match self.pool_room.keep() {
-            Err(refused) if refused.answering_lenders < 2 => return Err(SyncError::TooFewLenders),
-            pool => pool.unwrap_or_default(),
-        };
+        // Only a job that has had no far memory can be refused.
+        let pool = self.pool_room.keep().map_err(|refused| match refused.answering_lenders {
+            0 | 1 => SyncError::TooFewLenders,
+            _ => SyncError::Refused(refused),
+        })?;
         let since_ns = sys::now_ns();
         self.evictor.failures.begin_sync();
         self.sharing.try_recall_all(since_ns);
