@@ -160,7 +160,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A seccomp filter against `process_vm_readv` was accepted, and then killed the job](bugs/sandbox-without-debug-calls-kills-job.md)
 - [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md) \*
 - [A sync returned 0 for heap that no lender held](bugs/sync-skips-part-of-the-heap.md)
-- [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md) \*
+- [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md)
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)
 - [Grown, read-only and executable mappings stayed local, beyond the budget](bugs/mappings-escape-budget-and-capacity.md) \*
 - [A budget larger than the machine was followed](bugs/budget-beyond-the-machine.md)
@@ -205,7 +205,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [After a loss, a job was granted the room for another job's reservation](bugs/loss-beside-a-reservation-overcommits.md)
 - [During a drain, another job's reservation was counted twice](bugs/drain-beside-a-reservation-refuses-allocations.md)
 - [Jobs that allocated at once after a loss got more than could be repaired](bugs/racing-jobs-overcommit-after-a-loss.md)
-- [A third lender took reserved memory away](bugs/joining-lender-breaks-a-reservation.md) \*
+- [A third lender took reserved memory away](bugs/joining-lender-breaks-a-reservation.md)
 - [A crash beside a drained lender made allocations fail](bugs/first-crash-during-a-drain-refuses-allocations.md)
 - [Small blocks that were freed kept their far memory](bugs/freed-pool-keeps-its-far-memory.md)
 - [A write to a hot slab timed out although its lenders were replying](bugs/reply-between-losses-is-overlooked.md)
@@ -305,6 +305,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The index of an arena's lists stopped short once the arena had a gap](bugs/list-index-stops-at-a-gap.md)
 - [A sync hung while the job's link passed reads and reset large writes](bugs/sync-hangs-while-reads-pass-and-writes-are-reset.md)
 - [`farside status` said that data had one copy while a lender was drained in good order](bugs/status-sees-one-copy-during-an-orderly-restart.md)
-- [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md) \*
+- [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md)
+- [A drain of a full cluster stood still at its last slab](bugs/drain-stands-still-at-its-last-slab.md)
+- [A job gave up its standbys for memory that no loss had taken from it](bugs/second-host-counts-as-a-loss.md)
+- [A first sync took 20 s to fail, whatever its timeout](bugs/first-sync-outwaits-its-timeout.md)
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)
 - [Outside a job, a filter that kills at `prlimit64` ends a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) (open)

@@ -45,7 +45,7 @@
 | `a_job_stops_in_the_middle_of_bare_calls` makes no bare `mremap` (c0706d8) | **Weaker:** that part of the fix gave wrong data, and was undone. `sigstop-waits-for-a-bare-mremap` is its expected failure |
 | The simulator's capacities fell from 144 to 140 units (5947d22) | Still exact. They follow a real loss of 2.5% of the capacity, which is documented |
 | The soak did not demand that copies part (60beb03); `many_sites_and_threads…` had a looser bound (6cf6caf) | Both were **eased**, and are [back](eased-tests.md) |
-| The first sync in a full cluster must return 0, not fail (38d6475) | **Reversed.** It asserts what promise 10 asks and promise 1 forbids. `sync-without-room-skips-the-pool` is the expected failure |
+| The first sync in a full cluster must return 0, not fail (38d6475) | **Reversed.** It asserts what promise 10 asks and promise 1 forbids. It is back in its first form |
 | The other tests of the store, the lender and the sync, from 3351d8c to 60beb03; the checker's `sync-after-unnoticed-loss` (9b308df) | As strict or stricter |
 | The tests of the pass and the link, from 04d1ff7 to 620a0fc | As strict or stricter. One had replaced a label by another, and now has both |
 | `writes_that_sixteen_threads…` has a file of its own (37f61c3) | As strict: the same body. Its proxies had grown the process from which other tests' peaks are counted |
@@ -53,5 +53,5 @@
 | `a_cancelled_job_is_gone_although…` goes on if the container ends without printing "term" (2b62b83) | **Slightly weaker.** Its final assertions are the same |
 | The other tests of the store, the heap, the ports and the status, from f7f0225 to 1aa5403 | As strict or stricter. `all_copies_part_again…` now passes only because timing moved, so its open bug has no test |
 | `failed_sync.rs` is two tests again (331b321) | As strict as before 714e06e |
-| The simulator's soak leaves out seed 23636 of one story (ac592af) | **Weaker** by that seed, which is an expected failure of its own |
+| The simulator's soak leaves out seed 23636 of one story (ac592af) | **Weaker** by that seed, which is back since [that was mended](bugs/drain-stands-still-at-its-last-slab.md) |
 | `reading_later` in `footprint.c` allocates its input's buffer before the lenders are paused (08250af) | As strict for what its two tests claim. Both forms were run under their faults |

@@ -1,15 +1,18 @@
-# One crash ended a job whose lenders could not reach each other, and nothing had warned of it
+# One crash ended a job whose lenders could not reach each other
 
-**Status:** open. `farside doctor` now shows the danger.
+**Status:** mended.
 
 - **Found by:** a tester who followed leads from reading the code.
-- **How it shows:** one of three lenders has no route to the others, and the job reaches all. Syncs return 0, rightly, as there are two copies.
-  At the next crash no repair can succeed, and the job ends with status 69. No answer is wrong.
-- **Cause:** copies go only from lender to lender. The job, which reaches both, does not carry them.
-- **What was done:** `doctor` has each lender probe up to 16 others, and fails if one is not reached. That takes 5 s more when it fails.
-- **What is left:** the repair itself, which was not attempted. A lender would have to take a copy from the job, out of room that was set aside,
-  and the store's control thread would need a path for data. The job's log and `farside status` still say nothing of refused relays.
-- **Tests:** the store's `faults`: `a_crash_is_survived_although_the_lenders_cannot_reach_each_other`, expected to fail; and
-  `a_lender_says_which_others_it_cannot_reach`.
-- **Attempts to break it:** a tester's notes: The doctor is right on 20 healthy lenders with TLS, and with one drained or paused. Eight or twelve doctors at once overrun
-  a lender's 64 probes and blame a healthy network (find: [doctors-at-once-report-a-broken-network](doctors-at-once-report-a-broken-network.md)).
+- **How it showed:** one of three lenders had no route to the others, and the job reached all. Syncs returned 0, rightly, as there were two copies.
+  At the next crash no repair could succeed, and the job ended with status 69. A drain stood still likewise. No answer was wrong.
+- **Cause:** copies went only from lender to lender. The rule: a job needs no path but its own.
+- **Fix:** after a pull has failed, the job [carries the copies](../../crates/store/src/protocol/coordinator/detours.rs) between those lenders for a minute, and says so. It fetches pieces of 16 KiB in its session
+  with the source, and delivers them in its session with the target. The fences, the epoch and the room are the pull's own. A piece is fetched only once the target expects it,
+  and so notes the writes that overtake it; a drain's writes therefore go on. If the job's way fails too, a pull is tried next. `farside doctor` still tests the paths.
+- **Tests:** the store's `faults`: `a_crash_is_survived_although…`, which was the expected failure, and `the_job_carries_every_byte…`. In the simulator, `repairs_and_drains_end_although…`
+  severs lenders for good, beside all other faults. The checker's `lenders-apart` kills and drains on real processes. The plant `carried-piece-is-fetched-too-soon` shows that the simulator sees a wrong order.
+- **Cost:** version 14 of the protocol. A carried copy crosses the job's link twice, on one thread, with at most four copies and 1 MiB on their way; its speed was not measured.
+  One or two pulls must fail first, and again each minute. That takes a second or two each, or a quarter of `--unreachable-timeout` if only large packets are lost.
+  A pull that fails by accident sends that pair's copies the slow way too.
+- **Attempts to break it:** none yet of the carrying by anyone but its author. Of the doctor, a tester's notes: it is right on 20 healthy lenders with TLS, and with one drained or paused. Eight or twelve doctors at once
+  overran a lender's 64 probes (find: [doctors-at-once-report-a-broken-network](doctors-at-once-report-a-broken-network.md)).

@@ -238,7 +238,7 @@ fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duratio
     }
 }
 
-/// Jobs run on lenders that cannot reach each other, until the first repair.
+/// Jobs run on lenders that cannot reach each other, but must carry every copy themselves.
 fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>> {
     let (job, probes) = (farside_directory::new_job_id()?, PROBES_PER_LENDER.min(lenders.len().saturating_sub(1)));
     let places: Vec<_> = (0..lenders.len()).collect();
@@ -249,7 +249,7 @@ fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>>
         match first_unreached(lenders[place], &others, secret, job) {
             Ok(None) => None,
             Ok(Some(other)) => Some(Failure(format!(
-                "{address} cannot reach the lender {}, so a lost copy may not be repaired. Check the firewall and the \
+                "{address} cannot reach the lender {}, so repairs and drains will be slow. Check the firewall and the \
                  routes between them",
                 other.address
             ))),

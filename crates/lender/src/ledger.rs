@@ -568,6 +568,7 @@ impl<M> Ledger<M> {
             used_bytes: self.used_bytes,
             free_bytes,
             is_overpromised: self.slack_bytes() > free_bytes,
+            has_hold: self.accounts.get(&job).is_some_and(|account| account.held_bytes > 0),
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
             appeal,
         }

@@ -146,11 +146,6 @@ impl Store {
         self.control.shared.pool().expect_channels(channels)
     }
 
-    /// How many sockets it holds: at most [`MOST_SOCKETS`].
-    pub fn sockets(&self) -> usize {
-        self.control.shared.pool().held()
-    }
-
     /// A new channel. It connects to a lender when it first needs to.
     pub fn channel(&self) -> Channel {
         Channel::new(Arc::clone(&self.control))

@@ -74,10 +74,6 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub fn held(&self) -> usize {
-        self.held
-    }
-
     /// Sets a socket aside for each new lender. One for which there is none is left out, as it could not be reached.
     pub fn admit(&mut self, members: &mut Vec<Member>) {
         members.retain(|member| {
@@ -224,7 +220,18 @@ mod tests {
         let greedy: Vec<_> = (0..100).map_while(|peer| lease(&mut pool, link(peer), peer == 0)).collect();
         assert_eq!(greedy.len(), SLACK_SOCKETS);
         assert!((0..3).all(|_| lease(&mut pool, link(0), true).is_some()));
-        assert_eq!(pool.held(), SLACK_SOCKETS + 4);
+        assert_eq!(pool.held, SLACK_SOCKETS + 4);
+    }
+
+    #[test]
+    fn a_lender_that_keeps_restarting_does_not_use_up_a_jobs_sockets() {
+        let mut pool = Pool::default();
+        for id in (0..100).map(LenderId) {
+            let mut members =
+                vec![Member { id, address: ADDRESS, host: String::new(), capacity_bytes: 0, draining: false }];
+            pool.admit(&mut members);
+            assert_eq!((members.len(), pool.held), (1, 1));
+        }
     }
 
     #[test]

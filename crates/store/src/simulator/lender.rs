@@ -202,6 +202,11 @@ impl Lender {
                             });
                         }
                         Step::Fetch(place, copy) => {
+                            if cell_at(place, &copy).is_some() {
+                                // So that writes overtake it.
+                                let until = network.now + self.pull_time.mul_f64(network.rng.f64() / 2.0);
+                                network.connections.get_mut(&id).unwrap().stalled_until = until;
+                            }
                             let outcome = Outcome::Fetched(place, fetch(place, &copy));
                             network.send_to_job(id, ToJob::Answer(self.ledger.answer(job, outcome)));
                         }

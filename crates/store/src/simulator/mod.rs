@@ -24,9 +24,6 @@ use std::panic::{RefUnwindSafe, catch_unwind};
 
 use world::World;
 
-/// The soak leaves this seed of [`capacity::run_sized`] to its expected failure.
-const STUCK_DRAIN_SEED: u64 = 23636;
-
 /// How often each kind of event happened.
 type Tally = BTreeMap<&'static str, u64>;
 
@@ -125,17 +122,13 @@ fn all_copies_part_again_on_two_hosts_that_are_full_to_the_brim() {
     capacity::run_brim_full(5358);
 }
 
-/// An open bug, which tests/bugs/README.md describes.
 #[test]
-#[should_panic(expected = "never drained")]
 fn a_drain_ends_although_all_free_memory_is_on_one_lender() {
-    capacity::run_sized(STUCK_DRAIN_SEED);
+    [23636, 43123].into_iter().for_each(capacity::run_sized);
 }
 
-/// An open bug, which tests/bugs/README.md describes.
 #[test]
-#[should_panic(expected = "a slab has no room for its repair")]
-fn every_slab_has_room_for_its_repair_at_every_step_of_seed_42261() {
+fn a_second_host_that_joins_after_a_loss_costs_no_slab_the_room_for_its_repair() {
     capacity::run(42261);
 }
 
@@ -189,7 +182,7 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
     for play in [
         capacity::run,
-        |seed| _ = (seed != STUCK_DRAIN_SEED).then(|| capacity::run_sized(seed)),
+        capacity::run_sized,
         capacity::run_brim_full,
         capacity::run_with_restarts,
         capacity::run_racing,

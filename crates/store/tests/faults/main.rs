@@ -360,18 +360,6 @@ fn a_repair_that_has_nowhere_else_to_go_uses_a_draining_lender() {
     heap.check();
 }
 
-#[test]
-fn a_lender_that_keeps_restarting_does_not_use_up_a_jobs_sockets() {
-    let cluster = LocalCluster::start(3, 20 << 20);
-    let (store, mut members) = (cluster.store(), cluster.members());
-    let sockets = store.sockets();
-    for id in 0..100 {
-        members[2].id = farside_wire::LenderId(id);
-        store.set_members(members.clone());
-    }
-    assert_eq!(store.sockets(), sockets);
-}
-
 /// An old backup of the directory has each address under a former id.
 #[test]
 fn lenders_that_answer_are_believed_over_an_old_roster() {

@@ -97,6 +97,8 @@ pub(super) struct Layout {
     has_hosts: bool,
     /// A lender has left, or is leaving, and its host may have nobody else with room.
     may_share_hosts: bool,
+    /// See [`Self::out_of_a_dead_end`].
+    wishes_for_free_memory: bool,
     largest_bytes: i64,
     scale_bytes: f64,
 }
@@ -156,7 +158,22 @@ impl Layout {
         let largest_bytes = books.values().map(|it| signed(it.used_bytes) + signed(it.free_bytes)).max().unwrap_or(0);
         let needs_standbys = rule == Rule::Standbys;
         let may_share_hosts = !needs_standbys || peers.iter().any(|(_, lender)| lender.is_last_standby());
-        Self { shelves, needs_standbys, has_hosts, may_share_hosts, largest_bytes, scale_bytes: 1.0 }
+        let wishes_for_free_memory = false;
+        Self {
+            shelves,
+            needs_standbys,
+            has_hosts,
+            may_share_hosts,
+            wishes_for_free_memory,
+            largest_bytes,
+            scale_bytes: 1.0,
+        }
+    }
+
+    /// A lender that is full of copies may overflow least, and yet never have room, as none of those fits elsewhere.
+    /// So now a wish goes where only promises are in its way, which need no free memory to move.
+    pub fn out_of_a_dead_end(self) -> Self {
+        Self { wishes_for_free_memory: true, ..self }
     }
 
     /// Spots for new slabs of these sizes, if they all fit as things are.
@@ -307,7 +324,7 @@ impl Layout {
         usable.sort_by_key(|&lender| {
             let (shelf, shares_host) = (&self.shelves[lender], partner.is_some_and(|it| self.share_a_host(it, lender)));
             // The bits of positive numbers are ordered as the numbers are.
-            (shelf.room_bytes() < bytes, shares_host, shelf.weight.to_bits())
+            (shelf.room_bytes() < bytes, self.is_dead_end(lender, bytes), shares_host, shelf.weight.to_bits())
         });
         usable.truncate(CANDIDATES);
         usable
@@ -338,6 +355,10 @@ impl Layout {
         copies.map(|&copy| self.shelves[copy].weight).chain(promises).sum()
     }
 
+    fn is_dead_end(&self, lender: usize, bytes: i64) -> bool {
+        self.wishes_for_free_memory && self.shelves[lender].free_bytes < bytes
+    }
+
     fn fits(&self, spot: Spot<usize>, bytes: i64) -> bool {
         spot.copies.iter().all(|&copy| self.shelves[copy].room_bytes() >= bytes)
             && spot.promises().all(|(standby, against)| self.shelves[standby].can_promise(against, bytes))
@@ -348,7 +369,14 @@ impl Layout {
         let spot = |&pair| self.spot(pair, |standby, against| self.shelves[standby].can_promise(against, bytes));
         pairs.iter().filter_map(spot).min_by_key(|&spot| {
             let (fits, [one, other]) = (self.fits(spot, bytes), spot.copies);
-            (!fits, fits && Some(spot.copies) != usual, self.share_a_host(one, other), self.cost(spot, &[]).to_bits())
+            let is_dead_end = spot.copies.iter().any(|&copy| self.is_dead_end(copy, bytes));
+            (
+                !fits,
+                is_dead_end,
+                fits && Some(spot.copies) != usual,
+                self.share_a_host(one, other),
+                self.cost(spot, &[]).to_bits(),
+            )
         })
     }
 

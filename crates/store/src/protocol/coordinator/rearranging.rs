@@ -220,7 +220,7 @@ impl Coordinator {
         if !(was_moving || self.is_moving()) {
             self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
             if help != Help::DropSpares && !has_dropped && !Shortfall::is_impending(&self.peers) {
-                self.take_round(survey, self.rule(), &[]);
+                self.take_round(survey, self.rule(), &[], false);
             }
         }
     }
@@ -245,7 +245,8 @@ impl Coordinator {
         let is_held = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
         let due_bytes = self.shortfall.due_bytes(survey, peers);
         let is_due = is_held || heap_bytes <= due_bytes;
-        let may_waive = (is_due && self.shortfall.applies(peers)) || (is_held && self.shortfall.began_on_two_lenders());
+        let may_waive =
+            (is_due && self.shortfall.applies(peers)) || (is_held && Shortfall::is_held_by_two_lenders(peers));
         let is_waived = peers.are_standbys_waived;
         let has_last_standby = peers.iter().any(|(_, lender)| lender.is_last_standby());
         let drained_bytes = if has_last_standby { due_bytes.min(survey.most_heap_bytes(peers)) } else { 0 };
@@ -403,7 +404,8 @@ impl Coordinator {
         if effort.fruitless_rounds >= FRUITLESS_ROUNDS {
             return false;
         }
-        let Round { trouble_bytes, overflow_bytes, wanted_bytes, .. } = self.take_round(survey, rule, sizes);
+        let is_stuck = effort.fruitless_rounds >= FRUITLESS_ROUNDS / 2;
+        let Round { trouble_bytes, overflow_bytes, wanted_bytes, .. } = self.take_round(survey, rule, sizes, is_stuck);
         if overflow_bytes > 0 {
             let uses_draining_lenders = self.peers.iter().any(|(_, lender)| lender.is_last_standby());
             self.appeal(|peer| Help::Rearrange { uses_draining_lenders, bytes: wanted_bytes[&peer] }, survey);
@@ -420,11 +422,12 @@ impl Coordinator {
         survey.books.keys().for_each(|&peer| self.peers.send(peer, Command::Appeal(help(peer))));
     }
 
-    fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64]) -> Round {
+    fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64], is_stuck: bool) -> Round {
         let movable =
             self.slabs.iter().flatten().filter_map(|it| Some((Slab::of(it.id), (it.bytes, it.spot(&self.peers)?))));
         let (handles, slabs): (Vec<_>, Vec<_>) = movable.unzip();
         let layout = Layout::new(&survey.books, rule, |_| false, &self.peers);
+        let layout = if is_stuck { layout.out_of_a_dead_end() } else { layout };
         let others_bytes = |peer: Peer| match self.peers[peer].room.appeal {
             Some(Help::Rearrange { bytes, .. }) => bytes,
             Some(Help::DropSpares) | None => 0,

@@ -53,8 +53,6 @@ pub(super) struct Shortfall {
     supposed_bytes: u64,
     /// The lenders that made up the larger of those two.
     whole: Vec<Peer>,
-    /// How many lenders were listed as taking copies when the job began.
-    first_count: usize,
     offers: BTreeMap<Peer, Offer>,
     waived_until: Duration,
 }
@@ -62,9 +60,6 @@ pub(super) struct Shortfall {
 impl Shortfall {
     /// Takes note of the lenders as they are now. One that never answered this job was never its to lose, unless it is the third.
     pub fn observe(&mut self, peers: &Peers) {
-        if self.offers.is_empty() {
-            self.first_count = peers.iter().filter(|(_, lender)| !lender.member.draining).count();
-        }
         for (peer, lender) in peers.iter() {
             let (offer, bytes) = (self.offers.entry(peer).or_default(), lender.member.capacity_bytes);
             if bytes > 0 {
@@ -79,7 +74,8 @@ impl Shortfall {
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
             let present_bytes = self.repairable_bytes(peers, Lender::takes_copies);
-            if present_bytes >= self.whole_bytes {
+            // One host may hold less once a second has joined, as copies must then part. That is no loss.
+            if present_bytes >= self.whole_bytes || self.whole.iter().all(|&peer| peers[peer].takes_copies()) {
                 (self.whole_bytes, self.whole) = (present_bytes, those(peers, Lender::takes_copies));
             }
             self.supposed_bytes = 0;
@@ -109,16 +105,17 @@ impl Shortfall {
         self.whole_bytes().min(most_heap_bytes(&self.whole.iter().map(left).collect::<Vec<_>>()))
     }
 
-    /// Then its reservation, if it has one, includes no room for repair.
-    pub fn began_on_two_lenders(&self) -> bool {
-        self.first_count == 2
+    /// Then its reservation includes no room for repair.
+    pub fn is_held_by_two_lenders(peers: &Peers) -> bool {
+        peers.iter().filter(|(_, lender)| lender.room.has_hold).count() == 2
     }
 
-    /// Whether the whole counts on a lender which will soon either answer or be unlisted.
+    /// Whether the whole counts on a lender which will soon either answer or be unlisted, and two others would do without it.
     pub fn is_provisional(&self, peers: &Peers) -> bool {
         let is_awaited =
             |it: &Lender| it.is_listed && it.served_bytes.is_none() && peers.now < it.suspected_at + LONGEST_ABSENCE;
-        self.supposed_bytes > 0 && peers.iter().any(|(_, lender)| is_awaited(lender))
+        let has_two = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() >= 2;
+        self.supposed_bytes > 0 && has_two && peers.iter().any(|(_, lender)| is_awaited(lender))
     }
 
     /// Whether new slabs need standbys, unless those are waived. A third lender counts even while it is away.
@@ -158,7 +155,7 @@ impl Shortfall {
 
     /// Whether it does so now.
     pub fn is_waived(&self, peers: &Peers) -> bool {
-        peers.now < self.waived_until && (self.applies(peers) || self.began_on_two_lenders())
+        peers.now < self.waived_until && (self.applies(peers) || Self::is_held_by_two_lenders(peers))
     }
 
     /// Whether a lender will either answer again or count as lost in a moment. A refusal now would be premature.

@@ -50,6 +50,8 @@ const MAX_BACKOFF_LOG_MS: u32 = 7;
 const MANY_LOSSES: usize = 8;
 /// Its lender is reported as failing after this many such losses, if they span [`Config::failing_after`].
 const FAILING_LOSSES: usize = 3;
+/// So many lost connections in a row are not held against a request if each had answered others while it waited.
+const EXCUSED_LOSSES: u32 = 64;
 
 /// What a dispatcher needs to know of a request's contents.
 pub(crate) trait Payload {
@@ -92,6 +94,8 @@ struct Losses {
     peers: Vec<(Peer, Duration)>,
     first_at: Duration,
     last_at: Duration,
+    /// Those that had answered others, and may only have been shed by a crowded lender.
+    excusable: u32,
 }
 
 impl Losses {
@@ -428,8 +432,10 @@ impl<P: Payload> Dispatcher<P> {
             let has_moved_up = oldest_answered < request.serial;
             let mute_since = self.lenders.mute_since(link, (!has_moved_up).then(|| request.load()));
             let losses = &mut request.losses;
-            // A connection that answered others while this request waited says nothing against it: a crowded lender sheds those.
-            if place >= advanced || mute_since > losses.last_at {
+            // A connection that answered others while this request waited says little against it: a crowded lender sheds those.
+            let has_hope = mute_since > losses.last_at;
+            losses.excusable = if has_hope { 0 } else { losses.excusable.saturating_add((place < advanced).into()) };
+            if place >= advanced || has_hope || losses.excusable > EXCUSED_LOSSES {
                 losses.add(link.peer, self.now, mute_since);
                 is_failing |= losses.blame_lender(self.failing_after) && mute_since <= losses.first_at;
             }
@@ -592,7 +598,55 @@ impl<P: Payload> Dispatcher<P> {
 
 #[cfg(test)]
 mod tests {
+    use farside_wire::{LenderId, Secret};
+
     use super::*;
+
+    struct Write(u32);
+
+    impl Payload for Write {
+        fn is_write(&self) -> bool {
+            true
+        }
+
+        fn bytes(&self) -> u32 {
+            self.0
+        }
+
+        fn stamp(&mut self, _: SlabId, _: Epoch, _: u32) {}
+    }
+
+    #[test]
+    fn a_large_write_that_always_finds_a_small_one_ahead_of_it_is_given_up_in_the_end() {
+        let (view, peers, step) = (Arc::<View>::default(), [0, 1].map(Peer), Duration::from_millis(200));
+        let address = ([127, 0, 0, 1], 1).into();
+        let contact =
+            Contact { id: LenderId(0), address, is_up: true, is_copying: false, relays: false, slowest_request: step };
+        let route = |slab, epoch| {
+            let (id, copies, writing) = (Slab(slab).id(1), peers.into_iter().collect(), Writing::Open);
+            Some(Route { id, bytes: 0, epoch: Epoch(epoch), copies, filling: None, writing, lacks_room: false })
+        };
+        let config = Config { unreachable_timeout: 10 * step, ..Config::new(JobId(1), Secret::from_bytes(b"")) };
+        let (mut dispatcher, mut completions) = (Dispatcher::new(Arc::clone(&view), &config, 0), Vec::new());
+        let reply = Reply { tag: 0, status: Status::Done, credit_bytes: u32::MAX, delay_us: 0 };
+        for round in 1..1000 {
+            view.change(|it| {
+                (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![route(0, round), route(1, 0)], step)
+            });
+            dispatcher.handle_request(Slab(1), Class::WriteBack, 0, Write(8));
+            if round == 1 {
+                dispatcher.handle_request(Slab(0), Class::WriteBack, 1, Write(100_000));
+            }
+            dispatcher.handle_time(step * round);
+            for link in peers.map(|peer| LinkId::direct(Class::WriteBack, peer)) {
+                dispatcher.handle_replies(link, &[reply]);
+                dispatcher.handle_loss(link);
+            }
+        }
+        dispatcher.poll_completions(&mut completions);
+        let failed = completions.iter().filter(|completion| completion.result.is_err());
+        assert_eq!(Vec::from_iter(failed.map(|completion| completion.token)), [1]);
+    }
 
     #[test]
     fn losses_are_hopeless_on_two_lenders_but_not_on_as_many_lenders_as_losses() {

@@ -80,6 +80,16 @@ fn a_third_lender_takes_nothing_from_a_reservation_that_was_made_on_two() {
     }
 }
 
+/// As after an `exec`, the job has never seen the cluster without the third.
+#[test]
+fn nor_does_one_that_joined_before_the_jobs_program_began() {
+    let mut cluster = Cluster::new(1, &[(0, 200), (1, 200), (2, 64)], 1, 1);
+    let third = cluster.lenders.pop().unwrap();
+    cluster.hold(0, 176);
+    cluster.lenders.push(third);
+    assert!((0..3).all(|_| cluster.take(0, &[5; 10])), "{:?}", cluster.books());
+}
+
 #[test]
 fn a_drain_beside_a_used_reservation_takes_nothing_from_another_job() {
     let greedy_units = |seed, count, used_units, is_drained: bool| {

@@ -1,10 +1,13 @@
 //! Clusters that are filled until they refuse, and then lose a lender.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use farside_wire::control::Command;
-use farside_wire::{JobId, SLAB_UNIT_BYTES};
+use farside_wire::{JobId, SLAB_UNIT_BYTES, Secret};
 
 use super::Cluster;
-use crate::protocol::{Placement, Writing};
+use crate::protocol::{Config, Coordinator, Placement, Writing};
 
 /// One seed's story. The invariant holds throughout, except between a loss and the arrival of a replacement.
 pub fn run(seed: u64) {
@@ -13,7 +16,9 @@ pub fn run(seed: u64) {
     let hosts = rng.choice([1, 2, 3, count]).unwrap();
     let lenders: Vec<_> = (0..count).map(|index| (index % hosts, 12 + rng.u64(..=spread))).collect();
     let mut cluster = Cluster::new(seed, &lenders, rng.u64(1..6), rng.choice([1, 4, 16]).unwrap());
-    let check = |cluster: &Cluster| assert!(cluster.has_room_for_any_loss(), "a slab has no room for its repair");
+    let check = |cluster: &Cluster| {
+        assert!(cluster.has_room_for_any_loss(), "a slab has no room for its repair: {:?}", cluster.books())
+    };
     if count > 3 && rng.bool() {
         cluster.lenders[rng.usize(..count)].ledger = None;
     }
@@ -301,6 +306,17 @@ fn a_job_that_never_reached_the_third_lender_has_the_other_two_once_that_is_unli
         cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
         assert_eq!(cluster.granted_units(), 90);
     }
+}
+
+#[test]
+fn a_job_that_only_ever_reached_one_lender_is_refused_after_its_own_timeout() {
+    let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100)], 1, 1);
+    let job = &mut cluster.jobs[0];
+    let config = Config { unreachable_timeout: Duration::from_secs(3), ..Config::new(job.id, Secret::from_bytes(b"")) };
+    job.coordinator = Coordinator::new(Arc::clone(&job.view), &config, 1);
+    cluster.announce();
+    cluster.lenders[1..].iter_mut().for_each(|lender| lender.is_silent = true);
+    assert!(!cluster.take(0, &[1]) && (3..5).contains(&cluster.now.as_secs()), "{:?}", cluster.now);
 }
 
 #[test]
