@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use crate::protocol::view::Peer;
 
-/// A failure is remembered for this long, or for so many times as long as it took: until after the next one, in any case.
-const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// A failure is remembered for this long, or for so many times as long as it took. So little time goes into failing again.
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const MEMORY_FACTOR: u32 = 8;
 /// The pieces on their way take the job's own memory.
 const MAX_CARRIED: usize = 4;
@@ -34,8 +34,10 @@ impl Detours {
     }
 
     pub fn is_needed(&self, [source, target]: [Peer; 2], now: Duration) -> bool {
-        let recent = self.failures.iter().filter(|&(_, &until)| now < until);
-        recent.map(|(&[from, to], _)| usize::from(from == source) + usize::from(to == target)).sum::<usize>() >= 2
+        let recent = || self.failures.iter().filter(|&(_, &until)| now < until).map(|(&pair, _)| pair);
+        recent().any(|pair| pair == [source, target])
+            || recent().filter(|&[from, _]| from == source).count() >= 2
+            || recent().filter(|&[_, to]| to == target).count() >= 2
     }
 
     /// The last turn is kept for a slab that writes are waiting for.
@@ -53,6 +55,7 @@ mod tests {
         let (mut detours, now) = (Detours::default(), Duration::ZERO);
         detours.handle_failed_pull([0, 1].map(Peer), Duration::ZERO, now);
         let needed = |it: &Detours, now| [[0, 1], [0, 3], [3, 1]].map(|pair| it.is_needed(pair.map(Peer), now));
+        detours.handle_failed_pull([1, 3].map(Peer), Duration::ZERO, now);
         assert_eq!(needed(&detours, now), [true, false, false]);
         detours.handle_failed_pull([0, 2].map(Peer), Duration::ZERO, now);
         assert_eq!(needed(&detours, now), [true, true, false]);

@@ -30,6 +30,8 @@ const MAX_PULLS_PER_LENDER: usize = 2;
 const SHUN_FOR: Duration = Duration::from_millis(500);
 /// After so many failed pulls in a row a repair is hopeless, and the time that they took counts towards the unreachable timeout.
 const HOPELESS_PULLS: u32 = 4;
+/// Whatever is known of its lenders, one in so many tries for a slab is carried: one before its repair is hopeless.
+const TRIES_PER_CARRY: u32 = HOPELESS_PULLS - 1;
 /// A source may be silent for this many times the patience, and twice as long after each failure until it is hopeless.
 /// If it is silent for the job too, the pull is called off sooner.
 const PULL_PATIENCES: u32 = 2;
@@ -243,7 +245,7 @@ impl Replicas {
         }
         if let Some(&target) = goal.copies.iter().find(|peer| !self.copies.contains(peer)) {
             let source = self.copies.iter().copied().min_by_key(|&peer| peers[peer].pulls_out).expect("it has two");
-            let new = NewCopy::new(source, target, claim, peers);
+            let new = self.order(source, target, claim, peers);
             if new.is_carried && peers.detours.is_busy(false) {
                 return;
             }
@@ -576,10 +578,16 @@ impl Replicas {
                     (Purpose::LastDrain(left), ..) => Claim::Shortfall(id(left)),
                     _ => Claim::Unpromised,
                 };
-                let new = NewCopy::new(source, target, claim, peers);
+                let new = self.order(source, target, claim, peers);
                 if new.is_carried && peers.detours.is_busy(self.is_urgent) { Search::Busy } else { Search::Found(new) }
             }
         }
+    }
+
+    fn order(&self, source: Peer, target: Peer, claim: Claim, peers: &Peers) -> NewCopy {
+        let is_carried = (self.failed_pulls + 1).is_multiple_of(TRIES_PER_CARRY)
+            || peers.detours.is_needed([source, target], peers.now);
+        NewCopy { source, target, claim, is_carried, began: peers.now, stage: Stage::Ordered }
     }
 
     fn start(&mut self, kept: Copies, new: Option<NewCopy>, peers: &mut Peers) {
@@ -623,11 +631,6 @@ impl Replicas {
 }
 
 impl NewCopy {
-    fn new(source: Peer, target: Peer, claim: Claim, peers: &Peers) -> Self {
-        let is_carried = peers.detours.is_needed([source, target], peers.now);
-        Self { source, target, claim, is_carried, began: peers.now, stage: Stage::Ordered }
-    }
-
     fn end(self, peers: &mut Peers) {
         peers.detours.carried -= usize::from(self.is_carried);
         peers[self.source].pulls_out -= 1;
