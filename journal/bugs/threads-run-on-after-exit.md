@@ -5,9 +5,9 @@
 - **How it showed:** a watchdog called `_exit(3)` while a forked child lived. The main thread went on to commit its result, and the job could end with 0.
 - **Found by:** an attack on [an earlier fix](rehearse-passes-a-killed-child.md).
 - **Cause:** an exit waits for children, statistics and lenders, and nothing stopped the other threads. The rule: the first exit is the end of the program.
-- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit that waits for children then [halts the others](../../crates/runtime/src/halting.rs) in a handler of glibc's signal for `setuid`,
+- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit that waits for children, or over 50 ms for a silent lender, then [halts the others](../../crates/runtime/src/halting.rs) in a handler of glibc's signal for `setuid`,
   each once it is outside the runtime, and ends the process itself.
-- **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child`; seen to fail without the fix.
+- **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child` and `…_for_a_lender`; seen to fail without the fix.
 - **Cost:** each thread takes a signal at such an exit, and needs room for it on its stack.
 - **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow. So is an exit under a seccomp filter that forbids `kill`, with [small stacks](exit-overflows-another-threads-stack.md), or that waits only for its statistics.
 - **Attempts to break it:** a tester's notes: about 200 exits while other threads were in pthread_create, dlopen, malloc, stdio, setegid, fork, system, exec, mmap and
@@ -15,4 +15,4 @@
   lock (static jemalloc too), SIGSEGV on a nearly full stack, SIGSYS under a filter on `kill`'s arguments (these three are new), and an `alarm` that kills a job which has
   exited.
   A tester's notes: without a child, 48 exits beside 48 threads that read, wrote or made system calls on far memory, and 13 exits with a lender paused, gave no wrong
-  value or status. But with a lender paused, threads run on for some tenths of a second, which the page does not list (threads-run-on-while-an-exit-waits-for-a-lender).
+  value or status. But with a lender paused, threads run on for some tenths of a second, which has since been mended.

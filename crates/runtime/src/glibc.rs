@@ -123,3 +123,14 @@ pub(crate) fn exit_now(status: c_int) -> ! {
     unsafe { libc::syscall(libc::SYS_exit_group, status) };
     std::process::abort()
 }
+
+/// As much of a file as can be read, for an exit. It waits for no other thread, and takes one of the program's descriptors meanwhile.
+pub(crate) fn read_text(path: &std::ffi::CStr) -> String {
+    use rustix::fs::{Mode, OFlags};
+    let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return String::new() };
+    let (mut text, mut piece) = (Vec::new(), vec![0; 16 << 10]);
+    while let Ok(bytes @ 1..) = rustix::io::retry_on_intr(|| rustix::io::read(&file, &mut piece[..])) {
+        text.extend(&piece[..bytes]);
+    }
+    String::from_utf8_lossy(&text).into_owned()
+}

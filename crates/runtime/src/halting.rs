@@ -1,6 +1,6 @@
-//! Stops the program's other threads when one of them exits.
+//! Stops the program's other threads, and its timers, when one of them exits.
 //!
-//! The kernel would end them at once. But a job's exit may wait long for its children, and meanwhile a thread
+//! The kernel would end them at once. But a job's exit may wait long for its children or a lender, and meanwhile a thread
 //! could write a result that its watchdog has just ruled out. So each is then sent into a handler, and stays there.
 //!
 //! The signal is glibc's own for `setuid`, which no program blocks. It is sent to the process, so that the threads need not be listed.
@@ -19,6 +19,7 @@ use farside_gate::{Call, bypass};
 use parking_lot::ReentrantMutex;
 use rustix::thread::futex;
 
+use crate::glibc::read_text;
 use crate::pthread::{is_only_thread, is_own_thread};
 use crate::signals::{FIRST_QUEUED_SIGNAL, SIGSETXID, ignore_unless_handled};
 use crate::small_stacks;
@@ -35,6 +36,7 @@ static EXITING: AtomicU32 = AtomicU32::new(0);
 static TICKS: AtomicU32 = AtomicU32::new(0);
 static MAY_SEND: AtomicBool = AtomicBool::new(true);
 static MAY_SET_ACTIONS: AtomicBool = AtomicBool::new(true);
+static MAY_DELETE_TIMERS: AtomicBool = AtomicBool::new(true);
 
 /// The first thread to exit or to call `exec` decides what becomes of the job. The others wait here, unless that `exec` fails.
 #[must_use]
@@ -50,6 +52,11 @@ pub(crate) fn do_without_kill() {
 /// Likewise.
 pub(crate) fn do_without_sigaction() {
     MAY_SET_ACTIONS.store(false, SeqCst);
+}
+
+/// Likewise.
+pub(crate) fn do_without_timer_delete() {
+    MAY_DELETE_TIMERS.store(false, SeqCst);
 }
 
 fn has_other_threads() -> bool {
@@ -75,11 +82,25 @@ fn block(signals: u64) {
 
 /// Call it many times a second while the exit waits, in a critical section that never ends. `listen` has [`on_signal`] called, or
 /// returns false.
-pub(crate) fn halt_other_threads(listen: fn() -> bool) {
-    let is_safe = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst) && !small_stacks::may_exist();
-    if TICKS.fetch_add(1, SeqCst) == 0 && has_other_threads() && is_safe && listen() {
+pub(crate) fn halt_the_program(listen: fn() -> bool) {
+    if TICKS.fetch_add(1, SeqCst) > 0 {
+        return;
+    }
+    delete_timers();
+    let is_allowed = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst);
+    if has_other_threads() && is_allowed && !small_stacks::may_exist() && !small_stacks::is_any_full() && listen() {
         EXITING.store(std::process::id(), SeqCst);
         (0..SIGNALS).for_each(|_| send(std::process::id()));
+    }
+}
+
+/// A timer may send any signal, so also one of those that an operator needs.
+fn delete_timers() {
+    let list = read_text(c"/proc/self/timers");
+    let timers = list.lines().filter_map(|line| line.strip_prefix("ID: ")?.parse().ok());
+    for timer in timers.filter(|_| MAY_DELETE_TIMERS.load(SeqCst)) {
+        // SAFETY: it takes no pointer.
+        let _ = unsafe { bypass(&Call::new(libc::SYS_timer_delete, &[timer])) };
     }
 }
 

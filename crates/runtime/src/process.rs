@@ -12,8 +12,8 @@ use crate::glibc::{exit_now, next, say, set_errno};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::{
-    allocators, caller, children, descriptors, destructors, exec, fork, halting, ids, job, jumps, local_heap, pthread,
-    signals, symbols, syscalls,
+    allocators, caller, children, descriptors, destructors, exec, fork, halting, ids, job, jumps, local_heap,
+    pthread, signals, symbols, syscalls,
 };
 
 unsafe extern "C" {
@@ -147,9 +147,10 @@ fn leave(status: c_int) {
         halting::shut_out_signals();
         signals::refuse_unseen_handlers();
         children::mention();
-        let _parted = fork::part_from_children(true, || halting::halt_other_threads(ids::wrap_handler));
+        let halt = || halting::halt_the_program(ids::wrap_handler);
+        let _parted = fork::part_from_children(true, halt);
         job::finish();
-        job::say_goodbye();
+        job::say_goodbye(halt);
         exit_now(status)
     })
 }

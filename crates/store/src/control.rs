@@ -34,6 +34,7 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 const GATHER_FOR: Duration = Duration::from_millis(10);
 /// The longest that a silent lender delays a job's exit.
 const GOODBYE_TIME: Duration = Duration::from_secs(1);
+const PROMPT_GOODBYE_TIME: Duration = Duration::from_millis(50);
 
 /// What other threads ask of the control thread.
 pub(crate) enum Order {
@@ -122,9 +123,14 @@ impl Shared {
         self.ask(Order::Sync, |desk| &mut desk.syncs)
     }
 
-    pub fn say_goodbye(&self) {
+    pub fn say_goodbye(&self, if_slow: fn()) {
         self.post(Order::Goodbye);
-        drop(self.answered.wait_timeout_while(self.desk(), GOODBYE_TIME, |desk| !desk.has_said_goodbye));
+        let wait = |time| drop(self.answered.wait_timeout_while(self.desk(), time, |desk| !desk.has_said_goodbye));
+        wait(PROMPT_GOODBYE_TIME);
+        if !self.desk().has_said_goodbye {
+            if_slow();
+            wait(GOODBYE_TIME - PROMPT_GOODBYE_TIME);
+        }
     }
 
     /// Posts an order with a new ticket, and waits until that is among the `answers`.

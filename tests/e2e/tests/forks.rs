@@ -173,6 +173,15 @@ fn no_thread_runs_on_while_an_exit_waits_for_a_child() {
     });
 }
 
+#[test]
+fn no_thread_runs_on_while_an_exit_waits_for_a_lender() {
+    let (program, cluster) = (Program::compile("exits/exits.c", &[]).far, Cluster::start(3, "256MiB"));
+    let job = cluster.run(&["--local-memory", "48MiB"], program).arg("late_commit").start();
+    job.wait_for_output("ready");
+    cluster.pause(cluster.wait_for_busiest());
+    assert_eq!(job.finish().success(), "ready\n");
+}
+
 /// Runs these cases of `exits.c` side by side. Each must end with status 0, and with this output.
 fn exit_cleanly(flags: &[&str], cases: &[&str], output: &str) {
     let program = Program::compile("exits/exits.c", flags).far;
@@ -197,13 +206,13 @@ fn an_exit_does_not_need_the_programs_allocator() {
 
 #[test]
 fn an_exit_that_needs_a_halted_threads_lock_lets_it_go_on() {
-    exit_cleanly(&["-DLOCKED_FILES", "-rdynamic"], &["lock"], "child 1, went on");
+    exit_cleanly(&["-DLOCKED_FILES"], &["lock"], "child 1, went on");
 }
 
 #[test]
 fn an_exit_overflows_no_other_threads_stack() {
     exit_cleanly(&[], &["full_stack_and_no_child"], "");
-    exit_cleanly(&[], &["context", "fiber", "small_thread"], "child 1");
+    exit_cleanly(&[], &["context", "fiber", "small_thread", "full_stack", "full_main_stack"], "child 1");
 }
 
 #[test]
@@ -213,7 +222,7 @@ fn an_exit_sends_no_signal_that_a_filter_forbids() {
 
 #[test]
 fn an_exit_is_not_cut_short_by_the_programs_alarm() {
-    exit_cleanly(&[], &["alarm", "alarm_and_fiber"], "child 1");
+    exit_cleanly(&[], &["alarm", "alarm_and_fiber", "alarm_by_sigterm"], "child 1");
 }
 
 #[test]

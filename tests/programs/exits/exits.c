@@ -4,6 +4,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,6 +14,8 @@
 #include <time.h>
 #include <ucontext.h>
 #include <unistd.h>
+
+#include "../divert.h"
 
 #define PAGE 4096
 #define STACK_BYTES (16 << 10)
@@ -36,11 +39,13 @@ void *realloc(void *old, size_t bytes) { return old ? memmove(malloc(bytes), old
 #endif
 
 #ifdef LOCKED_FILES
-// The runtime calls this as it reads the state of a child.
-int statx(int folder, const char *path, int flags, unsigned mask, void *status) {
+static int locked_statx(int folder, const char *path, int flags, unsigned mask, void *status) {
     pthread_mutex_lock(&lock), pthread_mutex_unlock(&lock);
     return syscall(SYS_statx, folder, path, flags, mask, status);
 }
+
+// The runtime calls this as it reads the state of a child.
+__attribute__((constructor)) static void divert_statx(void) { divert("statx", locked_statx); }
 #endif
 
 // Holds it until this thread finds that it has been halted for long.
@@ -85,6 +90,17 @@ static void *fill_own_stack(void *unused) {
     return fill_stack(bottom), NULL;
 }
 
+static void *exit_when_ready(void *unused) {
+    while (!is_ready) usleep(1000);
+    _exit(0);
+}
+
+static void *exit_after_input(void *unused) {
+    puts("ready"), fflush(stdout), getchar();
+    is_ready = 1;
+    _exit(0);
+}
+
 static void start(void *(*routine)(void *), void *argument, size_t stack_bytes) {
     pthread_attr_t attributes;
     pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, stack_bytes);
@@ -106,6 +122,12 @@ int main(int argc, char **argv) {
     const char *name = argv[1];
     volatile char *table = memset(mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, bytes);
     if (!strcmp(name, "full_stack_and_no_child")) start(fill_own_stack, NULL, large), _exit(0);
+    if (!strcmp(name, "late_commit")) {
+        start(exit_after_input, NULL, large);
+        // It counts its turns on a core, not the time, so that a busy machine delays it as much as the exit.
+        for (int turn = 0; turn < 250; turn++) usleep(1000);
+        dprintf(1, "committed\n"), pause();
+    }
     if (!fork()) {
         // It stays busy, so that the job waits for it.
         for (time_t end = time(NULL) + (strstr(name, "alarm") ? 5 : 2); time(NULL) < end;) {}
@@ -117,6 +139,12 @@ int main(int argc, char **argv) {
     if (!strcmp(name, "small_thread")) start(fill_own_stack, NULL, 2 * STACK_BYTES);
     if (!strcmp(name, "full_stack")) start(fill_own_stack, NULL, large);
     if (!strcmp(name, "filter")) start(idle, NULL, large), allow_kill_only_as_a_probe();
+    if (!strcmp(name, "full_main_stack")) pthread_create(&(pthread_t){0}, NULL, exit_when_ready, NULL), fill_own_stack(NULL);
+    if (!strcmp(name, "alarm_by_sigterm")) {
+        timer_t timer;
+        timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGTERM}, &timer);
+        timer_settime(timer, 0, &(struct itimerspec){.it_value = {3}}, NULL);
+    }
     if (strstr(name, "alarm")) alarm(3);
     _exit(0);
 }

@@ -60,7 +60,7 @@ impl Job {
                 }
                 Event::Notice(text) => post(text),
                 Event::Kill => {
-                    say_goodbye();
+                    say_goodbye(|| ());
                     exit_now(128 + libc::SIGKILL)
                 }
             }
@@ -107,14 +107,14 @@ pub(crate) fn finish() {
 /// Likewise for a job that the runtime has to end.
 pub(crate) fn abandon() {
     write_last_stats(true);
-    say_goodbye();
+    say_goodbye(|| ());
 }
 
 /// The job's last act. Its agent may die with it, as in a container, and then nobody else would tell the lenders.
-pub(crate) fn say_goodbye() {
+pub(crate) fn say_goodbye(if_slow: fn()) {
     if let Some(job) = JOB.get().filter(|job| job.is_this_process()) {
         job.has_left.store(true, SeqCst);
-        job.store.say_goodbye();
+        job.store.say_goodbye(if_slow);
     }
 }
 
