@@ -12,7 +12,7 @@ use crate::glibc::{exit_now, next, say, set_errno};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::{
-    allocators, caller, children, descriptors, destructors, exec, fork, halting, ids, job, jumps, local_heap,
+    allocators, bindings, caller, children, descriptors, destructors, exec, fork, halting, ids, job, jumps, local_heap,
     pthread, signals, symbols, syscalls,
 };
 
@@ -34,7 +34,9 @@ static EXIT: extern "C" fn() = exit;
 extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     // SAFETY: there is only this thread.
     unsafe { environment::adopt(environment) };
+    bindings::keep_imports_in_glibc();
     symbols::prepare();
+    bindings::yield_to_later_libraries();
     allocators::prepare();
     caller::locate();
     destructors::prepare();

@@ -19,6 +19,8 @@ use libc::{Elf64_Phdr, Elf64_Sym};
 pub(crate) struct Lookup {
     pub(crate) name: &'static CStr,
     pub(crate) find: fn(&CStr) -> usize,
+    /// It is of the next definition, to which a stand-in passes calls on.
+    pub(crate) is_next: bool,
     pub(crate) found: AtomicUsize,
 }
 
@@ -41,6 +43,7 @@ macro_rules! look_up {
         static LOOKUP: $crate::symbols::Lookup = $crate::symbols::Lookup {
             name: $name,
             find: $crate::symbols::$find,
+            is_next: matches!(stringify!($find).as_bytes(), b"next"),
             found: std::sync::atomic::AtomicUsize::new(0),
         };
         std::mem::transmute::<usize, Option<$type>>(LOOKUP.address()).expect("glibc defines it")
@@ -50,19 +53,27 @@ pub(crate) use look_up;
 
 /// Makes every [`look_up`] in this library.
 pub(crate) fn prepare() {
+    lookups().iter().for_each(|lookup| _ = lookup.address());
+}
+
+/// Whether our stand-in of this name calls the [`next`] definition.
+pub(crate) fn is_passed_on(name: &CStr) -> bool {
+    lookups().iter().any(|lookup| lookup.is_next && lookup.name == name)
+}
+
+fn lookups() -> &'static [Lookup] {
     unsafe extern "C" {
         static __start_farside_lookups: u8;
         static __stop_farside_lookups: u8;
     }
     let (first, end) = (&raw const __start_farside_lookups, &raw const __stop_farside_lookups);
     // SAFETY: the linker defines these around the section, which holds nothing else.
-    let all: &[Lookup] = unsafe {
+    unsafe {
         std::slice::from_raw_parts(
             ptr::with_exposed_provenance(first.addr()),
             (end.addr() - first.addr()) / size_of::<Lookup>(),
         )
-    };
-    all.iter().for_each(|lookup| _ = lookup.address());
+    }
 }
 
 /// The next definition after ours: a later library's, or else the C library's.
@@ -72,7 +83,7 @@ pub(crate) fn prepare() {
 pub(crate) fn next(name: &CStr) -> usize {
     let (mut is_later, mut is_there) = (false, false);
     Library::visit_all(&mut |library| {
-        is_there |= is_later && library.find_table(DT_GNU_HASH).is_some() && library.definitions(name).next().is_some();
+        is_there |= is_later && library.defines(name);
         is_later |= library.contains((next as *const ()).addr());
     });
     // SAFETY: the name is a C string. It can fail only if we were loaded by `dlopen`, and the second call then takes the error back.
@@ -120,20 +131,17 @@ pub(crate) fn definers(name: &CStr, mark: &CStr) -> Vec<(&'static [u8], bool)> {
         };
         path?.to_bytes().rsplit(|&byte| byte == b'/').next()
     };
-    let has_mark =
-        |library: Library| library.find_table(DT_GNU_HASH).is_some() && library.definitions(mark).next().is_some();
     let in_libraries = addresses.into_iter().filter(|&address| !Library::executable().contains(address));
-    in_libraries.filter_map(|address| Some((file_name(address)?, has_mark(Library::around(address))))).collect()
+    in_libraries.filter_map(|address| Some((file_name(address)?, Library::around(address).defines(mark)))).collect()
 }
 
 /// Makes the C library's table name our stand-ins, and then the `replacements`. Call it last of all, before the program runs.
 pub(crate) fn redirect(replacements: &[(&CStr, usize)]) -> Result<(), String> {
-    let (glibc, ours) = (Library::glibc(), Library::around((redirect as *const ()).addr()));
+    let (glibc, ours) = (Library::glibc(), Library::ours());
     let mut changes = Vec::new();
-    for symbol in ours.all_definitions() {
+    for (name, address) in ours.exports() {
         // Our stand-in calls a later library's, which may look up the C library's in turn.
-        let (name, address) = (ours.name_of(symbol), ours.address_of(symbol));
-        if glibc.definitions(name).next().is_some() && !is_defined_later(name) {
+        if glibc.defines(name) && !is_defined_later(name) {
             changes.push((name, address));
         }
     }
@@ -179,8 +187,13 @@ pub(crate) fn replace_in_dynamic_linker(old: usize, new: usize) {
     }
 }
 
+const DT_PLTRELSZ: usize = 2;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
+const DT_RELA: usize = 7;
+const DT_RELASZ: usize = 8;
+const DT_JMPREL: usize = 23;
+const DT_VERSYM: usize = 0x6fff_fff0;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
 
 /// A library, or the executable, that is never unloaded.
@@ -193,7 +206,7 @@ pub(crate) struct Library {
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
 impl Library {
     /// In the order in which they were loaded. None is unloaded meanwhile.
-    fn visit_all(mut visit: &mut dyn FnMut(Self)) {
+    pub(crate) fn visit_all(mut visit: &mut dyn FnMut(Self)) {
         unsafe extern "C" fn call(info: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
             // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers, and passes the visitor on.
             unsafe {
@@ -212,7 +225,19 @@ impl Library {
         found
     }
 
-    fn glibc() -> Self {
+    pub(crate) fn ours() -> Self {
+        Self::around((Self::ours as *const ()).addr())
+    }
+
+    pub(crate) fn precedes(self, other: Self) -> bool {
+        let mut first = None;
+        Self::visit_all(&mut |library| {
+            first = first.or([self.base, other.base].into_iter().find(|&base| base == library.base))
+        });
+        first == Some(self.base)
+    }
+
+    pub(crate) fn glibc() -> Self {
         // SAFETY: it only returns a constant of the C library's.
         Self::around(unsafe { libc::gnu_get_libc_version() }.addr())
     }
@@ -246,13 +271,93 @@ impl Library {
 
     /// The address that its dynamic section gives for `tag`.
     fn find_table(self, tag: usize) -> Option<usize> {
+        // The dynamic linker has added the base, unless the section is read-only.
+        self.dynamic_entry(tag).map(|address| if address < self.base { self.base + address } else { address })
+    }
+
+    fn dynamic_entry(self, tag: usize) -> Option<usize> {
         let dynamic = self.headers.iter().filter(|header| header.p_type == libc::PT_DYNAMIC);
         let entries = dynamic.flat_map(|header| self.range_of(header).step_by(size_of::<[usize; 2]>()));
         // SAFETY: the section is loaded, and is made of such pairs.
-        let mut entries = entries.map(|entry| unsafe { ptr::with_exposed_provenance::<[usize; 2]>(entry).read() });
-        let [_, address] = entries.find(|entry| entry[0] == tag)?;
-        // The dynamic linker has added the base, unless the section is read-only.
-        Some(if address < self.base { self.base + address } else { address })
+        let entries = entries.map(|entry| unsafe { ptr::with_exposed_provenance::<[usize; 2]>(entry).read() });
+        entries.take_while(|entry| entry[0] != 0).find(|entry| entry[0] == tag).map(|[_, value]| value)
+    }
+
+    /// Each word that the dynamic linker fills with a symbol's address: where it lies, the symbol's name, and what it holds.
+    pub(crate) fn bindings(self) -> impl Iterator<Item = (usize, &'static CStr, usize)> {
+        /// `R_X86_64_64`, `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
+        const KINDS: [u32; 3] = [1, 6, 7];
+        let tables = [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)].into_iter();
+        let tables = tables.filter_map(move |(start, bytes)| self.find_table(start).zip(self.dynamic_entry(bytes)));
+        let entries = tables.flat_map(|(start, bytes)| (start..start + bytes).step_by(size_of::<[usize; 3]>()));
+        // SAFETY: the tables are loaded, and each entry names a word of this library and one of its symbols.
+        entries.filter_map(move |entry| unsafe {
+            let [offset, info] = ptr::with_exposed_provenance::<[usize; 2]>(entry).read();
+            KINDS.contains(&(info as u32)).then(|| {
+                let (symbol, place) =
+                    (ptr::with_exposed_provenance_mut::<Elf64_Sym>(self.table(DT_SYMTAB)), self.base + offset);
+                (
+                    place,
+                    self.name_of(symbol.add(info >> 32)),
+                    ptr::with_exposed_provenance::<usize>(place).read_unaligned(),
+                )
+            })
+        })
+    }
+
+    /// Changes a word, even if it is read-only. No other thread may run yet. False if the kernel forbids that.
+    pub(crate) fn overwrite(self, place: usize, word: usize) -> bool {
+        let Some((_, protection)) = self.segment_around(place).filter(|_| place.is_multiple_of(size_of::<usize>()))
+        else {
+            return false;
+        };
+        let page = place - place % PAGE_BYTES;
+        let constants = self.headers.iter().filter(|header| header.p_type == libc::PT_GNU_RELRO);
+        // The dynamic linker rounds both of their ends down.
+        let is_constant =
+            constants.map(|header| self.range_of(header)).any(|range| range.contains(&(page + PAGE_BYTES - 1)));
+        let protection = if is_constant { libc::PROT_READ } else { protection };
+        let protect = |protection: c_int| {
+            // SAFETY: the page keeps every right that it had.
+            unsafe { bypass(&Call::new(libc::SYS_mprotect, &[page, PAGE_BYTES, protection.cast_unsigned() as usize])) }
+                .is_ok()
+        };
+        // SAFETY: the word is aligned, and has been made writable.
+        let write = || unsafe { ptr::with_exposed_provenance_mut::<usize>(place).write(word) };
+        protect(protection | libc::PROT_WRITE).then(|| (write(), protect(protection))).is_some()
+    }
+
+    /// Makes its table of symbols give `address` for `name` from now on.
+    pub(crate) fn redefine(self, name: &CStr, address: usize) -> bool {
+        let place = |symbol: *mut Elf64_Sym| symbol.addr() + std::mem::offset_of!(Elf64_Sym, st_value);
+        self.definitions(name).all(|symbol| self.overwrite(place(symbol), address.wrapping_sub(self.base)))
+    }
+
+    /// False also if it has only the older kind of table.
+    pub(crate) fn defines(self, name: &CStr) -> bool {
+        self.find_table(DT_GNU_HASH).is_some() && self.definitions(name).next().is_some()
+    }
+
+    /// The code of the newest version of its function of this name.
+    pub(crate) fn function(self, name: &CStr) -> Option<usize> {
+        const IS_OLD: u16 = 0x8000;
+        const STT_FUNC: u8 = 2;
+        const STT_GNU_IFUNC: u8 = 10;
+        let (symbols, versions) =
+            (self.table(DT_SYMTAB), ptr::with_exposed_provenance::<u16>(self.find_table(DT_VERSYM)?));
+        // SAFETY: there is a version for each symbol. An indirect function's address is that of one which chooses it.
+        unsafe {
+            let version =
+                |symbol: *mut Elf64_Sym| versions.add((symbol.addr() - symbols) / size_of::<Elf64_Sym>()).read();
+            let symbol = self.definitions(name).find(|&symbol| version(symbol) & IS_OLD == 0)?;
+            match (*symbol).st_info & 0xf {
+                STT_FUNC => Some(self.address_of(symbol)),
+                STT_GNU_IFUNC => {
+                    Some(std::mem::transmute::<usize, extern "C" fn() -> usize>(self.address_of(symbol))())
+                }
+                _ => None,
+            }
+        }
     }
 
     /// The symbols in those buckets of its hash table that `choose` picks, given their number.
@@ -271,8 +376,8 @@ impl Library {
             .map(move |index| ptr::with_exposed_provenance_mut(symbols + index * size_of::<Elf64_Sym>()))
     }
 
-    fn all_definitions(self) -> impl Iterator<Item = *mut Elf64_Sym> {
-        self.in_buckets(|buckets| 0..buckets)
+    pub(crate) fn exports(self) -> impl Iterator<Item = (&'static CStr, usize)> {
+        self.in_buckets(|buckets| 0..buckets).map(move |symbol| (self.name_of(symbol), self.address_of(symbol)))
     }
 
     /// There is one for each version.

@@ -99,3 +99,22 @@ fn results_errors_and_cancellation_are_the_c_librarys() {
     assert_eq!(command(&program.far).arg(folder.path()).success(), expected);
     assert_eq!(cluster().run(&["--local-memory", "48MiB"], &program.stock).arg(folder.path()).success(), expected);
 }
+
+/// The job keeps its budget, so the library's `mmap` still ends in ours.
+#[test]
+fn functions_with_the_c_librarys_names_are_called_by_the_program_and_not_by_the_runtime() {
+    let library = |flags: &[&str]| {
+        let flags = [flags, &["-shared", "-fPIC", "-fno-builtin"]].concat();
+        Program::compile("process/namesakes.c", &flags).stock.into_os_string().into_string().unwrap()
+    };
+    let (wrappers, model) = (library(&["-DLIBRARY"]), library(&["-DMODEL", &library(&["-DMATHS"]), "-lm"]));
+    let cluster = cluster();
+    for binding in ["-Wl,-z,now", "-Wl,-z,lazy", "-no-pie"] {
+        let program = Program::compile("process/namesakes.c", &[&wrappers, &model, binding, "-fno-builtin"]);
+        let expected = program.stock_output(&[]);
+        assert!(expected.starts_with("close 3\n") && expected.ends_with("32768 7 2\n"), "{expected}");
+        assert_eq!(command(&program.far).success(), expected, "{binding}");
+        let job = cluster.run(&["--local-memory", "48MiB"], &program.stock).finish();
+        assert_eq!(job.success_within(48), expected, "{binding}");
+    }
+}

@@ -1,5 +1,6 @@
 // A forked child keeps its snapshot, whatever it and its parent do afterwards.
 #include "torture.h"
+#include "../divert.h"
 
 #include <alloca.h>
 #include <dirent.h>
@@ -496,16 +497,14 @@ CASE(watchdog_exits_at_once) { end_by_a_watchdog(_exit); }
 CASE(watchdog_exits_quickly) { end_by_a_watchdog(quick_exit); }
 CASE(watchdog_exits_by_syscall) { end_by_a_watchdog(exit_by_syscall); }
 
-static int is_machine_full;
-
 // The job asks this how much memory is to spare once it has lost `/proc`.
-int sysinfo(struct sysinfo *machine) {
+static int sysinfo_of_a_full_machine(struct sysinfo *machine) {
     int result = syscall(SYS_sysinfo, machine);
-    if (is_machine_full) machine->freeram = 0;
+    machine->freeram = 0;
     return result;
 }
 
-static void lose_all_spare_memory(void) { is_machine_full = 1, CHECK(!chroot("/usr/share") && !chdir("/")); }
+static void lose_all_spare_memory(void) { divert("sysinfo", sysinfo_of_a_full_machine), CHECK(!chroot("/usr/share") && !chdir("/")); }
 
 CASE(child_too_large_to_leave) { lose_all_spare_memory(), leave_a_child(); }
 

@@ -1,0 +1,53 @@
+//! Corrects two kinds of binding that the dynamic linker has made because this library comes so early in the order of symbols.
+//!
+//! The runtime takes the place of a part of the C library, and should be bound as that is. The C library never calls a function of the
+//! program's that merely has a name such as `unlink`, or one that fakes the time. And it comes after every library that the program links.
+
+use std::ffi::CStr;
+
+use crate::symbols::{self, Library};
+
+/// Makes this library's calls of the C library's functions go there, whoever else defines them.
+pub(crate) fn keep_imports_in_glibc() {
+    let (glibc, ours) = (Library::glibc(), Library::ours());
+    for (place, name, address) in
+        ours.bindings().filter(|&(.., address)| !glibc.contains(address) && !ours.contains(address))
+    {
+        if let Some(original) = glibc.function(name).filter(|&original| original != address) {
+            ours.overwrite(place, original);
+        }
+    }
+}
+
+/// If a later library defines one of our names, and our stand-in does not pass its calls on, the program gets that library's
+/// function. Ours is then what the library finds when it looks for the C library's, as if it had been preloaded.
+pub(crate) fn yield_to_later_libraries() {
+    let (glibc, ours) = (Library::glibc(), Library::ours());
+    if !ours.precedes(glibc) {
+        return;
+    }
+    let is_contested = |name: &CStr| glibc.defines(name) && !symbols::is_passed_on(name) && is_in_another_library(name);
+    for (name, stand_in) in ours.exports().filter(|&(name, _)| is_contested(name)) {
+        let theirs = symbols::next(name);
+        // Before glibc 2.34, its libpthread has copies of some functions. Each of its libraries defines this version.
+        if Library::around(theirs).defines(c"GLIBC_2.2.5")
+            || !glibc.redefine(name, stand_in)
+            || !ours.redefine(name, theirs)
+        {
+            continue;
+        }
+        Library::visit_all(&mut |library| {
+            let is_misled = |&(_, bound, address): &(usize, &CStr, usize)| address == stand_in && bound == name;
+            if !library.contains(stand_in) {
+                library.bindings().filter(is_misled).for_each(|(place, ..)| _ = library.overwrite(place, theirs));
+            }
+        });
+    }
+}
+
+/// It is quicker than asking the dynamic linker, which every start would do for each of our names.
+fn is_in_another_library(name: &CStr) -> bool {
+    let mut definers = 0;
+    Library::visit_all(&mut |library| definers += usize::from(library.defines(name)));
+    definers > 2
+}

@@ -1,0 +1,12 @@
+# A linked library's wrapper of `close` or `mmap` was skipped
+
+**Status:** mended.
+
+- **Found by:** a tester of stock programs.
+- **How it showed:** a library that gathers writes and sends them at `close` left an empty file, with status 0. Also outside a job, once built by `farside-cc`.
+- **Cause:** the runtime comes before the program's libraries, and many stand-ins go straight to the kernel. The rule: a stand-in takes the place of the C library's function, and of no other.
+- **Fix:** at the start, each such name that a later library defines is [bound to that library](../../crates/runtime/src/bindings.rs), in every loaded file and for later look-ups. The C library's table then names the stand-in, so the wrapper's call ends there, as a preloaded one's does.
+- **Test:** `functions_with_the_c_librarys_names…` in `stand_ins.rs`; seen to fail without the fix.
+- **Cost:** a look at each library's table for each stand-in, at the start; not measured.
+- **What is left:** stand-ins that usually pass their calls on stay in front, and in a job `closefrom` and `daemon` do not pass them on. `execv` and its kin reach a library's `execve`, which glibc's do not. A library that has only the older kind of hash table is still skipped.
+- **Attempts to break it:** none yet by anyone but its author.

@@ -1,0 +1,57 @@
+// Functions that have the names of the C library's. It prints how often each was called.
+//
+//   -DLIBRARY   wrappers that count and pass on, a clock that stands still, and a `clone` that is something else
+//   -DMATHS     an `exp` of its own
+//   -DMODEL     a library that calls `exp`
+//   otherwise   the program, whose `unlink`, `socket` and `getpid` are something else too
+#include <stddef.h>
+int printf(const char *, ...);
+void *dlsym(void *, const char *);
+void abort(void);
+
+#define WRAPPED(X) X(close) X(dup2) X(mmap) X(munmap) X(madvise) X(sigaction) X(prctl)
+
+#if defined LIBRARY
+#define WRAPPER(name) \
+    int name##_calls; \
+    long name(long a, long b, long c, long d, long e, long f) { \
+        long (*next)(long, long, long, long, long, long) = dlsym((void *)-1, #name); \
+        return name##_calls++, next(a, b, c, d, e, f); \
+    }
+WRAPPED(WRAPPER)
+long clone(long *value) { return *value; }
+int clock_gettime(int clock, long now[2]) { return now[0] = now[1] = 0; }
+
+#elif defined MATHS
+double exp(double x) { return 1 + x; }
+
+#elif defined MODEL
+double exp(double);
+double growth(double rate) { return exp(rate); }
+
+#else
+#define DECLARATION(name) extern int name##_calls; long name(long, long, long, long, long, long);
+#define COUNT(name) printf(#name " %d\n", name##_calls);
+WRAPPED(DECLARATION)
+long clone(long *);
+double growth(double);
+
+void unlink(void) { abort(); }
+void socket(void) { abort(); }
+void getpid(void) { abort(); }
+
+int main(void) {
+    enum { BYTES = 128 << 20 };
+    static long (*volatile by_pointer)(long, long, long, long, long, long) = close;
+    volatile char *table = (char *)mmap(0, BYTES, 3, 0x22, -1, 0);
+    long sum = 0, action[20];
+    for (int at = 0; at < BYTES; at += 4096) table[at] = 1;
+    for (int at = 0; at < BYTES; at += 4096) sum += table[at];
+    madvise((long)table, BYTES, 4, 0, 0, 0), sum += table[0], munmap((long)table, BYTES, 0, 0, 0, 0);
+    sigaction(10, 0, (long)action, 0, 0, 0), prctl(3, 0, 0, 0, 0, 0);
+    dup2(1, 9, 0, 0, 0, 0), close(9, 0, 0, 0, 0, 0), by_pointer(9, 0, 0, 0, 0, 0);
+    ((long (*)(long))dlsym(NULL, "close"))(9);
+    WRAPPED(COUNT)
+    printf("%ld %ld %g\n", sum, clone(&(long){7}), growth(1));
+}
+#endif
