@@ -158,7 +158,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [SIGUSR1 to all of a job's processes killed the gatekeeper, and so the job](bugs/signal-to-all-processes-ends-job.md)
 - [`dlopen` and `mlock` failed at random under a timer, in a job and in its children](bugs/gated-calls-fail-with-eintr.md) \*
 - [A seccomp filter against `process_vm_readv` was accepted, and then killed the job](bugs/sandbox-without-debug-calls-kills-job.md)
-- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md) \*
+- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md)
 - [A sync returned 0 for heap that no lender held](bugs/sync-skips-part-of-the-heap.md)
 - [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md)
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)
@@ -219,12 +219,16 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`mremap` of far memory failed in a forked child](bugs/mremap-fails-in-forked-child.md) \*
 - [After one thread had exited, the others ran on, and could change the job's status](bugs/threads-run-on-after-exit.md)
 - [An exit hung on the allocator's lock, which a halted thread held](bugs/exit-hangs-on-a-halted-threads-allocator-lock.md)
-- [An exit killed the job if another thread's stack was nearly full](bugs/exit-overflows-another-threads-stack.md) \*
+- [An exit killed the job if another thread's stack was nearly full](bugs/exit-overflows-another-threads-stack.md)
 - [An exit killed a job whose filter allowed only some calls of `kill`](bugs/exit-calls-kill-under-a-filter.md)
 - [A job that had exited was killed by its own `alarm`](bugs/signal-kills-a-job-that-has-exited.md)
 - [A static program that a job had started could hang in `exit`, and its large `mmap`s failed](bugs/static-child-hangs-at-exit.md)
 - [Changing ids in two threads, or under a seccomp filter, ended a job](bugs/changing-ids-in-threads-aborts.md)
 - [After a stop, a handler's bare `mremap` returned the mapping of the call that it had interrupted](bugs/handler-takes-a-withdrawn-verdict.md)
+- [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md) \*
+- [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
+- [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)
+- [`SIGSTOP` did not stop a thread in a bare `mremap`](bugs/sigstop-waits-for-a-bare-mremap.md)
 - [A job that waited for its lenders in a sync or in `malloc` ignored `SIGTERM`](bugs/waiting-sync-or-malloc-ignores-sigterm.md)
 - [After a failed sync, an atomic update in a tuned job spun for ever](bugs/atomics-spin-after-a-failed-sync.md)
 - [A job ended with status 78 if a large forked child waited for the end of its output](bugs/forked-logger-waits-for-the-jobs-output.md)

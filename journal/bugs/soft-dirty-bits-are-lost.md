@@ -6,6 +6,6 @@
 - **How it showed:** by reading. Boehm's collector uses those bits in its incremental mode. The test machine's kernel has none.
 - **Cause:** the bit is in the page's table entry, which eviction takes away, and no call sets it again. The rule: eviction changes nothing that a program can rely on.
 - **Fix:** each eviction [looks](../../crates/runtime/src/soft_dirty.rs) whether the process's bits have been cleared, which is how tracking begins. If so it ends the job, with advice.
-- **Test:** none, as no kernel at hand can run one. **The refusal has never been run.** Without such bits the code does nothing.
+- **Test:** `soft-dirty-bits-end-the-job` in `tests/bugs`, which no kernel at hand can run. **The refusal has never been run.** Without such bits the code does nothing.
 - **Cost:** one read of `/proc/self/pagemap` for each eviction, on kernels with those bits; not measured.
 - **Attempts to break it:** none yet by anyone but its author.
