@@ -1,6 +1,6 @@
 # Arithmetic in another file ignored the rounding mode
 
-**Status:** mended, unless an object without bitcode sets the mode by an instruction.
+**Status:** mended, and [since then more widely](rounding-mode-set-by-assembly-is-lost.md).
 
 - **Found by:** a tester of users' programs.
 - **How it showed:** intervals that were computed around `fesetround` had no width, and `fetestexcept` missed a division by zero.

@@ -1,6 +1,6 @@
 # A shared library's rounding mode, and an infinity that was only passed on, were lost
 
-**Status:** mended; but the host of a tuned library is not looked at.
+**Status:** mended, and [since then more widely](rounding-mode-set-by-assembly-is-lost.md).
 
 - **Found by:** a tester of [the fix](rounding-mode-and-flags-lost-across-files.md) and its sibling for NaN.
 - **How it showed:** an interval had no width, and `isinf` was folded to 0.

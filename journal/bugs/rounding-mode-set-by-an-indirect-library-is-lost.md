@@ -1,6 +1,6 @@
 # A rounding mode that a library's library set was lost
 
-**Status:** mended, for libraries that are not the system's.
+**Status:** mended, and [since then more widely](rounding-mode-set-by-assembly-is-lost.md).
 
 - **Found by:** a tester of [the fix](rounding-mode-set-by-a-shared-library-is-lost.md) for direct ones.
 - **How it showed:** an interval had no width.

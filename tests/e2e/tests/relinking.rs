@@ -449,6 +449,26 @@ fn arithmetic_in_another_file_follows_the_rounding_mode() {
 }
 
 #[test]
+fn so_it_does_if_the_mode_is_set_by_prebuilt_instructions_by_a_host_or_by_a_plug_in() {
+    let printed = same_as_stock(
+        "echo '#include <xmmintrin.h>
+               void mode(int is_up) { _MM_SET_ROUNDING_MODE(is_up ? _MM_ROUND_UP : _MM_ROUND_DOWN); }' > mode.c
+         echo 'void mode(int is_up) { short word = is_up ? 0xb7f : 0x77f; __asm__(\"fldcw %0\" :: \"m\"(word)); }' > long.c
+         echo '#include <dlfcn.h>
+               void mode(int is_up) { ((void (*)(int))dlsym(dlopen(\"./libmode.so\", RTLD_NOW), \"mode\"))(is_up); }' > opens.c
+         echo '__attribute__((visibility(\"hidden\"))) T ratio(T a, T b) { return a / b; }' > ratio.c
+         echo 'void mode(int); T ratio(T, T); volatile T one = 1;
+               int ask(void) { T x = one; mode(0); T low = ratio(x, 3); mode(1); return low < ratio(x, 3); }' > ask.c
+         clang-22 -O2 -c mode.c long.c; clang-22 -O2 -fPIC -shared mode.c -o libmode.so
+         job() { $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c ratio.c \"$@\" -o job; tune ./job; ./job; }
+         job -DT=double mode.o; job '-DT=long double' long.o; job -DT=double opens.c
+         $CC -O2 -DT=double -fPIC -shared ask.c ratio.c -o libask.so
+         clang-22 -O2 -DFIRST=ask main.c sum.c weight.c mode.o -L. -lask -Wl,-rpath,. -o host; tune_library libask.so ./host; ./host",
+    );
+    assert_eq!(printed.lines().filter(|&line| line == "1").count(), 4, "{printed}");
+}
+
+#[test]
 fn a_refusal_shows_through_a_wrapper_of_malloc() {
     let printed = same_as_stock(
         "echo '#include <stdlib.h>

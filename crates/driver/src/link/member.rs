@@ -141,17 +141,6 @@ pub fn has_indirect_function(contents: &[u8]) -> bool {
     file.symbols().any(|symbol| symbol.elf_symbol().st_type() == elf::STT_GNU_IFUNC)
 }
 
-/// Whether the machine code sets the rounding mode, or reads or traps the flags of arithmetic. LLVM takes arithmetic that it can
-/// see to depend on neither.
-pub fn uses_float_environment(contents: &[u8]) -> bool {
-    const CALLS: &[&str] =
-        &["feenableexcept", "fegetexceptflag", "fesetenv", "fesetmode", "fesetround", "fetestexcept", "feupdateenv"];
-    let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return false };
-    file.symbols()
-        .chain(file.dynamic_symbols())
-        .any(|symbol| symbol.is_undefined() && symbol.name().is_ok_and(|name| CALLS.contains(&name)))
-}
-
 /// An archive with one member. lld needs no index.
 pub fn archive_of(contents: &[u8]) -> Vec<u8> {
     let header = format!("!<arch>\n{:<16}{:<12}{:<6}{:<6}{:<8}{:<10}`\n", "member.o/", 0, 0, 0, 644, contents.len());

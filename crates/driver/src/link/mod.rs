@@ -1,6 +1,7 @@
 //! `farside-ld`: lld, with a [`Bundle`] added to each executable and shared library, and the runtime to each executable.
 
 mod bundle;
+mod environment;
 mod gnu;
 mod input;
 mod interface;

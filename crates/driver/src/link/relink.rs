@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use farside_abi::RUNTIME_LIBRARY;
-use farside_pass::Module;
+use farside_pass::{Floats, Module};
 use farside_plan::Obstacle;
 use object::read::archive::ArchiveFile;
 use rayon::prelude::*;
@@ -26,7 +26,7 @@ use super::line::{self, Word};
 use super::passes::Passes;
 use super::structors::Structors;
 use super::unit::{Unit, in_parallel, pool};
-use super::{SEAL, USUAL_HOMES, lld, member, runtime_library};
+use super::{SEAL, USUAL_HOMES, environment, lld, member, runtime_library};
 use crate::{seal, section, toolchain};
 
 /// The name of the one module into which lld merges all bitcode that was not made for ThinLTO.
@@ -81,7 +81,6 @@ impl Relink {
         let (kept_as_built, copies, inputs, first_line, rest) = Default::default();
         let is_library = bundle.is_library();
         let mut relink = Self { kept_as_built, work, first, copies, is_library, inputs, first_line, rest };
-        let users_libraries: Vec<_> = libraries.values().filter(|path| !super::input::is_system(path)).collect();
         let runtime = || toolchain::runtime_folder().map(|folder| folder.join(RUNTIME_LIBRARY));
         let mut whole_line = if is_library { Vec::new() } else { vec![runtime()?.into()] };
         for (index, part) in bundle.parts.into_iter().enumerate() {
@@ -89,7 +88,7 @@ impl Relink {
         }
         relink.put_in_order(whole_line.clone())?;
         relink.restore_folded_calls()?;
-        relink.keep_arithmetic_apart(&users_libraries)?;
+        relink.keep_arithmetic_apart(libraries)?;
         relink.first_line = whole_line;
 
         let mut rest = vec!["-Bdynamic".into()];
@@ -241,23 +240,35 @@ impl Relink {
     }
 
     /// Lets those objects stand alone whose arithmetic is right only while the compiler sees no further than their file.
-    fn keep_arithmetic_apart(&mut self, libraries: &[&PathBuf]) -> Result<()> {
+    fn keep_arithmetic_apart(&mut self, libraries: &HashMap<String, PathBuf>) -> Result<()> {
         let look = |input: &Input| {
             if input.is_lazy {
-                return Ok((false, None));
+                return Ok((Floats::NONE, None));
             }
             let contents = fs::read(self.folder().join(&input.name))?;
-            let bitcode = member::bitcode(&contents).filter(|_| input.bitcode.is_some() && !input.was_bitcode);
-            let module = bitcode.map(Module::parse).transpose()?;
-            let uses = member::uses_float_environment(&contents) || module.iter().any(farside_pass::sets_rounding_mode);
-            Ok((uses, module.as_ref().map(farside_pass::assumes_ordinary_numbers)))
+            let Some(bitcode) = member::bitcode(&contents).filter(|_| input.bitcode.is_some()) else {
+                let given = input.name.split_once('-').map_or("", |(_, given)| given);
+                let origin = input.archive.as_deref().unwrap_or(given);
+                return Ok((environment::reached_by_code(origin.as_ref(), &contents), None));
+            };
+            let module = Module::parse(bitcode)?;
+            let reached = Floats::reached_by(&module, environment::CALLS);
+            let own = (!input.was_bitcode)
+                .then(|| (Floats::used_by(&module), farside_pass::assumes_ordinary_numbers(&module)));
+            Ok((reached, own))
         };
+        if self.fat_objects().next().is_none() {
+            return Ok(());
+        }
         let found: Vec<_> = self.inputs.par_iter().map(look).collect::<Result<_>>()?;
-        let uses_environment = found.iter().any(|&(uses, _)| uses)
-            || libraries.iter().flat_map(fs::read).any(|it| member::uses_float_environment(&it));
-        let has_strict_file = found.iter().any(|&(_, assumes)| assumes == Some(false));
-        for (input, (_, assumes)) in self.inputs.iter_mut().zip(found) {
-            input.stands_alone |= assumes.is_some_and(|assumes| uses_environment || (assumes && has_strict_file));
+        let in_library = |path: &PathBuf| Some(environment::reached_by_code(path, &fs::read(path).ok()?));
+        // A library's host may do anything.
+        let by_host = if self.is_library { Floats::ALL } else { Floats::NONE };
+        let reached = found.iter().map(|&(reached, _)| reached).chain(libraries.values().filter_map(in_library));
+        let reached = reached.fold(by_host, Floats::or);
+        let has_strict_file = found.iter().any(|(_, own)| own.is_some_and(|(_, assumes)| !assumes));
+        for (input, (_, own)) in self.inputs.iter_mut().zip(found) {
+            input.stands_alone |= own.is_some_and(|(used, assumes)| used.meets(reached) || assumes && has_strict_file);
         }
         Ok(())
     }

@@ -23,6 +23,18 @@ impl Type {
         matches!(self.kind(), Kind::LLVMFloatTypeKind | Kind::LLVMDoubleTypeKind)
     }
 
+    /// Whether this is `long double`.
+    pub fn is_long_double(self) -> bool {
+        self.kind() == Kind::LLVMX86_FP80TypeKind
+    }
+
+    /// Whether this is a floating-point number of any size.
+    pub fn is_any_float(self) -> bool {
+        let is_rare =
+            matches!(self.kind(), Kind::LLVMHalfTypeKind | Kind::LLVMBFloatTypeKind | Kind::LLVMFP128TypeKind);
+        self.is_float() || self.is_long_double() || is_rare
+    }
+
     /// Whether this is a structure.
     pub fn is_struct(self) -> bool {
         self.kind() == Kind::LLVMStructTypeKind

@@ -6,11 +6,13 @@
 //! and taken to have succeeded. A second link inlines more than the stock build, so all are settled before it begins.
 
 mod arithmetic;
+mod floats;
 mod folded;
 
 use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
+pub use floats::Floats;
 pub use folded::{has_open_calls, with_folded_calls};
 
 /// The C library's functions that a full cluster makes fail.
@@ -35,13 +37,6 @@ pub fn assumes_ordinary_numbers(module: &Module) -> bool {
     module.unit().definitions().into_iter().any(|function| {
         function.signature_has("nofpclass") || function.instructions().into_iter().any(Value::assumes_ordinary_numbers)
     })
-}
-
-/// Whether a module sets the rounding mode by an intrinsic or by assembly.
-pub fn sets_rounding_mode(module: &Module) -> bool {
-    let sets = |text: String| ["ldmxcsr", "fldcw", "llvm.set.rounding"].iter().any(|word| text.contains(word));
-    let calls = module.unit().definitions().into_iter().flat_map(Function::instructions).filter(|one| one.is_call());
-    module.unit().functions().into_iter().map(Function::name).chain(calls.filter_map(Value::assembly)).any(sets)
 }
 
 /// `__builtin_constant_p` sees no further than its own file.

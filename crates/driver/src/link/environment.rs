@@ -1,0 +1,76 @@
+//! Whether a program may set the rounding mode, or look at the flags of arithmetic, while its own code runs.
+//!
+//! LLVM takes the arithmetic that it can see to depend on neither, and so merges, moves and drops it. A call to another file prevents
+//! that in the stock build. So such calls stay, unless all the code that can run is seen to leave that environment alone.
+
+use std::path::Path;
+
+use farside_pass::Floats;
+use object::read::elf::ElfFile64;
+use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, SectionKind};
+
+/// The C library's functions that use the environment, or that bring in code which nobody has seen.
+#[rustfmt::skip]
+pub const CALLS: &[&str] = &[
+    "dlmopen", "dlopen", "feenableexcept", "fegetenv", "fegetexceptflag", "feholdexcept", "fesetenv", "fesetmode", "fesetround",
+    "fetestexcept", "feupdateenv",
+];
+
+/// How the names of the toolchain's own files start. They change the environment only when they are asked to by one of those calls.
+#[rustfmt::skip]
+const TOOLCHAIN: &[&str] = &[
+    "crt", "ld-linux", "libc.", "libc++", "libclang_rt", "libfarside_runtime", "libgcc", "libgomp", "libm.", "libmvec", "libomp",
+    "libstdc++",
+];
+
+/// The arithmetic that a file's machine code might affect by calls.
+fn reached_by_calls(contents: &[u8]) -> Floats {
+    let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return Floats::NONE };
+    let mut wanted = file.symbols().chain(file.dynamic_symbols()).filter(ObjectSymbol::is_undefined);
+    if wanted.any(|symbol| symbol.name().is_ok_and(|name| CALLS.contains(&name))) { Floats::ALL } else { Floats::NONE }
+}
+
+/// The same by calls or by instructions, for a file that has no bitcode. Any bytes that look like such an instruction count.
+pub fn reached_by_code(name: &Path, contents: &[u8]) -> Floats {
+    let name = name.file_name().unwrap_or_default().to_string_lossy();
+    let file = ElfFile64::<LittleEndian>::parse(contents).ok();
+    let Some(file) = file.filter(|_| !TOOLCHAIN.iter().any(|start| name.starts_with(start))) else {
+        return Floats::NONE;
+    };
+    let code = file.sections().filter(|section| section.kind() == SectionKind::Text).flat_map(|section| section.data());
+    code.map(reached_by_bytes).fold(reached_by_calls(contents), Floats::or)
+}
+
+fn reached_by_bytes(code: &[u8]) -> Floats {
+    // The byte after such an opcode says which instruction it is, and whether its operand is in memory.
+    let is_one_of = |at: usize, kinds: &[u8]| {
+        code.get(at + 1).is_some_and(|byte| byte >> 6 != 3 && kinds.contains(&(byte >> 3 & 7)))
+    };
+    let has_prefix = |at: usize| matches!(code[..at], [.., 0x0f] | [.., 0xc5, 0xf8] | [.., 0xc4, _, 0x78 | 0xf8]);
+    // `fxrstor`, `ldmxcsr`, `stmxcsr` and `xrstor`; then `fldenv`, `fldcw` and `fstenv`.
+    if memchr::memchr_iter(0xae, code).any(|at| has_prefix(at) && is_one_of(at, &[1, 2, 3, 5])) {
+        Floats::ALL
+    } else if memchr::memchr_iter(0xd9, code).any(|at| is_one_of(at, &[4, 5, 6])) {
+        Floats::LONG
+    } else {
+        Floats::NONE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_encoding_is_seen_and_a_fence_is_not() {
+        for (code, floats) in [
+            (&b"\x0f\xae\x54\x24\xfc"[..], Floats::ALL),
+            (b"\xc5\xf8\xae\x17", Floats::ALL),
+            (b"\xc4\xc1\x78\xae\x10", Floats::ALL),
+            (b"\xd9\x6c\x24\xfe", Floats::LONG),
+            (b"\x0f\xae\xe8\xd9\xe8\x0f\xae", Floats::NONE),
+        ] {
+            assert_eq!(reached_by_bytes(code), floats, "{code:x?}");
+        }
+    }
+}

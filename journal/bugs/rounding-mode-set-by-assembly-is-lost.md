@@ -1,0 +1,14 @@
+# A rounding mode that an instruction, a host or a plug-in set was lost
+
+**Status:** mended for all code that is there at the tuning. A library that is preloaded or replaced later is not looked at.
+
+- **Found by:** a tester of [the fix](rounding-mode-and-flags-lost-across-files.md) for `fesetround`.
+- **How it showed:** an interval had no width once tuned.
+- **Cause:** tuning inlined between files unless it found a call of `fenv.h`.
+- **Fix:** the burden is reversed. Files with floating-point arithmetic stay apart [unless all the code that can run](../../crates/driver/src/link/environment.rs) is free of such calls,
+  and of any bytes that could be such an instruction. The system's libraries are searched too. A library's host, and whatever `dlopen` loads, are taken to set the mode.
+  Keeping them apart in every program would need no search, but would leave to page faults each loop that calls another file's arithmetic.
+- **Test:** `so_it_does_if_the_mode_is_set_by_prebuilt_instructions…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** in a tuned library, and in a program that calls `dlopen` or loads a large library, nothing is inlined into or out of a file with such arithmetic. Not measured.
+  Files without any are now inlined between each other even beside `fesetround`.
+- **Attempts to break it:** none yet by anyone but its author.
