@@ -34,5 +34,19 @@ that build. So the executable's own addresses are stopped whatever the offset. T
 | `munmap` or `mprotect` of globals or a stack | Look-ahead may crash there |
 | `close_range`, `prlimit64`, `mlockall` | It is not refused, and the job may end |
 
-No filter can do better without stopping glibc's calls in every descendant. `bare-sigaction-passes-for-glibcs` in `tests/bugs` stands for them all.
+`bare-sigaction-passes-for-glibcs` in `tests/bugs` stands for them all.
 A descendant that does not use glibc, such as a Go program, now has these calls stopped and let through.
+
+## A second attempt
+
+The filter sees a call's number, its arguments and its address. A descendant's glibc can lie at the very address at which the job has another library, and
+make the call with the same registers. So a filter that stops the one stops the other, and its caller may get `EINTR`. Any fix must come from
+elsewhere. These three were tried in small programs of their own, and none was built into Farside.
+
+| Way | What the trial showed |
+|---|---|
+| Syscall User Dispatch, which traps every instruction outside glibc's code, and which no descendant inherits | It caught the bare `rt_sigaction`. But it traps calls of every number, and killed the process by `SIGSYS` at a bare `futex` with signals blocked. libgomp has 38 bare instructions, so ordinary OpenMP programs would be at risk |
+| Search the job's code for the instruction's two bytes at glibc's offset, and run untuned if they are there | They occur by chance: at 146 to 888 of the 4,096 offsets in four versions of libLLVM. So up to a fifth of the jobs with such a library would silently lose their tuning. Generated code can change after any search, and a library's constructor runs before one |
+| Start the job with `ADDR_COMPAT_LAYOUT`, so that its libraries lie where no descendant's do, and stop every `rt_sigaction` from there | The libraries do move, to just above a third of the address space. This one could work, but only in part: Docker's default filter forbids that personality, and code at an address of the program's choice escapes. It would also reverse the order of every job's mappings, which we would not risk for one chance in 4,096 of a rare instruction |
+
+So the bug stays open. The last way is the one that is left to try.
