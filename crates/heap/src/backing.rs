@@ -57,6 +57,9 @@ pub trait Backing {
     /// Changes the size of a wholly committed object without copying it, and returns its start.
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted>;
 
+    /// The room that an object keeps on the lenders. Shrinking the object may give none of that back.
+    fn reserved_bytes(&self, object: usize) -> usize;
+
     /// Gives memory to every line that `range` touches and that has none.
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted>;
 

@@ -15,6 +15,8 @@ pub(crate) struct State {
     capacity_lines: usize,
     next: usize,
     pub(crate) objects: BTreeMap<usize, ObjectRequest>,
+    /// The largest that each has been.
+    reserved_bytes: BTreeMap<usize, usize>,
     pub(crate) committed: BTreeSet<usize>,
     /// The pages that hold anything but zeros.
     pub(crate) written: BTreeSet<usize>,
@@ -96,6 +98,7 @@ impl Backing for Fake {
         // Room for `resize`, which then never moves.
         state.next = start + request.bytes.next_multiple_of(LINE_BYTES) + (1 << 30);
         state.objects.insert(start, request);
+        state.reserved_bytes.insert(start, request.bytes);
         Ok(start)
     }
 
@@ -112,7 +115,12 @@ impl Backing for Fake {
         state.commit(object..object + bytes)?;
         state.decommit(object + bytes..old.end);
         state.objects.get_mut(&object).unwrap().bytes = bytes;
+        state.reserved_bytes.entry(object).and_modify(|most| *most = bytes.max(*most));
         Ok(object)
+    }
+
+    fn reserved_bytes(&self, object: usize) -> usize {
+        self.0.lock().reserved_bytes[&object]
     }
 
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {

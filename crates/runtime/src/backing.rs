@@ -113,6 +113,11 @@ impl Backing for FarMemory {
         resized.map(|()| start).map_err(exhausted)
     }
 
+    fn reserved_bytes(&self, object: usize) -> usize {
+        let object = self.objects.lock()[&object];
+        self.cache.space.reserved_bytes(object)
+    }
+
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
         let object = self.objects.lock()[&object];
         self.cache.space.commit(object, range).map_err(exhausted)

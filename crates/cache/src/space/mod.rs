@@ -281,6 +281,11 @@ impl AddressSpace {
         self.budget.committed_bytes()
     }
 
+    /// What is reserved on the lenders for an object's lines, committed or not.
+    pub fn reserved_bytes(&self, object: Object) -> usize {
+        self.space.lock().reservation(object).extents.values().map(|extent| extent.lines.len() * LINE_BYTES).sum()
+    }
+
     /// What is reserved on the lenders for lines that are not committed.
     pub fn spare_bytes(&self) -> usize {
         (self.reserved_lines.load(Relaxed) * LINE_BYTES).saturating_sub(self.committed_bytes())

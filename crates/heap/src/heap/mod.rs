@@ -188,7 +188,8 @@ impl<B: Backing> Heap<B> {
         }
     }
 
-    /// Changes a block's size, in place if it can. An object is never copied. On failure the block is as it was.
+    /// Changes a block's size, in place if it can. An object is copied only if it has shrunk to half of what it keeps on the lenders.
+    /// On failure the block is as it was.
     pub fn reallocate(
         &self,
         cache: &mut ThreadCache,
@@ -208,7 +209,12 @@ impl<B: Backing> Heap<B> {
             }
             Entry::Run { arena, bytes } => (bytes, arena.tag()),
             Entry::Object { bytes: old_bytes } if bytes >= LINE_BYTES / 2 => {
-                return self.retrying(|| self.resize_object(block, old_bytes, bytes));
+                let resized = self.retrying(|| self.resize_object(block, old_bytes, bytes))?;
+                let kept_bytes = bytes.next_multiple_of(LINE_BYTES);
+                if kept_bytes >= old_bytes || self.ground.backing.reserved_bytes(resized) < 2 * kept_bytes {
+                    return Ok(resized);
+                }
+                (kept_bytes, 0)
             }
             Entry::Object { bytes } => (bytes, 0),
             Entry::Empty => invalid_block(block),

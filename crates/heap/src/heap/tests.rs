@@ -136,6 +136,17 @@ fn a_growing_vector_is_copied_only_while_it_is_small() {
 }
 
 #[test]
+fn a_shrinking_block_gives_its_room_back_and_is_seldom_copied() {
+    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+    let mut block = heap.allocate(cache, Request::new(0, 256 * MIB)).unwrap();
+    for mib in (8..256).rev() {
+        block = heap.reallocate(cache, block, 0, mib * MIB).unwrap();
+        assert!(heap.backing().reserved_bytes(block) < 2 * heap.usable_bytes(block), "at {mib} MiB");
+    }
+    assert!(state(&heap).touched_bytes < 256 * MIB);
+}
+
+#[test]
 fn a_reservation_takes_memory_only_where_it_is_open() {
     let heap = fake::heap(32 * MIB);
     let start = heap.map(0, 1 << 40, Access::Reserved).unwrap();
