@@ -69,6 +69,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [A table that is computed from constants differed in a last bit](bugs/tables-differ-under-other-flags.md)
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md) \*
+- [Rust's allocator was trusted although `malloc` was not](bugs/rusts-allocator-hides-another-malloc.md)
+- [A library that gained its own `operator new` and a copy of libstdc++ was trusted](bugs/library-that-gains-a-new-and-libstdcxx-is-trusted.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
 - [A library that gained an `operator new` after the tuning was trusted](bugs/library-that-gains-a-new-after-tuning-is-trusted.md)
 - [A library that gained only `operator new[]` was trusted](bugs/library-that-gains-an-array-new-is-trusted.md)

@@ -1,6 +1,6 @@
 # A tuned library kept its buffers over its host's `operator new`
 
-**Status:** mended for C and C++. A library in Rust still trusts a `malloc` that its host's executable defines.
+**Status:** mended, and [since then for Rust too](rusts-allocator-hides-another-malloc.md).
 
 - **Found by:** a tester of [the fix](prebuilt-operator-new-runs-behind-buffers.md) for prebuilt allocators.
 - **How it showed:** the host's new-handler read old values, if the allocator came from another library, or the host was started by a script.

@@ -1,6 +1,6 @@
 # A library that gained an `operator new` after the tuning was trusted
 
-**Status:** mended, unless that library also holds a copy of libstdc++.
+**Status:** mended, and since then [for a library with a copy of libstdc++](library-that-gains-a-new-and-libstdcxx-is-trusted.md) too.
 
 - **Found by:** a tester of [the fix](library-with-static-libstdcxx-undoes-tuning.md) that had reopened it.
 - **How it showed:** after an upgrade of the library, its new-handler read old values.

@@ -74,6 +74,8 @@ pub const FRAME_IS_FREE: usize = 1;
 
 /// The file name and soname of the library that every program built with Farside's compilers depends on.
 pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";
+/// The name of an ELF note. An executable has it if its loops keep their buffers over C++'s `new` or `delete`.
+pub const TRUSTS_NEW_NOTE: &str = "Farside: trusts new";
 /// The status of a job whose data stayed unreachable for the whole timeout (`EX_UNAVAILABLE`).
 pub const EXIT_UNREACHABLE: i32 = 69;
 

@@ -100,7 +100,9 @@ family! {
 /// The pass takes `malloc`, `free` and `new` for ours unless the program defines them. Such a library's would read and write blocks
 /// behind a rewritten loop's buffers.
 pub(crate) fn is_in_another_library() -> bool {
-    // A linked library that has `std::set_new_handler` too only holds a copy of C++'s own, and tuning has seen it.
+    // A linked library that has `std::set_new_handler` too holds a copy of C++'s own, in which it may have replaced `new`. If tuning
+    // saw any such library, the program does not trust `new`.
+    let is_trusted = Library::executable().has_note(farside_abi::TRUSTS_NEW_NOTE);
     let preloaded = crate::environment::get(farside_launch::PRELOAD_VARIABLE).unwrap_or_default().as_encoded_bytes();
     let is_preloaded = |file: &[u8]| preloaded.split(|byte| b"/: ".contains(byte)).any(|name| name == file);
     let is_usual = |file: &[u8]| file.is_empty() || file.starts_with(b"libstdc++") || file.starts_with(b"libc++");
@@ -114,7 +116,7 @@ pub(crate) fn is_in_another_library() -> bool {
         c"_ZdaPv",
         c"_ZdaPvm",
     ];
-    let is_foreign = |(file, is_copy): (&[u8], bool)| !is_usual(file) && (!is_copy || is_preloaded(file));
+    let is_foreign = |(file, is_copy): (&[u8], bool)| !is_usual(file) && (is_trusted || !is_copy || is_preloaded(file));
     if operators.into_iter().flat_map(|name| symbols::definers(name, c"_ZSt15set_new_handlerPFvvE")).any(is_foreign) {
         return true;
     }

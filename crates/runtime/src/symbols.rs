@@ -260,6 +260,17 @@ impl Library {
         Some((self.range_of(header), rights.sum()))
     }
 
+    /// Whether it has an ELF note of this name.
+    pub(crate) fn has_note(self, name: &str) -> bool {
+        let notes = self.headers.iter().filter(|header| header.p_type == libc::PT_NOTE).map(|it| self.range_of(it));
+        notes.filter(|range| self.contains(range.start)).any(|range| {
+            // SAFETY: the notes are loaded.
+            let bytes =
+                unsafe { std::slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(range.start), range.len()) };
+            bytes.windows(name.len()).any(|window| window == name.as_bytes())
+        })
+    }
+
     fn range_of(self, header: &Elf64_Phdr) -> Range<usize> {
         let start = self.base + header.p_vaddr as usize;
         start..start + header.p_memsz as usize

@@ -90,6 +90,28 @@ fn so_does_one_that_comes_only_after_the_tuning() {
 }
 
 #[test]
+fn and_one_that_a_library_gains_together_with_a_copy_of_the_cpp_library() {
+    let script = "echo 'unsigned long quota_left;' | clang-22 -xc - -fPIC -shared -o libleft.so
+                  farside-c++ -O2 $0 -L. -lleft -Wl,-rpath,.,--gc-sections -s -o job; farside tune -- ./job 4000000 > log
+                  clang++-22 -O2 -DALLOCATOR -fPIC -shared -static-libstdc++ $0 -o libleft.so
+                  farside playground --capacity 256MiB -- farside run --local-memory 48MiB --without governor -- ./job.tuned 12000000";
+    let (source, folder) = (root().join("tests/programs/same/quota.cpp"), scratch());
+    assert_eq!(command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success(), "6071999816\n");
+}
+
+#[test]
+fn a_library_in_rust_empties_its_buffers_for_its_hosts_malloc() {
+    let script = "rustc --edition=2021 -O -Cpanic=abort --crate-type=cdylib -Clinker-plugin-lto -Clinker=farside-cc $0/hosted.rs
+                  host() { clang-22 -O2 $1 $0/host.c -L. -lhosted -Wl,-rpath,. -o host; }
+                  host; farside tune -l libhosted.so -- ./host 4000000 > log; host -DREADS; ./host 12000000
+                  farside playground --capacity 512MiB -- farside run --local-memory 48MiB --without governor -- ./host 12000000";
+    let (sources, folder) = (root().join("tests/programs/same"), scratch());
+    let printed = command("sh").args(["-ec", script]).arg(sources).current_dir(&folder).success();
+    let (local, far) = printed.trim_end().split_once('\n').unwrap();
+    assert!(local == far && local != "0", "{printed}");
+}
+
+#[test]
 fn a_library_with_its_own_copy_of_the_cpp_library_leaves_the_sections_on() {
     let flags = ["-DLOOP", "-fPIC", "-shared", "-static-libstdc++"];
     let library = Program::compile("same/no_exceptions.cpp", &flags).stock;

@@ -286,6 +286,14 @@ impl<'a> Image<'a> {
         linked.with_context(|| format!("cannot link {} again as it was, so nothing is written", self.program.name()))
     }
 
+    /// The object that says so, if the image takes `new` or `delete` for the usual ones.
+    pub fn note_of_trust(&self, reaches: &dyn Fn(&str) -> bool) -> Result<Option<Unit>> {
+        let trusts = |unit: &&Unit| super::allocators::trusts_an_operator(&unit.contents, reaches);
+        let Some(unit) = self.units.iter().find(trusts) else { return Ok(None) };
+        let contents = Module::parse(super::allocators::note_of_trust().as_bytes())?.into_object()?;
+        Ok(Some(Unit { name: unit.name.clone(), contents }))
+    }
+
     /// A remark for each object that keeps its machine code.
     pub fn remarks(&self) -> impl Iterator<Item = Remark> {
         self.relink.kept_as_built.iter().map(|(name, obstacle)| Remark {

@@ -263,9 +263,10 @@ impl Tune {
         for image in images {
             progress.step(&format!("rewriting the loops of {}", image.program.name()));
             let (net, defines) = (Net::new(), allocators::reaches(&all.defined, image.program.is_library));
-            let (more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
+            let (mut more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
                 net.rewrite(module, &report.plan, &defines, image.program.is_library)
             })?;
+            more.extend(image.note_of_trust(&defines)?);
             objects.push(more);
             report.remarks.extend(remarks.concat().into_iter().chain(image.remarks()).chain(net.remarks()));
         }

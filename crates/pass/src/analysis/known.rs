@@ -170,6 +170,11 @@ impl Known {
     }
 }
 
+/// Whether a symbol is one by which Rust allocates or frees.
+pub fn is_rusts_allocator(symbol: &str) -> bool {
+    rust_shim(symbol).is_some_and(|name| ["alloc", "alloc_zeroed", "dealloc", "realloc"].contains(&name))
+}
+
 /// The last part of a symbol in the namespace into which rustc mangles its allocator's entry points.
 fn rust_shim(symbol: &str) -> Option<&str> {
     let rest = symbol.strip_prefix("_R").filter(|rest| rest.contains("7___rustc"))?;
