@@ -69,6 +69,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [A table that is computed from constants differed in a last bit](bugs/tables-differ-under-other-flags.md)
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md) \*
+- [Outside a job, a filter that kills at `prlimit64` ended a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) \*
 - [Rust's allocator was trusted although `malloc` was not](bugs/rusts-allocator-hides-another-malloc.md)
 - [A library that gained its own `operator new` and a copy of libstdc++ was trusted](bugs/library-that-gains-a-new-and-libstdcxx-is-trusted.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
@@ -318,4 +319,3 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job gave up its standbys for memory that no loss had taken from it](bugs/second-host-counts-as-a-loss.md)
 - [A first sync took 20 s to fail, whatever its timeout](bugs/first-sync-outwaits-its-timeout.md)
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)
-- [Outside a job, a filter that kills at `prlimit64` ends a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) (open)

@@ -1,8 +1,11 @@
-# Outside a job, a filter that kills at `prlimit64` ends a tuned recursion
+# Outside a job, a filter that kills at `prlimit64` ended a tuned recursion
 
-**Status:** open.
+**Status:** mended, unless the filter is installed by a bare `syscall` instruction.
 
 - **Found by:** a tester of [the fix](lowered-stack-limit-overflows-when-tuned.md) that caused it.
-- **How it showed:** a tuned program with such a seccomp filter died of `SIGSYS`.
-- **Cause:** the main thread asks for its limit as its stack deepens. A job refuses such a filter with a message, but outside one nothing looks. The overflow that this mends needs nothing so rare, so the fix stays. Standing in for `setrlimit` is left to try.
-- **Test:** `tests/bugs/tuned-recursion-is-killed-by-a-sandbox`, expected to fail.
+- **How it showed:** a tuned program with such a seccomp filter died of `SIGSYS`. So did one that started a thread.
+- **Cause:** the runtime asks for limits as it enlarges stacks. A job refuses such a filter with a message, but outside one nothing looked.
+- **Fix:** outside a job they are [read for the last time](../../crates/runtime/src/stacks/limits.rs) before the first filter.
+- **Test:** `a_recursion_does_not_ask_for_its_limit_in_a_sandbox` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** in such a process a deep recursion on the main thread runs untuned.
+- **Attempts to break it:** none yet by anyone but its author.

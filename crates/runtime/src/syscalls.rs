@@ -104,6 +104,7 @@ pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
         let _signals = SignalMask::block();
         Thread::current().inside(|| serve(call))
     };
+    crate::stacks::expect_filter(call);
     let is_ours = is_ours_to_serve(call, caller);
     // SAFETY: passed on to the caller.
     if let Some(result) = is_ours.then(|| unsafe { references::make(call) }).flatten() {

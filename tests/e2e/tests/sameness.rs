@@ -228,6 +228,11 @@ fn a_function_knows_its_caller_and_defines_its_names_once() {
 }
 
 #[test]
+fn a_recursion_does_not_ask_for_its_limit_in_a_sandbox() {
+    assert_same_locally(&Program::compile("same/sandboxed.c", &[]), &["100000"], &["10", "filter"]);
+}
+
+#[test]
 fn a_recursion_fits_the_limit_that_its_program_has_raised() {
     assert_same_locally(
         &Program::compile("same/raised_limit.c", &[]),

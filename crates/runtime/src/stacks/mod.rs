@@ -5,6 +5,7 @@
 //! process that has loaded tuned code gets stacks [`GROWTH`] times the size that it asked for. What is added leaves [`room`]
 //! for tuned frames.
 
+mod limits;
 mod room;
 
 use std::ffi::{CStr, c_int, c_void};
@@ -14,9 +15,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
 use libc::{pthread_attr_t, pthread_t};
-use rustix::process::{Resource, getrlimit};
 
 use crate::glibc::next;
+use limits::Limits;
+pub(crate) use limits::expect_filter;
 pub(crate) use room::Routine;
 
 /// The pass adds a few hundred bytes at most to the smallest frames that may recurse, which have 16 or 32.
@@ -46,7 +48,7 @@ extern "C" fn farside_grow_stacks() {
         // The room ends where the extension begins. That is as large as the limit, and grows with it if the program raises it.
         let start = match EXTENSION.get_or_init(extend_main_stack) {
             Some(extension) => extension.end,
-            None if getrlimit(Resource::Stack).current.is_none() => top.saturating_sub(UNLIMITED_ROOM_BYTES),
+            None if Limits::get().stack_bytes.is_none() => top.saturating_sub(UNLIMITED_ROOM_BYTES),
             None => top,
         };
         room::prepare(start..top);
@@ -62,8 +64,7 @@ fn larger_sizes(bytes: usize) -> impl Iterator<Item = usize> {
 
 /// Counts bytes that are about to be added to a stack, unless the program may need them for its other threads or its heap.
 fn allow_addition(bytes: usize) -> bool {
-    let limits = [Resource::As, Resource::Data].into_iter().filter_map(|resource| getrlimit(resource).current);
-    limits.min().is_none_or(|limit| {
+    Limits::get().address_bytes.is_none_or(|limit| {
         let add = |added: usize| added.checked_add(bytes).filter(|&added| added as u64 <= limit / LIMIT_DIVISOR);
         ADDED_BYTES.fetch_update(Relaxed, Relaxed, add).is_ok()
     })
@@ -72,7 +73,7 @@ fn allow_addition(bytes: usize) -> bool {
 /// Maps more stack where the main thread's reaches its limit. Raising `RLIMIT_STACK` instead would fail under a hard limit,
 /// and would be inherited by every child.
 fn extend_main_stack() -> Option<std::ops::Range<usize>> {
-    let limit = usize::try_from(getrlimit(Resource::Stack).current?).ok()? & !(PAGE_BYTES - 1);
+    let limit = usize::try_from(Limits::get().stack_bytes?).ok()? & !(PAGE_BYTES - 1);
     let end = top_of_main_stack()?.checked_sub(limit)?;
     let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
     // Without `MAP_GROWSDOWN` the kernel would stop the stack above short of this mapping.

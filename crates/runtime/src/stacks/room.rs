@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
-use rustix::process::{Resource, getrlimit};
 
+use super::limits::{Limits, is_filtered};
 use crate::glibc::next;
 
 /// What a thread runs.
@@ -69,7 +69,7 @@ pub(super) fn prepare(main_room: Range<usize>) {
 }
 
 fn limit() -> u64 {
-    getrlimit(Resource::Stack).current.unwrap_or(u64::MAX)
+    Limits::get().stack_bytes.unwrap_or(u64::MAX)
 }
 
 #[inline(always)]
@@ -85,7 +85,7 @@ fn room() -> Range<usize> {
     #[cold]
     fn find() -> [usize; 2] {
         // SAFETY: these have no preconditions.
-        let is_main = unsafe { libc::gettid() == libc::getpid() };
+        let is_main = !is_filtered() && unsafe { libc::gettid() == libc::getpid() };
         let main_room = MAIN_ROOM.get().filter(|_| is_main).inspect(|room| FLOOR.set(room.start));
         let room = if is_main { main_room.map(|room| [room.end; 2]) } else { Some([0; 2]) };
         ROOM.set(room);
@@ -98,7 +98,7 @@ fn room() -> Range<usize> {
 /// Extends the main thread's room to a step below `here`, if that is allowed.
 #[cold]
 fn extend_room(here: usize) -> bool {
-    if FIRST_LIMIT.get().is_some_and(|&first| limit() >= first) {
+    if !is_filtered() && FIRST_LIMIT.get().is_some_and(|&first| limit() >= first) {
         ROOM.set(Some([FLOOR.get().max(here - STEP_BYTES), room().end]));
     } else {
         FLOOR.set(0);
