@@ -69,6 +69,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [A table that is computed from constants differed in a last bit](bugs/tables-differ-under-other-flags.md)
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md) \*
+- [Two options failed the link or the tuning](bugs/two-options-fail-the-link-or-the-tuning.md)
+- [Tuning failed on some spellings of a label in a function's assembly](bugs/odd-label-fails-the-tuning.md)
 - [Outside a job, a filter that kills at `prlimit64` ended a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) \*
 - [Rust's allocator was trusted although `malloc` was not](bugs/rusts-allocator-hides-another-malloc.md)
 - [A library that gained its own `operator new` and a copy of libstdc++ was trusted](bugs/library-that-gains-a-new-and-libstdcxx-is-trusted.md)

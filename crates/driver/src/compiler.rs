@@ -30,10 +30,11 @@ pub fn main() -> Result<ExitCode> {
     let arguments = if has_drained { expanded.clone() } else { arguments };
     let has = |flag: &str| expanded.iter().any(|argument| argument == flag);
 
+    let is_lto = expanded.iter().any(|argument| argument.as_bytes().starts_with(b"-flto"));
     let (include_folder, linker) = (toolchain::include_folder()?, toolchain::home()?.join("farside-ld"));
     let clang = |first_flags: &[&str], bitcode_flags: &[&str]| {
         let mut clang = toolchain::llvm_tool(if is_cxx { "clang++" } else { "clang" });
-        if expanded.iter().any(|argument| argument.as_bytes().starts_with(b"-flto")) {
+        if is_lto {
             clang.env(USER_LTO_VARIABLE, "1");
         }
         if expanded.iter().any(|argument| chooses_lld(argument.as_bytes())) {
@@ -42,7 +43,8 @@ pub fn main() -> Result<ExitCode> {
         clang.args(first_flags).args(clang_arguments(&arguments, bitcode_flags, &include_folder, &linker));
         clang
     };
-    let is_intel = has(INTEL_FLAG);
+    let is_intel =
+        has(INTEL_FLAG) || expanded.iter().any(|argument| argument.as_bytes().ends_with(b"x86-asm-syntax=intel"));
     let can_repeat = !expanded.iter().any(is_stream);
     let compiles = has("-c") || has("--compile");
     let cannot_seal = compiles && objects(&expanded).iter().any(is_stream);
@@ -74,9 +76,14 @@ pub fn main() -> Result<ExitCode> {
     let is_recorded = has("-frecord-command-line") || has("-frecord-gcc-switches");
     let line = if is_recorded { format!("{} {line}", expanded.join(" ".as_ref()).display()) } else { line };
     let record = ["-Xclang", "-record-command-line", "-Xclang", &line];
+    // Without LTO that flag means nothing, but with ours it would take the tables of classes out of the machine code.
+    let unsplit = (has("-fsplit-lto-unit") && !is_lto).then_some("-fno-split-lto-unit");
     let has_colours = std::io::stderr().is_terminal() && env::var_os("TERM").is_some_and(|name| name != "dumb");
     let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
-    let output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &[BITCODE_FLAGS, &record].concat()))?;
+    let output = toolchain::run_in_our_place(&mut clang(
+        colours.as_slice(),
+        &[BITCODE_FLAGS, &record, unsplit.as_slice()].concat(),
+    ))?;
     // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails gets
     // only machine code.
     if can_repeat && !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {

@@ -98,19 +98,24 @@ fn is_the_librarys(function: Function) -> bool {
         && !function.instructions().into_iter().any(is_users)
 }
 
-/// Whether a call runs assembly with a label, a macro or a constant of a fixed name, which a copy would define again.
+/// Whether a call runs assembly that may have a label, a macro or a constant of a fixed name, which a copy would define again.
+///
+/// Every colon counts, unless it is sure to follow a number, a name with `%=` in it, or a segment register.
 fn defines_a_label(call: Value) -> bool {
-    let is_name = |text: &str| {
-        text.starts_with(|first: char| !first.is_ascii_digit())
-            && text.chars().all(|it| it.is_alphanumeric() || "_.$".contains(it))
+    const DEFINE: &[&str] = &[".macro", ".equiv", ".eqv", ".lcomm"];
+    const SEGMENTS: &[&str] = &["cs", "ds", "es", "fs", "gs", "ss"];
+    const UNIQUE: &str = "\0";
+    let Some(text) = call.assembly().map(|text| text.to_lowercase().replace("${:uid}", UNIQUE)) else { return false };
+    let is_harmless = |at: usize| {
+        let (before, after) = (text[..at].trim_end(), text[at + 1..].trim_start_matches([' ', '\t']));
+        let word = before.rsplit(|it: char| it.is_whitespace() || ";:,/*[(".contains(it)).next().unwrap_or_default();
+        let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());
+        let is_modifier = word.rsplit_once("${").is_some_and(|(_, operand)| operand.is_empty() || is_number(operand));
+        let is_segment =
+            word.strip_prefix('%').or(after.starts_with('[').then_some(word)).is_some_and(|it| SEGMENTS.contains(&it));
+        is_number(word) || word.contains(UNIQUE) || is_modifier || is_segment
     };
-    let is_label = |statement: &str| {
-        let before_colons = statement.rsplit_once(':').into_iter().flat_map(|(labels, _)| labels.split(':'));
-        before_colons.map(str::trim).take_while(|it| !it.contains([' ', '\t', '{', '%'])).any(is_name)
-    };
-    let defines =
-        |statement: &str| is_label(statement) || [".macro", ".equiv", "\":"].iter().any(|it| statement.contains(it));
-    call.assembly().is_some_and(|text| text.replace("*/", "\n").split(['\n', ';']).any(defines))
+    DEFINE.iter().any(|directive| text.contains(directive)) || !text.match_indices(':').all(|(at, _)| is_harmless(at))
 }
 
 /// The instructions of the functions that a module does not only import.
@@ -268,6 +273,23 @@ mod tests {
         let cycle = [looping("ping", 1100, &["pong".into()]), looping("pong", 1100, &["ping".into()])];
         let caller = looping("caller", 0, &vec!["ping".into(); 3]);
         assert!(sizes(cycle.into_iter().chain([caller])).0 < 1200);
+    }
+
+    #[test]
+    fn only_labels_that_are_sure_to_be_new_in_each_copy_may_be_copied() {
+        let has_label = |assembly: &str| {
+            let text = format!(r#"define void @f() {{ call void asm sideeffect "{assembly}", "r"(i64 0) ret void }}"#);
+            let module = Module::parse(text.as_bytes()).unwrap();
+            defines_a_label(module.unit().definitions()[0].instructions()[0])
+        };
+        for harmless in ["1: jmp 1b", ".Lx${:uid}: nop", "mov %fs:0, ${0:q}", "mov $0, gs:[8]", "nop;2 :nop"] {
+            assert!(!has_label(harmless), "{harmless}");
+        }
+        for label in
+            ["x1: nop", r"\22a 1\22 : nop", "x /**/ : nop", "fs: nop", "x${0:c}: nop", "1: x@y: nop", ".LCOMM x, 8"]
+        {
+            assert!(has_label(label), "{label}");
+        }
     }
 
     #[test]

@@ -198,6 +198,18 @@ fn options_that_do_not_go_with_bitcode_or_with_lld() {
 }
 
 #[test]
+fn options_for_split_units_and_for_llvms_own_assembler() {
+    same_as_stock(
+        "echo 'struct A { virtual int f() { return 5; } }; A *volatile a = new A; extern \"C\" int five() { return a->f(); }' > five.cpp
+         echo '__asm__(\".globl five; five: push 5; pop rax; ret\");' > five.c
+         $CC -O2 -c -DFIRST=five main.c sum.c weight.c
+         for part in '-fsplit-lto-unit five.cpp' '-mllvm -x86-asm-syntax=intel five.c'; do
+           $CC -O2 -c $part -o five.o; $CXX main.o sum.o weight.o five.o -o job; ./job; tune ./job; ./job
+         done",
+    );
+}
+
+#[test]
 fn what_lld_would_link_otherwise_than_gnu_ld() {
     let printed = same_as_stock(
         "CC=${CC% -fuse-ld=lld}; REST='-O2 main.c sum.c weight.c'

@@ -222,6 +222,7 @@ fn a_function_knows_its_caller_and_defines_its_names_once() {
         r#"-DASSEMBLY=".equiv FIVE, 5\n mov $FIVE, %%eax""#,
         r#"-DASSEMBLY="/**/ 1: here$1 : mov $5, %%eax""#,
         r#"-DASSEMBLY="/**/ 1: here : mov $5, %%eax""#,
+        r#"-DASSEMBLY="\"a label\" : mov $5, %%eax""#,
     ] {
         assert_same_locally(&Program::compile("same/caller.c", &[variant]), &[], &[]);
     }
