@@ -97,6 +97,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Under Slurm a cancelled or crashed job kept its far memory for an hour](bugs/scancel-keeps-far-memory-for-an-hour.md)
 - [A full cluster raised no alert, and `farside doctor` called its memory free](bugs/full-cluster-raises-no-alert.md)
 - [The guide's step for a lender broke an installation on the same machine](bugs/guides-lender-step-breaks-make-install.md)
+- [A tuning put an old library in place of a rebuilt one](bugs/tune-puts-back-a-stale-library.md)
+- [A program that reads files beside itself could not be tuned](bugs/tune-fails-on-files-beside-the-program.md)
+- [A program with `-fenable-matrix` did not link](bugs/matrix-types-crash-the-link.md)
+- [After an `exec`, a job got no memory from lenders that had lost their leases](bugs/exec-without-lenders-leases-gets-no-memory.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

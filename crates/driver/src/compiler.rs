@@ -58,7 +58,8 @@ pub fn main() -> Result<ExitCode> {
     // Bitcode does not record these, so it would come out otherwise.
     let is_unrecorded =
         expanded.iter().filter_map(|argument| argument.to_str()).any(|argument| {
-            argument == "-femulated-tls" || argument.starts_with("-Wa,") && argument.contains("-defsym")
+            ["-femulated-tls", "-fenable-matrix"].contains(&argument)
+                || argument.starts_with("-Wa,") && argument.contains("-defsym")
         }) || expanded.windows(2).any(|pair| pair[0] == "-Xassembler" && pair[1].to_string_lossy().contains("-defsym"));
     // Assembly text is made to be read or edited, and bitcode in it would outlive the edits. And clang embeds bitcode only once.
     if is_unrecorded

@@ -203,6 +203,21 @@ fn an_exec_needs_no_etcd_and_the_job_is_listed_again_afterwards() {
     wait_until("the new heap alone to be listed", || matches!(&cluster.status().jobs[..], [job] if job.far_bytes > 0));
 }
 
+#[test]
+fn an_exec_keeps_the_lenders_that_answer_although_they_have_lost_their_leases() {
+    let mut cluster = Cluster::start(0, "128MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    (0..2).for_each(|_| _ = cluster.add_lender_with(&["--capacity=128MiB", &through_proxy]));
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    proxy.set_cut(true);
+    let directory = cluster.directory();
+    wait_until("the leases to lapse", || directory.members().unwrap().is_empty());
+    std::thread::sleep(WELL_PAST_THE_GRACE);
+    ledger.run(&["exec"]);
+    wait_until("the old heap's room", || ledger.ask("allocate 96") == "ok");
+    ledger.run(&["write", "check"]);
+}
+
 /// Each lender is drained before it stops, and the new ones listen at other addresses.
 #[test]
 fn a_job_whose_agent_was_killed_says_so_and_outlives_the_replacement_of_every_lender() {

@@ -294,6 +294,31 @@ fn functions_that_mean_something_else_in_another_file() {
 }
 
 #[test]
+fn a_library_that_is_built_again_after_its_tuning_was_killed() {
+    same_as_stock(
+        "library() { echo \"int rate(void) { return $1; }\" > rate.c; $CC -O2 -fPIC -shared rate.c -o librate.so; }
+         library 10; $CC -O2 -DFIRST=rate main.c sum.c weight.c -L. -lrate -Wl,-rpath,. -o job
+         printf '#!/bin/sh\\nkill -KILL $PPID' > killer; chmod +x killer; TMPDIR=$PWD tune_library librate.so ./killer || true
+         library 20; tune_library librate.so ./job; ./job; ls librate.so*",
+    );
+}
+
+#[test]
+fn a_program_with_matrices_that_reads_a_file_beside_itself() {
+    same_as_stock(
+        r#"echo 'typedef double square __attribute__((matrix_type(3, 3))); square given;
+                 int corner(void) { return (given * __builtin_matrix_transpose(given))[1][1]; }' > corner.c
+           echo '#include <stdlib.h>
+                 #include <string.h>
+                 #include <unistd.h>
+                 int corner(void); int ask(void) { static char path[4096]; readlink("/proc/self/exe", path, 4000);
+                   strcpy(strrchr(path, 47), "/corner.c"); if (access(path, R_OK)) exit(1); return corner(); }' > ask.c
+           $CC -O2 -fenable-matrix -c corner.c; $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c corner.o -o job
+           tune ./job; ./job; ! ls -A | grep farside"#,
+    );
+}
+
+#[test]
 fn a_version_script_whose_patterns_overlap() {
     same_as_stock(
         "CC=${CC% -fuse-ld=lld}; echo 'ONE { global: w*; }; TWO { local: we*; };' > versions

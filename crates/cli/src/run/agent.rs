@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Admission, Event, Link, Settings};
-use farside_wire::{JobId, Member, Secret};
+use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
@@ -129,13 +129,16 @@ pub fn serve() -> Result<()> {
 /// The cluster's lenders, and the program that is to hear of changes.
 struct Membership {
     members: Vec<Member>,
+    /// Those that etcd no longer lists. They may only be cut off from it, and a running program goes on using them.
+    unlisted: Vec<Member>,
     program: Option<Arc<Link>>,
 }
 
 impl Membership {
     fn update(&mut self, members: Vec<Member>) {
         self.program.take_if(|program| program.send(&Event::Members(members.clone())).is_err());
-        self.members = members;
+        self.unlisted.extend(std::mem::replace(&mut self.members, members));
+        self.unlisted.retain(|old| self.members.iter().all(|new| new.address != old.address));
     }
 }
 
@@ -182,7 +185,7 @@ impl Agent {
         admission::check(&request.record, &directory)?;
 
         let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
-        let membership = Arc::new(Mutex::new(Membership { members, program: None }));
+        let membership = Arc::new(Mutex::new(Membership { members, unlisted: Vec::new(), program: None }));
         let audience = Arc::clone(&membership);
         let cancelled =
             cancellation::obey(Arc::clone(&directory), request.record.id, process.try_clone()?, move |event| {
@@ -235,11 +238,15 @@ impl Agent {
 
     /// Sends a program its settings, and then follows it.
     fn welcome(&mut self, program: Link) {
-        let renewed = if std::mem::replace(&mut self.has_begun, true) { self.replace_heap() } else { Ok(()) };
+        let renewed = if std::mem::replace(&mut self.has_begun, true) { self.replace_heap() } else { Ok(Vec::new()) };
         let (program, settings) = (Arc::new(program), &self.request.settings);
         let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
+        let usable = |answered: Vec<LenderId>| {
+            let unlisted = membership.unlisted.iter().filter(|member| answered.contains(&member.id));
+            membership.members.iter().chain(unlisted).cloned().collect()
+        };
         let admission: Admission = renewed
-            .map(|()| Settings { members: membership.members.clone(), ..settings.clone() })
+            .map(|answered| Settings { members: usable(answered), ..settings.clone() })
             .map_err(|error| format!("{error:#}"));
         if farside_launch::send_admission(&program, &admission).is_ok() {
             self.watch.begin(&program, self.request.record.pid, settings.stats_path.is_some());
@@ -247,8 +254,8 @@ impl Agent {
         }
     }
 
-    /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another.
-    fn replace_heap(&mut self) -> Result<()> {
+    /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another. Returns those that answered.
+    fn replace_heap(&mut self) -> Result<Vec<LenderId>> {
         let job = farside_directory::new_job_id()?;
         let Request { record, settings, .. } = &mut self.request;
         if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", record.pid)) {
@@ -261,16 +268,17 @@ impl Agent {
         let ended = std::mem::replace(&mut settings.job, job);
         let (directory, listing, members) = (Arc::clone(&self.directory), self.listing.clone(), self.members());
         // The new program may need the old one's room at once.
-        free_heap(ended, &members, &self.request.settings.secret);
+        let answered = free_heap(ended, &members, &self.request.settings.secret);
         self.reporters.retain(|reporter| !reporter.is_finished());
         self.reporters.push(thread::spawn(move || {
             persist(&members, || directory.announce_exec(ended, &listing.record()).is_ok());
         }));
-        Ok(())
+        Ok(answered)
     }
 
     fn members(&self) -> Vec<Member> {
-        self.membership.lock().unwrap_or_else(PoisonError::into_inner).members.clone()
+        let membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
+        [&membership.members[..], &membership.unlisted].concat()
     }
 
     fn report_exit(&mut self) {
@@ -331,15 +339,18 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
     bail!("none of the cluster's {} lenders answers{example}. `farside doctor` shows why", members.len())
 }
 
-/// Tells the lenders that a heap has ended. One that does not answer learns of it from etcd.
-fn free_heap(heap: JobId, members: &[Member], secret: &Secret) {
-    let (done, all_done) = mpsc::channel::<()>();
+/// Tells the lenders that a heap has ended, and returns those that answer. The others learn of it from etcd.
+fn free_heap(heap: JobId, members: &[Member], secret: &Secret) -> Vec<LenderId> {
+    let (done, answers) = mpsc::channel();
     for member in members {
         let (done, member, secret) = (done.clone(), member.clone(), secret.clone());
-        thread::spawn(move || drop((farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT), done)));
+        thread::spawn(move || {
+            farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT).is_ok_and(|()| done.send(member.id).is_ok())
+        });
     }
     drop(done);
-    let _ = all_done.recv_timeout(FREEING_TIME);
+    let deadline = Instant::now() + FREEING_TIME;
+    std::iter::from_fn(|| answers.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()).collect()
 }
 
 /// Repeats a report to etcd until it succeeds. It outwaits an outage, unless the lenders have gone too.

@@ -74,6 +74,9 @@ pub struct Relink {
 }
 
 impl Relink {
+    /// Marks a file that was made by [`Self::link_temporary`]. Its name starts as the [bundle's](Bundle::SECTION) does.
+    pub const TEMPORARY_SECTION: &str = ".gnu.warning_farside_temporary";
+
     /// Unpacks `bundle`, whose link made a file with the interface `first`. `libraries` gives the paths of the shared
     /// libraries that the file loads.
     pub fn unpack(bundle: Bundle, first: Interface, libraries: &HashMap<String, PathBuf>) -> Result<Self> {
@@ -396,7 +399,10 @@ impl Relink {
     ) -> Result<PathBuf> {
         let runtime = toolchain::runtime_folder()?.display().to_string();
         let library_path = [&[runtime], &self.first.library_path[..], folders].concat();
-        self.link_as("instrumented", &self.second_line(objects, &[], &library_path, true)?)
+        self.link_as(
+            "instrumented",
+            &self.second_line(objects, &[(Self::TEMPORARY_SECTION, b"\n")], &library_path, true)?,
+        )
     }
 
     fn link_as(&self, name: &str, line: &[OsString]) -> Result<PathBuf> {

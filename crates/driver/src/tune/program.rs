@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
-use crate::link::{Bundle, Interface};
+use crate::link::{Bundle, Interface, Relink};
 use crate::{seal, section, toolchain};
 
 /// The x86-64 ABI fixes this path.
@@ -125,10 +125,15 @@ fn is_ours(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == ORIGINAL_EXTENSION)
 }
 
-/// Puts the real library back if a stand-in is in its place, as it is after a tuning that was killed.
+/// Puts the real library back if a stand-in is in its place, as it is after a tuning that was killed. Anything else there is newer.
 pub fn restore(library: &Path) {
-    // A rename does nothing if both names are links to one file.
-    if std::fs::rename(original(library), library).is_ok() {
-        let _ = std::fs::remove_file(original(library));
+    if !original(library).exists() {
+        return;
+    }
+    match std::fs::read(library) {
+        Ok(contents) if section::find(&contents, Relink::TEMPORARY_SECTION).is_none() => {
+            drop(std::fs::remove_file(original(library)));
+        }
+        _ => drop(std::fs::rename(original(library), library)),
     }
 }

@@ -48,8 +48,8 @@ pub enum Output {
 /// The instrumented files for one round of runs.
 #[derive(Default)]
 pub struct Instrumented {
-    /// What to run in the program's place.
-    program: Option<PathBuf>,
+    /// The program's own path, and what to run in its place.
+    program: Option<(PathBuf, PathBuf)>,
     /// Each library's own path, and what stands in for it there.
     libraries: Vec<(PathBuf, PathBuf)>,
 }
@@ -60,7 +60,7 @@ impl Instrumented {
         if original.is_library {
             self.libraries.push((original.path.clone(), path));
         } else {
-            self.program = Some(path);
+            self.program = Some((original.path.clone(), path));
         }
     }
 }
@@ -75,12 +75,15 @@ impl Workload {
     /// Makes all the runs, and merges what they recorded.
     pub fn profile(&self, instrumented: &Instrumented, output: Output) -> Result<Profile> {
         let folder = crate::scratch::folder()?;
-        // Ctrl-C reaches the command too. We outlive it, so as to put the libraries back.
-        let _held = (!instrumented.libraries.is_empty()).then(toolchain::HeldInterrupts::begin);
+        // Ctrl-C reaches the command too. We outlive it, so as to put the libraries back and remove the program.
+        let _held = toolchain::HeldInterrupts::begin();
+        let program = instrumented.program.as_ref();
+        let neighbour = program.and_then(|(original, stand_in)| copy_beside(original, stand_in).ok());
+        let program = neighbour.as_deref().or(program.map(|(_, stand_in)| stand_in.as_path()));
         let stand_ins = instrumented.libraries.iter().map(|(library, stand_in)| StandIn::put(library, stand_in));
         let stand_ins = stand_ins.collect::<Result<Vec<_>>>()?;
         for arguments in &self.runs {
-            let mut command = Command::new(instrumented.program.as_deref().unwrap_or(Path::new(&self.name)));
+            let mut command = Command::new(program.unwrap_or(Path::new(&self.name)));
             command.arg0(&self.name).args(arguments).env(PROFILE_VARIABLE, folder.path());
             if !stand_ins.is_empty() {
                 // A runtime that only a library brings in comes too late to see `malloc`.
@@ -118,6 +121,13 @@ impl Workload {
         }
         Ok(merged)
     }
+}
+
+/// A program may look for files beside itself, so its stand-in runs from there, if that folder can be written.
+fn copy_beside(original: &Path, stand_in: &Path) -> std::io::Result<tempfile::TempPath> {
+    let folder = original.canonicalize()?.with_file_name("");
+    let copy = tempfile::Builder::new().prefix(".farside-").tempfile_in(folder)?.into_temp_path();
+    fs::copy(stand_in, &copy).map(|_| copy)
 }
 
 /// An instrumented library that lies in the real one's place for a while.

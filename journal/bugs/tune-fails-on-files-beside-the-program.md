@@ -1,0 +1,11 @@
+# A program that reads files beside itself could not be tuned
+
+**Status:** mended, where its folder can be written.
+
+- **Found by:** a tester of users' programs.
+- **How it showed:** the profiled run failed, and the message blamed the arguments.
+- **Cause:** it ran from a temporary folder.
+- **Fix:** it runs from a hidden file in the program's own folder.
+- **Test:** `a_program_with_matrices_that_reads_a_file_beside_itself` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** a tuning that is killed leaves that file.
+- **Attempts to break it:** none yet by anyone but its author.
