@@ -12,8 +12,7 @@
 - **Test:** `tests/e2e/tests/scheduling.rs`, `the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs` and
   `a_cancelled_job_is_gone_although_its_agent_dies_with_the_container`; both seen to fail without the fix.
 - **Cost:** in a container, `cancel` may take the whole grace.
-- **Left:** if the agent alone is killed or stopped during the grace, a job that ignores SIGTERM only loses its memory, and ends with status 69
-  when it next needs that. A first process that has become another `farside run` no longer hears its first agent, so only the inner job's
+- **Left:** a first process that has become another `farside run` no longer hears its first agent, so only the inner job's
   name ends it (`tests/bugs/cancel-misses-a-nested-job-in-a-container`).
 - **Attempts to break it:** a second engineer cancelled first processes that sleep, handle SIGTERM, or call `exec` in a loop, and found the nested job.
   A tester's notes: First processes that sleep, handle SIGTERM, or `exec` in a loop were ended. One with a full pipe as its standard error was not at 7d2fd86, but is at

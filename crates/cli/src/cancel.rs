@@ -1,13 +1,16 @@
 //! `farside cancel`: ends a job from any machine. This only posts the order in the directory; the job's agent sends the signals.
 //!
 //! A job that has merely lost its lease may still be running, so the notice of its exit is awaited. But in a container the agent
-//! dies with the job, and posts none. So it confirms the order first, and then the end of the grace is the end of the job.
+//! dies with the job, and posts none. So it confirms the order first, and then the end of the grace is the end of the job,
+//! unless something still shows that it is there.
 
 use std::collections::BTreeSet;
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use farside_directory::{Cancellation, Directory, Error, JobRecord, LEASE_TIME, printable};
+use farside_wire::{JobId, Secret};
 
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, jobs, values};
@@ -32,8 +35,8 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let (directory, wanted) = (options.cluster.directory()?, printable(&options.job));
-    let listed = jobs::list(&directory, &cluster::secret()?).map_err(cluster::with_cure)?;
+    let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
+    let listed = jobs::list(&directory, &secret).map_err(cluster::with_cure)?;
     let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
     let (mut jobs, mut found) = (jobs::all(listed), BTreeSet::new());
     // During an `exec` a job has two entries.
@@ -59,7 +62,7 @@ pub fn run(options: &Options) -> Result<()> {
     let deadline = Instant::now() + options.grace + 3 * LEASE_TIME;
     directory.cancel_job(job.first_id(), &order).map_err(cluster::with_cure)?;
     ensure!(
-        ends_by(deadline, job, &directory).map_err(cluster::with_cure)?,
+        ends_by(deadline, job, &directory, &secret).map_err(cluster::with_cure)?,
         "{wanted} is not known to have ended; the order stands for an hour. Look at process {} on {}. If that is dead, \
          `farside cancel --forget` frees its memory",
         job.pid,
@@ -70,7 +73,7 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 /// Waits until each of the job's heaps has ended.
-fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory) -> Result<bool, Error> {
+fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
     let (mut heaps, mut killed_at) = (BTreeSet::from([job.id]), None::<Instant>);
     let is_same = |it: &&JobRecord| it.first_id() == job.first_id();
     loop {
@@ -88,11 +91,22 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory) -> Result<
         let confirmed = directory.confirmed_cancellation(job.first_id())?;
         killed_at =
             killed_at.into_iter().chain(confirmed.map(|order| Instant::now() + order.grace + KILLING_TIME)).min();
-        if killed_at.is_some_and(|at| Instant::now() >= at) && listed.leased.iter().find(is_same).is_none() {
+        if killed_at.is_some_and(|at| Instant::now() >= at)
+            && listed.leased.iter().find(is_same).is_none()
+            && !is_there(job, &heaps, directory, secret)?
+        {
             return heaps.into_iter().try_for_each(|heap| directory.announce_exit(heap)).map(|()| true);
         } else if Instant::now() >= deadline {
             return Ok(false);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Whether a job without a lease is connected to a lender, or has an agent, if only a stopped one.
+fn is_there(job: &JobRecord, heaps: &BTreeSet<JobId>, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
+    let reports = cluster::query_all(directory.members()?.iter(), secret);
+    let listens = |address| TcpStream::connect_timeout(&address, cluster::QUERY_TIMEOUT).is_ok();
+    Ok(reports.iter().flatten().flat_map(|report| &report.connected).any(|heap| heaps.contains(heap))
+        || job.agent_address.is_some_and(listens))
 }

@@ -77,22 +77,26 @@ fn cannot_start(command: &Command) -> String {
 }
 
 /// While this lives, a signal that asks us to end is only noted. Then it takes effect.
-pub struct HeldInterrupts([(c_int, libc::sighandler_t); 3]);
+pub struct HeldInterrupts(Vec<(c_int, libc::sighandler_t)>);
 
 static HELD_SIGNAL: AtomicI32 = AtomicI32::new(0);
 
 impl HeldInterrupts {
-    /// Begins to hold them. Children get the default actions, as `exec` resets handlers.
-    pub fn begin() -> Self {
+    /// Begins to hold those of `signals` that are not ignored. Children get the default actions, as `exec` resets handlers.
+    pub fn begin(signals: &[c_int]) -> Self {
         extern "C" fn note(signal: c_int) {
             HELD_SIGNAL.store(signal, Relaxed);
         }
         let handler = note as extern "C" fn(c_int) as libc::sighandler_t;
         // SAFETY: the handler only stores to an atomic.
-        Self(
-            [libc::SIGINT, libc::SIGTERM, libc::SIGHUP]
-                .map(|signal| (signal, unsafe { libc::signal(signal, handler) })),
-        )
+        let hold = |&signal: &c_int| unsafe {
+            let before = libc::signal(signal, handler);
+            if before == libc::SIG_IGN {
+                libc::signal(signal, before);
+            }
+            (signal, before)
+        };
+        Self(signals.iter().map(hold).collect())
     }
 }
 
@@ -100,7 +104,7 @@ impl Drop for HeldInterrupts {
     fn drop(&mut self) {
         // SAFETY: these are the actions that the signals had before, and raising signal 0 does nothing.
         unsafe {
-            for (signal, action) in self.0 {
+            for &(signal, action) in &self.0 {
                 libc::signal(signal, action);
             }
             libc::raise(HELD_SIGNAL.swap(0, Relaxed));

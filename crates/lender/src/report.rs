@@ -68,6 +68,8 @@ pub struct Report {
     pub counters: Counters,
     /// The jobs for which it keeps anything: a copy, room for one, or a reservation.
     pub holders: Vec<JobId>,
+    /// The jobs that have a connection to it.
+    pub connected: Vec<JobId>,
     /// Its copies.
     pub copies: Vec<CopyReport>,
     /// The slabs for whose repair it keeps room, each with the lender whose loss that is for.
@@ -223,6 +225,7 @@ mod tests {
                 bytes: slab,
             })),
             holders: Vec::new(),
+            connected: Vec::new(),
             standbys: Vec::new(),
             promises: Vec::new(),
         }

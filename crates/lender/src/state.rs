@@ -187,12 +187,23 @@ impl State {
 
     pub fn report(&self) -> Report {
         let counters = self.counters();
+        let connected = self.connected.lock().keys().copied().collect();
         let ledger = self.ledger.read();
         let copies = ledger.complete_copies();
         let copies = copies.map(|(job, slab, copy)| CopyReport { job, slab, epoch: copy.epoch(), bytes: copy.bytes() });
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let standbys = ledger.sound_promises().collect();
         let (holders, copies, promises) = (ledger.holders().collect(), copies.collect(), ledger.promises().collect());
-        Report { id: self.id, tls: self.config.tls, descriptor_limit, counters, holders, copies, standbys, promises }
+        Report {
+            id: self.id,
+            tls: self.config.tls,
+            descriptor_limit,
+            counters,
+            holders,
+            connected,
+            copies,
+            standbys,
+            promises,
+        }
     }
 }

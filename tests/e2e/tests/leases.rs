@@ -174,6 +174,20 @@ fn a_job_without_a_lease_is_not_taken_for_cancelled() {
 }
 
 #[test]
+fn nor_is_a_job_whose_agent_is_lost_in_the_grace() {
+    let cluster = Cluster::start(2, "64MiB");
+    let program = "import signal, sys; kept = bytearray(32 << 20)\nsignal.signal(15, lambda *_: print('term', flush=True))\n\
+                   print('ready', flush=True); sys.stdin.read()";
+    let job = cluster.run(&["--name=it", "--local-memory=48MiB"], "/usr/bin/python3").args(["-c", program]).start();
+    job.wait_for_output("ready");
+    let cancel = cluster.farside(&["cancel", "--grace=20s", "it"]).start();
+    job.wait_for_output("term");
+    agents(&cluster).into_iter().for_each(|agent| signal(agent, Signal::KILL));
+    let outcome = cancel.finish();
+    assert!(outcome.status != 0 || !job.is_running(), "{outcome:?}");
+}
+
+#[test]
 fn a_silent_job_is_listed_again_after_etcd_has_lost_its_data() {
     let mut cluster = Cluster::start(2, "128MiB");
     let mut ledger = Ledger::filled(&cluster, &["--name=quiet"]);

@@ -319,6 +319,16 @@ fn a_program_with_matrices_that_reads_a_file_beside_itself() {
 }
 
 #[test]
+fn a_common_variable_that_a_library_initialises() {
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; echo 'int rate = 5;' > rate.c; $CC -O2 -fPIC -shared rate.c -o librate.so
+         echo 'int rate; int ask(void) { return rate; }' > ask.c
+         $CC -O2 -fcommon -DFIRST=ask main.c sum.c weight.c ask.c -L. -lrate -Wl,-rpath,. -o job; ./job
+         $CC -O2 -fcommon -DFIRST=ask main.c sum.c weight.c ask.c -rdynamic -o job; tune ./job; ./job",
+    );
+}
+
+#[test]
 fn a_version_script_whose_patterns_overlap() {
     same_as_stock(
         "CC=${CC% -fuse-ld=lld}; echo 'ONE { global: w*; }; TWO { local: we*; };' > versions

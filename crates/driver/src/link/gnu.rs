@@ -15,7 +15,7 @@ use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, RelocationTarget
 
 use super::bundle::Part;
 use super::line::{self, REPORTS, Word};
-use super::{Interface, always_needed, input, lld, member, response};
+use super::{Interface, always_needed, input, lld, response};
 use crate::toolchain;
 
 /// The options with which lld does as GNU ld does by default. They go first, so that the user's own win.
@@ -77,17 +77,18 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
     }
     let (Some(stock), Some(own)) = (&theirs.interface, &ours.interface) else { return Some(Vec::new()) };
 
-    // They differ over patterns in a version script, which no argument mends.
-    let definitions = taken.iter().flat_map(|part| match part {
-        Part::Object { contents, .. } => member::definitions(contents),
-        _ => Vec::new(),
-    });
-    let has_versions = line::values(&words, &["version-script"]).next().is_some();
-    if has_versions && stock.interpreter.is_none() {
-        let differing: HashSet<_> = stock.exports_unlike(own).collect();
-        if definitions.into_iter().any(|(name, _)| differing.contains(&name)) {
-            return None;
-        }
+    // No argument mends how they differ over patterns in a version script, or over common symbols that a library defines.
+    let has_versions = stock.interpreter.is_none() && line::values(&words, &["version-script"]).next().is_some();
+    let differing: HashSet<_> = stock.exports_unlike(own).map(String::as_bytes).collect();
+    let differs = |part: &&Part| {
+        let Part::Object { contents, .. } = part else { return false };
+        let Ok(file) = ElfFile64::<LittleEndian>::parse(&contents[..]) else { return false };
+        let mut doubtful =
+            file.symbols().filter(|it| it.is_common() || has_versions && it.is_global() && !it.is_undefined());
+        doubtful.any(|symbol| symbol.name_bytes().is_ok_and(|name| differing.contains(name)))
+    };
+    if taken.iter().any(differs) {
+        return None;
     }
 
     // GNU ld also serves the libraries that are loaded only for other libraries.
