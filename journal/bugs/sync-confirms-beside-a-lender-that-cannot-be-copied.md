@@ -10,8 +10,8 @@
   with the source, and delivers them in its session with the target. The fences, the epoch and the room are the pull's own. A piece is fetched only once the target expects it,
   and so notes the writes that overtake it; a drain's writes therefore go on. If the job's way fails too, a pull is tried next. `farside doctor` still tests the paths.
 - **Tests:** the store's `faults`: `a_crash_is_survived_although…`, which was the expected failure, and `the_job_carries_every_byte…`. In the simulator, `repairs_and_drains_end_although…`
-  severs lenders for good, beside all other faults. The checker's `lenders-apart` kills and drains on real processes. The plant `carried-piece-is-fetched-too-soon` shows that the simulator sees a wrong order.
-- **Cost:** version 14 of the protocol. A carried copy crosses the job's link twice, on one thread, with at most four copies and 1 MiB on their way; its speed was not measured.
+  severs lenders for good, beside all other faults. The checker's `lenders-apart` kills and drains on real processes, and `terminated-while-apart` sends SIGTERM. The plant `carried-piece-is-fetched-too-soon` shows that the simulator sees a wrong order.
+- **Cost:** version 14 of the protocol. A carried copy crosses the job's link twice, on one thread, with at most four copies and 1 MiB on their way; one of 260 MiB took 2 s through the tests' proxies.
   One or two pulls must fail first, and again when that time is over. That takes a second or two each, or a quarter of `--unreachable-timeout` if only large packets are lost.
   A pull that fails by accident sends that pair's copies the slow way too.
 - **Attempts to break it:** none yet of the carrying by anyone but its author. Of the doctor, a tester's notes: it is right on 20 healthy lenders with TLS, and with one drained or paused. Eight or twelve doctors at once

@@ -17,6 +17,8 @@ pub struct Settings {
     pub local_memory_bytes: u64,
     /// The bound on its far memory, counting one copy.
     pub far_limit_bytes: Option<u64>,
+    /// Whether lenders hold memory for it.
+    pub has_reservation: bool,
     /// How long a read waits while both copies are unreachable.
     pub unreachable_timeout: Duration,
     /// The mechanisms that are switched off.

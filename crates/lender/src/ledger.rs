@@ -568,7 +568,7 @@ impl<M> Ledger<M> {
             used_bytes: self.used_bytes,
             free_bytes,
             is_overpromised: self.slack_bytes() > free_bytes,
-            has_hold: self.accounts.get(&job).is_some_and(|account| account.held_bytes > 0),
+            held_bytes: self.accounts.get(&job).filter(|it| it.held_bytes > 0).map(|it| it.unfilled_bytes),
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
             appeal,
         }

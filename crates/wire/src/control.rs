@@ -273,8 +273,8 @@ pub struct Room {
     pub free_bytes: u64,
     /// A repair has taken so much that not all promises could be kept, if one more lender were lost.
     pub is_overpromised: bool,
-    /// It has a [`Command::Hold`] for this job.
-    pub has_hold: bool,
+    /// If it has a [`Command::Hold`] for this job, the part of that which the job's copies have not taken.
+    pub held_bytes: Option<u64>,
     /// The capacity that it should have, if that is none, or less than is still in use.
     pub shrinks_to_bytes: Option<u64>,
     /// Another job needs room, and this one has not yet said that it has helped.

@@ -13,7 +13,7 @@ from concurrent import futures
 from functools import partial
 from pathlib import Path
 
-from . import faults, operating, outsiders, programs, scenarios
+from . import faults, operating, outsiders, programs, scenarios, tours
 from .cluster import wait_until
 from .faults import ON_A_LENDER
 from .job import PATIENCE_SECONDS, Shape, Variant
@@ -223,6 +223,13 @@ def sync_when_no_repair_can_end(stage):
     stage.finish_jobs()
 
 
+def terminated_while_apart(stage):
+    """The drain at a SIGTERM ends although no lender reaches another."""
+    heal = faults.hold(stage, "lenders apart", "", scenarios.between_lenders)
+    tours.lender_terminated(stage)
+    heal()
+
+
 def writes_during_a_repair(stage):
     """A job writes more than its budget while the copying of a dead lender's slabs stands still."""
     lender, copying = stage.cluster.holders()[0], set()
@@ -274,7 +281,7 @@ def on_a_holder(name):
 EXECS = {f"exec-{name}": partial(exec_under, on_a_holder(name)) for name in ("kill", "pause", "partition")}
 EXECS["exec-without-etcd"] = partial(exec_under, lambda stage: scenarios.stop_etcd(stage, 3))
 PLAIN = [forked_workers, etcd_forgets_a_rolling_restart, machine_runs_short, lenders_in_small_containers]
-PLAIN += [agents_killed, agents_paused, only_jobs_lack_etcd]
+PLAIN += [agents_killed, agents_paused, only_jobs_lack_etcd, terminated_while_apart]
 PLAIN += [sync_after_unnoticed_loss, sync_when_no_repair_can_end, writes_during_a_repair, rejected_lender_has_the_last_copy]
 PLAIN += [outsiders.metrics_besieged, outsiders.impostor, outsiders.handshakes_damaged, outsiders.secret_stays_secret]
 PLAIN += [outsiders.etcd_entries_forged, outsiders.etcd_entries_replayed, outsiders.etcd_talks_nonsense, outsiders.addresses_mixed_up]

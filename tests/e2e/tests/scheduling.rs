@@ -83,6 +83,16 @@ fn reserved_memory_is_there_after_an_exec_a_hoarder_and_the_end_of_etcd() {
 }
 
 #[test]
+fn a_reservation_on_two_lenders_outlasts_an_exec_after_a_small_third_has_joined() {
+    let mut cluster = Cluster::start(2, "192MiB");
+    let mut job = Ledger::start(&cluster, &["--reserve=128MiB"]);
+    job.run(&["check"]);
+    cluster.add_lender_on("third", "32MiB");
+    job.run(&["exec", "allocate 120", "write", "check"]);
+    job.finish().success();
+}
+
+#[test]
 fn a_reservation_that_is_spread_thinly_still_holds_one_large_block() {
     let cluster = Cluster::start(24, "40MiB");
     let mut ledger = Ledger::start(&cluster, &["--reserve=200MiB"]);

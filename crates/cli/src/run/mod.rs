@@ -131,6 +131,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         job: farside_directory::new_job_id()?,
         secret: cluster::secret()?,
         far_limit_bytes: None,
+        has_reservation: options.reserve.is_some(),
         local_memory_bytes: options.local_memory,
         unreachable_timeout: options.unreachable_timeout,
         without: Without {

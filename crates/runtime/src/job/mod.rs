@@ -70,6 +70,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
         secret,
         local_memory_bytes,
         far_limit_bytes,
+        has_reservation,
         unreachable_timeout,
         without,
         governing,
@@ -88,6 +89,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
         limit_bytes: far_limit_bytes,
+        has_holds: has_reservation,
         credits: !without.credits,
         balancing: !without.balancing,
         packing: !without.packing,

@@ -17,6 +17,8 @@ pub struct Config {
     pub least_patience: Duration,
     /// The most that its slabs may add up to.
     pub limit_bytes: Option<u64>,
+    /// Whether lenders hold memory for the job. It then places no slab before it has heard how much.
+    pub has_holds: bool,
     /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
     pub credits: bool,
     /// Whether reads go to the less busy copy, and hot slabs get more copies.
@@ -47,6 +49,7 @@ impl Config {
             unreachable_timeout: Duration::from_secs(60),
             least_patience: LEAST_PATIENCE,
             limit_bytes: None,
+            has_holds: false,
             credits: true,
             balancing: true,
             relays: true,

@@ -202,6 +202,7 @@ pub(super) struct Peers {
     pub failing_after: Duration,
     /// No lender is asked to stand by for now. See [`super::shortfall`].
     pub are_standbys_waived: bool,
+    has_holds: bool,
     pub detours: Detours,
     pub now: Duration,
     beat_at: Duration,
@@ -239,6 +240,7 @@ impl Peers {
             failing_after,
             patience: least_patience,
             are_standbys_waived: false,
+            has_holds: config.has_holds,
             detours: Detours::default(),
             now,
             beat_at,
@@ -273,6 +275,11 @@ impl Peers {
     /// Whether a timer shorter than the heartbeat is running.
     pub fn is_watchful(&self) -> bool {
         self.lenders.iter().any(|lender| (!lender.awaited.is_empty() && lender.is_up()) || lender.pulls_in > 0)
+    }
+
+    /// Whether a lender has yet to say what it holds for the job. It soon will, or be a suspect.
+    pub fn awaits_holds(&self) -> bool {
+        self.has_holds && self.lenders.iter().any(|lender| lender.takes_copies() && lender.served_bytes.is_none())
     }
 
     /// Whether a second copy beside one on `holder` should wait, as no other host is in reach but one may be in a moment.
@@ -413,6 +420,7 @@ impl Peers {
         lender.copies += 1;
         lender.room.bytes = lender.room.bytes.saturating_sub(bytes);
         lender.room.free_bytes = lender.room.free_bytes.saturating_sub(bytes);
+        lender.room.held_bytes = lender.room.held_bytes.map(|held_bytes| held_bytes.saturating_sub(bytes));
     }
 
     /// Ends a copy that the lender has said it does not have.

@@ -124,7 +124,18 @@ impl Placement {
             let load = if has_left_pairs { self.bytes_on(peer) } else { uses as u64 };
             let fits = lender.room.bytes >= bytes;
             let shared = couple(peer).filter(|_| is_crowded).and_then(|couple| self.shared.get(&couple));
-            (!fits, !is_roomy(lender), Some(peer) != usual, shared, load, Reverse(lender.emptiness()), rng.u32(..))
+            // Other jobs cannot use what is held for this one, so it takes that before what they could.
+            let is_held = lender.room.held_bytes >= Some(bytes);
+            (
+                !fits,
+                !is_held,
+                !is_roomy(lender),
+                Some(peer) != usual,
+                shared,
+                load,
+                Reverse(lender.emptiness()),
+                rng.u32(..),
+            )
         })?;
         couple(chosen).into_iter().for_each(|couple| *self.shared.entry(couple).or_default() += bytes);
         if is_scattered {

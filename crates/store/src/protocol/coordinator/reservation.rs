@@ -179,6 +179,7 @@ impl Reservation {
         let progress = match self.planned {
             _ if self.is_waiting_for_room => return Progress::Waiting,
             Some(has_standbys) => self.follow_plan(has_standbys),
+            None if self.is_new() && peers.awaits_holds() => return Progress::Waiting,
             None if peers.are_standbys_waived => Some(Progress::NoRoom),
             None if self.is_new() && !Shortfall::is_repairable(peers.heap_bytes() + self.bytes(), peers) => {
                 Some(Progress::NoRoom)

@@ -107,7 +107,7 @@ impl Shortfall {
 
     /// Then its reservation includes no room for repair.
     pub fn is_held_by_two_lenders(peers: &Peers) -> bool {
-        peers.iter().filter(|(_, lender)| lender.room.has_hold).count() == 2
+        peers.iter().filter(|(_, lender)| lender.room.held_bytes.is_some()).count() == 2
     }
 
     /// Whether the whole counts on a lender which will soon either answer or be unlisted, and two others would do without it.

@@ -4,7 +4,7 @@ use farside_wire::control::Command;
 use farside_wire::{JobId, SLAB_UNIT_BYTES, most_heap_bytes};
 
 use super::Cluster;
-use crate::protocol::Placement;
+use crate::protocol::{Config, Placement};
 
 const UNEQUAL: [(usize, u64); 5] = [(0, 128), (1, 128), (2, 48), (3, 48), (4, 48)];
 
@@ -88,6 +88,22 @@ fn nor_does_one_that_joined_before_the_jobs_program_began() {
     cluster.hold(0, 176);
     cluster.lenders.push(third);
     assert!((0..3).all(|_| cluster.take(0, &[5; 10])), "{:?}", cluster.books());
+}
+
+/// One object is striped over fewer lenders than hold its reservation.
+#[test]
+fn a_job_that_uses_its_reservation_takes_nothing_more_from_another() {
+    let greedy_units = |used_units| {
+        let mut cluster = Cluster::new(1, &Vec::from_iter((0..40).map(|host| (host, 48))), 2, 1);
+        cluster.hold(0, 14);
+        cluster.configure(|config| Config { has_holds: true, ..config });
+        assert!(cluster.take(0, &vec![1; used_units]));
+        for slabs in [64, 8] {
+            while cluster.take(1, &vec![1; slabs]) {}
+        }
+        cluster.granted_units() - used_units as u64
+    };
+    assert_eq!(greedy_units(200), greedy_units(1));
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! Clusters that are filled until they refuse, and then lose a lender.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use farside_wire::control::Command;
-use farside_wire::{JobId, SLAB_UNIT_BYTES, Secret};
+use farside_wire::{JobId, SLAB_UNIT_BYTES};
 
 use super::Cluster;
-use crate::protocol::{Config, Coordinator, Placement, Writing};
+use crate::protocol::{Config, Placement, Writing};
 
 /// One seed's story. The invariant holds throughout, except between a loss and the arrival of a replacement.
 pub fn run(seed: u64) {
@@ -311,10 +310,7 @@ fn a_job_that_never_reached_the_third_lender_has_the_other_two_once_that_is_unli
 #[test]
 fn a_job_that_only_ever_reached_one_lender_is_refused_after_its_own_timeout() {
     let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100)], 1, 1);
-    let job = &mut cluster.jobs[0];
-    let config = Config { unreachable_timeout: Duration::from_secs(3), ..Config::new(job.id, Secret::from_bytes(b"")) };
-    job.coordinator = Coordinator::new(Arc::clone(&job.view), &config, 1);
-    cluster.announce();
+    cluster.configure(|config| Config { unreachable_timeout: Duration::from_secs(3), ..config });
     cluster.lenders[1..].iter_mut().for_each(|lender| lender.is_silent = true);
     assert!(!cluster.take(0, &[1]) && (3..5).contains(&cluster.now.as_secs()), "{:?}", cluster.now);
 }

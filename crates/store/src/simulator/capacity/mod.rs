@@ -110,6 +110,14 @@ impl Cluster {
         self.announce();
     }
 
+    /// Gives the first job other settings, before its first step.
+    fn configure(&mut self, change: impl FnOnce(Config) -> Config) {
+        let job = &mut self.jobs[0];
+        job.coordinator =
+            Coordinator::new(Arc::clone(&job.view), &change(Config::new(job.id, Secret::from_bytes(b""))), 1);
+        self.announce();
+    }
+
     fn announce(&mut self) {
         for job in &mut self.jobs {
             let listed = self.lenders.iter().filter(|lender| lender.is_listed);
