@@ -103,6 +103,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [After an `exec`, a job got no memory from lenders that had lost their leases](bugs/exec-without-lenders-leases-gets-no-memory.md)
 - [`farside cancel` succeeded for a job that ran on, if its agent was lost in the grace](bugs/cancel-succeeds-if-agent-stops-in-the-grace.md)
 - [Under `-fcommon`, a variable lost the value that a library gives it](bugs/common-symbol-loses-a-librarys-initial-value.md)
+- [A loop that lost its buffers took a whole line for each store, for minutes](bugs/starved-loop-crawls-until-its-next-poll.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -258,7 +258,12 @@ impl Section {
         self.pins.retain(|pin| pin.renew(now) && pin.fits(cache));
         let was_refused = self.refused.0 != 0 && now >= self.refused.1 + PERIOD;
         let is_in_place = self.buffers.is_none() || self.spec.kind == Kind::Shared;
-        if std::mem::take(&mut self.is_starved) || was_refused && is_in_place || self.pins.len() < before {
+        let had_given_up = self.tile.as_mut().is_some_and(Tile::renew);
+        if std::mem::take(&mut self.is_starved)
+            || had_given_up
+            || was_refused && is_in_place
+            || self.pins.len() < before
+        {
             self.handles.iter().for_each(|handle| handle.close_views());
         }
     }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farside_abi::{LINE_BYTES, Section};
 use farside_cache::{Cache, Hold, Intent, Reservation};
@@ -17,6 +17,9 @@ use crate::job::Job;
 const REMEMBERED_LINES: usize = 16;
 /// The longest jump that still counts as a sweep. Threads that share one each see it in jumps of about their number.
 const LONGEST_STEP_LINES: usize = 48;
+/// A loop that was quick at its last poll has thousands of iterations until the next. Should each now take a line, the tile
+/// leaves the rest to page faults after this long.
+const LONGEST_JUMPING: Duration = Duration::from_millis(250);
 
 /// One thread's place in a tile section.
 pub(crate) struct Tile {
@@ -34,6 +37,8 @@ pub(crate) struct Tile {
     frontier: usize,
     /// Those that it still expects to reach.
     booked: Vec<(usize, Reservation)>,
+    /// The time that lines outside any sweep have taken since the loop last reported.
+    jumping: Duration,
 }
 
 impl Tile {
@@ -50,6 +55,7 @@ impl Tile {
             last: None,
             frontier: 0,
             booked: Vec::new(),
+            jumping: Duration::ZERO,
         }
     }
 
@@ -58,9 +64,17 @@ impl Tile {
         self.width_lines
     }
 
+    /// The loop has reported to its governor. True if the tile had given up until then.
+    pub fn renew(&mut self) -> bool {
+        std::mem::take(&mut self.jumping) > LONGEST_JUMPING
+    }
+
     /// Prepares for an access to `bytes` of `object`, in a nest whose tiles hold `nest_lines` together. Returns the addresses
     /// that need no further call.
     pub fn reach(&mut self, job: &Job, object: &Range<usize>, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
+        if self.jumping > LONGEST_JUMPING {
+            return object.clone();
+        }
         let first = bytes.start & !(LINE_BYTES - 1);
         self.visit(job, object, first, nest_lines);
         if bytes.end > first + LINE_BYTES && first + LINE_BYTES < object.end {
@@ -117,7 +131,9 @@ impl Tile {
         }
         // Mapping what has arrived spares the threads that share this sweep a wait.
         cache.lane().poll();
-        self.counters.stalled(began.elapsed());
+        let took = began.elapsed();
+        self.counters.stalled(took);
+        self.jumping += if sweeping && !returned { Duration::ZERO } else { took };
     }
 
     fn run_ahead(&mut self, job: &Job, object: &Range<usize>, line: usize, step: isize) {
