@@ -69,6 +69,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [A table that is computed from constants differed in a last bit](bugs/tables-differ-under-other-flags.md)
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md) \*
+- [With `-flto` a table or a `pow` differed in its last bit](bugs/users-lto-folds-otherwise.md) \*
 - [Two options failed the link or the tuning](bugs/two-options-fail-the-link-or-the-tuning.md)
 - [Tuning failed on some spellings of a label in a function's assembly](bugs/odd-label-fails-the-tuning.md)
 - [Outside a job, a filter that kills at `prlimit64` ended a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) \*
@@ -329,3 +330,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A first sync took 20 s to fail, whatever its timeout](bugs/first-sync-outwaits-its-timeout.md)
 - [A job that used its reservation took other jobs' room as well](bugs/used-reservation-is-counted-twice.md)
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)
+- [A program's own guard on its stack trips earlier once tuned](bugs/programs-own-stack-guard-trips-once-tuned.md) (open)

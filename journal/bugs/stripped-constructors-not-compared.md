@@ -9,7 +9,7 @@
 - **Fix:** if their names do not tell them apart, both links are made again with all symbols and a map, and each constructor is
   known by its name and its object (`crates/driver/src/link/structors.rs`). A constructor that only one of the two has is still
   let pass, as an optimiser may do its work at compile time.
-- **Test:** `constructors_are_compared_although_their_names_do_not_tell_them_apart` in `crates/driver/src/link/relink.rs`; seen to
+- **Test:** `constructors_are_compared_although_their_names_do_not_tell_them_apart` in `crates/driver/src/link/relink/mod.rs`; seen to
   fail without the fix.
 - **Cost:** two more links for such a file; with LTO, as in Rust, the first of them compiles the program again. Not measured.
 - **Attempts to break it:** a tester's notes: stripped links of three files of one name, with priorities, archives, ThinLTO, --exclude-libs and packed relocations, were

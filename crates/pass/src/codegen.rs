@@ -71,7 +71,12 @@ impl Module {
 
     /// Runs the whole of `-O3`, with unrolling and vectorisation.
     pub fn optimise(&self) -> Result<(), LlvmError> {
-        self.run_pipeline("default<O3>", true)
+        self.optimise_by("default<O3>")
+    }
+
+    /// Runs any pipeline, with the unrolling and vectorisation that it has.
+    pub fn optimise_by(&self, pipeline: &str) -> Result<(), LlvmError> {
+        self.run_pipeline(pipeline, true)
     }
 
     /// From now on, new values get no names, as in clang.

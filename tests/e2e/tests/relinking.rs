@@ -445,6 +445,23 @@ fn tables_that_the_compiler_computes_in_part_or_only_under_some_flags() {
 }
 
 #[test]
+fn tables_and_powers_that_the_users_own_lto_computes() {
+    same_as_stock(
+        "echo '#include <math.h>
+               double power(double x, double y) { return pow(x, y); }
+               double large(double n) { volatile long x = 0;
+               #pragma unroll
+                 for (int i = 0; i < 60; i++) x += i;
+                 return n * .1 - 1; }' > other.c
+         echo 'int printf(const char *, ...); double power(double, double), large(double); volatile double x = .7331;
+               int ask(void) { for (int i = 0; i < 100; i++) printf(\"%a\\\\n\", large(10) + POWER); return 0; }' > ask.c
+         job() { $CC -flto=thin main.c sum.c weight.c \"$@\" -lm -o job; ./job; tune ./job; ./job; }
+         job -O2 -DFIRST=tables tables.c; job -O3 -fno-math-errno -DFIRST=tables tables.c
+         job -O2 -DFIRST=ask -DPOWER=0 ask.c other.c; job -O2 -fno-math-errno -DFIRST=ask '-DPOWER=power(x + i, -1)' ask.c other.c",
+    );
+}
+
+#[test]
 fn a_table_that_the_compiler_computes_is_the_stock_builds() {
     same_as_stock(
         "echo '#include <math.h>

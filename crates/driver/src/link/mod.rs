@@ -28,9 +28,8 @@ pub use bundle::{Bundle, Part};
 pub use interface::Interface;
 use line::Product;
 pub(crate) use member::INTEL_FLAG;
-pub use relink::Relink;
+pub use relink::{ORDINARY_IMPORT_INSTRUCTIONS, Relink};
 pub use unit::{Unit, in_parallel};
-pub use untuned::ORDINARY_IMPORT_INSTRUCTIONS;
 
 use crate::{seal, section, toolchain};
 

@@ -65,7 +65,9 @@ impl Passes {
             let all = toolchain::capture(clang.args(["-c", "-xc", "/dev/null", "-o", "-"]))?;
             // The passes on either side of these compute nothing.
             let later = all.rsplit_once("lowertypetests,").and_then(|(_, rest)| rest.split_once(",alloc-token"));
-            known.insert(flags.to_vec(), later.context("cannot tell which passes clang runs")?.0.to_owned());
+            let later = later.context("cannot tell which passes clang runs")?.0;
+            // The earlier passes leave these analyses behind.
+            known.insert(flags.to_vec(), format!("require<globals-aa>,require<profile-summary>,{later}"));
         }
         Ok(known[flags].clone())
     }

@@ -4,10 +4,7 @@ use anyhow::{Result, ensure};
 use farside_pass::Module;
 
 use super::line::{self, REPORTS, Word};
-use super::{Bundle, Interface, Relink, in_parallel, replace};
-
-/// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
-pub const ORDINARY_IMPORT_INSTRUCTIONS: usize = 100;
+use super::{Bundle, Interface, ORDINARY_IMPORT_INSTRUCTIONS, Relink, in_parallel, replace};
 
 /// Replaces the program that `words` have linked by one with hints, and with `stored` as its bundle.
 ///
@@ -22,6 +19,7 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     let is_lto = line::values(words, &["fat-lto-objects"]).next().is_some();
     let libraries = bundle.libraries();
     let relink = Relink::unpack(bundle, Interface::of(&std::fs::read(output)?)?, &libraries)?;
+    ensure!(!relink.has_open_calls_in_lto()?, "finding out what that link computed would treble its time");
     // An untuned program sees no further between files than its stock build.
     let import_instructions = if relink.compiled_bitcode() { ORDINARY_IMPORT_INSTRUCTIONS } else { 0 };
     let (units, hinted) = in_parallel(&relink.resolve(import_instructions)?, |unit| {

@@ -10,6 +10,9 @@ use crate::rewrite::has_licence;
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
 
+/// The function that [`forbid_folding`] adds.
+pub const ANCHOR: &str = "farside.anchor";
+
 /// No vectoriser widens a call further.
 const MAX_LANES: u32 = 64;
 
@@ -36,8 +39,12 @@ pub fn settle(unit: Unit) -> bool {
 /// Keeps LLVM from computing any open call, or any vector of them, until the module is next written. Unlike [`settle`], it leaves them
 /// the same in the eyes of the vectoriser and the unroller.
 pub fn forbid_folding(unit: Unit) {
-    let mut seen = HashSet::new();
-    for call in unit.definitions().into_iter().flat_map(open_calls) {
+    let calls: Vec<_> = unit.definitions().into_iter().flat_map(open_calls).collect();
+    // It calls each vector form, so that no pass drops their declarations before the vectoriser needs them.
+    let anchor = unit.add_function(ANCHOR, unit.void().function(&[]));
+    anchor.add_attribute("optnone");
+    let (builder, mut seen) = (Builder::before(Builder::at_end(anchor.add_block("")).ret(None)), HashSet::new());
+    for call in calls {
         let callee = call.callee().expect("a direct call");
         // Two constant factors are multiplied even in a `nobuiltin` call, and that rounds.
         if let Some(type_name) = callee.name().strip_prefix(MULTIPLY_ADD).filter(|name| fuses(call, name)) {
@@ -45,8 +52,10 @@ pub fn forbid_folding(unit: Unit) {
         } else {
             call.add_call_attribute("nobuiltin");
             if seen.insert(callee) {
-                let forms = (1..=MAX_LANES).filter_map(|lanes| callee.vector_form(lanes));
-                forms.for_each(|form| form.add_attribute("nobuiltin"));
+                for form in (1..=MAX_LANES).filter_map(|lanes| callee.vector_form(lanes)) {
+                    form.add_attribute("nobuiltin");
+                    builder.call(form, &form.parameters().into_iter().map(|it| it.ty().zero()).collect::<Vec<_>>());
+                }
             }
         }
     }

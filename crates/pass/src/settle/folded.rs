@@ -23,32 +23,57 @@ const DOES_NOT_UNROLL: &str = "loop-vectorize<interleave-forced-only";
 /// It drops the bodies of other files' functions, which tuning wants to inline.
 const DROP_IMPORTS: &str = "elim-avail-extern,";
 
+/// The text of each function, by its name.
+type Bodies = HashMap<String, String>;
+
 /// Whether a module has a call that later passes might fold.
 pub fn has_open_calls(module: &Module) -> bool {
-    module.unit().definitions().into_iter().any(may_fold)
+    module.unit().definitions().into_iter().any(|function| !function.is_imported() && !open_calls(function).is_empty())
 }
 
 /// A file's `bitcode`, with all that `passes` fold; or none if they fold nothing that matters. They are clang's remaining passes.
 pub fn with_folded_calls(bitcode: &[u8], passes: &str) -> Result<Option<Vec<u8>>, LlvmError> {
     let module = Module::parse(bitcode)?;
     let involved = involved(module.unit());
-    let is_involved = |name: &str| involved.contains(name);
-    let stock = replay(module, passes, is_involved)?;
-    let (whole, stock) = (stock.to_bitcode(), bodies(stock));
-
-    let unfolded = Module::parse(bitcode)?;
-    arithmetic::forbid_folding(unfolded.unit());
-    let unfolded = bodies(replay(unfolded, passes, is_involved)?);
-    let folded: Vec<_> = stock.keys().filter(|&name| stock.get(name) != unfolded.get(name)).collect();
+    let (whole, stock, folded) = compare(module, bitcode, passes, |name| involved.contains(name))?;
     if folded.is_empty() {
         return Ok(None);
     }
 
     // The file's other loops are tuned best while they are rolled. But what LLVM knows of a callee may matter to its caller.
-    let is_folded = |name: &str| folded.iter().any(|one| *one == name);
+    let is_folded = |name: &str| folded.contains(name);
     let few = replay(Module::parse(bitcode)?, &passes.replace(DROP_IMPORTS, ""), is_folded)?;
     let (bitcode, few) = (few.to_bitcode(), bodies(few));
-    Ok(Some(if folded.iter().all(|&name| few.get(name) == stock.get(name)) { bitcode } else { whole }))
+    Ok(Some(if folded.iter().all(|name| few.get(name) == stock.get(name)) { bitcode } else { whole }))
+}
+
+/// The functions of a module in which the `passes` of a link with LTO fold something.
+pub fn folded_by_link(bitcode: &[u8], passes: &str) -> Result<HashSet<String>, LlvmError> {
+    let module = Module::parse(bitcode)?;
+    if module.unit().definitions().into_iter().all(|function| open_calls(function).is_empty()) {
+        return Ok(HashSet::new());
+    }
+    let before = module.function_names();
+    let (_, _, folded) = compare(module, bitcode, passes, |_| true)?;
+    // Those passes add functions too, which only the module's own can call.
+    let is_new = folded.iter().any(|name| !before.contains(name));
+    Ok(if is_new { before.into_iter().collect() } else { folded })
+}
+
+/// The result of `passes` for `module`, which was read from `bitcode`; its bodies; and the names of those that differ without folding.
+fn compare(
+    module: Module,
+    bitcode: &[u8],
+    passes: &str,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<(Vec<u8>, Bodies, HashSet<String>), LlvmError> {
+    let stock = replay(module, passes, &is_wanted)?;
+    let (whole, stock) = (stock.to_bitcode(), bodies(stock));
+    let unfolded = Module::parse(bitcode)?;
+    arithmetic::forbid_folding(unfolded.unit());
+    let unfolded = bodies(replay(unfolded, passes, is_wanted)?);
+    let folded = stock.keys().filter(|&name| stock.get(name) != unfolded.get(name)).cloned().collect();
+    Ok((whole, stock, folded))
 }
 
 fn may_fold(function: Function) -> bool {
@@ -78,7 +103,7 @@ fn replay(module: Module, passes: &str, is_wanted: impl Fn(&str) -> bool) -> Res
         }
     }
     module.discard_names();
-    module.run_passes(&format!("require<globals-aa>,require<profile-summary>,{passes}"))?;
+    module.optimise_by(passes)?;
     for function in module.unit().functions().into_iter().filter(|one| !one.string_attribute(SET_ASIDE).is_empty()) {
         function.remove_attribute("optnone");
         function.remove_string_attribute(SET_ASIDE);
@@ -87,7 +112,8 @@ fn replay(module: Module, passes: &str, is_wanted: impl Fn(&str) -> bool) -> Res
 }
 
 /// The text of each function once it is settled, without what cannot change a result: attributes, metadata and `tail`.
-fn bodies(module: Module) -> HashMap<String, String> {
+fn bodies(module: Module) -> Bodies {
+    module.unit().function(arithmetic::ANCHOR).into_iter().for_each(Function::erase);
     arithmetic::settle(module.unit());
     module.strip_debug_information();
     let without_numbers = |definition: &str| {

@@ -13,7 +13,7 @@ use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
 pub use floats::Floats;
-pub use folded::{has_open_calls, with_folded_calls};
+pub use folded::{folded_by_link, has_open_calls, with_folded_calls};
 
 /// The C library's functions that a full cluster makes fail.
 const ALLOCATORS: &[&str] =

@@ -7,6 +7,8 @@
 //! and which of two weak definitions wins. It depends on the order of the symbols in the machine code, so it is found by
 //! replaying the first link, and then written out. Libraries and their paths come from the first link's [`Interface`].
 
+mod arithmetic;
+
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs;
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use farside_abi::RUNTIME_LIBRARY;
-use farside_pass::{Floats, Module};
+use farside_pass::Module;
 use farside_plan::Obstacle;
 use object::read::archive::ArchiveFile;
 use rayon::prelude::*;
@@ -23,11 +25,13 @@ use tempfile::TempDir;
 use super::bundle::{Bundle, Part};
 use super::interface::Interface;
 use super::line::{self, Word};
-use super::passes::Passes;
 use super::structors::Structors;
-use super::unit::{Unit, in_parallel, pool};
-use super::{SEAL, USUAL_HOMES, environment, lld, member, runtime_library};
+use super::unit::{Unit, in_parallel};
+use super::{SEAL, USUAL_HOMES, lld, member, runtime_library};
 use crate::{seal, section, toolchain};
+
+/// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
+pub const ORDINARY_IMPORT_INSTRUCTIONS: usize = 100;
 
 /// The name of the one module into which lld merges all bitcode that was not made for ThinLTO.
 const MERGED: &str = "0-merged";
@@ -50,6 +54,7 @@ struct Input {
     is_lazy: bool,
     /// The first link compiled it, and so put its code after all other objects.
     was_bitcode: bool,
+    is_rust: bool,
     /// The recorded flags of its compilation.
     flags: Vec<String>,
     /// ThinLTO is shown only its machine code, so its bitcode neither lends functions nor borrows any.
@@ -152,6 +157,7 @@ impl Relink {
             Part::Object { name: given, contents, archive, is_lazy } => {
                 let name = format!("{position}-{}", given.chars().take(48).collect::<String>());
                 let (path, was_bitcode) = (self.write(&name, &contents)?, member::is_bitcode(&contents));
+                let is_rust = given.ends_with(".rcgu.o");
                 self.copies.extend(member::copies(&contents));
                 let of_rust = || member::rust_library_bitcode(&given, &contents).filter(|_| opens_rust_library);
                 let bitcode = match member::bitcode(&contents).or_else(of_rust) {
@@ -167,7 +173,7 @@ impl Relink {
                 };
                 let flags = member::recorded_flags(&contents);
                 let stands_alone = member::has_indirect_function(&contents) || member::has_outer_assembly(&contents);
-                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, flags, stands_alone });
+                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, is_rust, flags, stands_alone });
                 return Ok(object_arguments(path, is_lazy));
             }
             Part::File { prefix, contents } => {
@@ -229,53 +235,6 @@ impl Relink {
         Ok(())
     }
 
-    /// The objects that were linked as machine code and will be compiled again, and their bitcode. What the first link compiled, it has
-    /// also inlined between files.
-    fn fat_objects(&self) -> impl Iterator<Item = (&Input, &PathBuf)> {
-        let had_code = self.inputs.iter().filter(|input| !input.was_bitcode && !input.is_lazy);
-        had_code.filter_map(|input| Some((input, input.bitcode.as_ref()?)))
-    }
-
-    fn restore_folded_calls(&self) -> Result<()> {
-        let (passes, objects) = (Passes::default(), self.fat_objects().collect::<Vec<_>>());
-        let restore = |(input, bitcode): (&Input, &PathBuf)| passes.restore_folded_calls(bitcode, &input.flags);
-        pool()?.install(|| objects.into_par_iter().try_for_each(restore))
-    }
-
-    /// Lets those objects stand alone whose arithmetic is right only while the compiler sees no further than their file.
-    fn keep_arithmetic_apart(&mut self, libraries: &HashMap<String, PathBuf>) -> Result<()> {
-        let look = |input: &Input| {
-            if input.is_lazy {
-                return Ok((Floats::NONE, None));
-            }
-            let contents = fs::read(self.folder().join(&input.name))?;
-            let Some(bitcode) = member::bitcode(&contents).filter(|_| input.bitcode.is_some()) else {
-                let given = input.name.split_once('-').map_or("", |(_, given)| given);
-                let origin = input.archive.as_deref().unwrap_or(given);
-                return Ok((environment::reached_by_code(origin.as_ref(), &contents), None));
-            };
-            let module = Module::parse(bitcode)?;
-            let reached = Floats::reached_by(&module, environment::CALLS);
-            let own = (!input.was_bitcode)
-                .then(|| (Floats::used_by(&module), farside_pass::assumes_ordinary_numbers(&module)));
-            Ok((reached, own))
-        };
-        if self.fat_objects().next().is_none() {
-            return Ok(());
-        }
-        let found: Vec<_> = self.inputs.par_iter().map(look).collect::<Result<_>>()?;
-        let in_library = |path: &PathBuf| Some(environment::reached_by_code(path, &fs::read(path).ok()?));
-        // A library's host may do anything.
-        let by_host = if self.is_library { Floats::ALL } else { Floats::NONE };
-        let reached = found.iter().map(|&(reached, _)| reached).chain(libraries.values().filter_map(in_library));
-        let reached = reached.fold(by_host, Floats::or);
-        let has_strict_file = found.iter().any(|(_, own)| own.is_some_and(|(_, assumes)| !assumes));
-        for (input, (_, own)) in self.inputs.iter_mut().zip(found) {
-            input.stands_alone |= own.is_some_and(|(used, assumes)| used.meets(reached) || assumes && has_strict_file);
-        }
-        Ok(())
-    }
-
     /// Whether the first link compiled any object, and so inlined between files.
     pub fn compiled_bitcode(&self) -> bool {
         self.inputs.iter().any(|input| input.was_bitcode)
@@ -283,6 +242,24 @@ impl Relink {
 
     /// The first half: the program's live modules, each with a copy of its callees of up to `import_instructions`.
     pub fn resolve(&self, import_instructions: usize) -> Result<Vec<Unit>> {
+        let has_lto = self.has_open_calls_in_lto()?;
+        let as_linked = if has_lto { self.as_folded_by_lto()? } else { None };
+        let units = as_linked.map_or_else(|| self.import(import_instructions), Ok)?;
+        let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
+        let guard = |unit: &Unit| {
+            let module = Module::parse(&unit.contents)?;
+            let is_settled = (has_lto || had_code.contains(&unit.name)) && farside_pass::settle(&module);
+            if !self.first.replaceable.is_empty() {
+                module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
+            } else if !is_settled {
+                return Ok((unit.contents.clone(), ()));
+            }
+            Ok((module.to_bitcode(), ()))
+        };
+        Ok(in_parallel(&units, guard)?.0)
+    }
+
+    fn import(&self, import_instructions: usize) -> Result<Vec<Unit>> {
         let path = |input: &Input| {
             input.bitcode.clone().filter(|_| !input.stands_alone).unwrap_or_else(|| self.folder().join(&input.name))
         };
@@ -314,18 +291,7 @@ impl Relink {
             module.keep_copies();
             units.push(Unit { name: input.name.clone(), contents: module.to_bitcode() });
         }
-        let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
-        let guard = |unit: &Unit| {
-            let module = Module::parse(&unit.contents)?;
-            let is_settled = had_code.contains(&unit.name) && farside_pass::settle(&module);
-            if !self.first.replaceable.is_empty() {
-                module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
-            } else if !is_settled {
-                return Ok((unit.contents.clone(), ()));
-            }
-            Ok((module.to_bitcode(), ()))
-        };
-        Ok(in_parallel(&units, guard)?.0)
+        Ok(units)
     }
 
     /// The symbols that ThinLTO might take for dead or private, although assembly names them, or they are found by their section.
