@@ -533,6 +533,18 @@ fn so_it_does_if_the_mode_is_set_by_prebuilt_instructions_by_a_host_or_by_a_plug
 }
 
 #[test]
+fn and_if_it_is_set_by_a_start_file_or_by_a_library_with_a_name_like_the_toolchains() {
+    same_as_stock(
+        "echo '#include <fenv.h>
+               __attribute__((constructor)) static void up(void) { fesetround(FE_UPWARD); }' > up.c
+         echo 'double third(double x) { return x / 3; }' > third.c
+         echo 'double third(double); int ask(void) { return (third(1) > 0x1.5555555555555p-2) + 2 * (third(0x1p-1022) > 0); }' > ask.c
+         clang-22 -fPIC -shared up.c -lm -o libompl.so; $CC -O2 -c -DFIRST=ask main.c sum.c weight.c ask.c third.c
+         for more in -mdaz-ftz ./libompl.so; do $CC main.o sum.o weight.o ask.o third.o $more -o job; tune ./job; ./job; done",
+    );
+}
+
+#[test]
 fn a_refusal_shows_through_a_wrapper_of_malloc() {
     let printed = same_as_stock(
         "echo '#include <stdlib.h>

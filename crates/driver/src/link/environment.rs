@@ -16,11 +16,11 @@ pub const CALLS: &[&str] = &[
     "fetestexcept", "feupdateenv",
 ];
 
-/// How the names of the toolchain's own files start. They change the environment only when they are asked to by one of those calls.
+/// The toolchain's own libraries, up to the first dot. They change the environment only when they are asked to by one of those calls.
 #[rustfmt::skip]
 const TOOLCHAIN: &[&str] = &[
-    "crt", "ld-linux", "libc.", "libc++", "libclang_rt", "libfarside_runtime", "libgcc", "libgomp", "libm.", "libmvec", "libomp",
-    "libstdc++",
+    "ld-linux-x86-64", "libc", "libc++", "libc++abi", "libclang_rt", "libfarside_runtime", "libgcc", "libgcc_eh", "libgcc_s", "libgomp",
+    "libm", "libmvec", "libomp", "libstdc++",
 ];
 
 /// The arithmetic that a file's machine code might affect by calls.
@@ -34,7 +34,7 @@ fn reached_by_calls(contents: &[u8]) -> Floats {
 pub fn reached_by_code(name: &Path, contents: &[u8]) -> Floats {
     let name = name.file_name().unwrap_or_default().to_string_lossy();
     let file = ElfFile64::<LittleEndian>::parse(contents).ok();
-    let Some(file) = file.filter(|_| !TOOLCHAIN.iter().any(|start| name.starts_with(start))) else {
+    let Some(file) = file.filter(|_| !TOOLCHAIN.contains(&name.split('.').next().unwrap_or_default())) else {
         return Floats::NONE;
     };
     let code = file.sections().filter(|section| section.kind() == SectionKind::Text).flat_map(|section| section.data());
