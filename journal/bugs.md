@@ -240,7 +240,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Changing ids in two threads, or under a seccomp filter, ended a job](bugs/changing-ids-in-threads-aborts.md)
 - [After a stop, a handler's bare `mremap` returned the mapping of the call that it had interrupted](bugs/handler-takes-a-withdrawn-verdict.md)
 - [A block that `realloc` had shrunk kept all of its far memory](bugs/shrunk-block-keeps-its-far-memory.md) \*
-- [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md) \*
+- [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md)
 - [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
 - [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)
 - [`SIGSTOP` did not stop a thread in a bare `mremap`](bugs/sigstop-waits-for-a-bare-mremap.md)

@@ -1,5 +1,6 @@
 //! The functions that the runtime stands in for behave as the C library's do.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use farside_e2e::{Cluster, Program, Run, command, scratch};
@@ -117,4 +118,14 @@ fn functions_with_the_c_librarys_names_are_called_by_the_program_and_not_by_the_
         let job = cluster.run(&["--local-memory", "48MiB"], &program.stock).finish();
         assert_eq!(job.success_within(48), expected, "{binding}");
     }
+}
+
+#[test]
+fn the_runtime_loads_no_library_but_the_c_library() {
+    let libraries = |mut run: Command| {
+        let maps = run.arg("/proc/self/maps").success();
+        let names = maps.lines().filter_map(|line| line.rsplit_once('/')).map(|(_, name)| name.to_owned());
+        names.filter(|name| name.contains(".so") && !name.contains("farside")).collect::<BTreeSet<_>>()
+    };
+    assert_eq!(libraries(cluster().run(&["--local-memory", "48MiB"], "cat")), libraries(command("cat")));
 }
