@@ -9,4 +9,5 @@
 - **Test:** `functions_with_the_c_librarys_names…` in `stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a look at each library's table for each stand-in, at the start; not measured.
 - **What is left:** stand-ins that usually pass their calls on stay in front, and in a job `closefrom` and `daemon` do not pass them on. `execv` and its kin reach a library's `execve`, which glibc's do not. A library that has only the older kind of hash table is still skipped.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester broke it twice: a namesake with a symbol version of its own took the calls of glibc's, and a wrapper that passed on by `__close` let the
+  program close the runtime's descriptors. Both are mended; see `a_wrapper_may_pass_on_by_an_alias…`. A namesake that has a version is skipped again, also by its own callers.

@@ -7,6 +7,9 @@ use std::ffi::CStr;
 
 use crate::symbols::{self, Library};
 
+/// The other names by which a wrapper can pass on the calls that the gate would not see.
+const ALIASES: [(&CStr, &CStr); 2] = [(c"close", c"__close"), (c"dup2", c"__dup2")];
+
 /// Makes this library's calls of the C library's functions go there, whoever else defines them.
 pub(crate) fn keep_imports_in_glibc() {
     let (glibc, ours) = (Library::glibc(), Library::ours());
@@ -29,20 +32,28 @@ pub(crate) fn yield_to_later_libraries() {
     let is_contested = |name: &CStr| glibc.defines(name) && !symbols::is_passed_on(name) && is_in_another_library(name);
     for (name, stand_in) in ours.exports().filter(|&(name, _)| is_contested(name)) {
         let theirs = symbols::next(name);
-        // Before glibc 2.34, its libpthread has copies of some functions. Each of its libraries defines this version.
-        if Library::around(theirs).defines(c"GLIBC_2.2.5")
-            || !glibc.redefine(name, stand_in)
-            || !ours.redefine(name, theirs)
-        {
+        let library = Library::around(theirs);
+        // Callers that ask for the C library's version pass by a function that has another. Before glibc 2.34, its libpthread has
+        // copies of some functions, which have versions too.
+        if !library.defines_for_all_versions(name) || !glibc.redefine(name, stand_in) || !ours.redefine(name, theirs) {
             continue;
         }
-        Library::visit_all(&mut |library| {
-            let is_misled = |&(_, bound, address): &(usize, &CStr, usize)| address == stand_in && bound == name;
-            if !library.contains(stand_in) {
-                library.bindings().filter(is_misled).for_each(|(place, ..)| _ = library.overwrite(place, theirs));
-            }
-        });
+        rebind(name, stand_in, theirs);
+        for (_, alias) in ALIASES.into_iter().filter(|&(original, _)| original == name) {
+            rebind(alias, symbols::in_glibc(alias), stand_in);
+            glibc.redefine(alias, stand_in);
+        }
     }
+}
+
+/// Changes the bindings that other libraries have made already.
+fn rebind(name: &CStr, old: usize, new: usize) {
+    let is_misled = |&(_, bound, address): &(usize, &CStr, usize)| address == old && bound == name;
+    Library::visit_all(&mut |library| {
+        if !library.contains((rebind as *const ()).addr()) {
+            library.bindings().filter(is_misled).for_each(|(place, ..)| _ = library.overwrite(place, new));
+        }
+    });
 }
 
 /// It is quicker than asking the dynamic linker, which every start would do for each of our names.

@@ -195,6 +195,7 @@ const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
 const DT_VERSYM: usize = 0x6fff_fff0;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
+const NO_VERSION: u16 = 1;
 
 /// A library, or the executable, that is never unloaded.
 #[derive(Clone, Copy)]
@@ -349,18 +350,26 @@ impl Library {
         self.find_table(DT_GNU_HASH).is_some() && self.definitions(name).next().is_some()
     }
 
+    /// Whether it has a definition of `name` without a version, which serves whoever asks.
+    pub(crate) fn defines_for_all_versions(self, name: &CStr) -> bool {
+        self.defines(name) && self.definitions(name).any(|symbol| self.version_of(symbol) == NO_VERSION)
+    }
+
+    fn version_of(self, symbol: *mut Elf64_Sym) -> u16 {
+        let index = (symbol.addr() - self.table(DT_SYMTAB)) / size_of::<Elf64_Sym>();
+        // SAFETY: there is a version for each symbol.
+        let read = |versions| unsafe { ptr::with_exposed_provenance::<u16>(versions).add(index).read() };
+        self.find_table(DT_VERSYM).map_or(NO_VERSION, read)
+    }
+
     /// The code of the newest version of its function of this name.
     pub(crate) fn function(self, name: &CStr) -> Option<usize> {
         const IS_OLD: u16 = 0x8000;
         const STT_FUNC: u8 = 2;
         const STT_GNU_IFUNC: u8 = 10;
-        let (symbols, versions) =
-            (self.table(DT_SYMTAB), ptr::with_exposed_provenance::<u16>(self.find_table(DT_VERSYM)?));
-        // SAFETY: there is a version for each symbol. An indirect function's address is that of one which chooses it.
+        let symbol = self.definitions(name).find(|&symbol| self.version_of(symbol) & IS_OLD == 0)?;
+        // SAFETY: it is one of this library's symbols. An indirect function's address is that of one which chooses it.
         unsafe {
-            let version =
-                |symbol: *mut Elf64_Sym| versions.add((symbol.addr() - symbols) / size_of::<Elf64_Sym>()).read();
-            let symbol = self.definitions(name).find(|&symbol| version(symbol) & IS_OLD == 0)?;
             match (*symbol).st_info & 0xf {
                 STT_FUNC => Some(self.address_of(symbol)),
                 STT_GNU_IFUNC => {

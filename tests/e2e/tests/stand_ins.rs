@@ -101,13 +101,23 @@ fn results_errors_and_cancellation_are_the_c_librarys() {
     assert_eq!(cluster().run(&["--local-memory", "48MiB"], &program.stock).arg(folder.path()).success(), expected);
 }
 
+fn library(flags: &[&str]) -> String {
+    let flags = [flags, &["-shared", "-fPIC", "-fno-builtin"]].concat();
+    Program::compile("process/namesakes.c", &flags).stock.into_os_string().into_string().unwrap()
+}
+
+#[test]
+fn a_wrapper_may_pass_on_by_an_alias_and_a_namesake_of_another_version_is_passed_by() {
+    let (alias, versioned) = (library(&["-DALIAS"]), library(&["-DVERSIONED", "-fuse-ld=bfd", "-Wl,--default-symver"]));
+    let flags = ["-DMATHS", "-fno-builtin", "-Wl,--no-as-needed", &library(&["-DDAEMON"]), &alias, &versioned];
+    let program = Program::compile("process/namesakes.c", &flags);
+    assert_eq!(program.stock_output(&[]), "2 9\n");
+    assert_eq!(cluster().run(&["--local-memory", "48MiB"], &program.stock).success(), "2 9\n");
+}
+
 /// The job keeps its budget, so the library's `mmap` still ends in ours.
 #[test]
 fn functions_with_the_c_librarys_names_are_called_by_the_program_and_not_by_the_runtime() {
-    let library = |flags: &[&str]| {
-        let flags = [flags, &["-shared", "-fPIC", "-fno-builtin"]].concat();
-        Program::compile("process/namesakes.c", &flags).stock.into_os_string().into_string().unwrap()
-    };
     let (wrappers, model) = (library(&["-DLIBRARY"]), library(&["-DMODEL", &library(&["-DMATHS"]), "-lm"]));
     let cluster = cluster();
     for binding in ["-Wl,-z,now", "-Wl,-z,lazy", "-no-pie"] {

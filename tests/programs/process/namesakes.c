@@ -3,6 +3,9 @@
 //   -DLIBRARY   wrappers that count and pass on, a clock that stands still, and a `clone` that is something else
 //   -DMATHS     an `exp` of its own
 //   -DMODEL     a library that calls `exp`
+//   -DALIAS     a `close` that passes on by another name
+//   -DVERSIONED a `dup2` that is something else, and is to have a version of its own
+//   -DDAEMON    a `main` that is linked without those two, and closes all descriptors
 //   otherwise   the program, whose `unlink`, `socket` and `getpid` are something else too
 #include <stddef.h>
 int printf(const char *, ...);
@@ -21,6 +24,24 @@ void abort(void);
 WRAPPED(WRAPPER)
 long clone(long *value) { return *value; }
 int clock_gettime(int clock, long now[2]) { return now[0] = now[1] = 0; }
+
+#elif defined ALIAS
+int __close(int);
+int close(int descriptor) { return __close(descriptor); }
+
+#elif defined VERSIONED
+void dup2(void) { abort(); }
+
+#elif defined DAEMON
+int close(int), dup2(int, int);
+void *calloc(size_t, size_t);
+
+int main(void) {
+    volatile char *table = calloc(128, 1 << 20);
+    for (int descriptor = 3; descriptor < 70000; descriptor++) close(descriptor);
+    for (int at = 0; at < 256 << 20; at += 4096) table[at % (128 << 20)]++;
+    printf("%d %d\n", table[0], dup2(1, 9));
+}
 
 #elif defined MATHS
 double exp(double x) { return 1 + x; }
