@@ -327,6 +327,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md)
 - [A drain of a full cluster stood still at its last slab](bugs/drain-stands-still-at-its-last-slab.md)
 - [A job gave up its standbys for memory that no loss had taken from it](bugs/second-host-counts-as-a-loss.md)
+- [A job crashed if a draining lender appeared while it was making room](bugs/lender-that-drains-during-a-survey-crashes-job.md)
 - [A first sync took 20 s to fail, whatever its timeout](bugs/first-sync-outwaits-its-timeout.md)
 - [A job that used its reservation took other jobs' room as well](bugs/used-reservation-is-counted-twice.md)
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)

@@ -128,6 +128,11 @@ fn a_drain_ends_although_all_free_memory_is_on_one_lender() {
 }
 
 #[test]
+fn a_lender_that_joins_and_drains_during_a_survey_is_not_left_out_of_the_plan() {
+    capacity::run_sized(83669);
+}
+
+#[test]
 fn a_second_host_that_joins_after_a_loss_costs_no_slab_the_room_for_its_repair() {
     capacity::run(42261);
 }

@@ -40,9 +40,9 @@ impl Survey {
         self.awaited.is_empty()
     }
 
-    /// False if a lender has come, or come back, since it began.
+    /// False if a lender has come, or come back, since it began. Even one that drains may be a standby.
     pub fn is_complete(&self, peers: &Peers) -> bool {
-        peers.iter().all(|(peer, lender)| !lender.takes_copies() || self.books.contains_key(&peer))
+        peers.iter().all(|(peer, lender)| !lender.is_up() || self.books.contains_key(&peer))
     }
 
     /// All jobs' heaps. A copy that is lost counts by the room that is kept for its repair.
