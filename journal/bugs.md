@@ -105,6 +105,11 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`farside cancel` succeeded for a job that ran on, if its agent was lost in the grace](bugs/cancel-succeeds-if-agent-stops-in-the-grace.md)
 - [Under `-fcommon`, a variable lost the value that a library gives it](bugs/common-symbol-loses-a-librarys-initial-value.md)
 - [A loop that lost its buffers took a whole line for each store, for minutes](bugs/starved-loop-crawls-until-its-next-poll.md)
+- [A library that was named by its bare file name failed the link under `--as-needed`](bugs/as-needed-fails-the-link-of-a-bare-library-name.md)
+- [Dead code that the second link kept failed the tuning](bugs/dead-code-that-is-kept-fails-the-tuning.md)
+- [After an upgrade, a killed tuning's stand-in stayed in the library's place](bugs/earlier-releases-stand-in-replaces-the-library.md)
+- [A lender without a lease was forgotten if it was silent during an `exec`](bugs/exec-in-a-blip-forgets-unlisted-lenders.md)
+- [One lender that kept losing its connection to etcd stopped every reservation](bugs/one-flaky-member-stops-the-queue.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -1,6 +1,6 @@
 # A full cluster raised no alert, and `farside doctor` called its memory free
 
-**Status:** mended.
+**Status:** mended, unless one host has most of the memory: the alert knows nothing of hosts.
 
 - **Found by:** a tester of the operator's tools.
 - **How it showed:** beside a reservation, a drained lender, or one that is larger than the others.

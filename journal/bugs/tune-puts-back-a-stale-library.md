@@ -5,7 +5,7 @@
 - **Found by:** a tester of users' programs.
 - **How it showed:** after a tuning had been killed and the library built again, the next tuning silently brought back the old code.
 - **Cause:** the copy that is kept during a tuning was put back over whatever lay there.
-- **Fix:** a stand-in has a section that marks it, and nothing else is replaced.
+- **Fix:** nothing but [a stand-in](earlier-releases-stand-in-replaces-the-library.md) is replaced.
 - **Test:** `a_library_that_is_built_again_after_its_tuning_was_killed` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -55,7 +55,11 @@ pub fn run_in_our_place(command: &mut Command) -> Result<Output> {
 
 /// Runs `command` to its end.
 pub fn run(command: &mut Command) -> Result<ExitStatus> {
-    command.status().with_context(|| cannot_start(command))
+    let mut child = command.spawn().with_context(|| cannot_start(command))?;
+    CHILD.store(child.id().cast_signed(), Relaxed);
+    let status = child.wait();
+    CHILD.store(0, Relaxed);
+    Ok(status?)
 }
 
 /// Runs `command`, which must succeed, and returns its standard output. Its warnings are dropped.
@@ -80,15 +84,24 @@ fn cannot_start(command: &Command) -> String {
 pub struct HeldInterrupts(Vec<(c_int, libc::sighandler_t)>);
 
 static HELD_SIGNAL: AtomicI32 = AtomicI32::new(0);
+/// The process that [`run`] is waiting for, or 0.
+static CHILD: AtomicI32 = AtomicI32::new(0);
 
 impl HeldInterrupts {
-    /// Begins to hold those of `signals` that are not ignored. Children get the default actions, as `exec` resets handlers.
-    pub fn begin(signals: &[c_int]) -> Self {
+    /// Begins to hold those that are not ignored. Children get the default actions, as `exec` resets handlers.
+    pub fn begin() -> Self {
         extern "C" fn note(signal: c_int) {
             HELD_SIGNAL.store(signal, Relaxed);
+            // Ctrl-C has reached it already.
+            if let child @ 1.. = CHILD.load(Relaxed)
+                && signal != libc::SIGINT
+            {
+                // SAFETY: it takes no pointer, and may be called in a handler.
+                unsafe { libc::kill(child, signal) };
+            }
         }
         let handler = note as extern "C" fn(c_int) as libc::sighandler_t;
-        // SAFETY: the handler only stores to an atomic.
+        // SAFETY: the handler does only what a handler may.
         let hold = |&signal: &c_int| unsafe {
             let before = libc::signal(signal, handler);
             if before == libc::SIG_IGN {
@@ -96,7 +109,7 @@ impl HeldInterrupts {
             }
             (signal, before)
         };
-        Self(signals.iter().map(hold).collect())
+        Self([libc::SIGINT, libc::SIGTERM, libc::SIGHUP].iter().map(hold).collect())
     }
 }
 

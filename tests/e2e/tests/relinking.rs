@@ -329,6 +329,17 @@ fn a_common_variable_that_a_library_initialises() {
 }
 
 #[test]
+fn dead_code_that_is_named_like_an_instruction_or_needs_a_library_by_its_bare_name() {
+    same_as_stock(
+        r#"CC=${CC% -fuse-ld=lld}; echo 'int rate(void) { return 1; }' > rate.c; $CC -O2 -fPIC -shared rate.c -o librate.so
+           echo 'int missing(void), rate(void); int add(void) { return missing() + rate(); }
+                 int ask(void) { int it = 1; __asm__("add $1, %0" : "+r"(it)); return it; }' > ask.c
+           $CC -O2 -ffunction-sections -DFIRST=ask main.c sum.c weight.c ask.c -Wl,--as-needed,--gc-sections,-rpath,. librate.so -o job
+           tune ./job; ./job"#,
+    );
+}
+
+#[test]
 fn a_version_script_whose_patterns_overlap() {
     same_as_stock(
         "CC=${CC% -fuse-ld=lld}; echo 'ONE { global: w*; }; TWO { local: we*; };' > versions

@@ -256,6 +256,22 @@ fn a_reservation_that_needs_a_lender_which_only_etcd_hears_lets_others_pass() {
     large.run(&["check"]);
 }
 
+#[test]
+fn a_lender_that_keeps_losing_its_connection_to_etcd_does_not_stop_the_queue() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let flaky = cluster.add_lender_with(&["--capacity=64MiB", &through_proxy]);
+    proxy.hang_up();
+    cluster.process(flaky).wait_for_output("registered with the directory again");
+    let job = cluster.run(&["--local-memory=48MiB", "--reserve=2MiB"], "true").start();
+    wait_until("the job to have run", || {
+        proxy.hang_up();
+        std::thread::sleep(Duration::from_millis(700));
+        !job.is_running()
+    });
+    job.finish().success();
+}
+
 /// Slurm sends SIGTERM to the script, and kills all its processes as soon as the script has ended. So does this container.
 #[test]
 fn the_batch_script_of_the_slurm_guide_frees_a_job_that_is_cancelled_or_crashes() {

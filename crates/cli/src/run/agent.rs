@@ -241,12 +241,12 @@ impl Agent {
         let renewed = if std::mem::replace(&mut self.has_begun, true) { self.replace_heap() } else { Ok(Vec::new()) };
         let (program, settings) = (Arc::new(program), &self.request.settings);
         let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
-        let usable = |answered: Vec<LenderId>| {
-            let unlisted = membership.unlisted.iter().filter(|member| answered.contains(&member.id));
+        let usable = |gone: Vec<LenderId>| {
+            let unlisted = membership.unlisted.iter().filter(|member| !gone.contains(&member.id));
             membership.members.iter().chain(unlisted).cloned().collect()
         };
         let admission: Admission = renewed
-            .map(|answered| Settings { members: usable(answered), ..settings.clone() })
+            .map(|gone| Settings { members: usable(gone), ..settings.clone() })
             .map_err(|error| format!("{error:#}"));
         if farside_launch::send_admission(&program, &admission).is_ok() {
             self.watch.begin(&program, self.request.record.pid, settings.stats_path.is_some());
@@ -254,7 +254,7 @@ impl Agent {
         }
     }
 
-    /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another. Returns those that answered.
+    /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another. Returns those that have gone.
     fn replace_heap(&mut self) -> Result<Vec<LenderId>> {
         let job = farside_directory::new_job_id()?;
         let Request { record, settings, .. } = &mut self.request;
@@ -268,12 +268,12 @@ impl Agent {
         let ended = std::mem::replace(&mut settings.job, job);
         let (directory, listing, members) = (Arc::clone(&self.directory), self.listing.clone(), self.members());
         // The new program may need the old one's room at once.
-        let answered = free_heap(ended, &members, &self.request.settings.secret);
+        let gone = free_heap(ended, &members, &self.request.settings.secret);
         self.reporters.retain(|reporter| !reporter.is_finished());
         self.reporters.push(thread::spawn(move || {
             persist(&members, || directory.announce_exec(ended, &listing.record()).is_ok());
         }));
-        Ok(answered)
+        Ok(gone)
     }
 
     fn members(&self) -> Vec<Member> {
@@ -339,13 +339,17 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
     bail!("none of the cluster's {} lenders answers{example}. `farside doctor` shows why", members.len())
 }
 
-/// Tells the lenders that a heap has ended, and returns those that answer. The others learn of it from etcd.
+/// Tells the lenders that a heap has ended, and returns those that prove to have gone. A silent one learns of it from etcd.
 fn free_heap(heap: JobId, members: &[Member], secret: &Secret) -> Vec<LenderId> {
     let (done, answers) = mpsc::channel();
     for member in members {
         let (done, member, secret) = (done.clone(), member.clone(), secret.clone());
         thread::spawn(move || {
-            farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT).is_ok_and(|()| done.send(member.id).is_ok())
+            let failure =
+                farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT).err().map(|error| error.kind());
+            if matches!(failure, Some(io::ErrorKind::ConnectionRefused | io::ErrorKind::AddrInUse)) {
+                let _ = done.send(member.id);
+            }
         });
     }
     drop(done);

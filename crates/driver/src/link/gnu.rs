@@ -98,7 +98,7 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
     for name in stock.needed.iter().filter(|name| !own.needed.contains(name)) {
         let has_soname =
             |path: &&str| std::fs::read(path).is_ok_and(|file| input::soname(&file).as_ref() == Some(name));
-        let path = theirs.trace.lines().find(has_soname).or(name.contains('/').then_some(name));
+        let path = theirs.trace.lines().find(|path| path == name || has_soname(path));
         added.extend(always_needed(path.map_or_else(|| format!("-l:{name}").into(), OsString::from)));
     }
     Some(added)

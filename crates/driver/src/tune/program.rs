@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
-use crate::link::{Bundle, Interface, Relink};
+use crate::link::{Bundle, Interface};
 use crate::{seal, section, toolchain};
 
 /// The x86-64 ABI fixes this path.
@@ -131,9 +131,16 @@ pub fn restore(library: &Path) {
         return;
     }
     match std::fs::read(library) {
-        Ok(contents) if section::find(&contents, Relink::TEMPORARY_SECTION).is_none() => {
+        Ok(contents) if !is_stand_in(&contents) => {
             drop(std::fs::remove_file(original(library)));
         }
         _ => drop(std::fs::rename(original(library), library)),
     }
+}
+
+/// No other library of ours needs the runtime, or lacks a bundle.
+fn is_stand_in(contents: &[u8]) -> bool {
+    section::find(contents, Bundle::SECTION).is_none()
+        && section::find(contents, seal::IN_PROGRAM).is_some()
+        && Interface::of(contents).is_ok_and(|it| it.needed.iter().any(|name| name == farside_abi::RUNTIME_LIBRARY))
 }

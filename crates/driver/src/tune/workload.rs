@@ -76,8 +76,7 @@ impl Workload {
     pub fn profile(&self, instrumented: &Instrumented, output: Output) -> Result<Profile> {
         let folder = crate::scratch::folder()?;
         // Ctrl-C reaches the command too. We outlive it, so as to put the libraries back and remove the program.
-        let others = if instrumented.libraries.is_empty() { &[][..] } else { &[libc::SIGTERM, libc::SIGHUP] };
-        let _held = toolchain::HeldInterrupts::begin(&[&[libc::SIGINT], others].concat());
+        let _held = toolchain::HeldInterrupts::begin();
         let program = instrumented.program.as_ref();
         let neighbour = program.and_then(|(original, stand_in)| copy_beside(original, stand_in).ok());
         let program = neighbour.as_deref().or(program.map(|(_, stand_in)| stand_in.as_path()));

@@ -21,6 +21,8 @@ use crate::values::show_size;
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a job that is too large for the present lenders holds up the queue, since one may only be restarting.
 const STANDING_ASIDE_AFTER: Duration = Duration::from_secs(20);
+/// Beyond this it is not an outage that has just ended, but a member that keeps losing its connection.
+const LONGEST_SETTLING: Duration = Duration::from_secs(6);
 
 /// What each lender holds for a job.
 #[derive(Default)]
@@ -75,13 +77,15 @@ pub struct Waiter {
     too_large_since: Option<Instant>,
     /// Since when it has not even fitted with those that are down, drained or resized.
     impossible_since: Option<Instant>,
+    /// Since when others have been registering again, without a break.
+    settling_since: Option<Instant>,
     /// The members that did not answer when they were last asked.
     silent: Vec<LenderId>,
 }
 
 impl Waiter {
     pub fn new(patience: Duration) -> Self {
-        Self { patience, too_large_since: None, impossible_since: None, silent: Vec::new() }
+        Self { patience, too_large_since: None, impossible_since: None, settling_since: None, silent: Vec::new() }
     }
 
     /// Takes the reservation, if it is the job's turn and there is room.
@@ -89,7 +93,10 @@ impl Waiter {
         let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
         let silence = || Ok(Turn::Wait("etcd does not answer".to_owned()));
         // If the mark has gone before the lists are read, they are complete.
-        let is_settling = directory.is_settling().unwrap_or(true);
+        let (settling, since) = (directory.is_settling(), before.settling_since.unwrap_or_else(Instant::now));
+        self.settling_since = settling.as_ref().is_ok_and(|&is| is).then_some(since);
+        let is_settling =
+            settling.is_err() || self.settling_since.is_some_and(|since| since.elapsed() < LONGEST_SETTLING);
         let lists =
             directory.quotas().and_then(|quotas| Ok((quotas, jobs::list(directory, secret)?, directory.members()?)));
         let Ok((quotas, jobs, mut members)) = lists else { return silence() };

@@ -19,6 +19,7 @@ use farside_abi::RUNTIME_LIBRARY;
 use farside_pass::Module;
 use farside_plan::Obstacle;
 use object::read::archive::ArchiveFile;
+use object::{Object, ObjectSymbol};
 use rayon::prelude::*;
 use tempfile::TempDir;
 
@@ -79,9 +80,6 @@ pub struct Relink {
 }
 
 impl Relink {
-    /// Marks a file that was made by [`Self::link_temporary`]. Its name starts as the [bundle's](Bundle::SECTION) does.
-    pub const TEMPORARY_SECTION: &str = ".gnu.warning_farside_temporary";
-
     /// Unpacks `bundle`, whose link made a file with the interface `first`. `libraries` gives the paths of the shared
     /// libraries that the file loads.
     pub fn unpack(bundle: Bundle, first: Interface, libraries: &HashMap<String, PathBuf>) -> Result<Self> {
@@ -302,16 +300,28 @@ impl Relink {
             let words: HashSet<_> = module.iter().flat_map(Module::assembly_words).collect();
             Ok((member::definitions(&fs::read(self.folder().join(&input.name))?), words))
         };
-        let found: Vec<_> = self.inputs.par_iter().filter(|input| !input.is_lazy).map(look).collect::<Result<_>>()?;
+        let found: Vec<_> = self
+            .inputs
+            .par_iter()
+            .filter(|input| !input.is_lazy && input.bitcode.is_some())
+            .map(look)
+            .collect::<Result<_>>()?;
         let words: HashSet<_> = found.iter().flat_map(|(_, words)| words).collect();
         // A script can gather any section.
         let has_script = line::values(&line::parse(&self.rest), &["script"]).next().is_some();
         let defined = found.iter().flat_map(|(definitions, _)| definitions);
-        let used = defined.filter(|(name, is_placed)| has_script || *is_placed || words.contains(name));
-        Ok(used
-            .map(|(name, _)| name.clone())
-            .filter(|name| !self.copies.contains(name) || words.contains(name))
-            .collect())
+        let used = defined.filter(|(name, is_placed)| {
+            words.contains(name) || (has_script || *is_placed) && !self.copies.contains(name)
+        });
+        let mut used: Vec<_> = used.map(|(name, _)| name.clone()).collect();
+        // What the first link threw away may refer to what nobody defines.
+        if !used.is_empty() && line::values(&line::parse(&self.rest), &["gc-sections"]).next().is_some() {
+            let linked = fs::read(self.link_as("collected", &unstripped(&self.first_line))?)?;
+            let file = object::File::parse(&*linked)?;
+            let kept: HashSet<_> = file.symbols().filter_map(|symbol| symbol.name().ok()).collect();
+            used.retain(|name| kept.contains(name.as_str()));
+        }
+        Ok(used)
     }
 
     /// The second half. `objects` are what became of the modules, any number for each; `sections` are carried along, unloaded.
@@ -337,16 +347,8 @@ impl Relink {
 
     /// Makes a link with all its symbols, to see which constructors it has from which object.
     fn structors_of(&self, line: &[OsString]) -> Result<Structors> {
-        let (mut unstripped, map) = (Vec::<OsString>::new(), self.folder().join("map"));
-        for word in line::parse(line) {
-            match word {
-                Word::Input(path) => unstripped.push(path.into()),
-                Word::Option { name, .. } if name == "retain-symbols-file" => {}
-                Word::Option { spelling, .. } => unstripped.extend(spelling.into_iter().map(OsString::from)),
-            }
-        }
-        // The last word on stripping counts.
-        unstripped.extend(["--strip-debug".into(), "--discard-none".into(), "--Map".into(), map.clone().into()]);
+        let map = self.folder().join("map");
+        let unstripped = [unstripped(line), vec!["--Map".into(), map.clone().into()]].concat();
         let structors = Interface::of(&fs::read(self.link_as("mapped", &unstripped)?)?)?.structors;
         // Whatever is made of an object has its name, which starts with its place in the link.
         let names: HashMap<_, _> = self.inputs.iter().map(|input| (place_in(&input.name), &*input.name)).collect();
@@ -365,10 +367,7 @@ impl Relink {
     ) -> Result<PathBuf> {
         let runtime = toolchain::runtime_folder()?.display().to_string();
         let library_path = [&[runtime], &self.first.library_path[..], folders].concat();
-        self.link_as(
-            "instrumented",
-            &self.second_line(objects, &[(Self::TEMPORARY_SECTION, b"\n")], &library_path, true)?,
-        )
+        self.link_as("instrumented", &self.second_line(objects, &[], &library_path, true)?)
     }
 
     fn link_as(&self, name: &str, line: &[OsString]) -> Result<PathBuf> {
@@ -431,6 +430,21 @@ impl Relink {
         fs::write(&path, contents).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
     }
+}
+
+/// `line`, changed so that its file has all symbols.
+fn unstripped(line: &[OsString]) -> Vec<OsString> {
+    let mut changed = Vec::<OsString>::new();
+    for word in line::parse(line) {
+        match word {
+            Word::Input(path) => changed.push(path.into()),
+            Word::Option { name, .. } if name == "retain-symbols-file" => {}
+            Word::Option { spelling, .. } => changed.extend(spelling.into_iter().map(OsString::from)),
+        }
+    }
+    // The last word on stripping counts.
+    changed.extend(["--strip-debug".into(), "--discard-none".into()]);
+    changed
 }
 
 fn place_in(name: &str) -> Option<usize> {
