@@ -15,7 +15,8 @@
   `however_a_lender_leaves…` demanded 144 units, the whole bound. It now demands exactly what the same cluster grants without any fault, which is 140.
 - **Cost:** a cluster grants 2.5% less at most. The rule of sizing allows for 4.8%. An allocation on a lender that has under a sixteenth left takes two more round trips.
 - **Still open:** in 1 of 20,000 seeds of the new story, on two hosts, one slab keeps both copies on one host, with room for its repair. A chain of several moves would be needed.
-  A later change of timing moved that seed, `all_copies_part_again…`, and none of the first 100,000 shows it now, so the soak demands that copies part in all. The search is unchanged.
+  A later change of timing moved that seed, `all_copies_part_again…`, and none of the first 100,000 shows it now, so the soak demands that copies part in all.
+  The [way out of dead ends](drain-stands-still-at-its-last-slab.md) was tried on that seed at 60beb03, where it still shows, and did not mend it.
 - **Attempts to break it:** a tester's notes: 187 random clusters of 4-7 unequal lenders, filled by 1-3 jobs, then up to four kills, pauses, SIGTERMs or drains with
   replacement. In 3 the room did not return, as more had been granted than the lenders can repair (finds
   [racing-jobs-overcommit-after-a-loss](racing-jobs-overcommit-after-a-loss.md), and separately
