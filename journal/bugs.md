@@ -177,7 +177,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [SIGUSR1 to all of a job's processes killed the gatekeeper, and so the job](bugs/signal-to-all-processes-ends-job.md)
 - [`dlopen` and `mlock` failed at random under a timer, in a job and in its children](bugs/gated-calls-fail-with-eintr.md) \*
 - [A seccomp filter against `process_vm_readv` was accepted, and then killed the job](bugs/sandbox-without-debug-calls-kills-job.md)
-- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md)
+- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md) \*
 - [A sync returned 0 for heap that no lender held](bugs/sync-skips-part-of-the-heap.md)
 - [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md)
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)
@@ -248,7 +248,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md)
 - [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
 - [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)
-- [`SIGSTOP` did not stop a thread in a bare `mremap`](bugs/sigstop-waits-for-a-bare-mremap.md)
+- [`SIGSTOP` does not stop a thread in a bare `mremap`](bugs/sigstop-waits-for-a-bare-mremap.md) \*
 - [A job that waited for its lenders in a sync or in `malloc` ignored `SIGTERM`](bugs/waiting-sync-or-malloc-ignores-sigterm.md)
 - [After a failed sync, an atomic update in a tuned job spun for ever](bugs/atomics-spin-after-a-failed-sync.md)
 - [A job ended with status 78 if a large forked child waited for the end of its output](bugs/forked-logger-waits-for-the-jobs-output.md)

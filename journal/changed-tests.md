@@ -42,7 +42,7 @@
 | The tests of forks, ids, descriptors, handlers, mappings and the gate, from 5d7ee96 to 7a5198c | As strict or stricter, by reading, but for the next three |
 | `vast_reservations…` let any warning but a refusal pass (372abdd) | **Weaker.** It now lets only the notice of thrashing pass, which depends on the machine's load; another reader accepts that |
 | The short campaign had `bit-flip-during-updates` in place of `bit-flip`; the test of descriptors no longer reached a file that cannot be kept | Both are back |
-| `a_job_stops_in_the_middle_of_bare_calls` makes no bare `mremap` (c0706d8) | **Weaker:** that part of the fix gave wrong data, and was undone. It is [back](bugs/sigstop-waits-for-a-bare-mremap.md) |
+| `a_job_stops_in_the_middle_of_bare_calls` makes no bare `mremap` (c0706d8) | **Weaker:** that part of the fix gave wrong data, and was undone. `sigstop-waits-for-a-bare-mremap` is its expected failure |
 | The simulator's capacities fell from 144 to 140 units (5947d22) | Still exact. They follow a real loss of 2.5% of the capacity, which is documented |
 | The soak did not demand that copies part (60beb03); `many_sites_and_threads…` had a looser bound (6cf6caf) | Both were **eased**, and are [back](eased-tests.md) |
 | The first sync in a full cluster must return 0, not fail (38d6475) | **Reversed.** It asserts what promise 10 asks and promise 1 forbids. It is back in its first form |

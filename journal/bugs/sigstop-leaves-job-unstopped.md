@@ -1,6 +1,6 @@
 # SIGSTOP did not stop a job that had a thread at the gate
 
-**Status:** mended, [later](sigstop-waits-for-a-bare-mremap.md) for a bare `mremap` too.
+**Status:** mended, but for [a bare `mremap`](handler-takes-a-withdrawn-verdict.md).
 
 - **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** whoever waited for the stop waited until SIGCONT.

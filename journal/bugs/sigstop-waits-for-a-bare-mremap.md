@@ -1,12 +1,11 @@
-# `SIGSTOP` did not stop a thread in a bare `mremap`
+# `SIGSTOP` does not stop a thread in a bare `mremap`
 
-**Status:** mended.
+**Status:** open. A second fix was undone, as it could give wrong data.
 
 - **Found by:** its author, as the cost of [an earlier fix](handler-takes-a-withdrawn-verdict.md).
-- **How it showed:** whoever waited for the stop waited until `SIGCONT`.
-- **Cause:** the call could not be withdrawn, as a handler that ran before its new start might have been given its result. The rule: a handler finds a call either complete or not begun.
-- **Fix:** the call is withdrawn like any other. A handler's stand-in that finds its thread about to start a call again [claims the result](../../crates/runtime/src/interruptions.rs) from the gatekeeper, and puts it into the interrupted registers. That holds for `mmap` and `munmap` too, and for a handler that jumps away.
-- **Test:** `gate.rs`: `a_job_stops_in_the_middle_of_bare_calls` makes its `mremap` again; `after_a_stop_a_handler_does_not_get…` also sends two signals together. The first hung before the fix, as its expected failure showed, and the second fails if the claim is left out.
-- **Cost:** one request to the gatekeeper for such a handler.
-- **What is left:** a second signal that arrives within the stand-in's first few dozen instructions is handled before the claim. Its handler would have to make the very same call, on the addresses that the first has freed.
-- **Attempts to break it:** none yet by anyone but its author.
+- **How it shows:** whoever waits for the stop waits until `SIGCONT`.
+- **Cause:** the call cannot be withdrawn, as a handler that runs before its new start may be given its result. The rule: a handler finds a call either complete or not begun.
+- **What was tried:** in c05cba4, a handler's stand-in claimed the withdrawn call's result from the gatekeeper, and put it into the interrupted registers. That held for one signal, and for several that arrive together.
+- **Attempts to break it:** a tester sent signals microseconds apart. One that interrupts the stand-in before its claim has its handler run first, which then got the other mapping's bytes, within seconds.
+  A fix must keep other signals out from the stand-in's first instruction, as a full mask in the kernel's action would.
+- **Test:** `sigstop-waits-for-a-bare-mremap` in `tests/bugs`.

@@ -3,15 +3,15 @@
 //! A caller sleeps through `SIGSTOP`, but the threads that would answer it do not. So the job would be neither running nor stopped.
 //! Such a call is *withdrawn*: its thread is told to start it again, and stops first. The job finishes the old call when it goes
 //! on, and the new one waits for that. Then the new one is decided afresh, or, if it must not take effect twice, gets the old verdict.
+//! It is not always given that, because a signal's handler may jump away, and a later call may look the same.
 //!
-//! A signal's handler may run before the new start, and may jump away, or make a call that looks the same. So its stand-in first
-//! [claims](crate::claim_result) the old verdict, and the handler finds the call complete.
+//! An `mremap` that the job has been given is not withdrawn. A handler that runs before the new start may be given the old addresses,
+//! and make the very same call. The old verdict would then hand it the other mapping's bytes.
 
 use std::collections::VecDeque;
 
+use crate::Verdict;
 use crate::listener::{Listener, Stopped};
-use crate::messages::Request;
-use crate::{Call, Verdict};
 
 /// A job is given this many calls at a time, which always fit in its socket.
 pub(crate) const MOST_GIVEN: usize = 8;
@@ -32,10 +32,11 @@ struct Given {
     is_withdrawn: bool,
 }
 
-pub(crate) fn is_repeatable(call: &Call) -> bool {
+fn is_repeatable(stopped: &Stopped) -> bool {
+    let call = stopped.call();
     match call.number {
         libc::SYS_mmap => call.int(3) & libc::MAP_FIXED != 0,
-        libc::SYS_munmap | libc::SYS_mremap | libc::SYS_rt_sigaction | libc::SYS_io_uring_setup => false,
+        libc::SYS_munmap | libc::SYS_rt_sigaction | libc::SYS_io_uring_setup => false,
         _ => true,
     }
 }
@@ -56,18 +57,12 @@ impl Calls {
             let is_free = |stopped: &Stopped| self.given.iter().all(|given| given.stopped.thread != stopped.thread);
             let index = self.waiting.iter().position(is_free).filter(|_| self.given.len() < MOST_GIVEN)?;
             let stopped = self.waiting.remove(index)?;
-            let is_claim = matches!(Request::of(&stopped.call()), Some(Request::Claim));
-            let is_meant =
-                |earlier: &Stopped| earlier.is_like(&stopped) || is_claim && earlier.thread == stopped.thread;
-            let earlier = self.unclaimed.iter().position(|(earlier, _)| is_meant(earlier));
-            match earlier.and_then(|index| self.unclaimed.remove(index)) {
-                Some((_, verdict)) => listener.answer(stopped.id, verdict),
-                None if is_claim => listener.answer(stopped.id, Verdict::Return(Err(libc::ENOENT))),
-                None => {
-                    self.given.push(Given { stopped, is_withdrawn: false });
-                    return self.given.last().map(|given| &given.stopped);
-                }
-            }
+            let earlier = self.unclaimed.iter().position(|(earlier, _)| earlier.is_like(&stopped));
+            let Some((_, verdict)) = earlier.and_then(|index| self.unclaimed.remove(index)) else {
+                self.given.push(Given { stopped, is_withdrawn: false });
+                return self.given.last().map(|given| &given.stopped);
+            };
+            listener.answer(stopped.id, verdict);
         }
     }
 
@@ -76,7 +71,7 @@ impl Calls {
         for Given { stopped, is_withdrawn } in self.given.extract_if(.., |given| given.stopped.id == id) {
             if !is_withdrawn {
                 listener.answer(id, verdict);
-            } else if verdict != Verdict::Proceed && !is_repeatable(&stopped.call()) {
+            } else if verdict != Verdict::Proceed && !is_repeatable(&stopped) {
                 self.unclaimed.truncate(MOST_UNCLAIMED);
                 self.unclaimed.push_front((stopped, verdict));
             }
@@ -86,7 +81,8 @@ impl Calls {
     /// Withdraws the calls of the threads that `is_stopping` names. Each must have been told to stop while it was waiting.
     pub fn withdraw(&mut self, listener: &Listener, is_stopping: impl Fn(i32) -> bool) {
         self.waiting.retain(|stopped| !is_stopping(stopped.thread) || (listener.answer(stopped.id, RESTART), false).1);
-        for given in self.given.iter_mut().filter(|given| !given.is_withdrawn && is_stopping(given.stopped.thread)) {
+        let may_withdraw = |given: &Given| !given.is_withdrawn && given.stopped.call().number != libc::SYS_mremap;
+        for given in self.given.iter_mut().filter(|given| may_withdraw(given) && is_stopping(given.stopped.thread)) {
             given.is_withdrawn = true;
             listener.answer(given.stopped.id, RESTART);
         }

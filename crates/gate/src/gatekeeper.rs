@@ -129,7 +129,7 @@ impl Gatekeeper {
             })
         });
         let result = match (Request::of(&call), job.map(|index| &mut jobs[index])) {
-            (None | Some(Request::Claim), Some(job)) if job.witness.is_some() => {
+            (None, Some(job)) if job.witness.is_some() => {
                 job.calls.add(stopped);
                 return job.give_calls(listener);
             }

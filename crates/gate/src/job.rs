@@ -7,7 +7,6 @@ use farside_shelter::{Courier, shelter};
 use rustix::net::RecvFlags;
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::calls::is_repeatable;
 use crate::listener::Stopped;
 use crate::messages::{Message, Request};
 use crate::{Call, Verdict, bypass, same_memory};
@@ -77,11 +76,6 @@ pub fn entrust_child(userfault: BorrowedFd, lifeline: BorrowedFd) -> io::Result<
         0 => Err(rustix::io::Errno::MFILE.into()),
         _ => Ok(()),
     }
-}
-
-/// For a thread that is about to start `call` again: its result, if it was withdrawn at a stop, and has taken effect all the same.
-pub fn claim_result(call: &Call) -> Option<usize> {
-    if is_repeatable(call) { None } else { ask(Request::Claim).ok() }
 }
 
 fn ask(request: Request) -> io::Result<usize> {

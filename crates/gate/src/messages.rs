@@ -26,8 +26,6 @@ pub(crate) enum Request {
     /// By the only thread of a job's forked [child](crate::children). Returns the number of a socket, on which it sends its
     /// userfaultfd to be kept, and its lifeline as a parcel. A byte comes back if both have arrived.
     Entrust,
-    /// Returns the result of this thread's [withdrawn](crate::calls) call, once there is one.
-    Claim,
 }
 
 impl Request {
@@ -37,7 +35,6 @@ impl Request {
             Self::Join => (1, 0),
             Self::Witness => (2, 0),
             Self::Deliver(number) => (3, number),
-            Self::Claim => (4, 0),
             Self::Entrust => (9, 0),
         };
         Call::new(libc::SYS_madvise, &[kind, 0, REQUEST_ADVICE as usize, number.cast_unsigned() as usize])
@@ -48,7 +45,6 @@ impl Request {
             1 => Self::Join,
             2 => Self::Witness,
             3 => Self::Deliver(call.int(3)),
-            4 => Self::Claim,
             9 => Self::Entrust,
             // An older runtime asks with 0, and would wait for the listener. The kernel refuses its call.
             _ => return None,

@@ -1,18 +1,15 @@
-//! Settles a call that a signal has interrupted at the gate, before the program's handler runs.
+//! Starts again the C library's calls that a signal has interrupted at the gate.
 //!
 //! Until the gatekeeper has taken a stopped call, a handler without `SA_RESTART` makes it fail with `EINTR`, which no program
 //! expects of a `prctl`, say. The call has then done nothing. So the handler's stand-in winds it back, as if the signal had come
 //! just before it. The kernel has overwritten the call's number by then, but the C library's code tells what it was. Other code
 //! may compute its numbers, so its calls still fail.
-//!
-//! A call that was withdrawn as the job stopped is about to start again, although it may have taken effect. It is given its result instead.
 
 use std::ffi::c_long;
 use std::os::fd::BorrowedFd;
 
-use farside_cache::SignalMask;
 use farside_gate::Call;
-use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI};
+use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::OFlags;
 
@@ -39,44 +36,18 @@ const WAITING: [c_long; 4] = [libc::SYS_vmsplice, libc::SYS_sendto, libc::SYS_se
 
 /// Call it in a handler, with the context that the signal has interrupted.
 #[inline]
-pub(crate) fn settle(context: &mut libc::mcontext_t) {
-    let registers = &mut context.gregs;
-    if registers[REG_RAX as usize] == -c_long::from(libc::EINTR) {
-        wind_back(registers);
-    // The instruction has put the address of the next one there. A section's call starts again before any handler runs.
-    } else if registers[REG_RCX as usize] == registers[REG_RIP as usize].wrapping_add(INSTRUCTION_BYTES)
-        && !farside_critical::is_critical()
-    {
-        complete(registers);
-    }
-}
-
-#[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
-fn word(registers: &[i64; 23], register: i32) -> usize {
-    registers[register.unsigned_abs() as usize].cast_unsigned() as usize
-}
-
-fn call_in(registers: &[i64; 23], number: c_long) -> Call {
-    Call::new(number, &[REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|register| word(registers, register)))
-}
-
-#[inline(never)]
-fn complete(registers: &mut [i64; 23]) {
-    let call = call_in(registers, registers[REG_RAX as usize]);
-    if call.matches_a_rule(true) {
-        let _signals = SignalMask::block();
-        if let Some(result) = farside_gate::claim_result(&call) {
-            registers[REG_RAX as usize] = (result as u64).cast_signed();
-            registers[REG_RIP as usize] += INSTRUCTION_BYTES;
-        }
+pub(crate) fn undo(context: &mut libc::mcontext_t) {
+    if context.gregs[REG_RAX as usize] == -c_long::from(libc::EINTR) {
+        wind_back(&mut context.gregs);
     }
 }
 
 #[inline(never)]
 fn wind_back(registers: &mut [i64; 23]) {
-    let number = C_LIBRARY.get().and_then(|library| library.number_of_call_before(word(registers, REG_RIP)));
-    let Some(number) = number else { return };
-    let call = call_in(registers, number);
+    #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
+    let word = |register: i32| registers[register.unsigned_abs() as usize].cast_unsigned() as usize;
+    let Some(number) = C_LIBRARY.get().and_then(|library| library.number_of_call_before(word(REG_RIP))) else { return };
+    let call = Call::new(number, &[REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(word));
     if call.matches_a_rule(false) && (BRIEF.contains(&number) || WAITING.contains(&number) && !would_wait(&call)) {
         registers[REG_RAX as usize] = number;
         registers[REG_RIP as usize] -= INSTRUCTION_BYTES;

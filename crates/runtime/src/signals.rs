@@ -90,7 +90,7 @@ unsafe extern "C" fn stand_in(signal: c_int, info: *mut siginfo_t, context: *mut
 unsafe extern "C" fn choose(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> Handler {
     // SAFETY: the kernel has called the stand-in with these arguments.
     unsafe {
-        interruptions::settle(first_interrupted(context.cast()));
+        interruptions::undo(&mut (*context.cast::<libc::ucontext_t>()).uc_mcontext);
         if FAULTS.contains(&signal) {
             return if farside_critical::is_critical() { handle_fault } else { handler_of(signal) };
         }
@@ -101,19 +101,6 @@ unsafe extern "C" fn choose(signal: c_int, info: *mut siginfo_t, context: *mut c
             restore_order(signal, &mut *info);
         }
         handler_of(signal)
-    }
-}
-
-/// Of signals that arrive together, the last is handled first. It has interrupted a stand-in that has yet to begin.
-unsafe fn first_interrupted<'a>(context: *mut libc::ucontext_t) -> &'a mut libc::mcontext_t {
-    // SAFETY: the caller's is a handler's context, and so is a stand-in's third argument.
-    unsafe {
-        let mut machine = &mut (*context).uc_mcontext;
-        while machine.gregs[libc::REG_RIP as usize].cast_unsigned() == stand_in as Handler as usize as u64 {
-            let earlier = (&raw const machine.gregs[libc::REG_RDX as usize]).cast::<*mut libc::ucontext_t>().read();
-            machine = &mut (*earlier).uc_mcontext;
-        }
-        machine
     }
 }
 

@@ -5,7 +5,7 @@
 //   interrupted static          the same for large mappings and for exits, which a static build makes by its own instructions
 //   interrupted locking         makes them on a second thread, until its standard input ends
 //   interrupted bare            the same with bare instructions on two threads, and with a handler for SIGCONT
-//   interrupted remapping       the same, and the handlers of SIGCONT and SIGUSR1 make those calls too
+//   interrupted remapping       the same with `mremap` too, which the handler also makes
 //   interrupted warned          handles every signal, and makes one when its standard input ends
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -91,13 +91,15 @@ static long count_static_failures(void) {
   return failures;
 }
 
+static int remaps;
+
 // A call that took effect twice would fail, or would take away another thread's mapping.
 static void map_once(char mark) {
   long bytes = 1 << 20;
   volatile char *start = (char *)bare(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
   if ((*start)++ || bare(SYS_madvise, (char *)start, 1, MADV_DONTNEED, 0) || *start) abort();
   *start = mark;
-  start = (char *)bare(SYS_mremap, (char *)start, bytes, 4 * bytes, MREMAP_MAYMOVE), bytes *= 4;
+  if (remaps) start = (char *)bare(SYS_mremap, (char *)start, bytes, 4 * bytes, MREMAP_MAYMOVE), bytes *= 4;
   if ((long)start < 0 || *start != mark || bare(SYS_munmap, (char *)start, bytes, 0, 0)) abort();
 }
 
@@ -110,7 +112,7 @@ static void *keep_mapping(void *unused) {
 int main(int argc, char **argv) {
   block = malloc(16 << 20), page = mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   long failures = 0;
-  int remaps, is_rarer = strcmp(argv[1], "rarer") == 0;
+  int is_rarer = strcmp(argv[1], "rarer") == 0;
   int is_static = strcmp(argv[1], "static") == 0;
   if (is_rarer || is_static || strcmp(argv[1], "timer") == 0) {
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
@@ -124,7 +126,7 @@ int main(int argc, char **argv) {
   } else {
     if (strcmp(argv[1], "locking") == 0) pthread_create(&(pthread_t){0}, NULL, keep_calling, NULL);
     else if ((remaps = strcmp(argv[1], "remapping") == 0) || strcmp(argv[1], "bare") == 0) {
-      signal(SIGCONT, remaps ? map_in_handler : ignore), signal(SIGUSR1, map_in_handler);
+      signal(SIGCONT, remaps ? map_in_handler : ignore);
       for (int i = 0; i < 2; i++) pthread_create(&(pthread_t){0}, NULL, keep_mapping, NULL);
       sigset_t all;
       if (remaps) sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, NULL);
