@@ -268,6 +268,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Eviction hid writes from a collector that uses soft-dirty bits](bugs/soft-dirty-bits-are-lost.md) \*
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*
 - [Where `mbind` is forbidden, a direct read could land in an evicted page](bugs/closed-direct-read-goes-unseen.md) \*
+- [An executable page that the kernel referred to was replaced by a copy](bugs/referenced-executable-page-is-copied-back.md)
 - [A job that kept or dropped capabilities, and then changed its user, was aborted](bugs/dropping-privileges-with-capabilities-aborts.md)
 - [A prefetch that failed ended a job that might never have read that line](bugs/failed-prefetch-ends-job.md) \*
 - [A tuned loop kept values that a fault's handler had changed](bugs/fault-handler-changes-loaded-values.md)

@@ -180,8 +180,8 @@ CASE(direct_io_into_scattered_pages) {
 // later store only if its pages have stayed, as they must for direct I/O.
 static void check_that_referenced_pages_stay(void) {
     int ends[2];
-    uint8_t *places[] = {evicted(1), fresh(1)};
-    for (int i = 0; i < 2; i++) {
+    uint8_t *places[] = {evicted(1), fresh(1), mmap(NULL, 4 * LINE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)};
+    for (int i = 0; i < 3; i++) {
         fill(places[i], BYTES, 1);
         CHECK(!pipe(ends) && vmsplice(ends[1], &(struct iovec){places[i], BYTES}, 1, 0) == BYTES);
         overwrite_all_frames();

@@ -131,10 +131,13 @@ impl LineGuard<'_> {
         if first_unmoved.is_some() || !lines.is_let_go(&frame, pages) {
             let unmoved = PageSet::from(first_unmoved.unwrap_or(LINE_PAGES)..LINE_PAGES);
             let absence = self.begin_return(&frame, pages.without(&unmoved));
-            for run in pages.without(&unmoved).runs() {
-                // SAFETY: these pages have just left, and nothing else maps a locked line.
-                unsafe { lines.move_or_copy(&page_range(frame.start(), &run), page_range(start, &run).start) };
-            }
+            // A copy would leave the kernel's reference behind.
+            frozen.with_matching_frame(frame.start(), || {
+                for run in pages.without(&unmoved).runs() {
+                    // SAFETY: these pages have just left, and nothing else maps a locked line.
+                    unsafe { lines.move_or_copy(&page_range(frame.start(), &run), page_range(start, &run).start) };
+                }
+            });
             self.end_absence(absence);
             lines.budget.release(frame, 0);
             return false;
