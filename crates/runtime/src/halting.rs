@@ -36,7 +36,7 @@ static EXITING: AtomicU32 = AtomicU32::new(0);
 static TICKS: AtomicU32 = AtomicU32::new(0);
 static MAY_SEND: AtomicBool = AtomicBool::new(true);
 static MAY_SET_ACTIONS: AtomicBool = AtomicBool::new(true);
-static MAY_DELETE_TIMERS: AtomicBool = AtomicBool::new(true);
+static MAY_SET_TIMERS: AtomicBool = AtomicBool::new(true);
 
 /// The first thread to exit or to call `exec` decides what becomes of the job. The others wait here, unless that `exec` fails.
 #[must_use]
@@ -55,8 +55,8 @@ pub(crate) fn do_without_sigaction() {
 }
 
 /// Likewise.
-pub(crate) fn do_without_timer_delete() {
-    MAY_DELETE_TIMERS.store(false, SeqCst);
+pub(crate) fn do_without_timer_settime() {
+    MAY_SET_TIMERS.store(false, SeqCst);
 }
 
 fn has_other_threads() -> bool {
@@ -86,21 +86,22 @@ pub(crate) fn halt_the_program(listen: fn() -> bool) {
     if TICKS.fetch_add(1, SeqCst) > 0 {
         return;
     }
-    delete_timers();
     let is_allowed = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst);
     if has_other_threads() && is_allowed && !small_stacks::may_exist() && !small_stacks::is_any_full() && listen() {
         EXITING.store(std::process::id(), SeqCst);
         (0..SIGNALS).for_each(|_| send(std::process::id()));
     }
+    disarm_timers();
 }
 
-/// A timer may send any signal, so also one of those that an operator needs.
-fn delete_timers() {
+/// A timer may send any signal, so also one of those that an operator needs. It is not deleted, as a thread may still use it.
+fn disarm_timers() {
     let list = read_text(c"/proc/self/timers");
     let timers = list.lines().filter_map(|line| line.strip_prefix("ID: ")?.parse().ok());
-    for timer in timers.filter(|_| MAY_DELETE_TIMERS.load(SeqCst)) {
-        // SAFETY: it takes no pointer.
-        let _ = unsafe { bypass(&Call::new(libc::SYS_timer_delete, &[timer])) };
+    for timer in timers.filter(|_| MAY_SET_TIMERS.load(SeqCst)) {
+        let never = [0_u64; 4];
+        // SAFETY: that is an `itimerspec`.
+        let _ = unsafe { bypass(&Call::new(libc::SYS_timer_settime, &[timer, 0, never.as_ptr().expose_provenance()])) };
     }
 }
 

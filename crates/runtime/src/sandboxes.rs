@@ -73,7 +73,7 @@ const DISPENSABLE: [(c_long, &[c_int], DoWithout); 8] = [
     (libc::SYS_process_vm_readv, &[], farside_shelter::stop_peeking),
     (libc::SYS_mbind, &[], farside_cache::do_without_mbind),
     (libc::SYS_kill, &[c_int::MAX, SIGSETXID], crate::halting::do_without_kill),
-    (libc::SYS_timer_delete, &[-1], crate::halting::do_without_timer_delete),
+    (libc::SYS_timer_settime, &[-1], crate::halting::do_without_timer_settime),
     (libc::SYS_rt_sigaction, &[SIGSETXID, 1], || {
         _ = (crate::halting::do_without_sigaction(), crate::ids::stop_following())
     }),

@@ -222,7 +222,7 @@ fn an_exit_sends_no_signal_that_a_filter_forbids() {
 
 #[test]
 fn an_exit_is_not_cut_short_by_the_programs_alarm() {
-    exit_cleanly(&[], &["alarm", "alarm_and_fiber", "alarm_by_sigterm"], "child 1");
+    exit_cleanly(&[], &["alarm", "alarm_and_fiber", "alarm_by_sigterm", "timer_in_use"], "child 1");
 }
 
 #[test]

@@ -101,6 +101,13 @@ static void *exit_after_input(void *unused) {
     _exit(0);
 }
 
+static void *keep_setting_a_timer(void *unused) {
+    timer_t timer;
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_NONE}, &timer);
+    for (is_ready = 1; !timer_settime(timer, 0, &(struct itimerspec){.it_value = {5}}, NULL);) usleep(1000);
+    abort();
+}
+
 static void start(void *(*routine)(void *), void *argument, size_t stack_bytes) {
     pthread_attr_t attributes;
     pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, stack_bytes);
@@ -137,6 +144,7 @@ int main(int argc, char **argv) {
     if (!strcmp(name, "context")) start(run_fiber, "", large);
     if (!strcmp(name, "fiber") || !strcmp(name, "alarm_and_fiber")) start(run_fiber, NULL, large);
     if (!strcmp(name, "small_thread")) start(fill_own_stack, NULL, 2 * STACK_BYTES);
+    if (!strcmp(name, "timer_in_use")) start(keep_setting_a_timer, NULL, 4 * STACK_BYTES);
     if (!strcmp(name, "full_stack")) start(fill_own_stack, NULL, large);
     if (!strcmp(name, "filter")) start(idle, NULL, large), allow_kill_only_as_a_probe();
     if (!strcmp(name, "full_main_stack")) pthread_create(&(pthread_t){0}, NULL, exit_when_ready, NULL), fill_own_stack(NULL);
