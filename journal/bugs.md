@@ -110,6 +110,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [After an upgrade, a killed tuning's stand-in stayed in the library's place](bugs/earlier-releases-stand-in-replaces-the-library.md)
 - [A lender without a lease was forgotten if it was silent during an `exec`](bugs/exec-in-a-blip-forgets-unlisted-lenders.md)
 - [One lender that kept losing its connection to etcd stopped every reservation](bugs/one-flaky-member-stops-the-queue.md)
+- [An untuned recursion overflowed a stack that the stock build fits in](bugs/untuned-recursion-overflows-its-stack.md)
+- [`-fenable-matrix` still crashed a link with `-flto=thin`](bugs/matrix-types-crash-a-thin-lto-link.md)
+- [Three more kinds of assembly failed the tuning](bugs/assembly-leftovers-fail-the-tuning.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -102,7 +102,7 @@ fn is_the_librarys(function: Function) -> bool {
 ///
 /// Every colon counts, unless it is sure to follow a number, a name with `%=` in it, or a segment register.
 fn defines_a_label(call: Value) -> bool {
-    const DEFINE: &[&str] = &[".macro", ".equiv", ".eqv", ".lcomm"];
+    const DEFINE: &[&str] = &[".macro", ".equiv", ".eqv", ".lcomm", ".comm"];
     const SEGMENTS: &[&str] = &["cs", "ds", "es", "fs", "gs", "ss"];
     const UNIQUE: &str = "\0";
     let Some(text) = call.assembly().map(|text| text.to_lowercase().replace("${:uid}", UNIQUE)) else { return false };

@@ -141,6 +141,9 @@ impl Module {
     }
 
     fn generate(self, level: LLVMCodeGenOptLevel) -> Result<Vec<u8>, LlvmError> {
+        if self.unit().functions().into_iter().any(|function| function.name().starts_with("llvm.matrix.")) {
+            self.run_passes("function(lower-matrix-intrinsics)")?;
+        }
         self.restore_linkage();
         self.lower_structors(c"llvm.global_ctors", ".init_array");
         self.lower_structors(c"llvm.global_dtors", ".fini_array");

@@ -75,8 +75,14 @@ impl Module {
 
     /// The words of its assembly, any of which may name a symbol.
     pub fn assembly_words(&self) -> HashSet<String> {
-        let is_gap = |letter: char| !letter.is_alphanumeric() && !"_.".contains(letter);
-        self.unit().all_assembly().flat_map(|text| Vec::from_iter(text.split(is_gap).map(str::to_owned))).collect()
+        let is_gap = |letter: char| !letter.is_alphanumeric() && !"_.$".contains(letter);
+        // A `$` may be part of a name, or mark an operand; and inside a function it is doubled.
+        let readings = |text: String| [text.replace("$$", "$"), text.replace('$', " ")];
+        self.unit()
+            .all_assembly()
+            .flat_map(readings)
+            .flat_map(|text| Vec::from_iter(text.split(is_gap).map(str::to_owned)))
+            .collect()
     }
 
     /// Checks that the module is well formed.

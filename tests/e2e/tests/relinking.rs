@@ -314,7 +314,8 @@ fn a_program_with_matrices_that_reads_a_file_beside_itself() {
                  int corner(void); int ask(void) { static char path[4096]; readlink("/proc/self/exe", path, 4000);
                    strcpy(strrchr(path, 47), "/corner.c"); if (access(path, R_OK)) exit(1); return corner(); }' > ask.c
            $CC -O2 -fenable-matrix -c corner.c; $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c corner.o -o job
-           tune ./job; ./job; ! ls -A | grep farside"#,
+           tune ./job; ./job; ! ls -A | grep farside
+           $CC -O2 -fenable-matrix -flto=thin -DFIRST=corner main.c sum.c weight.c corner.c -o job; tune ./job; ./job"#,
     );
 }
 
@@ -336,6 +337,26 @@ fn dead_code_that_is_named_like_an_instruction_or_needs_a_library_by_its_bare_na
                  int ask(void) { int it = 1; __asm__("add $1, %0" : "+r"(it)); return it; }' > ask.c
            $CC -O2 -ffunction-sections -DFIRST=ask main.c sum.c weight.c ask.c -Wl,--as-needed,--gc-sections,-rpath,. librate.so -o job
            tune ./job; ./job"#,
+    );
+}
+
+#[test]
+fn an_untuned_recursion_over_global_variables_keeps_its_frames() {
+    same_as_stock(
+        "echo 'long *a, n, s0; __attribute__((noinline)) long odd(long d);
+               __attribute__((noinline)) long even(long d) {
+                 if (!d) return 0;
+                 long s = 0; for (long i = 0; i < 64; i++) s += a[(d * 64 + i) * 7919 % n];
+                 long r = odd(d - 1); for (long i = 0; i < 32; i++) a[(d * 32 + i) % n] += r & 3;
+                 return s + r % 1000003; }
+               long odd(long d) {
+                 if (!d) return 1;
+                 long s = 0; for (long i = 0; i < 64; i++) s ^= a[(d * 64 + i) % n];
+                 long r = even(d - 1); for (long i = 0; i < 16; i++) s += a[(r + i * 977) % n];
+                 return s + r % 999983; }
+               void *malloc(unsigned long); int rand(void);
+               int ask(void) { n = 1000000 + rand() % 2, a = malloc(n * 8); for (long i = 0; i < n; i++) a[i] = i % 1013; return even(150000); }' > ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c -o job; ulimit -s 8192; ./job",
     );
 }
 

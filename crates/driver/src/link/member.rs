@@ -114,10 +114,10 @@ fn has_unrepeatable_arithmetic(contents: &[u8]) -> bool {
     bitcode.and_then(|bitcode| Module::parse(bitcode).ok()).is_some_and(|module| farside_pass::has_open_calls(&module))
 }
 
-/// Whether a fat object has assembly outside its functions. The assembly inside them may use its macros.
+/// Whether a fat object has assembly outside its functions, or defines a macro. The assembly inside them may rely on that.
 pub fn has_outer_assembly(contents: &[u8]) -> bool {
     let module = bitcode(contents).filter(|_| !is_bitcode(contents)).and_then(|bitcode| Module::parse(bitcode).ok());
-    module.is_some_and(|module| !module.assembly_only_declares())
+    module.is_some_and(|module| !module.assembly_only_declares() || module.assembly_words().contains(".macro"))
 }
 
 /// Machine code for bitcode whose assembly reads files, which may be others by the time that it is tuned.

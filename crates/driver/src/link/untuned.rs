@@ -1,7 +1,7 @@
 //! What analysis alone can do for a program that is never tuned: a hint before each loop that sweeps an array.
 
 use anyhow::{Result, ensure};
-use farside_pass::Module;
+use farside_pass::{Cycles, Module};
 
 use super::line::{self, REPORTS, Word};
 use super::{Bundle, Interface, ORDINARY_IMPORT_INSTRUCTIONS, Relink, in_parallel, replace};
@@ -18,18 +18,34 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     let output = line::output(words);
     let is_lto = line::values(words, &["fat-lto-objects"]).next().is_some();
     let libraries = bundle.libraries();
-    let relink = Relink::unpack(bundle, Interface::of(&std::fs::read(output)?)?, &libraries)?;
+    let mut relink = Relink::unpack(bundle, Interface::of(&std::fs::read(output)?)?, &libraries)?;
     ensure!(!relink.has_open_calls_in_lto()?, "finding out what that link computed would treble its time");
     // An untuned program sees no further between files than its stock build.
-    let import_instructions = if relink.compiled_bitcode() { ORDINARY_IMPORT_INSTRUCTIONS } else { 0 };
-    let (units, hinted) = in_parallel(&relink.resolve(import_instructions)?, |unit| {
+    let sees_across = relink.compiled_bitcode();
+    if !sees_across {
+        relink.keep_files_apart();
+    }
+    let (mut units, found) = in_parallel(&relink.resolve(ORDINARY_IMPORT_INSTRUCTIONS)?, |unit| {
         let module = Module::parse(&unit.contents)?;
         ensure!(!farside_pass::may_round_otherwise(&module), "its sums might not be those of the stock build");
         module.run_passes("function(loop-simplify)")?;
         let is_hinted = farside_pass::hint_sweeps(&module);
         module.verify()?;
-        Ok((module.to_bitcode(), is_hinted))
+        Ok((module.to_bitcode(), (is_hinted, Cycles::calls_of(&module))))
     })?;
+    let (mut hinted, calls): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+    if !sees_across {
+        // Compiled again, a recursion may have larger frames, and an untuned program has no larger stacks.
+        let cycles = Cycles::new(&calls);
+        let mut changed = Vec::new();
+        for (unit, _) in units.into_iter().zip(hinted).filter(|&(_, is_hinted)| is_hinted) {
+            if !cycles.pass_through(&Module::parse(&unit.contents)?) {
+                changed.push(unit);
+            }
+        }
+        relink.compile_only(&changed);
+        (hinted, units) = (vec![true; changed.len()], changed);
+    }
     if !hinted.contains(&true) {
         return Ok(());
     }

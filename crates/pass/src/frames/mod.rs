@@ -63,6 +63,14 @@ impl Cycles {
         Self(groups.into_iter().filter(|group| group.len() > 1).flatten().map(str::to_owned).collect())
     }
 
+    /// Whether any of a module's functions is in a cycle. The C++ library's own, as in its sorts and trees, are never deep.
+    pub fn pass_through(&self, module: &Module) -> bool {
+        let is_library = |name: &str| ["_ZSt", "_ZNSt", "_ZNKSt"].iter().any(|prefix| name.starts_with(prefix));
+        recursive(module.unit()).into_iter().any(|(function, is_in_cycle)| {
+            (is_in_cycle || self.0.contains(&function.name())) && !is_library(&function.name())
+        })
+    }
+
     /// Does what [`limit_frames`] does, and knows the cycles that pass through other modules too.
     pub fn limit_frames(&self, module: &Module) {
         limit_frames(module);
