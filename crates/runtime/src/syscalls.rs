@@ -112,8 +112,8 @@ pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
     }
     match is_ours.then(decide) {
         Some(Verdict::Return(result)) => result,
-        // SAFETY: passed on to the caller.
-        Some(Verdict::Proceed) | None => unsafe { bypass(call) },
+        // SAFETY: passed on to the caller, and a call is noted only if it has succeeded.
+        Some(Verdict::Proceed) | None => unsafe { bypass(call).inspect(|_| crate::stacks::note_limit(call)) },
     }
 }
 

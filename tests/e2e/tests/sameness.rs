@@ -234,6 +234,14 @@ fn a_recursion_does_not_ask_for_its_limit_in_a_sandbox() {
 }
 
 #[test]
+fn threads_fit_a_limit_that_is_lowered_in_a_sandbox() {
+    let program = Program::compile("same/limited_sandbox.c", &[]);
+    for limit in ["address-space", "data"] {
+        assert_same_locally(&program, &["100000"], &["10", limit]);
+    }
+}
+
+#[test]
 fn a_recursion_fits_the_limit_that_its_program_has_raised() {
     assert_same_locally(
         &Program::compile("same/raised_limit.c", &[]),
