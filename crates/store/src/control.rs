@@ -109,8 +109,10 @@ impl Shared {
         // Counts of traffic can wait until the thread wakes anyway.
         let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_)));
         self.desk().orders.push(order);
-        if is_urgent {
-            rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).expect("the store's eventfd is open");
+        if is_urgent && let Err(error) = rustix::io::write(&self.bell, &1_u64.to_ne_bytes()) {
+            farside_shelter::say(&format!("farside: cannot wake the store's thread: {error}; the job ends here\n"));
+            // SAFETY: it takes no pointer, and runs none of the program's code.
+            unsafe { libc::syscall(libc::SYS_exit_group, farside_abi::EXIT_REFUSED) };
         }
     }
 

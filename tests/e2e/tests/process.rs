@@ -79,6 +79,13 @@ fn a_job_whose_descriptors_are_closed_unseen_says_so_and_reads_no_zeros() {
     outcome.failure(78, &["Bad file descriptor"]);
 }
 
+#[test]
+fn an_allocation_that_cannot_wake_the_store_ends_the_job_with_a_message() {
+    let (_, tuned, cluster) = prepare();
+    let outcome = cluster.run(&OPTIONS, &tuned).arg("closing_eventfds_from_generated_code").finish();
+    outcome.failure(78, &["Bad file descriptor"]);
+}
+
 /// The first process of a container adopts orphans in the same way.
 #[test]
 fn a_subreaper_does_not_wait_for_the_processes_that_serve_it() {

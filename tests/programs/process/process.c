@@ -139,6 +139,17 @@ static void closing_each_from_generated_code(void) {
   go_on();
 }
 
+static void closing_eventfds_from_generated_code(void) {
+  verify();
+  for (int descriptor = 3; descriptor < 4500; descriptor++) {
+    char path[32], target[32] = "";
+    sprintf(path, "/proc/self/fd/%d", descriptor);
+    if (readlink(path, target, sizeof target - 1) > 0 && strstr(target, "eventfd")) generated(SYS_close, descriptor, 0, 0);
+  }
+  static void *volatile block;
+  CHECK(block = malloc(64 << 20));
+}
+
 static void closing_all_by_syscall(void) { close_all(wrapped); }
 static void closing_all_inline(void) { close_all(bare); }
 static void closing_each_by_syscall(void) { close_each(wrapped); }
@@ -606,6 +617,7 @@ static const struct {
     CASE(closing_all_inline),
     CASE(closing_all_from_generated_code),
     CASE(closing_each_from_generated_code),
+    CASE(closing_eventfds_from_generated_code),
     CASE(closing_each_by_syscall),
     CASE(closing_each_inline),
     CASE(replacing_each_by_syscall),
