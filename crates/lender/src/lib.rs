@@ -58,7 +58,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 pub use buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
 pub use job_link::JobBandwidth;
 pub use reach::unreached;
-pub use report::{CopyReport, Counters, Report, hold, query, reclaim};
+pub use report::{CopyReport, Counters, Report, appeal, hold, query, reclaim};
 pub use slack::Promise;
 pub use state::Config;
 use state::State;

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use farside_wire::control::{Answer, Command, Outcome};
+use farside_wire::control::{Answer, Command, Help, Outcome};
 use farside_wire::handshake::Role;
 use farside_wire::{Epoch, JobId, LenderId, Member, Risks, Secret, SlabId, control};
 use serde::de::DeserializeOwned;
@@ -110,6 +110,11 @@ pub fn hold(
     timeout: Duration,
 ) -> io::Result<bool> {
     Ok(tell(lender.id, lender.address, secret, job, Command::Hold { bytes, inherits_from }, timeout)? == Outcome::Held)
+}
+
+/// Asks the other jobs on a lender to drop their extra copies, for a job that has not started yet. See [`Command::Appeal`].
+pub fn appeal(lender: &Member, secret: &Secret, job: JobId, timeout: Duration) -> io::Result<()> {
+    tell(lender.id, lender.address, secret, job, Command::Appeal(Help::DropSpares), timeout).map(drop)
 }
 
 /// Tells a lender that a heap has ended. See [`Command::Reclaim`].

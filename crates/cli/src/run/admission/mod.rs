@@ -23,6 +23,8 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const STANDING_ASIDE_AFTER: Duration = Duration::from_secs(20);
 /// Beyond this it is not an outage that has just ended, but a member that keeps losing its connection.
 const LONGEST_SETTLING: Duration = Duration::from_secs(6);
+/// Between two appeals of a job that finds no room. Each costs the running jobs their extra copies for a while.
+const APPEAL_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What each lender holds for a job.
 #[derive(Default)]
@@ -81,16 +83,25 @@ pub struct Waiter {
     settling_since: Option<Instant>,
     /// The members that did not answer when they were last asked.
     silent: Vec<LenderId>,
+    appealed_at: Option<Instant>,
 }
 
 impl Waiter {
     pub fn new(patience: Duration) -> Self {
-        Self { patience, too_large_since: None, impossible_since: None, settling_since: None, silent: Vec::new() }
+        Self {
+            patience,
+            too_large_since: None,
+            impossible_since: None,
+            settling_since: None,
+            silent: Vec::new(),
+            appealed_at: None,
+        }
     }
 
     /// Takes the reservation, if it is the job's turn and there is room.
     pub fn try_reserve(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
         let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
+        self.appealed_at = before.appealed_at;
         let silence = || Ok(Turn::Wait("etcd does not answer".to_owned()));
         // If the mark has gone before the lists are read, they are complete.
         let (settling, since) = (directory.is_settling(), before.settling_since.unwrap_or_else(Instant::now));
@@ -134,29 +145,46 @@ impl Waiter {
         } else if let Some(reason) = queue::obstacle(job.id, &jobs::all(jobs), &quotas) {
             return Ok(Turn::Wait(reason));
         }
-        Ok(match take_holds(&job, members, secret, &mut self.silent) {
+        Ok(match self.take_room(job.id, job.reserved_bytes, &members, secret) {
             Some(holds) => Turn::Granted { holds, limit_bytes: quota.map(|_| job.reserved_bytes) },
             None => Turn::Wait("it is next, but the lenders have no room yet".to_owned()),
         })
     }
+
+    /// If there is none, copies that are only for speed are asked to make way for a later try.
+    fn take_room(&mut self, job: JobId, bytes: u64, members: &[Member], secret: &Secret) -> Option<Holds> {
+        let holds = take_holds(job, bytes, members, secret, &mut self.silent);
+        if holds.is_none() && self.appealed_at.is_none_or(|at| at.elapsed() >= APPEAL_INTERVAL) {
+            let answering = members.iter().filter(|member| !self.silent.contains(&member.id));
+            cluster::ask_all(answering, |member| farside_lender::appeal(member, secret, job, QUERY_TIMEOUT));
+            self.appealed_at = Some(Instant::now());
+        }
+        holds
+    }
 }
 
 /// Adds those that do not answer to `silent`.
-fn take_holds(job: &JobRecord, members: Vec<Member>, secret: &Secret, silent: &mut Vec<LenderId>) -> Option<Holds> {
+fn take_holds(
+    job: JobId,
+    bytes: u64,
+    members: &[Member],
+    secret: &Secret,
+    silent: &mut Vec<LenderId>,
+) -> Option<Holds> {
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let rooms = cluster::ask_all(members.iter(), |member| {
-        farside_lender::hold(member, secret, job.id, 0, None, QUERY_TIMEOUT).ok()?;
+        farside_lender::hold(member, secret, job, 0, None, QUERY_TIMEOUT).ok()?;
         let counters = cluster::query(member, secret, QUERY_TIMEOUT).ok()?.counters;
         Some(counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes))
     });
     silent.extend(members.iter().zip(&rooms).filter(|(_, room)| room.is_none()).map(|(it, _)| it.id));
     let rooms: Vec<_> = members.iter().zip(rooms).map(|(it, room)| (it.host.as_str(), room.unwrap_or(0))).collect();
-    if let Some(shares) = shares::divide(job.reserved_bytes, &rooms) {
-        let holds = Holds(members.into_iter().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
-        if holds.ask(job.id, None, secret) {
+    if let Some(shares) = shares::divide(bytes, &rooms) {
+        let holds = Holds(members.iter().cloned().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
+        if holds.ask(job, None, secret) {
             return Some(holds);
         }
-        Holds(holds.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job.id, None, secret);
+        Holds(holds.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job, None, secret);
     }
     None
 }
@@ -168,5 +196,36 @@ impl Holds {
             farside_lender::hold(member, secret, job, *bytes, inherits_from, QUERY_TIMEOUT)
         });
         answers.into_iter().all(|answer| answer.unwrap_or(false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_store::testing::{self, LocalCluster};
+    use farside_store::{Placement, SLAB_UNIT_BYTES};
+
+    use super::*;
+
+    #[test]
+    fn extra_copies_make_way_for_a_reservation() {
+        let cluster = LocalCluster::start(32, 12 * SLAB_UNIT_BYTES);
+        let (store, members, secret, job) = (cluster.store(), cluster.members(), cluster.secret(), JobId(99));
+        let slab = store.reserve(&[2 * SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
+        let take = |bytes| take_holds(job, bytes, &members, &secret, &mut Vec::new());
+        let most_bytes = (1..64).rev().map(|units| units * SLAB_UNIT_BYTES).find(|&bytes| take(bytes).is_some());
+        while !Holds(members.iter().map(|member| (member.clone(), 0)).collect()).ask(job, None, &secret) {}
+
+        let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
+        let mut read = || {
+            testing::read(&mut channel, slab, 0, 256 << 10).unwrap();
+            assert!(Instant::now() < deadline);
+        };
+        while cluster.used_bytes() < 24 * SLAB_UNIT_BYTES {
+            read();
+        }
+        let mut waiter = Waiter::new(Duration::MAX);
+        while waiter.take_room(job, most_bytes.unwrap() - 2 * SLAB_UNIT_BYTES, &members, &secret).is_none() {
+            read();
+        }
     }
 }
