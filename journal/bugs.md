@@ -73,6 +73,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Two options failed the link or the tuning](bugs/two-options-fail-the-link-or-the-tuning.md)
 - [Tuning failed on some spellings of a label in a function's assembly](bugs/odd-label-fails-the-tuning.md)
 - [Outside a job, a filter that kills at `prlimit64` ended a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) \*
+- [Outside a job, a limit that was lowered after a seccomp filter was ignored](bugs/limit-lowered-after-a-filter-is-ignored.md)
 - [Rust's allocator was trusted although `malloc` was not](bugs/rusts-allocator-hides-another-malloc.md)
 - [A library that gained its own `operator new` and a copy of libstdc++ was trusted](bugs/library-that-gains-a-new-and-libstdcxx-is-trusted.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
@@ -213,6 +214,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Once tuned, a program of 23 MiB reserved 768 MiB](bugs/tuned-small-program-fills-the-cluster.md)
 - [A tuned program reserved 420 MiB for a heap of 2 MiB](bugs/tuned-small-heap-reserves-too-much.md)
 - [One job's extra copies made another job's allocation fail](bugs/allocation-refused-for-another-jobs-extra-copies.md)
+- [A reservation waited for another job's extra copies](bugs/reservation-waits-for-another-jobs-extra-copies.md)
 - [A drain was refused for copies that had been abandoned](bugs/drain-refused-after-healed-partition.md)
 - [After a loss, a job took memory that was held for another's reservation](bugs/allocation-takes-reserved-room-after-loss.md)
 - [`farside status` printed the control codes in a job's name](bugs/job-name-injects-terminal-escapes.md)
@@ -288,6 +290,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A lender accepted a capacity that left no room for its buffers](bugs/lender-buffers-exceed-its-limit.md)
 - [A job that had used up its mappings ended with status 78](bugs/full-map-count-ends-job.md)
 - [A job that the cache could not keep going ended with status 71](bugs/broken-job-ends-with-71.md)
+- [A job whose descriptors were closed unseen could end with a panic](bugs/broken-job-panics-with-134.md)
 - [A request to a hot slab was given up after one lost connection to each of many lenders](bugs/losses-on-many-lenders-end-a-request.md)
 - [One connection that reached the wrong lender made a job give up a living one for good](bugs/misrouted-connection-loses-living-lender.md)
 - [A moving `realloc` could run out of frames](bugs/moving-realloc-runs-out-of-frames.md)

@@ -6,6 +6,6 @@
 - **How it showed:** allocations were refused on an empty cluster.
 - **Cause:** only those that answered within a second were passed on.
 - **Fix:** all are, but those that refuse the connection, or whose address another has taken.
-- **Test:** the finder's script; the project has no test of its own for the silence.
+- **Test:** `an_exec_keeps_the_lenders_without_leases_that_are_silent_meanwhile` in `tests/e2e/tests/leases.rs`.
 - **Cost:** the new program must find out for itself that a silent one has gone.
 - **Attempts to break it:** none yet by anyone but its author.

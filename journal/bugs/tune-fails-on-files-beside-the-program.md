@@ -7,5 +7,5 @@
 - **Cause:** it ran from a temporary folder.
 - **Fix:** it runs from a hidden file in the program's own folder.
 - **Test:** `a_program_with_matrices_that_reads_a_file_beside_itself` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
-- **Cost:** a tuning that is killed leaves that file.
+- **Cost:** a tuning that gets `SIGKILL` leaves that file. `a_tuning_that_is_terminated_leaves_nothing_beside_the_program` shows that `SIGTERM` does not.
 - **Attempts to break it:** none yet by anyone but its author.

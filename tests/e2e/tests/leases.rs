@@ -232,6 +232,26 @@ fn an_exec_keeps_the_lenders_that_answer_although_they_have_lost_their_leases() 
     ledger.run(&["write", "check"]);
 }
 
+#[test]
+fn an_exec_keeps_the_lenders_without_leases_that_are_silent_meanwhile() {
+    let mut cluster = Cluster::start(0, "128MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    (0..2).for_each(|_| _ = cluster.add_lender_with(&["--capacity=128MiB", &through_proxy]));
+    let mut ledger = Ledger::start(&cluster, &[]);
+    ledger.run(&["check"]);
+    proxy.set_cut(true);
+    let directory = cluster.directory();
+    wait_until("the leases to lapse", || directory.members().unwrap().is_empty());
+    std::thread::sleep(WELL_PAST_THE_GRACE);
+    (0..2).for_each(|lender| cluster.pause(lender));
+    ledger.begin("exec");
+    std::thread::sleep(Duration::from_secs(3));
+    (0..2).for_each(|lender| cluster.resume(lender));
+    assert_eq!(ledger.answer(), "ok");
+    wait_until("the lenders' room", || ledger.ask("allocate 96") == "ok");
+    ledger.run(&["write", "check"]);
+}
+
 /// Each lender is drained before it stops, and the new ones listen at other addresses.
 #[test]
 fn a_job_whose_agent_was_killed_says_so_and_outlives_the_replacement_of_every_lender() {

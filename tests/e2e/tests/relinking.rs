@@ -293,6 +293,44 @@ fn functions_that_mean_something_else_in_another_file() {
     );
 }
 
+/// With the other scope, the macro is an open bug: `tests/bugs/another-functions-macro-fails-the-tuning`.
+#[test]
+fn assembly_with_a_dollar_in_a_name_or_with_another_functions_macro() {
+    same_as_stock(
+        r#"echo 'int a$b = 1; void set(void) { a$b = 2; }
+                 int ask(void) { __asm__ volatile("addl $5, a$b(%%rip)" ::: "memory"); return a$b; }' > dollar.c
+           echo 'void define(void) { __asm__(".macro five; mov $5, %eax; .endm"); }
+                 int ask(void) { int it; __asm__("five" : "=a"(it)); return it; }' > macro.c
+           try() { $CC -O2 -DFIRST=ask main.c sum.c weight.c $1 -o job; tune ./job; ./job; }
+           try dollar.c; scope='--scope all'; try macro.c"#,
+    );
+}
+
+/// The function calls through a pointer, so it may recurse, and would get a plain copy.
+#[test]
+fn assembly_that_defines_a_common_symbol_in_a_tuned_function() {
+    same_as_stock(
+        r#"echo 'void *malloc(unsigned long); static void nothing(void) {} void (*volatile hook)(void) = nothing; long *table;
+                 __attribute__((noinline)) long work(long picks) {
+                   long sum; __asm__ volatile(".local thing; .comm thing, 8; mov $5, %%eax" : "=a"(sum)); hook();
+                   for (long i = 0; i < picks; i++) sum += table[(i * 0x9e3779b97f4a7c15 >> 20) % 2000000];
+                   return sum; }
+                 int ask(void) { table = malloc(16000000); for (long i = 0; i < 2000000; i++) table[i] = i; return work(1000000); }' > ask.c
+           $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c -o job; tune ./job; ./job"#,
+    );
+}
+
+#[test]
+fn a_tuning_that_is_terminated_leaves_nothing_beside_the_program() {
+    same_as_stock(
+        r#"echo '#include <signal.h>
+                 #include <unistd.h>
+                 int ask(void) { creat("has-run", 0600); kill(getppid(), SIGTERM); return sleep(600); }' > ask.c
+           $CC -O2 -include fcntl.h -DFIRST=ask main.c sum.c weight.c ask.c -o job
+           tune ./job && touch has-run; ls -A | grep -e farside -e has-run"#,
+    );
+}
+
 #[test]
 fn a_library_that_is_built_again_after_its_tuning_was_killed() {
     same_as_stock(
