@@ -77,6 +77,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Rust's allocator was trusted although `malloc` was not](bugs/rusts-allocator-hides-another-malloc.md)
 - [A library that gained its own `operator new` and a copy of libstdc++ was trusted](bugs/library-that-gains-a-new-and-libstdcxx-is-trusted.md)
 - [`.ctors` in a member of a thin archive did not run](bugs/thin-archives-ctors-do-not-run.md)
+- [With `-mcmodel=large`, no exception was caught](bugs/large-code-model-catches-no-exception.md)
 - [A library that gained an `operator new` after the tuning was trusted](bugs/library-that-gains-a-new-after-tuning-is-trusted.md)
 - [A library that gained only `operator new[]` was trusted](bugs/library-that-gains-an-array-new-is-trusted.md)
 - [A suspended job that was killed kept its far memory](bugs/killed-job-with-a-stopped-agent-keeps-its-memory.md)

@@ -332,6 +332,22 @@ fn a_tuning_that_is_terminated_leaves_nothing_beside_the_program() {
 }
 
 #[test]
+fn an_exception_is_caught_in_the_large_code_model() {
+    same_as_stock(
+        r#"CXX=${CXX% -fuse-ld=lld}
+           echo 'int main() { try { throw 7; } catch (int it) { __builtin_printf("%d", it); } }' > catches.cpp
+           $CXX -O2 -mcmodel=large catches.cpp -o job; ./job
+           $CC -O2 -mcmodel=large -c sum.c weight.c; $CXX -O2 catches.cpp sum.o weight.o -o job; ./job
+           $CC -O2 -mcmodel=large main.c sum.o weight.o -o job; tune ./job; ./job"#,
+    );
+}
+
+#[test]
+fn an_untuned_recursion_of_lambdas_fits_its_stack() {
+    same_as_stock("$CXX -O2 lambdas.cpp -o job; ulimit -Ss 8192; ./job 100000");
+}
+
+#[test]
 fn a_library_that_is_built_again_after_its_tuning_was_killed() {
     same_as_stock(
         "library() { echo \"int rate(void) { return $1; }\" > rate.c; $CC -O2 -fPIC -shared rate.c -o librate.so; }

@@ -71,6 +71,7 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
     let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
     if taken.iter().copied().any(is_odd)
         || has_rival_namesakes(&taken)
+        || unwinds_large_code(&taken)
         || members(&theirs.trace) != members(&ours.trace)
     {
         return None;
@@ -159,10 +160,20 @@ fn has_rival_namesakes(members: &[&Part]) -> bool {
 
 /// GNU ld moves these to `.init_array` and `.fini_array`. lld leaves them where nothing runs them.
 fn has_old_constructors(part: &Part) -> bool {
+    has_section(part, ".ctors") || has_section(part, ".dtors")
+}
+
+/// With `-mcmodel=large`, lld puts code on both sides of `.eh_frame_hdr` and sorts that table wrongly, so nothing is ever caught.
+fn unwinds_large_code(parts: &[&Part]) -> bool {
+    [".ltext", ".gcc_except_table"].iter().all(|prefix| parts.iter().any(|part| has_section(part, prefix)))
+}
+
+/// Whether an object has contents in a section whose name starts with `prefix`.
+fn has_section(part: &Part, prefix: &str) -> bool {
     let Part::Object { contents, .. } = part else { return false };
-    let is_old = |name: &str| name.starts_with(".ctors") || name.starts_with(".dtors");
+    let is_meant = |name: &str| name.starts_with(prefix);
     ElfFile64::<LittleEndian>::parse(&contents[..])
-        .is_ok_and(|file| file.sections().any(|section| section.size() > 0 && section.name().is_ok_and(is_old)))
+        .is_ok_and(|file| file.sections().any(|section| section.size() > 0 && section.name().is_ok_and(is_meant)))
 }
 
 /// The members of the user's archives in a linker's trace, which has `(ARCHIVE)MEMBER` or `ARCHIVE(MEMBER)`. Those of a thin

@@ -63,9 +63,13 @@ impl Cycles {
         Self(groups.into_iter().filter(|group| group.len() > 1).flatten().map(str::to_owned).collect())
     }
 
-    /// Whether any of a module's functions is in a cycle. The C++ library's own, as in its sorts and trees, are never deep.
+    /// Whether any of a module's functions is in a cycle. The C++ library's own, as in its sorts and trees, are never deep;
+    /// but the handler of a `std::function` has the user's code in it.
     pub fn pass_through(&self, module: &Module) -> bool {
-        let is_library = |name: &str| ["_ZSt", "_ZNSt", "_ZNKSt"].iter().any(|prefix| name.starts_with(prefix));
+        let is_library = |name: &str| {
+            ["_ZSt", "_ZNSt", "_ZNKSt"].iter().any(|prefix| name.starts_with(prefix))
+                && !name.starts_with("_ZNSt17_Function_handler")
+        };
         recursive(module.unit()).into_iter().any(|(function, is_in_cycle)| {
             (is_in_cycle || self.0.contains(&function.name())) && !is_library(&function.name())
         })

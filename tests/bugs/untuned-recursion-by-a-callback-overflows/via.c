@@ -1,0 +1,1 @@
+long via(long (*p)(long), long d) { return p(d) + 1; }
