@@ -86,35 +86,36 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`--as-needed` dropped libraries that the stock link keeps](bugs/as-needed-drops-a-library-that-stock-keeps.md)
 - [`LD_RUN_PATH` was ignored](bugs/ld-run-path-is-ignored.md)
 - [A program with a library from /usr/local/lib could not be tuned](bugs/library-in-usr-local-forbids-tuning.md)
-- [`--wrap` also caught the calls inside the file that defines the function](bugs/wrap-catches-calls-inside-the-defining-file.md)
+- [`--wrap` also caught the calls inside the file that defines the function](bugs/wrap-catches-calls-inside-the-defining-file.md) \*
 - [Variables that only a linker script gathers vanished](bugs/script-kept-table-is-dropped.md)
 - [A program whose assembly names one of its globals could not be tuned](bugs/tune-fails-on-global-named-in-assembly.md)
 - [`-Wa,--defsym` and `-femulated-tls` were lost at the second link](bugs/assembler-flags-are-lost-at-the-second-link.md)
 - [Assembly that names a global computed wrongly](bugs/assembly-that-names-a-global-computes-wrongly.md)
 - [An initialiser that a variable puts into `.init_array` never ran](bugs/init-array-entry-is-dropped.md)
 - [Tuning failed on an assembler's macro, and on `__builtin_constant_p`](bugs/tune-fails-on-what-it-inlines-between-files.md)
-- [A version script with overlapping patterns hid a symbol](bugs/version-script-patterns-match-otherwise.md)
+- [A version script with overlapping patterns hid a symbol](bugs/version-script-patterns-match-otherwise.md) \*
 - [`cargo farside` ignored `build.rustc-wrapper`](bugs/cargo-farside-drops-the-configured-wrapper.md)
 - [A drain that was called off waited on, and then said that the lender could be stopped](bugs/drain-and-its-order-part-ways.md)
 - [A lender that only etcd could hear held up the queue for good](bugs/unreachable-lender-blocks-the-queue.md)
-- [Under Slurm a cancelled or crashed job kept its far memory for an hour](bugs/scancel-keeps-far-memory-for-an-hour.md)
-- [A full cluster raised no alert, and `farside doctor` called its memory free](bugs/full-cluster-raises-no-alert.md)
+- [Under Slurm a cancelled or crashed job kept its far memory for an hour](bugs/scancel-keeps-far-memory-for-an-hour.md) \*
+- [A full cluster raised no alert, and `farside doctor` called its memory free](bugs/full-cluster-raises-no-alert.md) \*
 - [The guide's step for a lender broke an installation on the same machine](bugs/guides-lender-step-breaks-make-install.md)
 - [A tuning put an old library in place of a rebuilt one](bugs/tune-puts-back-a-stale-library.md)
 - [A program that reads files beside itself could not be tuned](bugs/tune-fails-on-files-beside-the-program.md)
 - [A program with `-fenable-matrix` did not link](bugs/matrix-types-crash-the-link.md)
 - [After an `exec`, a job got no memory from lenders that had lost their leases](bugs/exec-without-lenders-leases-gets-no-memory.md)
 - [`farside cancel` succeeded for a job that ran on, if its agent was lost in the grace](bugs/cancel-succeeds-if-agent-stops-in-the-grace.md)
-- [Under `-fcommon`, a variable lost the value that a library gives it](bugs/common-symbol-loses-a-librarys-initial-value.md)
+- [Under `-fcommon`, a variable lost the value that a library gives it](bugs/common-symbol-loses-a-librarys-initial-value.md) \*
 - [A loop that lost its buffers took a whole line for each store, for minutes](bugs/starved-loop-crawls-until-its-next-poll.md)
 - [A library that was named by its bare file name failed the link under `--as-needed`](bugs/as-needed-fails-the-link-of-a-bare-library-name.md)
 - [Dead code that the second link kept failed the tuning](bugs/dead-code-that-is-kept-fails-the-tuning.md)
 - [After an upgrade, a killed tuning's stand-in stayed in the library's place](bugs/earlier-releases-stand-in-replaces-the-library.md)
 - [A lender without a lease was forgotten if it was silent during an `exec`](bugs/exec-in-a-blip-forgets-unlisted-lenders.md)
 - [One lender that kept losing its connection to etcd stopped every reservation](bugs/one-flaky-member-stops-the-queue.md)
-- [An untuned recursion overflowed a stack that the stock build fits in](bugs/untuned-recursion-overflows-its-stack.md)
+- [An untuned recursion overflowed a stack that the stock build fits in](bugs/untuned-recursion-overflows-its-stack.md) \*
 - [`-fenable-matrix` still crashed a link with `-flto=thin`](bugs/matrix-types-crash-a-thin-lto-link.md)
 - [Three more kinds of assembly failed the tuning](bugs/assembly-leftovers-fail-the-tuning.md)
+- [An upgrade by package changed nothing](bugs/upgrade-by-package-does-nothing.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -8,4 +8,5 @@
 - **Fix:** before any refusal a job appeals to the others, and waits until those that run have dropped their extra and abandoned copies.
 - **Test:** `extra_copies_make_way_for_another_jobs_allocation` in `crates/store/tests/balancing.rs`; seen to fail without the fix.
 - **Cost:** see [making room](../store-making-room.md).
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: An allocation was granted beside a hot job that held four times its due. The same amount as a `--reserve` waited for as long
+  as it was watched (find: reservation-waits-for-another-jobs-extra-copies).

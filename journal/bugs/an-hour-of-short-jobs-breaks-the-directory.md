@@ -10,4 +10,5 @@
   agent watches only its own cancellation.
 - **Test:** `crates/directory/tests/etcd.rs`, `more_is_read_than_fits_into_one_message`; seen to fail without the fix.
 - **Cost:** one more round trip to list the jobs.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Six jobs that kept calling `exec` left 36,000 notices. `status`, `cancel`, `quota`, a reservation and a lender's restart all
+  worked within a second. It held.

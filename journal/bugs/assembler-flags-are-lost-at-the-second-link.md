@@ -8,4 +8,4 @@
 - **Fix:** such a file gets only machine code.
 - **Test:** `symbols_that_only_a_script_or_assembly_uses` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix. `-femulated-tls` has no test.
 - **Cost:** its loops are not tuned.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: `-femulated-tls` gave the stock output, untuned and tuned, with and without `-flto`. `--defsym` was only read.

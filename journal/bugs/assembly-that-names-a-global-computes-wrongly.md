@@ -8,4 +8,4 @@
 - **Fix:** that of [the tuning that failed](tune-fails-on-global-named-in-assembly.md).
 - **Test:** `variables_that_assembly_changes…` in `tests/e2e/tests/relinking.rs`. Its finder's script was seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A global and a static that assembly adds to gave the stock output, untuned and tuned. No wrong answer was found.

@@ -8,4 +8,5 @@
 - **Fix:** it is 78. A search of the runtime's crates found no other such status.
 - **Test:** `a_job_whose_descriptors_are_closed_unseen_says_so_and_reads_no_zeros` in `tests/e2e/tests/process.rs`; the old code ends that case with 71.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: closing the runtime's descriptors behind its back gave no wrong data, but most runs ended in a panic with status 134, not
+  78.

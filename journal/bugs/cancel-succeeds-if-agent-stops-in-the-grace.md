@@ -8,4 +8,5 @@
 - **Fix:** it is not while the job is connected to a lender, or its agent's port accepts a call. A job that has neither far memory nor an agent still leaves no sign.
 - **Test:** `nor_is_a_job_whose_agent_is_lost_in_the_grace` in `tests/e2e/tests/leases.rs`; seen to fail without the fix.
 - **Cost:** a lender's report also lists the connected jobs.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: With the agent and the gatekeeper stopped in the grace, `cancel` failed and the job lived; with them killed, or in a container, it succeeded
+  and the job was gone. It held.

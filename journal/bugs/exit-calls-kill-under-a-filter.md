@@ -8,4 +8,5 @@
 - **Fix:** `kill` and `rt_sigaction` are [tried](../../crates/runtime/src/sandboxes.rs) with the signal that the runtime uses, under inherited filters too.
 - **Test:** `forks.rs`: `an_exit_sends_no_signal_that_a_filter_forbids`; seen to fail without the fix.
 - **Cost:** under such a filter threads run on while an exit waits.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a threaded exit beside a child, under filters that kill or trap at `kill`, or kill at `rt_sigaction` or `timer_delete`;
+  held.

@@ -10,3 +10,4 @@
 - **Cost:** in those cases threads run on until the process ends. A large stack shows as one only by `/proc` and by a guard that is a mapping of its own.
 - **Attempts to break it:** a tester's notes: checked that the signs of small stacks do not switch halting off for Rust's threads, Python (with ctypes, with ssl), libomp,
   libgomp or three allocators; held. One `mprotect` of a page does, as the page admits. No full stack was tried.
+  A tester's notes: the new look for full stacks switched halting off in none of those programs; no further full stack was tried.

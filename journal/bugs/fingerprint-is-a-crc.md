@@ -12,4 +12,4 @@
   without the fix.
 - **Cost:** a pass over a line took 114 µs with XXH3 and 74 µs with the CRC in [an earlier measure](../cache-clean-lines.md), and
   512 and 239 µs when cold. A clean line needs two. Not measured again.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Only read: the hash covers the whole line under a random seed, and no way to a collision was seen.

@@ -8,4 +8,5 @@
 - **Fix:** without two that answer, only the timeout counts.
 - **Test:** `a_job_that_only_ever_reached_one_lender…` in the store's simulator, on its own clock; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: With two of three lenders paused from the start and a timeout of 3 s, the first sync failed after 3.6 s and an allocation
+  after 6 s; both succeeded once a lender was back. It held.

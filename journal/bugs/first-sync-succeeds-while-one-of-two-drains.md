@@ -8,4 +8,5 @@
 - **Fix:** only those that take copies count.
 - **Test:** `a_first_sync_fails_while_one_of_two_lenders_is_drained` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The first sync failed with EIO while one of two lenders was drained, and sent the pool once the drain was cancelled. It
+  held.

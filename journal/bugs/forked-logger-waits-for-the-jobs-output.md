@@ -8,4 +8,4 @@
 - **Fix:** it [keeps them](../../crates/runtime/src/fork/feint.rs) only if they are still what it was started with.
 - **Test:** `forks.rs`: `a_child_that_is_too_large_to_leave_may_wait_for_the_jobs_end`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a logger too large to leave, behind a pipe or a socket that was descriptor 1 alone or also 0 or 2; held.

@@ -8,4 +8,5 @@
 - **Fix:** a large block comes from the ordinary local heap if no mapping is to be had, and that heap grows only by moving the borders between its mappings.
 - **Test:** `a_job_that_runs_out_of_mappings_goes_on` in `tests/e2e/tests/process.rs`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: threads that first touch and allocate far memory after the mappings are used up still end the job with status 78, for want
+  of a stack. The limits say so, but it is an open bug.

@@ -9,3 +9,4 @@
 - **Test:** `gate.rs`: `after_a_stop_a_handler_does_not_get_the_result_of_the_call_that_it_interrupted`; seen to fail without the fix.
 - **Cost:** a thread in a bare `mremap` [does not stop](../../tests/bugs/README.md), so whoever waits for the stop waits until `SIGCONT`. `a_job_stops_in_the_middle_of_bare_calls` no longer makes that call.
 - **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.
+  A tester's notes: held with one signal for each stop, and with several that were pending together; it is back if one arrives just after a stand-in has begun.

@@ -8,4 +8,5 @@
 - **Fix:** that of [a script's tables](script-kept-table-is-dropped.md).
 - **Test:** `variables_that_assembly_changes…` in `tests/e2e/tests/relinking.rs`. Its finder's script was seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Global, weak and hidden variables in `.init_array.N`, `.preinit_array` and `.fini_array` ran in the stock order under
+  `--gc-sections`, untuned and tuned.

@@ -8,4 +8,5 @@
 - **Fix:** a job names each such lender once, with both versions, whenever it meets one. `status` prints a warning for each.
 - **Test:** `tests/e2e/tests/run.rs`, `a_running_job_and_the_status_name_a_lender_of_another_version`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Beside a lender of the previous version, the job, `status` and `doctor` each named it with both versions, and the job ran on
+  the others. It held.

@@ -11,3 +11,4 @@
 - **Found by:** a tester of the operator's tools.
 - **Attempts to break it:** a tester's notes: Two jobs with reservations on two lenders; one small, two small or one large lender joined, and then crashed. Both got all
   that they had reserved.
+  A tester's notes: A job reserved 300 MiB on two lenders; two small ones joined, each before an `exec`, and it got all of it each time. It held.

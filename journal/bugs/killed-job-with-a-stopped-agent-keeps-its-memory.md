@@ -8,4 +8,5 @@
 - **Fix:** the agent has the kernel send it `SIGCONT` when the job's socket closes. If a forked child still has that socket, this waits for the child.
 - **Test:** `a_suspended_job_that_is_killed…` in `tests/e2e/tests/leases.rs`; seen to fail without the fix.
 - **Cost:** an `exec` also resumes a stopped agent.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: With the job, its agent and its gatekeeper stopped, for 1 s or beyond the lease, SIGTERM or SIGKILL to the job alone freed its memory at once. It
+  held.

@@ -8,4 +8,4 @@
 - **Fix:** it is added as `-rpath` to a line that has none.
 - **Test:** `what_gnu_ld_does_for_the_libraries_of_libraries` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: `$ORIGIN` in the variable held, untuned and tuned, and `-r` and `-static` links still work with it set.

@@ -8,4 +8,5 @@
 - **Fix:** such a survey is made again.
 - **Test:** `a_lender_that_joins_and_drains_during_a_survey…` in the store's simulator; seen to fail without the fix.
 - **Cost:** a round trip, in that case.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Drains were ordered and taken back without pause while a job filled the cluster again and again, and no job crashed. That
+  does not show that the race was met.

@@ -8,4 +8,5 @@
 - **Fix:** those of `ld --verbose` are added to the line.
 - **Test:** `a_library_in_a_folder_that_only_gnu_ld_knows` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** one more short process for each link.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A program with a static archive there now links by lld and tunes. The archive's own loop was not profiled, and is left to
+  page faults.

@@ -8,4 +8,4 @@
 - **Fix:** it looks for each form of `new` that tuning trusts, and for the usual forms of `delete`.
 - **Test:** `so_does_one_that_comes_only_after_the_tuning` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** as there.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Libraries that gained only the aligned or only the nothrow `new[]` after the tuning gave the right sum in far memory.

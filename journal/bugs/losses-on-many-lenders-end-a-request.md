@@ -8,4 +8,5 @@
 - **Fix:** one lender must account for at least four of them. That is always so for a slab with two copies.
 - **Test:** `losses_are_hopeless_on_two_lenders…` in the store's dispatcher, which cannot be built without the fix. The soak now runs the congested case too.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Two tuned jobs wrote and synced for a minute, twice, while the connections of 14 slow lenders were reset at random, ten
+  times a second. No request or sync failed; whether a slab had extra copies was not checked.

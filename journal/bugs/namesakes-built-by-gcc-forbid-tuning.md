@@ -8,4 +8,5 @@
 - **Fix:** only plain global ones do.
 - **Test:** `members_of_one_name_and_old_constructors…` in `tests/e2e/tests/relinking.rs`. The tester's script failed before the fix, and passes.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: GCC's members of one name with inline and thread-local variables, templates' statics and common symbols linked, tuned and
+  printed the stock output.

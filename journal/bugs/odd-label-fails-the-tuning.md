@@ -8,4 +8,5 @@
 - **Fix:** every colon counts as a label, unless it is sure to be none.
 - **Test:** `a_function_knows_its_caller_and_defines_its_names_once` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** assembly with a colon in a comment is not copied either.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Assignments, `.set`, `.comm`, `.weakref`, labels made by `.irp` or `%=`, and a colon in a comment held. Broken: `.local`
+  with `.comm` still fails the tuning ([assembly-leftovers-fail-the-tuning](assembly-leftovers-fail-the-tuning.md)).

@@ -14,4 +14,4 @@
 - **Test:** `only_a_function_whose_rewrite_panics_is_left_out` and `so_is_one_that_the_last_changes_spoil` in
   `crates/pass/src/rewrite/net.rs`. Tests unwind, so the built tools were tried by hand with a planted panic.
 - **Cost:** a thread for each rewritten function. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Only read, as no input made the unchanged tools panic in about 200 tunings.

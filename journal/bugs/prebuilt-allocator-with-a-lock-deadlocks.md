@@ -8,4 +8,5 @@
 - **Fix:** the same.
 - **Test:** `an_operator_new_without_bitcode_sees_the_loops_stores` in `tests/e2e/tests/sameness.rs` holds the rule. The tester's case passed when run again.
 - **Cost:** as there.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: an `operator new` with a mutex that opens its arena by `mprotect`, built by gcc as a shared library and as an archive, under
+  a tuned loop on three threads; six runs gave the stock sum.

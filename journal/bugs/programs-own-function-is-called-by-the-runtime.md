@@ -9,4 +9,5 @@
 - **Test:** `functions_with_the_c_librarys_names…` in `stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a preloaded library that wraps `socket`, say, no longer sees the runtime's calls.
 - **What is left:** a clock that is frozen for `farside run` itself also reaches the job's agent. That was not tried.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Python with numpy and multiprocessing (also under fakeroot and three allocators), Java, Node, Perl, bash, sort and gdb gave
+  the stock results as jobs; held.

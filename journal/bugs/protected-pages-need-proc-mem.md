@@ -9,4 +9,4 @@
   local and dirty has zeros for such pages, as that of a ceded line had already.
 - **Test:** `protected_pages_are_evicted_without_the_help_of_proc` in `tests/e2e/tests/mappings.rs`; seen to fail without the fix. Not run on such a kernel.
 - **Cost:** three system calls for each such page, on those kernels only; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 33,000 random writes, protections, discards and forks on four threads, with `/dev/null` over `/proc/self/mem`; held.

@@ -13,3 +13,5 @@
   Files without any are now inlined between each other even beside `fesetround`.
 - **Attempts to break it:** a tester broke it twice, through the list of the toolchain's files, which are not searched. It matched `libompl.so` by the start of its name, and
   spared `crtfastmath.o`, which flushes small numbers to zero. It now has whole names, and no start files: `and_if_it_is_set_by_a_start_file…`, seen to fail without that.
+  A tester's notes: `fesetround` in a prebuilt library or through a pointer held. Broken: a file whose name starts like one of the toolchain's was not searched, which was
+  new (file-named-like-the-toolchains-loses-its-rounding-mode), and neither was the start file that sets flush-to-zero (flush-to-zero-by-the-link-is-lost).

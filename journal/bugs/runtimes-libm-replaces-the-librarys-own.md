@@ -8,4 +8,5 @@
 - **Fix:** it has [private copies](../../crates/runtime/src/own_copies.rs) of the four functions that it uses, from the `libm` crate. It never unwinds, so its copies of the unwinder's functions do nothing.
 - **Test:** `functions_with_the_c_librarys_names…` and `the_runtime_loads_no_library…` in `stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a panic in the runtime prints no backtrace; its core dump still has one.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: numpy gave the stock bits. Without `libgcc_s`, both kinds of cancellation (in a forked child too), `pthread_exit`,
+  `backtrace` in a handler, and a C++ plug-in of a C program that throws out of a fault handler behaved as stock; held.

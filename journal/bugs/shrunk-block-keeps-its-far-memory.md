@@ -10,4 +10,5 @@
 - **Cost:** that copy, and room for it meanwhile. However a block shrinks, its copies add up to less than its first size.
 - **What is left:** a mapping cannot move, and nor can the small blocks that remain. Their lines would have to get new places on the lenders, which the
   snapshots of forked children refer to. That was not tried, for lack of time. `freed-memory-keeps-its-slabs` in `tests/bugs` shows both.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 687 random shrinks on three threads, of aligned and partly locked blocks, beside forks and on full lenders, kept every
+  checked word and never failed; a block that grows and shrinks by turns is not copied. Held.

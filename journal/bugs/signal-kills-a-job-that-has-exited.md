@@ -11,3 +11,5 @@
 - **Attempts to break it:** a tester's notes: a child's SIGUSR1, alarms with handlers and sigwait, ITIMER_PROF, one-shot handlers, and POSIX timers (by thread and by
   SIGRTMAX) during the wait for a child held. The job was killed by its own timer if that sent SIGTERM, which has since been mended, and still is if threads are not halted (a guard page) and a handler
   raises the signal again.
+  A tester's notes: deleting the timers broke threads that still ran: their `timer_settime` failed, and a job that had returned 0 aborted, beside a child or with lenders
+  paused. A timer that starts threads, and a filter that kills at `timer_delete`, held.

@@ -9,3 +9,5 @@
 - **Attempts to break it:** a tester sent signals microseconds apart. One that interrupts the stand-in before its claim has its handler run first, which then got the other mapping's bytes, within seconds.
   A fix must keep other signals out from the stand-in's first instruction, as a full mask in the kernel's action would.
 - **Test:** `sigstop-waits-for-a-bare-mremap` in `tests/bugs`.
+- **Attempts to break it:** A tester's notes: about 16,000 stops of one to three threads in bare calls, with up to five signals and handlers that make the same calls, all
+  stopped in time. But the window that the page admits gives wrong data within seconds if signals follow SIGCONT microseconds apart.

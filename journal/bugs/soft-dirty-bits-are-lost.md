@@ -8,4 +8,5 @@
 - **Fix:** each eviction [looks](../../crates/runtime/src/soft_dirty.rs) whether the process's bits have been cleared, which is how tracking begins. If so it ends the job, with advice.
 - **Test:** `soft-dirty-bits-end-the-job` in `tests/bugs`, which no kernel at hand can run. **The refusal has never been run.** Without such bits the code does nothing.
 - **Cost:** one read of `/proc/self/pagemap` for each eviction, on kernels with those bits; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: only read, as the kernel at hand has no such bits. A tool that clears them from outside, as for a checkpoint, would end the
+  job too.

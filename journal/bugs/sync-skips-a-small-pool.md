@@ -21,3 +21,4 @@
   [freed-pool-keeps-its-far-memory](freed-pool-keeps-its-far-memory.md)). Forks and syncs while four threads grew the pool held.
   A tester's notes: as a second reader, ran the old and the new form of `reading_later` with both lenders paused, and with one killed and one paused. Both took their
   input, blocked in the read of the data, and ended alike; the new form is as strict.
+  A tester's notes: In a full cluster eight first syncs in a row failed with ENOMEM, and one succeeded and sent its pool once there was room. It held.

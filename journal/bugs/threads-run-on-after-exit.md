@@ -16,3 +16,5 @@
   exited.
   A tester's notes: without a child, 48 exits beside 48 threads that read, wrote or made system calls on far memory, and 13 exits with a lender paused, gave no wrong
   value or status. But with a lender paused, threads run on for some tenths of a second, which has since been mended.
+  A tester's notes: a watchdog's exit beside a child still halted Rust's and Python's threads (with numpy, ssl and ctypes), and those under jemalloc and tcmalloc; under
+  mimalloc they run on, as before.

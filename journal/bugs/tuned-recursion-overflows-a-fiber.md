@@ -25,3 +25,5 @@
   jumps that pass a record by value leave frames and overflow ([jumps-with-a-record-overflow-the-stack](jumps-with-a-record-overflow-the-stack.md)); a plain copy repeats
   assembly, and the chooser hides the return address ([plain-copy-repeats-assembly-and-hides-the-caller](plain-copy-repeats-assembly-and-hides-the-caller.md)); a stack
   limit that the program raises itself is not enlarged ([raised-stack-limit-overflows-when-tuned](raised-stack-limit-overflows-when-tuned.md)).
+  A tester's notes: Broken: two functions that call each other and read globals get frames of 48 and 112 bytes in place of 32 and 16. They overflow a fiber when tuned,
+  and even the main stack when untuned ([untuned-recursion-overflows-its-stack](untuned-recursion-overflows-its-stack.md)).

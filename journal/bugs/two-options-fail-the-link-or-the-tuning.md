@@ -8,4 +8,4 @@
 - **Fix:** without `-flto` the first is cancelled. The second counts as `-masm=intel`.
 - **Test:** `options_for_split_units…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Only read; nothing was found.

@@ -9,4 +9,4 @@
   when that process ends, and those of jobs that have ended whenever another joins, so they are bounded by the processes that live.
 - **Test:** `gate.rs`: `no_crowd_of_descendants_uses_up_the_gatekeepers_descriptors`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 200 children of `nobody` with a child each, under a limit of 512 open files, and then another fork of the job; held.

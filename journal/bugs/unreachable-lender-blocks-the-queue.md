@@ -8,4 +8,5 @@
 - **Fix:** a member that has not answered is left out of both, until it answers.
 - **Test:** `a_reservation_that_needs_a_lender_which_only_etcd_hears…` in `tests/e2e/tests/scheduling.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: With one lender unreachable from the jobs only, a small reservation passed a large one after 20 s, and the large one started
+  once the lender was back. It held.

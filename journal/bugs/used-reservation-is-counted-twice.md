@@ -9,4 +9,5 @@
 - **Fix:** each lender tells the job what is left of its share, and a new copy goes to one whose share has room for it, if there is one. So a job with a reservation hears from all lenders before it places its first slab.
 - **Test:** `a_job_that_uses_its_reservation…` in the store's simulator; seen to fail without the fix.
 - **Cost:** an object of a job with `--reserve` moves on to other lenders as its shares fill, so its stripe may be wider. Its first allocation takes a round trip more, or 0.4 s if a lender is silent. Not timed.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: In 15 runs on 4 to 20 lenders, beside a greedy job and with a lender paused, unreachable or drained, or all lenders apart,
+  the reservation was always granted and survived a crash. How much the greedy job should have got was not checked.

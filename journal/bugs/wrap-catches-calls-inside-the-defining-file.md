@@ -8,4 +8,4 @@
 - **Fix:** GNU ld links if an object refers to a wrapped symbol of its own. Trial links also no longer write the user's map or other reports.
 - **Test:** `a_file_that_calls_its_own_wrapped_function…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a program is tuned only with `-fuse-ld=lld`.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: An ordinary `--wrap` between files, with `-g`, is still linked by lld and tunes.
