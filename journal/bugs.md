@@ -1,7 +1,7 @@
 # Bugs
 
 A test from outside reproduced 97 bugs at 7f4d0a7. Each has a page in [bugs/](bugs): how it showed, its cause, its fix, its test, its cost, and who has tried to break it.
-A star marks one that is mended only in part. See also [what is open](../tests/bugs/README.md), [what the fixes cost](cost-of-the-fixes.md),
+A star marks one that is mended only in part. See also [what is open](../tests/bugs/README.md), [what the fixes cost](cost-of-the-fixes.md), [the long checks](long-checks.md),
 [the tests that were changed](changed-tests.md) or [eased](eased-tests.md), and [earlier bugs](bugs-before-7f4d0a7.md).
 
 The work that followed 7f4d0a7 and failed its checks is in the history as f562073, without effect. Pages name it where they took a fix from it.

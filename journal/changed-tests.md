@@ -55,9 +55,10 @@
 | `failed_sync.rs` is two tests again (331b321) | As strict as before 714e06e |
 | The simulator's soak leaves out seed 23636 of one story (ac592af) | **Weaker** by that seed, which is back since [that was mended](bugs/drain-stands-still-at-its-last-slab.md) |
 | `reading_later` in `footprint.c` allocates its input's buffer before the lenders are paused (08250af) | As strict for what its two tests claim. Both forms were run under their faults |
-| `forty_jobs…` in `fleet.rs` lets a job whose allocation was refused fail its sync with `ENOMEM` (5b5cd0c) | **Weaker.** The old form asserted a sync that had saved nothing, and [that was the bug](bugs/sync-skips-a-small-pool.md). Every job that was granted memory must still sync. The first sync in `footprint.rs` is back in its first form |
-| The checker's `sync-when-no-repair-can-end` and `rejected-lender-has-the-last-copy`, and the simulator's `are_pulls_failing`, also stop copies that the job carries (20b755d) | As strict: their premises need that, and the assertions are the same. The checker now knows one byte of the wire's format |
+| `forty_jobs…` in `fleet.rs` lets a job whose allocation was refused fail its sync with `ENOMEM` (5b5cd0c) | The old form was wrong: it asserted a sync that had saved nothing, and [that was the bug](bugs/sync-skips-a-small-pool.md). Its first replacement was **weaker**. As its reader asked, a refusal now needs a full cluster, each sync must show on the lenders, and every job must sync in the end. The first sync in `footprint.rs` is back in its first form |
+| The checker's `sync-when-no-repair-can-end` and `rejected-lender-has-the-last-copy`, and the simulator's `are_pulls_failing`, also stop copies that the job carries (20b755d) | As strict: their premises need that, and the assertions are the same. The checker now knows one byte of the wire's format, against its own rule, and so the first fails falsely under TLS |
 | `a_lender_that_keeps_restarting…` became a unit test of the pool | The same assertion, **a little narrower**: it no longer passes through `set_members`. The old form had a race |
 | The simulator's soak has seed 23636 again, and 42261 and 43123 must pass (0513a9c) | Stricter |
 | The tests of exits divert glibc's own functions; those of direct I/O without `mbind` also switch huge pages off (e6bf39f, dbd907a) | As strict: the old ways no longer reach the runtime, or the refusal |
 | The tests of the pass, the link and the cluster's tools, from 7b92213 to b90d6f5 | Only additions, and expected failures that became ordinary tests |
+| The hot lender's readers make all but two lenders look full, where they had unlisted them | The load had lost its premise, as jobs now use unlisted lenders: the hot slabs lay anywhere, and the run took 1.6x. Its marks and sizes are the same, and its figures are again those of 7f4d0a7. No second reader yet |

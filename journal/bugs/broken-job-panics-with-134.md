@@ -8,4 +8,4 @@
 - **Fix:** it says that it cannot, and ends the job with 78.
 - **Test:** `an_allocation_that_cannot_wake_the_store_ends_the_job_with_a_message` in `tests/e2e/tests/process.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Read, and the finder's script passes.

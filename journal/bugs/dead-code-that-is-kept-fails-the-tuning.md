@@ -8,4 +8,5 @@
 - **Fix:** only what the first link kept is kept.
 - **Test:** `dead_code_that_is_named_like_an_instruction…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** one more link for such a program.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's script passes. A Rust program whose C part has a placed variable and one that assembly names tuned under
+  `--gc-sections`, and printed the same.

@@ -8,4 +8,4 @@
 - **Fix:** a stand-in is known by needing the runtime and having no bundle. A tuning passes `SIGTERM` and `SIGHUP` on to its command, and tidies up.
 - **Test:** the finder's script, which needs an earlier release. `a_library_that_is_built_again…` holds the rest.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's script passes. Nothing new was tried.

@@ -10,3 +10,4 @@
 - **Cost:** a round trip, in that case.
 - **Attempts to break it:** a tester's notes: Drains were ordered and taken back without pause while a job filled the cluster again and again, and no job crashed. That
   does not show that the race was met.
+  A tester's notes: Read, and reserving jobs ran right while a lender drained. The race itself was not provoked on a real cluster.

@@ -8,4 +8,4 @@
 - **Fix:** the runtime notes the lowest such limit that the program sets.
 - **Test:** `threads_fit_a_limit_that_is_lowered_in_a_sandbox` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** after a filter, a limit that is raised again, or is set for a child, still keeps stacks smaller. One that another process or a bare instruction sets is not seen.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Read, and the finder's script passes.

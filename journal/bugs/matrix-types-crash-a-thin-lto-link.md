@@ -8,4 +8,4 @@
 - **Fix:** matrices are lowered before machine code is made.
 - **Test:** `a_program_with_matrices…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's script passes. Nothing new was tried.

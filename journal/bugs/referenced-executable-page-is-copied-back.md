@@ -8,4 +8,4 @@
 - **Fix:** the frame [has the line's protection](../../crates/cache/src/lines/effects.rs) for the way back too.
 - **Test:** `direct_io_elsewhere` in `references.rs`; seen to fail without the fix.
 - **Cost:** two calls of `mprotect` for such a line.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Read, and the finder's script passes.

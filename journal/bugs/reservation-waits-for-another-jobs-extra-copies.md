@@ -1,6 +1,6 @@
 # A reservation waited for another job's extra copies
 
-**Status:** mended.
+**Status:** mended in part: in about one run of ten it still waits.
 
 - **Found by:** a tester of the store.
 - **How it showed:** `--reserve` held up the queue for as long as another job stayed hot. Without it, the memory was granted.
@@ -8,4 +8,6 @@
 - **Fix:** so does the next job in the queue, when it finds no room.
 - **Test:** `extra_copies_make_way_for_a_reservation` in `crates/cli/src/run/admission/mod.rs`; seen to fail without the fix.
 - **Cost:** while a job waits for room, the others lose their extra copies every 30 s, and make them again.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A waiting job did no harm to a running one's data while a lender was paused or restarted, or the waiter killed, and then
+  started. Partly broken: in 2 of 22 runs of the finder's script the reservation still waited, in the traced one although the extra copies had gone
+  (reservation-still-waits-after-extra-copies-have-gone).

@@ -15,3 +15,4 @@
   spared `crtfastmath.o`, which flushes small numbers to zero. It now has whole names, and no start files: `and_if_it_is_set_by_a_start_file…`, seen to fail without that.
   A tester's notes: `fesetround` in a prebuilt library or through a pointer held. Broken: a file whose name starts like one of the toolchain's was not searched, which was
   new (file-named-like-the-toolchains-loses-its-rounding-mode), and neither was the start file that sets flush-to-zero (flush-to-zero-by-the-link-is-lost).
+  A tester's notes: The finder's scripts for the start file that sets flush-to-zero, and for a file named like the toolchain's, now pass. Nothing new was tried.

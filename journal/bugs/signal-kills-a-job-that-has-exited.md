@@ -13,3 +13,4 @@
   raises the signal again.
   A tester's notes: deleting the timers broke threads that still ran: their `timer_settime` failed, and a job that had returned 0 aborted, beside a child or with lenders
   paused. A timer that starts threads, and a filter that kills at `timer_delete`, held.
+  A tester's notes: The disarming of timers was read, and the script whose threads keep using their timers passes.

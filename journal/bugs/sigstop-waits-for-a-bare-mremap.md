@@ -11,3 +11,4 @@
 - **Test:** `sigstop-waits-for-a-bare-mremap` in `tests/bugs`.
 - **Attempts to break it:** A tester's notes: about 16,000 stops of one to three threads in bare calls, with up to five signals and handlers that make the same calls, all
   stopped in time. But the window that the page admits gives wrong data within seconds if signals follow SIGCONT microseconds apart.
+  A tester's notes: The undoing was read, and the script with two signals at once now passes.

@@ -8,4 +8,5 @@
 - **Fix:** a tile whose jumps have taken a quarter of a second since the last poll leaves the rest to page faults, until the next.
 - **Test:** `crates/sections/tests/crawling.rs`; seen to fail without the fix. The two clusters depend on timing, and were not reproduced.
 - **Cost:** none measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A tuned program whose tiles turn from sweeping to jumping, with strides and three threads, gave the stock sum at a 300 µs
+  round trip, with and without the governor.

@@ -9,3 +9,7 @@
 - **Test:** `an_untuned_recursion_over_global_variables…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a file's sweeps have no hints until it is tuned. Not measured.
 - **Attempts to break it:** a tester found two more forms. Lambdas in `std::function` are mended: `an_untuned_recursion_of_lambdas…`. A callback is not, as nearly every file with one would lose its hints: `tests/bugs/untuned-recursion-by-a-callback-overflows`.
+  A tester's notes: A C++ program that mixes recompiled and kept files (inline variables, templates, thread-locals, exceptions, constructors, an archive) gave the stock
+  output under 22 sets of flags, and Lua, zstd and a Rust program with a C part ran right. Ten direct recursions between two files kept their frames. Broken: recursive
+  lambdas in `std::function`, and cycles through another file's callback, still grew, as did some under a full `-flto`. After the second fix, ten generated recursions of
+  lambdas kept their frames; the callback and `-flto` remain open.

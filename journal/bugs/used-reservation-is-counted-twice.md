@@ -11,3 +11,5 @@
 - **Cost:** an object of a job with `--reserve` moves on to other lenders as its shares fill, so its stripe may be wider. Its first allocation takes a round trip more, or 0.4 s if a lender is silent. Not timed.
 - **Attempts to break it:** a tester's notes: In 15 runs on 4 to 20 lenders, beside a greedy job and with a lender paused, unreachable or drained, or all lenders apart,
   the reservation was always granted and survived a crash. How much the greedy job should have got was not checked.
+  A tester's notes: A job that fills 150 of 160 reserved MiB on six lenders ended right in 16 runs, 15 of them with a lender paused, killed, restarted, drained, or newly
+  joined and silent: before its start, before its first allocation or before an `exec`.

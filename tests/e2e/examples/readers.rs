@@ -165,7 +165,10 @@ fn main() {
         if load.hot_share == 0.0 {
             store.release(table.hot.take().as_slice());
         } else if table.hot.is_none() {
-            let slab = reserve(&members[..2], 1)[0];
+            // A job also uses lenders that are no longer listed. So all but two are made to look nearly full.
+            let mut listed = members.clone();
+            listed[2..].iter_mut().for_each(|member| member.capacity_bytes *= 16);
+            let slab = reserve(&listed, 1)[0];
             store.set_members(members.clone());
             table.fill(&mut readers[0].channel, slab);
             table.hot = Some(slab);

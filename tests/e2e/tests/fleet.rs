@@ -19,16 +19,28 @@ fn forty_jobs_that_allocate_at_once_in_a_nearly_full_cluster_are_each_granted_or
     assert!(answers.iter().any(|answer| answer == "refused"), "{answers:?}");
 
     // Forty-one local pools and the first job's heap are more than the lenders hold. So a job with no far memory may find no room to sync.
-    for (job, granted) in jobs.iter_mut().zip(&answers) {
+    let (mut saved, mut unsaved) = (Vec::new(), Vec::new());
+    for (mut job, granted) in jobs.into_iter().zip(&answers) {
         let synced = job.ask("write");
-        assert!(synced == "ok" || (synced == "refused" && granted == "refused"), "{synced} after {granted}");
+        if synced == "ok" {
+            saved.push(job);
+        } else {
+            assert!(synced == "refused" && granted == "refused", "{synced} after {granted}");
+            assert!(cluster.status().used_bytes() >= 600 * MIB, "a sync was refused although there is room");
+            unsaved.push(job);
+        }
     }
     let status = cluster.status();
-    assert!(status.used_bytes() >= 2 * (240 + 16 * granted) * MIB, "all that was granted has two copies");
+    let pools = 1 + saved.len() as u64;
+    assert!(
+        status.used_bytes() >= 2 * (240 + 16 * granted + 2 * pools) * MIB,
+        "all that was granted or synced has two copies"
+    );
     assert!(status.lenders.iter().all(|lender| lender.used_bytes + lender.slack_bytes <= lender.capacity_bytes));
     assert!(status.no_standby_bytes == 0 && status.used_bytes() <= 5 * 128 * MIB, "any five could hold it all");
     first.run(&["check"]);
-    for mut job in jobs {
+    for mut job in saved.into_iter().chain(unsaved) {
+        wait_until("room for its pool", || job.ask("write") == "ok");
         job.run(&["check"]);
         job.finish().success();
     }

@@ -1,0 +1,19 @@
+# The long checks after 7f4d0a7
+
+All ran on one machine of 32 cores. Unless it says otherwise, that had three to five times more work than cores. **No answer was wrong, and no data was lost.**
+
+| Check | Commit | Result |
+|---|---|---|
+| The long checker, seeds 2 and 3 | 7b92213 | Passed |
+| Seed 1 | 7b92213 | **Failed:** two clusters took over two minutes for a round of `deal`. [That cause](bugs/starved-loop-crawls-until-its-next-poll.md) is mended; the seed has not been run since |
+| Seed 9 | 7b92213 | **Failed:** so did one under a random plan, mostly in page faults, of which it had made 150,000. Open |
+| The tours, and the short checker under TLS | 39e8d65 | Passed |
+| 500 generated programs of the family `shapes`, from 710000 | 7b92213 | All agree |
+| 253 of the family `loops`, from 700000, at a low priority | 7b92213 | **One failed:** 700080 thrashed past its time limit under a random plan. It ends at 39e8d65, at the usual priority |
+| The fuzz targets, long, seed 3 | b90d6f5 | Passed |
+| numpy's tests | b90d6f5 | 47,179 passed, as they do locally |
+| The simulator | to 1c7d4d9 | 100,000 seeds of two stories, and 7,500 to 27,500 of the other eight, over several builds. One seed failed, and was mended |
+| The storm | 39e8d65 | Met its marks on a quiet machine: a pause of 36 ms, and 82% in its worst second. Beside other work it had missed them: 134 ms and 55% |
+| The flood, with credits, beside a little other work | 39e8d65 | All three loads met their marks |
+| The hot lender's `one-minute`, beside other work | 39e8d65 | **Missed:** 1.13x against 1.1x, as at 7f4d0a7, with links 88% full. Its load [had to be mended](changed-tests.md) first |
+| `mixed` | 39e8d65 | 40 of 40 jobs right. **Missed:** 1.5% of the prefetched bytes were unused, against 1%, and 4% of the joins' |
