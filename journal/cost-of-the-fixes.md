@@ -1,20 +1,20 @@
 # What the fixes cost the core jobs
 
-**`rollup` and `pagerank` take about as long as before. `join` takes a tenth longer, and now and then much more.**
+**`rollup` and `pagerank` take about as long as before. `join` is unsteady, and has been slower in each of three series: by 10% to 27% at the median.**
 
-This compares 7f4d0a7, before the round's fixes, with 2b62b83. Later commits were not measured in this way; [ordering the drains](bugs/racy-stores-leave-two-different-copies.md) has figures of its own.
-Medians of three runs, with the best and the worst:
+This compares 7f4d0a7, before the round's fixes, with ac1394b. Medians of three runs, with the best and the worst:
 
-| Job | All-local | Far, 7f4d0a7 | Far, 2b62b83 | Change of the median | Slowdown |
+| Job | All-local | Far, 7f4d0a7 | Far, ac1394b | Change of the median | Slowdown |
 |---|---|---|---|---|---|
-| `join` | 8.6-10.7 s | 17.4 s (17.0-18.4) | 19.1 s (19.1-24.5) | +10% | 1.95x → 2.01x |
-| `rollup` | 5.5-6.5 s | 10.7 s (10.3-10.8) | 11.1 s (10.6-11.2) | +4% | 1.65x → 1.95x |
-| `pagerank` | 9.2-10.7 s | 20.7 s (19.9-20.7) | 20.2 s (19.9-20.9) | -2% | 1.99x → 2.16x |
+| `join` | 8.9-14.2 s | 22.5 s (18.5-28.3) | 25.8 s (19.3-35.4) | +15% | 2.00x → 2.81x |
+| `rollup` | 5.5-7.1 s | 11.1 s (10.6-12.4) | 10.8 s (10.4-12.4) | -3% | 1.89x → 1.76x |
+| `pagerank` | 9.0-12.1 s | 20.5 s (20.2-21.5) | 20.2 s (19.5-23.8) | -1% | 2.01x → 2.01x |
 
-The slowdown is the median of each far run over the all-local run before it. Those vary by more than the far runs do, so believe the seconds. Neither commit meets 1.5x.
-All 18 far runs printed what the all-local runs printed, stayed within the budget, and fetched under 1% of their bytes by faults.
+The slowdown is the median of each far run over the all-local run before it. Those vary too, so believe the seconds. The host was short of processors during
+one run of each commit, which is its worst of `join`. Neither commit meets 1.5x. All 18 far runs printed what the all-local runs printed, stayed within the budget,
+and fetched at most 1% of their bytes by faults.
 
-An earlier series, on bed3315, had `join` 27% slower at the median, all of it in its probe, and the others 1% and 4%.
+Earlier series had `join` 27% slower on bed3315, all of it in its probe, and 10% on 2b62b83; the others were within 4%.
 `join` was [unsteady at 16 threads before](scale-sixteen-threads.md#once-more-on-52bc084). We have not looked for the cause.
 
 ## What was measured

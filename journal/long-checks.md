@@ -13,6 +13,7 @@ All ran on one machine of 32 cores. Unless it says otherwise, that had three to 
 | The fuzz targets, long, seed 3 | b90d6f5 | Passed |
 | numpy's tests | b90d6f5 | 47,179 passed, as they do locally |
 | The simulator | to 1c7d4d9 | 100,000 seeds of two stories, and 7,500 to 27,500 of the other eight, over several builds. One seed failed, and was mended |
+| The planted bugs of the simulator, the cache and the sections | 39e8d65 | 18 of 18 caught. Those of the differential fuzzer and the checker were not run |
 | The storm | 39e8d65 | Met its marks on a quiet machine: a pause of 36 ms, and 82% in its worst second. Beside other work it had missed them: 134 ms and 55% |
 | The flood, with credits, beside a little other work | 39e8d65 | All three loads met their marks |
 | The hot lender's `one-minute`, beside other work | 39e8d65 | **Missed:** 1.13x against 1.1x, as at 7f4d0a7, with links 88% full. Its load [had to be mended](changed-tests.md) first |

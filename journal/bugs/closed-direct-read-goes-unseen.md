@@ -13,7 +13,7 @@
 - **What is left:** a kernel that was built without transparent huge pages, or a job under `PR_SET_THP_DISABLE`, still looks only at descriptors.
   `MADV_FREE` and `MADV_PAGEOUT` need no huge page, and found a reference 200 times of 200. But they destroy the pages that pass, so the bytes must be copied
   first, and a reply that lands between the copy and the test is lost in the same way. Ending every such job would end Redis in a container.
-- **Attempts to break it:** none yet by anyone but its author, who ran `references.rs` and `torture.rs` with every eviction tested in this way. All held.
+- **Attempts to break it:** its author ran `references.rs` and `torture.rs` with every eviction tested in this way. All held.
   A tester's notes: without `mbind`, referenced pages stayed in whole, sparse, zero and refetched lines, after a fork, beside protected pages and under MADV_NOHUGEPAGE,
   and four threads' random writes, discards and forks read right. Writable and executable memory loses the referenced page, with `mbind` too and also before; and
   switching huge pages off for a while ends the test for good.

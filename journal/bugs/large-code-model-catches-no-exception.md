@@ -8,6 +8,6 @@
 - **Fix:** GNU ld links a program that has both such code and tables for exceptions.
 - **Test:** `an_exception_is_caught_in_the_large_code_model` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix. `tests/bugs/large-code-with-lto-catches-nothing` is expected to fail.
 - **Cost:** such a program cannot be tuned. One without such tables, as in C, is still linked by lld, so `backtrace` may not work in it.
-- **Attempts to break it:** none yet by anyone but its author. The finder also saw the unwinder abort with `-fbasic-block-sections=all`, which was not looked into.
+- **Attempts to break it:** the finder also saw the unwinder abort with `-fbasic-block-sections=all`, which was not looked into.
   A tester's notes: A C++ program of five files with an archive caught its exceptions, with and without PIE and `--gc-sections`, and so did a shared library. With
   `-mcmodel=medium` it still gets its hints.

@@ -14,7 +14,7 @@
 - **Cost:** version 14 of the protocol. A carried copy crosses the job's link twice, on one thread, with at most four copies and 1 MiB on their way; one of 260 MiB took 2 s through the tests' proxies.
   One or two pulls must fail first, and again when that time is over. That takes a second or two each, or a quarter of `--unreachable-timeout` if only large packets are lost.
   A pull that fails by accident sends that pair's copies the slow way too.
-- **Attempts to break it:** none yet of the carrying by anyone but its author. Of the doctor, a tester's notes: it is right on 20 healthy lenders with TLS, and with one drained or paused. Eight or twelve doctors at once
+- **Attempts to break it:** of the doctor, a tester's notes: it is right on 20 healthy lenders with TLS, and with one drained or paused. Eight or twelve doctors at once
   overran a lender's 64 probes (find: [doctors-at-once-report-a-broken-network](doctors-at-once-report-a-broken-network.md)).
   A tester's notes: With lenders cut off from each other for good, or pair by pair and one way at a time, about 350 crashes, drains and SIGTERMs (some with resets, pauses
   or a second crash in mid-drain) under self-checking writers lost nothing, nor did 82 faults of the checker, two tours among them, with the strikes aimed at carried

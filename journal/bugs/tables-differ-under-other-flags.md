@@ -13,7 +13,7 @@
 - **Cost:** a second link runs the last third of the optimiser two or three times over functions with such arithmetic. A `main` with a folded table and three far loops was
   still served by its sections, with under 0.3% of its bytes fetched by faults; but it took 1.4 times as long at `-O2`, and 2.2 times at `-O3 -march=native`, as its
   loops were unrolled already. No function of the C and C++ jobs in `bench/` is affected.
-- **Attempts to break it:** none yet by anyone but its author: 6,750 generated tables under 15 sets of flags matched the stock build, untuned and tuned.
+- **Attempts to break it:** its author's 6,750 generated tables under 15 sets of flags matched the stock build, untuned and tuned.
   A tester's notes: 48 generated C++ programs of 30 tables each (three types, templates, static initialisers, pragmas, OpenMP, two files) under twelve sets of flags
   matched the stock build to the bit, untuned and tuned. So did about 50 public benchmarks under two sets of flags, and six larger applications; four of those were
   compared with the earlier release, and kept their sections.

@@ -17,7 +17,7 @@
 - **Cost:** a call into the runtime at each entry of such a function; and deep levels on such stacks get their data by page faults,
   and have no source lines. With 256 MB in 64 MiB, `join` fetched 1.8% of its bytes by faults, `rollup` 1.6%, and `pagerank`
   under 0.1% (one run each).
-- **Attempts to break it:** none yet by anyone but its author, who found that LLVM's inliner took each function with an early
+- **Attempts to break it:** its author found that LLVM's inliner took each function with an early
   copy for a tiny one, and [made Lua's far larger](tuning-an-interpreter-does-not-end.md); and that a variadic function
   which was left as it was still had a twin declared, which failed the link. Both are mended, with tests.
   A tester's notes: About 20 kinds of recursion (records by value, four other calling conventions, vectors, exceptions, longjmp, variable arguments, alloca, computed
