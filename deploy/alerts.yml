@@ -32,10 +32,15 @@ groups:
         annotations:
           summary: "{{ $value | humanize1024 }}B of {{ $labels.instance }} may find no room if a lender is lost. Add a lender."
       - alert: FarsideClusterNearlyFull
-        # With three lenders or more, the room of the largest is kept for repairs.
+        # With three lenders or more, the room of the largest is kept for repairs, and half of what is used must fit beside
+        # the two largest. With several hosts, half of it must lie outside the largest.
         expr: >
           sum(farside_lender_used_bytes + farside_lender_held_bytes) > 0.9 * (sum(farside_lender_committed_bytes)
           - max(farside_lender_committed_bytes) * (count(farside_lender_committed_bytes > 0) > bool 2))
+          or sum(farside_lender_used_bytes + farside_lender_held_bytes) / 2 > 0.9 * (sum(farside_lender_committed_bytes)
+          - sum(topk(2, farside_lender_committed_bytes)) > 0)
+          or sum(farside_lender_used_bytes + farside_lender_held_bytes) / 2 > 0.9 * (sum(farside_lender_committed_bytes)
+          - max(sum by (host) (farside_lender_committed_bytes * on (instance) group_left (host) farside_lender_host)) > 0)
         for: 5m
         labels: { severity: warning }
         annotations:

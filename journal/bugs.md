@@ -116,6 +116,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`-fenable-matrix` still crashed a link with `-flto=thin`](bugs/matrix-types-crash-a-thin-lto-link.md)
 - [Three more kinds of assembly failed the tuning](bugs/assembly-leftovers-fail-the-tuning.md)
 - [An upgrade by package changed nothing](bugs/upgrade-by-package-does-nothing.md)
+- [`farside doctor` passed an etcd that refused every write](bugs/doctor-passes-a-full-etcd.md)
+- [A job in the queue failed its health check](bugs/queued-job-fails-its-health-check.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -170,14 +170,19 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         Ok(secret) => secret,
         Err(error) => return examination.note("secret", Failure(format!("{error:#}"))),
     };
-    let list = |directory: Directory| Ok((directory.roster()?, directory.members()?, directory.strangers()?));
-    let (roster, members, strangers) =
+    let list = |it: Directory| Ok((it.roster()?, it.members()?, it.strangers()?, it.try_writing()));
+    let (roster, members, strangers, written) =
         match options.directory().and_then(|directory| list(directory).map_err(cluster::with_cure)) {
             Ok(lists) => lists,
             Err(error) => return examination.note("etcd", Failure(format!("{error:#}"))),
         };
     let manner = if options.cluster()?.tls.is_some() { "under TLS" } else { "in the clear" };
     examination.note("etcd", Good(format!("answers {manner}, and lists {} lenders", roster.len())))?;
+    if let Err(error) = written {
+        let text =
+            format!("it takes no writes, so no job can start and no lender join: {error}. See `etcdctl alarm list`");
+        examination.note("etcd", Failure(text))?;
+    }
     for address in strangers {
         let text = format!(
             "{address} has another secret or an older Farside, or its entry in etcd is forged. Jobs ignore it. Restart it \

@@ -53,6 +53,13 @@ impl Family<'_> {
         self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 
+    /// A gauge that is always 1, and has a label of its own name.
+    fn label(&mut self, name: &str, help: &str, value: &str) -> fmt::Result {
+        let family = format!("{}_{name}", self.1);
+        let mut encoder = self.0.encode_descriptor(&family, help, None, MetricType::Gauge)?;
+        encoder.encode_family(&[(name, value)])?.encode_gauge(&1)
+    }
+
     fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         let name = format!("{}_{name}", self.1);
         self.0
@@ -63,11 +70,15 @@ impl Family<'_> {
 
 /// A lender's metrics.
 #[derive(Debug)]
-pub struct LenderMetrics(pub Counters);
+pub struct LenderMetrics {
+    pub counters: Counters,
+    pub host: String,
+}
 
 impl Collector for LenderMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (counters, mut out) = (&self.0, Family(encoder, "farside_lender"));
+        let (counters, mut out) = (&self.counters, Family(encoder, "farside_lender"));
+        out.label("host", "Lenders on one host fail together.", &self.host)?;
         out.gauge("capacity_bytes", "All that it lends, slack included.", counters.capacity_bytes as f64)?;
         out.gauge("committed_bytes", "The memory that it has from its machine.", counters.committed_bytes as f64)?;
         out.gauge("excess_bytes", "To be given back, once its data has moved.", counters.excess_bytes as f64)?;

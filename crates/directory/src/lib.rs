@@ -110,6 +110,11 @@ impl Directory {
         }))
     }
 
+    /// Writes a key that nobody reads. An etcd that is full still answers every read.
+    pub fn try_writing(&self) -> Result<(), Error> {
+        self.put(records::TRIAL, MARK, Some(LEASE_TIME))
+    }
+
     /// For each owner who has a quota, the most that their jobs may reserve together.
     pub fn quotas(&self) -> Result<BTreeMap<String, u64>, Error> {
         Ok(records::parse_quotas(&self.get(records::QUOTAS)?))

@@ -12,6 +12,7 @@
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
 //! | `settling` | [`MARK`] | a few seconds after anyone has had to register again |
+//! | `trial` | [`MARK`] | a few seconds after someone has tried whether etcd takes writes |
 //! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes, or `null` | for good |
 //!
 //! All values but quotas are [signed](crate::signed). A quota guards only against mistakes, and outlasts a change of the secret.
@@ -34,6 +35,7 @@ pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
 pub(crate) const SETTLING: &str = "/farside/1/settling";
+pub(crate) const TRIAL: &str = "/farside/1/trial";
 pub(crate) const QUOTAS: &str = "/farside/1/quotas/";
 
 /// The value of a key that says all by being there.

@@ -42,8 +42,9 @@ fn lenders_and_jobs_serve_every_metric_that_the_alerts_and_the_dashboard_use() {
     let dashboard = std::fs::read_to_string(root().join("deploy/grafana.json")).unwrap();
     assert!(serde_json::from_str::<serde_json::Value>(&dashboard).unwrap()["panels"].is_array());
     let both = alerts + &dashboard;
+    let with_host = format!("farside_lender_host{{host={:?}}}", cluster.directory().members().unwrap()[0].host);
     for name in both.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("farside_")) {
-        metric(&pages, name);
+        metric(&pages, if name == "farside_lender_host" { &with_host } else { name });
     }
 
     ledger.process.signal(Signal::STOP);
@@ -53,6 +54,32 @@ fn lenders_and_jobs_serve_every_metric_that_the_alerts_and_the_dashboard_use() {
     wait_until("scrapes to work again", || scrape(&of_job).contains(" 200 "));
     wait_until("a warning of the shared host", || get(&of_job, "/health").contains("both copies on one host"));
     ledger.run(&["check"]);
+}
+
+#[test]
+fn a_job_in_the_queue_warns_but_passes_its_health_check() {
+    let (cluster, address) = (Cluster::start(2, "128MiB"), metrics_address(7406));
+    let mut first = Ledger::start(&cluster, &["--reserve=64MiB"]);
+    first.run(&["check"]);
+    let queued = cluster.run(&["--local-memory=48MiB", "--reserve=64MiB", "--metrics", &address], "true").start();
+    queued.wait_for_output("no room yet");
+    let page = get(&address, "/health");
+    assert!(page.contains(" 200 ") && page.contains("waiting to start"), "{page}");
+}
+
+#[test]
+fn the_doctor_fails_an_etcd_that_takes_no_writes() {
+    let cluster = Cluster::start(3, "8MiB");
+    let url = format!("http://{}/v3/maintenance/alarm", cluster.etcd.address());
+    let alarm = |action: &str| {
+        let body = format!(r#"{{"action": "{action}", "alarm": "NOSPACE", "memberID": 1}}"#);
+        command("curl").args(["--silent", "--fail", "--noproxy", "*", &url, "--data", &body]).success();
+    };
+    alarm("ACTIVATE");
+    let outcome = cluster.farside(&["doctor"]).finish();
+    assert!(outcome.status == 1 && outcome.stdout.contains("database space exceeded"), "{outcome:#?}");
+    alarm("DEACTIVATE");
+    cluster.farside(&["doctor"]).success();
 }
 
 #[test]

@@ -148,18 +148,19 @@ pub fn run(options: &Options) -> Result<()> {
     let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
     tracing::info!(address = %lender.address(), tls = options.tls, "listening");
     let warnings = Warnings::new(vec!["it has not joined the directory yet".to_owned()].into());
+    let member = lender.member(&options.host.clone().unwrap_or_else(host::name));
     if let Some(address) = options.metrics {
         let (own_address, lender, warnings) = (lender.address(), Arc::clone(&lender), Arc::clone(&warnings));
-        let id = lender.id();
+        let (id, host) = (lender.id(), member.host.clone());
         let check = move || match farside_lender::query(id, own_address, &secret, cluster::QUERY_TIMEOUT) {
             Ok(_) => health::Health::Serving(warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()),
             Err(error) => health::Health::Failing(format!("the lender does not answer at {own_address}: {error}")),
         };
-        let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())), check)?.address;
+        let sample = move || Some(LenderMetrics { counters: lender.counters(), host: host.clone() });
+        let address = metrics::serve(address, sample, check)?.address;
         tracing::info!(%address, "serving metrics");
     }
 
-    let member = lender.member(&options.host.clone().unwrap_or_else(host::name));
     let member = Member { address: options.advertise.unwrap_or(member.address), ..member };
     let record =
         LenderRecord { member: member.clone(), pid: std::process::id(), max_capacity_bytes: member.capacity_bytes };

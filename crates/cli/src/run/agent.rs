@@ -7,6 +7,7 @@ use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -150,7 +151,7 @@ struct Agent {
     holds: Holds,
     watch: Watch,
     membership: Arc<Mutex<Membership>>,
-    has_begun: bool,
+    has_begun: Arc<AtomicBool>,
     /// The threads that report the ends of earlier programs' heaps.
     reporters: Vec<JoinHandle<()>>,
 }
@@ -162,12 +163,15 @@ impl Agent {
         let pid = Pid::from_raw(request.record.pid.cast_signed()).context("no such process")?;
         let process =
             rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
-        let watch = Watch::default();
+        let (watch, has_begun) = (Watch::default(), Arc::new(AtomicBool::new(false)));
         if let Some(address) = request.metrics {
             let scrape = watch.scraper();
-            let check = watch.scraper();
-            let server =
-                metrics::serve(address, move || scrape().map(JobMetrics), move || health::of_job(check().as_ref()))?;
+            let (sample, has_begun) = (watch.scraper(), Arc::clone(&has_begun));
+            let check = move || match has_begun.load(Ordering::Relaxed) {
+                true => health::of_job(sample().as_ref()),
+                false => health::Health::Serving(vec!["the job is waiting to start".to_owned()]),
+            };
+            let server = metrics::serve(address, move || scrape().map(JobMetrics), check)?;
             // The next job may want the port, while this agent still waits for etcd.
             let process = process.try_clone()?;
             thread::spawn(move || has_ended(&process, None).map(|_| server.stop()));
@@ -192,7 +196,7 @@ impl Agent {
                 let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
                 let _ = program.map(|program| program.send(&event));
             });
-        let (holds, has_begun, reporters) = Default::default();
+        let (holds, reporters) = Default::default();
         let mut agent = Self { request, directory, listing, holds, watch, membership, has_begun, reporters };
         if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
             agent.listing.lock().end();
@@ -238,7 +242,7 @@ impl Agent {
 
     /// Sends a program its settings, and then follows it.
     fn welcome(&mut self, program: Link) {
-        let renewed = if std::mem::replace(&mut self.has_begun, true) { self.replace_heap() } else { Ok(Vec::new()) };
+        let renewed = if self.has_begun.swap(true, Ordering::Relaxed) { self.replace_heap() } else { Ok(Vec::new()) };
         let (program, settings) = (Arc::new(program), &self.request.settings);
         let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
         let usable = |gone: Vec<LenderId>| {
