@@ -84,9 +84,10 @@ fn after_a_stop_a_handler_does_not_get_the_result_of_the_call_that_it_interrupte
     let cluster = Cluster::start(3, "64MiB");
     let job = cluster.run(&OPTIONS, interrupted().stock).arg("remapping").start();
     job.wait_for_output("ready");
-    for _ in 0..100 {
-        // The gatekeeper must have time to notice the stop.
-        for (which, wait_ms) in [(Signal::STOP, 30), (Signal::CONT, 5)] {
+    for round in 0..150 {
+        // The gatekeeper must have time to notice the stop. In the last rounds two signals arrive together.
+        let second = (round >= 100).then_some((Signal::USR1, 0));
+        for (which, wait_ms) in [(Signal::STOP, 30)].into_iter().chain(second).chain([(Signal::CONT, 5)]) {
             job.signal(which);
             std::thread::sleep(Duration::from_millis(wait_ms));
         }

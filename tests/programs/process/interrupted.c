@@ -5,7 +5,7 @@
 //   interrupted static          the same for large mappings and for exits, which a static build makes by its own instructions
 //   interrupted locking         makes them on a second thread, until its standard input ends
 //   interrupted bare            the same with bare instructions on two threads, and with a handler for SIGCONT
-//   interrupted remapping       the same with `mremap` too, which the handler also makes
+//   interrupted remapping       the same with `mremap` too, which the handlers of SIGCONT and SIGUSR1 also make
 //   interrupted warned          handles every signal, and makes one when its standard input ends
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -126,7 +126,7 @@ int main(int argc, char **argv) {
   } else {
     if (strcmp(argv[1], "locking") == 0) pthread_create(&(pthread_t){0}, NULL, keep_calling, NULL);
     else if ((remaps = strcmp(argv[1], "remapping") == 0) || strcmp(argv[1], "bare") == 0) {
-      signal(SIGCONT, remaps ? map_in_handler : ignore);
+      signal(SIGCONT, remaps ? map_in_handler : ignore), signal(SIGUSR1, map_in_handler);
       for (int i = 0; i < 2; i++) pthread_create(&(pthread_t){0}, NULL, keep_mapping, NULL);
       sigset_t all;
       if (remaps) sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, NULL);
