@@ -33,8 +33,8 @@ is compared with the stock build. "As stock" means that they agree.
 | `O_DIRECT` elsewhere | perhaps only a counted reference, through which it *writes* | As stock, with a message: each page is tested as it leaves. **Not run with NFS:** a pipe holds the reference | `direct_io_elsewhere` |
 | The same by a descriptor that comes in any other way, or on which another process sets the flag | | The same, if the kernel has such a file system | `direct_io_by_any_route` |
 | Direct I/O that a FUSE server chooses | a pin from Linux 6.9 on, and before that a counted reference | As stock. Before 6.9, pages are tested once FUSE is mounted anywhere | `direct_io_that_a_fuse_server_chooses` |
-| Any of those that needs the test, where `mbind` is forbidden | | As stock, by [the other test](bugs/closed-direct-read-goes-unseen.md) | `direct_io_elsewhere_with_only_huge_pages` |
-| The same without transparent huge pages | | `open`, `openat2` and `fcntl` fail with `EINVAL` and a message. Any other such descriptor, or a ring, ends the job with status 78 at the next eviction | `direct_io_elsewhere_without_mbind`, `direct_io_by_any_route` |
+| Any of those that needs the test, where `mbind` is forbidden | | As stock, by [the other test](bugs/closed-direct-read-goes-unseen.md) | `direct_io_elsewhere_with_only_huge_pages`, `…_with_huge_pages_switched_off` |
+| The same on a kernel without transparent huge pages | | `open`, `openat2` and `fcntl` fail with `EINVAL` and a message. Any other such descriptor, or a ring, ends the job with status 78 at the next eviction | `direct_io_elsewhere_without_mbind`, `direct_io_by_any_route` |
 | Linux AIO | a pin | As stock | `linux_aio` |
 | `io_uring` reads, also by its workers | an address | As stock | `io_uring_reads` |
 | Its registered buffers | a lasting pin | As stock, across `fork` too | `io_uring_registered_buffers` |
@@ -137,5 +137,5 @@ Two other designs lost on paper:
 
 These are also in [the list of bugs](bugs-before-7f4d0a7.md).
 
-- With neither `mbind` nor transparent huge pages, a direct read goes unseen if its descriptor came by another route than `open`, and is closed or loses its flag while the read is under way.
+- With neither `mbind` nor a kernel that has transparent huge pages, a direct read goes unseen if its descriptor came by another route than `open`, and is closed or loses its flag while the read is under way.
 - The wait for remote copies rests on `mmap_lock`. A kernel that took only the lock of one mapping for them would need another wait.

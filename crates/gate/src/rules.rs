@@ -157,6 +157,9 @@ const WRAPPER_RULES: &[(c_long, When)] = &[
     (libc::SYS_futex, far_pointer(4)),
     // A forked child tells its job of this.
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_PDEATHSIG }),
+    // The cache borrows this switch.
+    (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_THP_DISABLE }),
+    (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_GET_THP_DISABLE }),
 ];
 
 /// The requests that give memory to a device: `RDMA_VERBS_IOCTL`, `VFIO_IOMMU_MAP_DMA`, `IOMMU_IOAS_MAP` and

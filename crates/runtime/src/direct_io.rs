@@ -6,7 +6,7 @@
 //! Nothing tells a process reliably that it does such I/O: descriptors arrive by many routes, and any process that shares one
 //! can set `O_DIRECT` on it. So **pages are tested whenever the kernel has such a file system,** though that is slow.
 //!
-//! The test needs `mbind`, or else transparent huge pages. With neither, the job looks at its descriptors at each eviction instead,
+//! The test needs `mbind`, or else a kernel with transparent huge pages. With neither, the job looks at its descriptors at each eviction instead,
 //! and ends if one is open for such I/O.
 
 use std::ffi::{CStr, c_int};

@@ -69,7 +69,7 @@ const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
 type DoWithout = fn();
 
 /// The calls that filters often forbid, with arguments that do nothing but look like ours, and how the runtime does without each.
-const DISPENSABLE: [(c_long, &[c_int], DoWithout); 8] = [
+const DISPENSABLE: [(c_long, &[c_int], DoWithout); 10] = [
     (libc::SYS_process_vm_readv, &[], farside_shelter::stop_peeking),
     (libc::SYS_mbind, &[], farside_cache::do_without_mbind),
     (libc::SYS_kill, &[c_int::MAX, SIGSETXID], crate::halting::do_without_kill),
@@ -80,6 +80,8 @@ const DISPENSABLE: [(c_long, &[c_int], DoWithout); 8] = [
     (libc::SYS_capget, &[], crate::ids::stop_following),
     (libc::SYS_capset, &[], crate::ids::stop_following),
     (libc::SYS_prctl, &[], crate::ids::stop_following),
+    (libc::SYS_prctl, &[libc::PR_GET_THP_DISABLE], farside_cache::do_without_huge_page_switch),
+    (libc::SYS_prctl, &[libc::PR_SET_THP_DISABLE, 0, 0, 1], farside_cache::do_without_huge_page_switch),
 ];
 
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
@@ -87,6 +89,11 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     if call.number == libc::SYS_prctl && call.int(0) == libc::PR_SET_PDEATHSIG {
         crate::fork::expect_death_signal(call.int(1));
         return Verdict::Proceed;
+    }
+    if call.number == libc::SYS_prctl && matches!(call.int(0), libc::PR_GET_THP_DISABLE | libc::PR_SET_THP_DISABLE) {
+        // SAFETY: the program has asked for it, and the switch is the whole process's.
+        let make = || Verdict::Return(unsafe { bypass(call) });
+        return if Mode::get() == Mode::Far { farside_cache::with_huge_page_switch(make) } else { Verdict::Proceed };
     }
     let [_, second, third, ..] = call.arguments;
     let is_this_process = |id: c_int| id == 0 || id.cast_unsigned() == std::process::id();

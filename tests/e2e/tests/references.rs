@@ -158,6 +158,7 @@ cases! {
     as_stock:
         zero_copy_send zero_copy_receive vmsplice_into_a_pipe vmsplice_of_a_gift vmsplice_out_of_a_pipe
         direct_io direct_io_elsewhere direct_io_elsewhere_with_only_huge_pages direct_io_into_scattered_pages
+        direct_io_elsewhere_with_huge_pages_switched_off
         linux_aio io_uring_reads io_uring_registered_buffers io_uring_buffer_ring io_uring_zero_copy_send
         forks_while_a_pinned_line_fails_to_move xdp_memory device_mappings process_vm_calls proc_self_mem ptrace_peeks
 

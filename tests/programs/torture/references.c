@@ -226,8 +226,42 @@ CASE(direct_io_elsewhere_with_only_huge_pages) {
     under_pressure(write_sparsely);
 }
 
-static void forbid_both_tests(void) {
+static atomic_int has_switched_enough;
+
+static void *keep_switching(void *_) {
+    for (long round = 0; !has_switched_enough; round++) {
+        long is_off = round % 8 > 0;
+        CHECK(!prctl(PR_SET_THP_DISABLE, is_off, 0, 0, 0) && !usleep(200) && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == is_off);
+    }
+    return NULL;
+}
+
+CASE(direct_io_elsewhere_with_huge_pages_switched_off) {
     forbid_mbind();
+    require(!access("/sys/kernel/mm/transparent_hugepage", F_OK));
+    CHECK(!prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0));
+    CHECK(open("/proc/self/stat", O_RDONLY | O_DIRECT) < 0 && errno == EINVAL);
+    check_that_referenced_pages_stay();
+    pthread_t switcher;
+    CHECK(!pthread_create(&switcher, NULL, keep_switching, NULL));
+    check_that_referenced_pages_stay();
+    has_switched_enough = 1;
+    CHECK(!pthread_join(switcher, NULL));
+}
+
+// A kernel without huge pages answers so.
+static void forbid_both_tests(void) {
+    enum { COLLAPSE = 25 };
+    struct sock_filter code[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_madvise, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[2])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, COLLAPSE, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    forbid_mbind();
+    CHECK(!syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &(struct sock_fprog){6, code}));
     CHECK(!prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0));
 }
 

@@ -13,6 +13,7 @@ use farside_abi::LINE_BYTES;
 use linux_raw_sys::general::{PAGE_IS_HUGE, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, page_region, pm_scan_arg};
 
 use super::core_dump::unless_dying;
+use super::huge_pages::with_huge_pages;
 use super::{broken, checked};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 
@@ -182,7 +183,7 @@ pub(crate) fn resists_collapse(frame: &Range<usize>, page_map: &PageMap) -> io::
     }
     populate(frame)?;
     // SAFETY: the advice changes no byte.
-    match unsafe { advise(frame, libc::MADV_COLLAPSE) } {
+    match with_huge_pages(|| unsafe { advise(frame, libc::MADV_COLLAPSE) }) {
         Err(error) if error.raw_os_error() == Some(libc::EAGAIN) => Ok(true),
         // It has found no huge page, for which it looks only when it has counted the references.
         Err(error) if matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::EBUSY)) => Ok(false),

@@ -1,0 +1,45 @@
+//! The switch by which a process forbids itself transparent huge pages, as Redis does: `PR_SET_THP_DISABLE`.
+//!
+//! One of the tests for references is to collapse a frame. So the cache turns the switch back for that one call. The program's own
+//! calls to set or read it wait meanwhile, and so it never finds the switch otherwise than it has left it.
+
+use std::ffi::{c_int, c_long};
+use std::io;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use super::{Lock, checked};
+
+static TURN: LazyLock<Lock<()>> = LazyLock::new(Lock::default);
+static MAY_SWITCH: AtomicBool = AtomicBool::new(true);
+
+/// For a process whose seccomp filter forbids those calls.
+pub fn do_without_huge_page_switch() {
+    MAY_SWITCH.store(false, SeqCst);
+}
+
+/// Runs `work`, which may set or read the switch, while that is as the program has left it.
+pub fn with_huge_page_switch<T>(work: impl FnOnce() -> T) -> T {
+    let _turn = TURN.lock();
+    work()
+}
+
+/// Makes a call that fails with `EINVAL` while huge pages are forbidden.
+pub(super) fn with_huge_pages(call: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    // SAFETY: these options take no pointer.
+    let control = |option: c_int, is_off: c_long, flags: c_long| unsafe {
+        checked(libc::syscall(libc::SYS_prctl, c_long::from(option), is_off, flags, 0_usize, 0_usize))
+    };
+    match call() {
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) && MAY_SWITCH.load(SeqCst) => {
+            with_huge_page_switch(|| {
+                // The lowest bit is the switch, and the others are the flags that it was set with.
+                let state = control(libc::PR_GET_THP_DISABLE, 0, 0)?;
+                control(libc::PR_SET_THP_DISABLE, 0, 0)?;
+                let result = call();
+                control(libc::PR_SET_THP_DISABLE, state & 1, state & !1).and(result)
+            })
+        }
+        result => result,
+    }
+}
