@@ -49,4 +49,17 @@ elsewhere. These three were tried in small programs of their own, and none was b
 | Search the job's code for the instruction's two bytes at glibc's offset, and run untuned if they are there | They occur by chance: at 146 to 888 of the 4,096 offsets in four versions of libLLVM. So up to a fifth of the jobs with such a library would silently lose their tuning. Generated code can change after any search, and a library's constructor runs before one |
 | Start the job with `ADDR_COMPAT_LAYOUT`, so that its libraries lie where no descendant's do, and stop every `rt_sigaction` from there | The libraries do move, to just above a third of the address space. This one could work, but only in part: Docker's default filter forbids that personality, and code at an address of the program's choice escapes. It would also reverse the order of every job's mappings, which we would not risk for one chance in 4,096 of a rare instruction |
 
-So the bug stays open. The last way is the one that is left to try.
+## A third attempt
+
+We looked for a rule that is exact, by the instruction's whole address. Only the job knows that, so it would take a second filter.
+
+| Way | Why not |
+|---|---|
+| A second filter that stops the call | Tried under the gate. With a listener of its own the kernel refuses it (`EBUSY`). Without one, the call does not reach the gatekeeper, and fails with `ENOSYS` |
+| One that traps or refuses the call wherever it is not from the job's glibc | Every descendant inherits it, and has its glibc elsewhere |
+| One that does so at each address where a search has found the instruction | It has the flaws of the search above. And without address randomisation, as under a debugger, all programs map their libraries into the same few addresses, so a descendant's glibc could be hit |
+| Notice the handler when it returns, by stopping each `rt_sigreturn` that is not glibc's | On paper: a stopped call can fail with `EINTR`, which for this one crashes a descendant that is written in Go. A handler need not return, either |
+| Block all signals during each tuned loop | On paper: two system calls for each entry into a loop, however short, and more to learn that a signal waits. Faults cannot be blocked, so it would not be complete |
+
+So the bug stays open, and we know of no fix that is left. The filter cannot tell a job from its descendants, and every way around that is
+incomplete, and puts ordinary programs at risk. So is the other layout of addresses.
