@@ -326,6 +326,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [After 27,000 exits in an hour, nobody could read the directory](bugs/an-hour-of-short-jobs-breaks-the-directory.md)
 - [A job was refused because the last one's agent still had the metrics port](bugs/next-job-refused-for-the-metrics-port.md)
 - [Installing Farside again ended the jobs that were waiting](bugs/reinstalling-ends-waiting-jobs.md)
+- [Installing another version ended a job at its next `exec`](bugs/upgrade-ends-a-job-at-its-exec.md)
+- [A program with a sanitizer crashed or hung, and was not refused](bugs/sanitizer-crashes-a-job.md)
 - [A resize and a drain were undone when etcd lost its data](bugs/resize-is-undone-when-etcd-loses-its-data.md)
 - [A waiting job started under the quota of the time of its submission](bugs/waiting-job-keeps-an-old-quota.md)
 - [A job did not say that some lenders had another version](bugs/job-does-not-name-a-version-mismatch.md)

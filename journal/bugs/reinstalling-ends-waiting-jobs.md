@@ -8,6 +8,5 @@
 - **Fix:** it then uses `/proc/self/exe`.
 - **Test:** `tests/e2e/tests/scheduling.rs`, `a_waiting_job_outlasts_a_new_installation`; seen to fail without the fix.
 - **Cost:** none.
-- **Left:** the runtime is loaded by its path. After another *version* has been installed, a job is still refused at its start, or at an `exec`,
-  and says why.
+- **Left:** another *version* still ended them, until [a later fix](upgrade-ends-a-job-at-its-exec.md).
 - **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use farside_shelter::passing;
 use rustix::io::FdFlags;
 
-use crate::{Feed, Link, Settings};
+use crate::{Feed, Link, Runtime, Settings};
 
 /// The environment variable that tells a job where its socket is. Its value holds nothing secret.
 pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
@@ -34,30 +34,31 @@ pub type Admission = Result<Settings, String>;
 #[derive(Debug)]
 pub struct Handover {
     socket: OwnedFd,
-    /// The path of the runtime library.
-    runtime: OsString,
+    runtime: Runtime,
     /// The job has said that its children are local.
     pub has_mentioned_children: AtomicBool,
 }
 
 impl Handover {
-    /// For a new job. `runtime` must hold neither a space nor a colon, at which the dynamic linker would split it.
-    pub fn new(socket: OwnedFd, runtime: OsString) -> Self {
+    /// For a new job.
+    pub fn new(socket: OwnedFd, runtime: Runtime) -> Self {
         Self { socket, runtime, has_mentioned_children: AtomicBool::new(false) }
     }
 
-    /// Lets the socket survive an `exec`, or undoes that after one has failed.
-    pub fn set_inherited(&self, is_inherited: bool) -> io::Result<()> {
-        Ok(rustix::io::fcntl_setfd(&self.socket, if is_inherited { FdFlags::empty() } else { FdFlags::CLOEXEC })?)
+    /// Undoes [`offer`](Self::offer), after an `exec` has failed.
+    pub fn withdraw(&self) -> io::Result<()> {
+        self.runtime.withdraw();
+        Ok(rustix::io::fcntl_setfd(&self.socket, FdFlags::CLOEXEC)?)
     }
 
-    /// The variables for the next program, which would otherwise have had `preload`.
-    pub fn variables(&self, preload: Option<&OsStr>) -> io::Result<Vec<(&'static str, OsString)>> {
+    /// Lets the socket survive an `exec`. Returns the variables for the next program, which would otherwise have had `preload`.
+    pub fn offer(&self, preload: Option<&OsStr>) -> io::Result<Vec<(&'static str, OsString)>> {
+        rustix::io::fcntl_setfd(&self.socket, FdFlags::empty())?;
         let (process, descriptor) = (std::process::id(), self.socket.as_raw_fd());
         let (inode, has_mentioned) =
             (rustix::fs::fstat(&self.socket)?.st_ino, self.has_mentioned_children.load(Relaxed));
         let padding = preload.map(|_| (PADDING_VARIABLE, OsString::new()));
-        let preload = preload.into_iter().chain([&*self.runtime]).collect::<Vec<_>>().join(OsStr::new(":"));
+        let preload = preload.into_iter().chain([&*self.runtime.offer()]).collect::<Vec<_>>().join(OsStr::new(":"));
         let value = format!("{process}:{descriptor}:{inode}:{has_mentioned}");
         Ok([(HANDOVER_VARIABLE, value.into()), (PRELOAD_VARIABLE, preload)].into_iter().chain(padding).collect())
     }
@@ -76,17 +77,19 @@ impl Handover {
         let (descriptor, has_mentioned_children) = parse(value)?;
         // SAFETY: the descriptor is open, and its inode shows that it is the socket that was left for this process.
         let socket = unsafe { OwnedFd::from_raw_fd(descriptor) };
+        // SAFETY: passed on to the caller.
+        let runtime = unsafe { Runtime::inherit(runtime) };
         Some(Self { socket, runtime, has_mentioned_children: has_mentioned_children.into() })
     }
 
-    /// Moves the socket out of the program's way.
+    /// Moves its descriptors out of the program's way.
     pub fn sheltered(self) -> Self {
-        Self { socket: farside_shelter::shelter(self.socket), ..self }
+        Self { socket: farside_shelter::shelter(self.socket), runtime: self.runtime.sheltered(), ..self }
     }
 
     /// Announces this program to the agent, which gives it a new heap's identity and ends the previous program's.
     pub fn connect(&self) -> io::Result<(Settings, Feed)> {
-        self.set_inherited(false)?;
+        self.withdraw()?;
         // The previous program may have left half a message, so each program has a stream of its own.
         let (ours, theirs) = UnixStream::pair()?;
         let link = Link::new(farside_shelter::shelter(ours));
@@ -144,8 +147,8 @@ mod tests {
 
     #[test]
     fn a_handover_is_good_only_for_its_own_process_and_socket() {
-        let handover = Handover::new(UnixStream::pair().unwrap().0.into(), "/runtime.so".into());
-        let variables = handover.variables(Some("users.so".as_ref())).unwrap();
+        let handover = Handover::new(UnixStream::pair().unwrap().0.into(), Runtime::open("/runtime.so".into()));
+        let variables = handover.offer(Some("users.so".as_ref())).unwrap();
         let (value, preload) = (variables[0].1.to_str().unwrap(), &variables[1].1);
         assert_eq!(preload, "users.so:/runtime.so");
         assert_eq!(parse(value), Some((handover.socket.as_raw_fd(), false)));

@@ -11,6 +11,7 @@ mod handover;
 mod link;
 pub mod memory;
 mod program;
+mod runtime;
 mod samples;
 mod settings;
 mod stats;
@@ -21,7 +22,8 @@ pub use handover::{
     Admission, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, accept, send_admission,
 };
 pub use link::Link;
-pub use program::{check_program, is_executable};
+pub use program::{HAS_SANITIZER, check_program, is_executable};
+pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};
 pub use stats::{BudgetSample, LenderStats, LineStats, Overhead, PrefetchStats, SectionStats, Stats};

@@ -6,14 +6,18 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use object::elf::{ELFMAG, EM_X86_64, FileHeader64};
-use object::read::elf::{FileHeader, ProgramHeader};
+use object::elf::{ELFMAG, EM_X86_64, FileHeader64, SHT_PREINIT_ARRAY, SHT_SYMTAB};
+use object::read::elf::{FileHeader, ProgramHeader, SectionHeader, Sym};
 use object::{Endianness, ReadCache};
 
 /// The kernel reads this much of a `#!` line, and follows this many of them.
 const SCRIPT_LINE_BYTES: usize = 256;
 const MAX_INTERPRETERS: usize = 5;
 const GLIBC_LINKER: &[u8] = b"ld-linux-x86-64.so.2";
+
+/// Why a program with a sanitizer is refused.
+pub const HAS_SANITIZER: &str =
+    "it has a sanitizer, which needs the same addresses. Build it without, or run it locally";
 
 /// Checks the executable at `path`, or the interpreter of the script there. The error is a message for the user.
 ///
@@ -51,8 +55,11 @@ fn obstacle(file: File) -> Option<&'static str> {
              into it. If it is a wrapper such as sudo, put it before `farside run`",
         );
     }
-    match dynamic_linker(&ReadCache::new(file)) {
-        Some(Some(linker)) if linker.ends_with(GLIBC_LINKER) => None,
+    let data = ReadCache::new(file);
+    match dynamic_linker(&data) {
+        Some(Some(linker)) if linker.ends_with(GLIBC_LINKER) => {
+            (holds_sanitizer(&data) == Some(true)).then_some(HAS_SANITIZER)
+        }
         Some(None) => {
             Some("it is statically linked, so Farside's runtime cannot be loaded into it. Link it dynamically")
         }
@@ -67,4 +74,20 @@ fn dynamic_linker(data: &ReadCache<File>) -> Option<Option<&[u8]>> {
     let endian = header.endian().ok().filter(|&endian| header.e_machine(endian) == EM_X86_64)?;
     let segments = header.program_headers(endian, data).ok()?;
     Some(segments.iter().find_map(|segment| segment.interpreter(endian, data).ok().flatten()))
+}
+
+/// Whether a sanitizer is linked in, as by GCC's `-static-libasan`. The runtime finds the others itself, by their exports.
+fn holds_sanitizer(data: &ReadCache<File>) -> Option<bool> {
+    let header = FileHeader64::<Endianness>::parse(data).ok()?;
+    let endian = header.endian().ok()?;
+    let sections = header.sections(endian, data).ok()?;
+    // Each starts from there, as hardly any other program does. So the symbols are seldom read.
+    sections.iter().find(|section| section.sh_type(endian) == SHT_PREINIT_ARRAY)?;
+    let symbols = sections.symbols(endian, data, SHT_SYMTAB).ok()?;
+    let names = sections.section(symbols.string_section()).ok()?.data(endian, data).ok()?;
+    let mut defined = symbols.iter().filter(|symbol| !symbol.is_undefined(endian));
+    Some(defined.any(|symbol| {
+        let name = names.get(symbol.st_name(endian) as usize..).unwrap_or_default();
+        [b"__asan_init\0", b"__lsan_init\0", b"__tsan_init\0"].iter().any(|&mark| name.starts_with(mark))
+    }))
 }

@@ -86,7 +86,7 @@ unsafe fn replace(
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
     let (failure, error) = (exec(pointers.as_ptr()), errno());
     // It cannot fail, as it has just succeeded.
-    let _ = handover.set_inherited(false);
+    let _ = handover.withdraw();
     drop((pointers, entries, parted, turn));
     set_errno(error);
     failure
@@ -109,11 +109,10 @@ fn with_handover(mut entries: Vec<CString>, handover: &Handover) -> io::Result<V
     if value(HANDOVER_VARIABLE).and_then(OsStr::to_str).is_some_and(|value| handover.is_superseded_by(value)) {
         return Ok(entries);
     }
-    for (name, value) in handover.variables(value(PRELOAD_VARIABLE))? {
+    for (name, value) in handover.offer(value(PRELOAD_VARIABLE))? {
         entries.retain(|entry| environment::value(entry, name).is_none());
         entries.push(CString::new([name.as_bytes(), b"=", value.as_bytes()].concat())?);
     }
-    handover.set_inherited(true)?;
     Ok(entries)
 }
 

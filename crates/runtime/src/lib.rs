@@ -45,6 +45,7 @@ mod program_break;
 mod pthread;
 mod references;
 mod sandboxes;
+mod sanitizers;
 mod signals;
 mod small_stacks;
 mod soft_dirty;

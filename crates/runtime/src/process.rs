@@ -13,7 +13,7 @@ use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::{
     allocators, bindings, caller, children, descriptors, destructors, exec, fork, halting, ids, job, jumps, local_heap,
-    pthread, signals, symbols, syscalls,
+    pthread, sanitizers, signals, symbols, syscalls,
 };
 
 unsafe extern "C" {
@@ -34,6 +34,7 @@ static EXIT: extern "C" fn() = exit;
 extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     // SAFETY: there is only this thread.
     unsafe { environment::adopt(environment) };
+    sanitizers::prepare();
     bindings::keep_imports_in_glibc();
     symbols::prepare();
     bindings::yield_to_later_libraries();

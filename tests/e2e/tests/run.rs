@@ -69,6 +69,27 @@ fn a_program_that_would_ignore_the_budget_is_refused() {
 }
 
 #[test]
+fn a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    std::fs::write(folder.path().join("p.c"), "int main(void) {}").unwrap();
+    for (compiler, sanitizer) in [
+        ("farside-cc", "thread"),
+        ("farside-cc", "memory"),
+        ("clang-22", "address"),
+        ("clang-22 -s", "leak"),
+        ("gcc", "thread"),
+        ("gcc -static-libasan", "address"),
+    ] {
+        let script = format!("{compiler} -w -fsanitize={sanitizer} p.c -o p");
+        command("sh").args(["-c", &script]).current_dir(&folder).success();
+        if compiler == "farside-cc" {
+            command(folder.path().join("p")).success();
+        }
+        cluster.run(&BUDGET, "./p").current_dir(&folder).finish().failure(REFUSED, &["it has a sanitizer"]);
+    }
+}
+
+#[test]
 fn a_cluster_that_cannot_serve_is_refused_with_the_cure() {
     let (mut cluster, folder) = (Cluster::start(1, "64MiB"), scratch());
     let run = |cluster: &Cluster| cluster.run(&BUDGET, citizen());

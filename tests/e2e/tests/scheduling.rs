@@ -348,3 +348,21 @@ fn a_waiting_job_outlasts_a_new_installation() {
     first.finish().success();
     job.finish().success();
 }
+
+/// The new runtime ends whatever loads it, as one of another version would. The last program is linked with a runtime too.
+#[test]
+fn a_job_keeps_its_runtime_when_another_is_installed() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), tempfile::tempdir_in(tools()).unwrap());
+    for name in ["farside", "libfarside_runtime.so"] {
+        std::fs::hard_link(tools().join(name), folder.path().join(name)).unwrap();
+    }
+    let build = r#"echo 'void _exit(int); __attribute__((constructor)) void end(void) { _exit(7); }' | clang-22 -shared -xc - -o new.so
+        echo 'void *malloc(unsigned long); int main(void) { return (long)malloc(1 << 20) >> 44 != 4; }' | farside-cc -xc - -o is-far"#;
+    command("sh").args(["-ec", build]).current_dir(&folder).success();
+    let script =
+        "ls /proc/self/fd; mv new.so libfarside_runtime.so; exec env sh -c 'ls /proc/self/fd; exec env -i ./is-far'";
+    let mut run = cluster.command(folder.path().join("farside"));
+    let lists = run.args(["run", "--local-memory=48MiB", "sh", "-c", script]).current_dir(&folder).success();
+    let (before, after) = lists.split_at(lists.len() / 2);
+    assert_eq!(before, after, "a child has inherited the runtime's descriptor");
+}

@@ -176,8 +176,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let socket = agent::start(&agent::Request { cluster, settings, record, metrics: options.metrics })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);
-    handover.set_inherited(true)?;
-    let variables = handover.variables(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
+    let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
     let error = Command::new(&program).arg0(name).args(arguments).envs(variables).exec();
     Err(error).with_context(|| format!("cannot run {}", program.display()))
 }

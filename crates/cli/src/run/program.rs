@@ -1,10 +1,11 @@
 //! Finding the program, and the runtime that is to be loaded into it.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
 use farside_abi::RUNTIME_LIBRARY;
+use farside_launch::Runtime;
 
 /// Looks `name` up as a shell would, and refuses a program that would not run on far memory.
 pub fn find(name: &OsStr) -> Result<PathBuf> {
@@ -19,7 +20,7 @@ pub fn find(name: &OsStr) -> Result<PathBuf> {
 }
 
 /// The runtime that belongs to this `farside`. A program that was linked with one elsewhere gets this one instead.
-pub fn runtime() -> Result<OsString> {
+pub fn runtime() -> Result<Runtime> {
     let path = crate::tools::beside_us(RUNTIME_LIBRARY)?;
     ensure!(path.is_file(), "{} is missing. Install Farside again", path.display());
     ensure!(
@@ -27,5 +28,5 @@ pub fn runtime() -> Result<OsString> {
         "the dynamic linker cannot preload {}. Install Farside in a folder without a space or a colon in its path",
         path.display()
     );
-    Ok(path.into())
+    Ok(Runtime::open(path.into()))
 }
