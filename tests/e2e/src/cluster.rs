@@ -226,9 +226,15 @@ impl Cluster {
         wait_until("a lender's death", || !self.process(lender).is_running());
     }
 
-    /// Stops a lender with `SIGSTOP`.
+    /// Stops a lender with `SIGSTOP`, and waits for that: its other threads serve on until the one that takes the signal has a core.
     pub fn pause(&self, lender: usize) {
         self.process(lender).signal(Signal::STOP);
+        let runs = |thread: std::fs::DirEntry| {
+            let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+            stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['R', 'S', 'D']))
+        };
+        let threads = format!("/proc/{}/task", self.process(lender).pid());
+        wait_until("a lender's stop", || !std::fs::read_dir(&threads).into_iter().flatten().flatten().any(runs));
     }
 
     /// Lets a paused lender go on.
