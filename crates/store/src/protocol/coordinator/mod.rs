@@ -418,7 +418,8 @@ impl Coordinator {
             self.slabs.push(None);
             Slab(u32::try_from(self.slabs.len() - 1).expect("the cluster's capacity bounds the handles"))
         });
-        self.serial = self.serial.checked_add(1).expect("fewer than 2^32 slabs in a job's life");
+        // No two slabs have one handle at a time, and nothing is in flight for as long as 2^32 reservations take.
+        self.serial = self.serial.wrapping_add(1);
         slab.id(self.serial)
     }
 
@@ -521,5 +522,22 @@ impl Coordinator {
                 tables.routes[slab.index()] = route;
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::{JobId, Secret};
+
+    use super::*;
+
+    #[test]
+    fn a_job_may_reserve_slabs_for_ever() {
+        let mut coordinator = Coordinator::new(Arc::default(), &Config::new(JobId(1), Secret::from_bytes(b"")), 1);
+        coordinator.serial = u32::MAX - 1;
+        let before = coordinator.new_id();
+        coordinator.free_handles.push(Slab::of(before));
+        let after = coordinator.new_id();
+        assert!(before != after && Slab::of(before) == Slab::of(after));
     }
 }
