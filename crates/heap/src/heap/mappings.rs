@@ -49,8 +49,6 @@ enum Owner {
 struct Piece {
     end: usize,
     owner: Owner,
-    /// It is all of its object, and wholly committed, so the object can be resized.
-    is_whole: bool,
 }
 
 /// The pieces of all mappings, by their start.
@@ -90,12 +88,12 @@ impl<B: Backing> Heap<B> {
     pub fn map(&self, tag: Tag, bytes: usize, access: Access) -> Result<usize, Exhausted> {
         self.check_size(bytes)?;
         let committed = access == Access::Open;
-        let (start, owner, is_whole) = if committed && !self.is_object(tag, bytes) {
+        let (start, owner) = if committed && !self.is_object(tag, bytes) {
             // Allocators that want their chunks aligned ask again for more if they are not, and trim that.
             let align_bytes = if bytes.is_multiple_of(LINE_BYTES) { LINE_BYTES } else { PAGE_BYTES };
             let (arena, run) = self.retrying(|| self.take_run(self.site_arena(tag), bytes, align_bytes))?;
             self.ground.backing.zero(run.stale);
-            (run.range.start, Owner::Arena(arena), false)
+            (run.range.start, Owner::Arena(arena))
         } else {
             let purpose = if committed { Purpose::Block } else { Purpose::Reservation };
             // mimalloc would ask for twice as much, and the lenders' memory for the rest comes back only in whole slabs.
@@ -103,9 +101,9 @@ impl<B: Backing> Heap<B> {
                 if bytes.is_power_of_two() { bytes.clamp(LINE_BYTES, MOST_ALIGN_BYTES) } else { LINE_BYTES };
             let request = ObjectRequest { bytes, align_bytes, purpose, site: self.site(tag) };
             let start = self.retrying(|| self.ground.backing.create(request))?;
-            (start, object_of(start, bytes), committed)
+            (start, object_of(start, bytes))
         };
-        self.mappings.lock().0.insert(start, Piece { end: start + bytes, owner, is_whole });
+        self.mappings.lock().0.insert(start, Piece { end: start + bytes, owner });
         Ok(start)
     }
 
@@ -115,7 +113,7 @@ impl<B: Backing> Heap<B> {
         for (start, piece, part) in mappings.touched(&range) {
             mappings.0.remove(&start);
             for rest in [start..part.start, part.end..piece.end].into_iter().filter(|rest| !rest.is_empty()) {
-                mappings.0.insert(rest.start, Piece { end: rest.end, owner: piece.owner, is_whole: false });
+                mappings.0.insert(rest.start, Piece { end: rest.end, owner: piece.owner });
             }
             match piece.owner {
                 Owner::Arena(arena) => self.arena(arena).give_run(&self.ground, part),
@@ -139,7 +137,7 @@ impl<B: Backing> Heap<B> {
         let end_of_block = |address: usize| {
             let object = object_of(address)?;
             match (self.ground.table.get(object), self.ground.table.get(address)) {
-                (Some(Entry::Object { bytes }), _) => Some(object + bytes),
+                (Some(Entry::Object { bytes }), _) => Some(object + bytes.next_multiple_of(LINE_BYTES)),
                 // The pages around a small block hold others.
                 (_, Some(Entry::Span { .. })) => Some((address + 1).next_multiple_of(GRANULE_BYTES)),
                 _ => self.block_around(address, address - object + GRANULE_BYTES).map(|run| run.end),
@@ -161,11 +159,10 @@ impl<B: Backing> Heap<B> {
 
     /// Makes a mapped range a mere reservation again: it loses its contents, and as much lenders' memory as it can.
     pub fn close(&self, range: Range<usize>) -> Result<(), MappingError> {
-        let mut mappings = self.mappings.lock();
-        for (start, piece, part) in mappings.covering(&range)? {
-            if let Owner::Object { start: object, .. } = piece.owner {
-                self.ground.backing.decommit(object, part);
-                mappings.0.insert(start, Piece { is_whole: false, ..piece });
+        let mappings = self.mappings.lock();
+        for (_, piece, part) in mappings.covering(&range)? {
+            if let Owner::Object { start, .. } = piece.owner {
+                self.ground.backing.decommit(start, part);
             }
         }
         drop(mappings);
@@ -173,16 +170,23 @@ impl<B: Backing> Heap<B> {
         Ok(())
     }
 
-    /// Changes the size of a mapped range. A large mapping that is still in one piece moves without a copy.
+    /// Changes the size of a mapped range. A large mapping that has lost no more than its end moves without a copy.
     pub fn remap(&self, old: Range<usize>, tag: Tag, bytes: usize, may_move: bool) -> Result<usize, MappingError> {
         self.check_size(bytes)?;
         let mut mappings = self.mappings.lock();
-        if let [(start, piece @ Piece { is_whole: true, .. }, _)] = mappings.covering(&old)?[..]
-            && old == (start..piece.end)
+        if let [(_, Piece { end, owner: Owner::Object { start, end: object_end } }, _)] = mappings.covering(&old)?[..]
+            && old == (start..end)
+            && mappings.0.range(end..object_end).next().is_none()
         {
-            let start = self.retrying(|| self.ground.backing.resize(start, bytes, may_move))?;
+            // Only an object that is wholly committed can be resized.
+            self.retrying(|| self.ground.backing.commit(start, old.clone()))?;
+            if end.next_multiple_of(LINE_BYTES) < object_end {
+                self.ground.backing.resize(start, old.len(), false)?;
+                mappings.0.insert(start, Piece { end, owner: object_of(start, old.len()) });
+            }
+            let start = self.retrying(|| self.ground.backing.resize(start, bytes, may_move && bytes > old.len()))?;
             mappings.0.remove(&old.start);
-            mappings.0.insert(start, Piece { end: start + bytes, owner: object_of(start, bytes), is_whole: true });
+            mappings.0.insert(start, Piece { end: start + bytes, owner: object_of(start, bytes) });
             drop(mappings);
             // The old last line may hold what an earlier shrink cut off.
             self.ground.backing.zero(start + old.len()..start + old.len().next_multiple_of(LINE_BYTES).min(bytes));

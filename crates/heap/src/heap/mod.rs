@@ -5,6 +5,8 @@ mod mappings;
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use parking_lot::Mutex;
@@ -25,6 +27,9 @@ pub use mappings::{Access, MappingError};
 /// and keep whole objects.
 const MIN_OBJECT_BYTES: usize = 8 << 20;
 const MIN_PLANNED_OBJECT_BYTES: usize = 4 << 20;
+/// The ends of objects' last lines may waste this fraction of the heap, or this much. Then blocks that would add to it are runs.
+const WASTE_DIVISOR: usize = 64;
+const LEAST_WASTE_BYTES: usize = 16 << 20;
 /// The general arena has this fraction of the far addresses, and each site's arena the next.
 const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
@@ -85,6 +90,8 @@ pub struct Heap<B> {
     pool: Arena,
     general: Arena,
     arena_permits: Permits,
+    /// What the last lines of all blocks that are objects have beyond the pages that were asked for.
+    waste_bytes: AtomicUsize,
     /// Filled from the front, a plan at a time.
     sites: Box<[OnceLock<Box<PlannedSite>>]>,
     /// The sites of each plan, after the tag from which they are counted.
@@ -112,6 +119,7 @@ impl<B: Backing> Heap<B> {
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
             general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
             arena_permits: Permits::new(FEWEST_SITE_ARENAS),
+            waste_bytes: AtomicUsize::new(0),
             sites: (0..MAX_SITES).map(|_| OnceLock::new()).collect(),
             plans: Mutex::default(),
         })
@@ -148,13 +156,10 @@ impl<B: Backing> Heap<B> {
     pub fn allocate(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {
         self.check_size(request.bytes.max(request.align_bytes))?;
         let request = Request { tag: self.known(request.tag), ..request };
-        self.retrying(|| match Class::aligned(request.bytes, request.align_bytes) {
-            Some(class) => self.allocate_slot(cache, class, request),
-            None if self.is_object(request.tag, request.bytes.max(request.align_bytes)) => {
-                self.allocate_object(request)
-            }
-            None => self.allocate_run(request),
-        })
+        if self.is_object(request.tag, request.bytes) && self.would_waste_too_much(request) {
+            return self.retrying(|| self.allocate_run(self.site_arena(request.tag), request));
+        }
+        self.allocate_by_size(cache, request)
     }
 
     /// The fast path of `free`: a table look-up and a push. False sends the caller to [`Self::free`].
@@ -169,6 +174,7 @@ impl<B: Backing> Heap<B> {
     /// Frees a block. An address that is plainly not a block's ends the process, as it does under glibc.
     pub fn free(&self, cache: &mut ThreadCache, block: usize) {
         match self.entry(block) {
+            Entry::Span { class, .. } if class.slot_bytes() > MAX_SLOT_BYTES => self.give_back(&mut vec![block], 1),
             Entry::Span { arena, class, .. } => {
                 let stack = cache.stack(arena.tag(), class);
                 if stack.len() == stack.capacity() {
@@ -180,8 +186,8 @@ impl<B: Backing> Heap<B> {
                 self.ground.table.set(block, Entry::Empty);
                 self.arena(arena).give_run(&self.ground, block..block + bytes);
             }
-            Entry::Object { .. } => {
-                self.ground.table.set(block, Entry::Empty);
+            Entry::Object { bytes } => {
+                self.leave_object(block, bytes);
                 self.ground.backing.destroy(block);
             }
             Entry::Empty => invalid_block(block),
@@ -216,10 +222,11 @@ impl<B: Backing> Heap<B> {
                 }
                 (kept_bytes, 0)
             }
-            Entry::Object { bytes } => (bytes, 0),
+            Entry::Object { bytes } => (bytes.next_multiple_of(LINE_BYTES), 0),
             Entry::Empty => invalid_block(block),
         };
-        let moved = match self.allocate(cache, Request::new(if tag == 0 { old_tag } else { tag }, bytes)) {
+        // A block that is resized may be so again, and an object then needs no copy.
+        let moved = match self.allocate_by_size(cache, Request::new(if tag == 0 { old_tag } else { tag }, bytes)) {
             Err(_) if bytes <= old_bytes => return Ok(block),
             moved => moved?,
         };
@@ -232,7 +239,8 @@ impl<B: Backing> Heap<B> {
     pub fn usable_bytes(&self, block: usize) -> usize {
         match self.entry(block) {
             Entry::Span { class, .. } => class.slot_bytes(),
-            Entry::Run { bytes, .. } | Entry::Object { bytes } => bytes,
+            Entry::Run { bytes, .. } => bytes,
+            Entry::Object { bytes } => bytes.next_multiple_of(LINE_BYTES),
             Entry::Empty => invalid_block(block),
         }
     }
@@ -271,27 +279,60 @@ impl<B: Backing> Heap<B> {
         self.ground.bitmaps.trim(&self.ground.backing);
     }
 
-    fn allocate_slot(&self, cache: &mut ThreadCache, class: Class, request: Request) -> Result<usize, Exhausted> {
-        let (stack, plot) = cache.stack_and_plot(request.tag, class);
-        if stack.is_empty() {
-            self.first_with_room(self.preferred(request.tag), |arena| {
-                let plot = (arena.id().tag() != 0).then_some(&mut *plot);
-                arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2, plot)?;
-                Ok(stack.first().copied())
-            })?;
-            // What is allocated in order is then laid out in order, and can be streamed.
-            stack.reverse();
-        }
-        let slot = stack.pop().expect("the stack was refilled");
+    fn allocate_by_size(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {
+        self.retrying(|| match Class::aligned(request.bytes, request.align_bytes) {
+            Some(class) => self.allocate_slot(cache, class, request),
+            None if self.is_object(request.tag, request.bytes.max(request.align_bytes)) => {
+                self.allocate_object(request)
+            }
+            None => match self.allocate_large_slot(request) {
+                Some(slot) => Ok(slot),
+                None => self.allocate_run(self.preferred(request.tag), request),
+            },
+        })
+    }
+
+    fn allocate_slot(&self, cache: &mut ThreadCache, coarse: Class, request: Request) -> Result<usize, Exhausted> {
+        let Request { tag, align_bytes, .. } = request;
+        let (stack, plot) = cache.stack_and_plot(tag, coarse);
+        let (bytes, is_begun) = (request.bytes.max(1).next_multiple_of(align_bytes), plot.has_slots(coarse));
+        let slot = match stack.pop() {
+            Some(slot) => slot,
+            None => self.first_with_room(self.preferred(tag), |arena| {
+                let class = if is_begun { coarse } else { arena.class_for(coarse, bytes, align_bytes) };
+                let (stack, plot) = cache.stack_and_plot(tag, class);
+                if stack.is_empty() {
+                    let plot = (arena.id().tag() != 0).then_some(plot);
+                    arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2, plot)?;
+                    // What is allocated in order is then laid out in order, and can be streamed.
+                    stack.reverse();
+                }
+                Ok(stack.pop())
+            })?,
+        };
         if request.zeroed {
             self.ground.backing.zero(slot..slot + request.bytes);
         }
         Ok(slot)
     }
 
-    fn allocate_run(&self, request: Request) -> Result<usize, Exhausted> {
+    /// For a block of which whole pages would waste more than a fine class may. No thread keeps such slots.
+    fn allocate_large_slot(&self, request: Request) -> Option<usize> {
+        let Request { bytes, align_bytes, .. } = request;
+        let is_uneven = align_bytes < PAGE_BYTES && bytes.next_multiple_of(PAGE_BYTES) - bytes > bytes / 32;
+        let class = is_uneven.then(|| Class::fine(bytes.next_multiple_of(align_bytes)))??;
+        let (arena, mut slots) = (self.site_arena(request.tag).unwrap_or(&self.general), Vec::new());
+        arena.prefers(class).then(|| arena.take_slots(&self.ground, class, &mut slots, 1, None))?.ok()?;
+        slots.pop().inspect(|&slot| {
+            if request.zeroed {
+                self.ground.backing.zero(slot..slot + bytes);
+            }
+        })
+    }
+
+    fn allocate_run(&self, preferred: Option<&Arena>, request: Request) -> Result<usize, Exhausted> {
         let bytes = request.bytes.next_multiple_of(PAGE_BYTES).max(GRANULE_BYTES);
-        let (arena, run) = self.take_run(self.preferred(request.tag), bytes, request.align_bytes.max(PAGE_BYTES))?;
+        let (arena, run) = self.take_run(preferred, bytes, request.align_bytes.max(PAGE_BYTES))?;
         self.ground.table.set(run.range.start, Entry::Run { arena, bytes });
         if request.zeroed {
             self.ground.backing.zero(run.stale);
@@ -308,12 +349,29 @@ impl<B: Backing> Heap<B> {
             purpose: Purpose::Block,
             site: self.site(tag),
         })?;
-        self.ground.table.set(object, Entry::Object { bytes });
+        self.enter_object(object, request.bytes.max(1));
         Ok(object)
     }
 
+    fn would_waste_too_much(&self, Request { bytes, align_bytes, .. }: Request) -> bool {
+        let most_bytes = (self.ground.backing.committed_bytes() / WASTE_DIVISOR).max(LEAST_WASTE_BYTES);
+        align_bytes < LINE_BYTES
+            && waste_bytes(bytes) > bytes / WASTE_DIVISOR
+            && self.waste_bytes.load(Relaxed) + waste_bytes(bytes) > most_bytes
+    }
+
+    fn enter_object(&self, object: usize, bytes: usize) {
+        self.waste_bytes.fetch_add(waste_bytes(bytes), Relaxed);
+        self.ground.table.set(object, Entry::Object { bytes: bytes.next_multiple_of(PAGE_BYTES) });
+    }
+
+    fn leave_object(&self, object: usize, bytes: usize) {
+        self.waste_bytes.fetch_sub(waste_bytes(bytes), Relaxed);
+        self.ground.table.set(object, Entry::Empty);
+    }
+
     fn resize_run(&self, id: ArenaId, run: Range<usize>, bytes: usize) -> bool {
-        if bytes <= MAX_SLOT_BYTES || self.is_object(id.tag(), bytes) {
+        if bytes <= MAX_SLOT_BYTES || bytes > run.len() && self.is_object(id.tag(), bytes) {
             return false;
         }
         let (arena, bytes) = (self.arena(id), bytes.next_multiple_of(PAGE_BYTES));
@@ -327,15 +385,14 @@ impl<B: Backing> Heap<B> {
     }
 
     fn resize_object(&self, object: usize, old_bytes: usize, bytes: usize) -> Result<usize, Exhausted> {
-        let bytes = bytes.next_multiple_of(LINE_BYTES);
-        if bytes == old_bytes {
+        if bytes.div_ceil(LINE_BYTES) == old_bytes.div_ceil(LINE_BYTES) {
             return Ok(object);
         }
         // Cleared first: once the object has moved, its old address may be another thread's.
-        self.ground.table.set(object, Entry::Empty);
-        let resized = self.ground.backing.resize(object, bytes, true);
+        self.leave_object(object, old_bytes);
+        let resized = self.ground.backing.resize(object, bytes.next_multiple_of(LINE_BYTES), true);
         let (start, bytes) = resized.as_ref().map_or((object, old_bytes), |&start| (start, bytes));
-        self.ground.table.set(start, Entry::Object { bytes });
+        self.enter_object(start, bytes);
         resized
     }
 
@@ -434,6 +491,11 @@ impl<B: Backing> Heap<B> {
             entry => entry.unwrap_or(Entry::Empty),
         }
     }
+}
+
+/// What an object has beyond the pages of a block of `bytes`.
+fn waste_bytes(bytes: usize) -> usize {
+    bytes.next_multiple_of(LINE_BYTES) - bytes.next_multiple_of(PAGE_BYTES)
 }
 
 fn reserve(backing: &impl Backing, bytes: usize, site: Site) -> Result<Range<usize>, Exhausted> {

@@ -84,6 +84,33 @@ fn many_sites_and_threads_commit_little_more_than_they_use() {
     }
 }
 
+/// docs/sizing.md allows a twentieth beyond what glibc would have taken, and a little for a small heap.
+#[test]
+fn rounding_stays_within_the_sizing_rule() {
+    let sizes = (7..26).map(|shift| (1 << shift) + 16).chain((7..26).step_by(3).map(|shift| (5 << shift >> 2) + 1));
+    for (bytes, tag) in sizes.flat_map(|bytes: usize| [(bytes, 0), (bytes, 1)]) {
+        let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
+        heap.add_sites([SITE]);
+        let mut grow = |more_bytes: usize| {
+            let blocks = allocate_many(&heap, cache, Request::new(tag, bytes), more_bytes / bytes);
+            (blocks.len() * (bytes + 8).next_multiple_of(16), heap.backing().committed_bytes())
+        };
+        let [small, large] = [(bytes << 12).clamp(8 * MIB, 400 * MIB); 2].map(&mut grow);
+        assert!(small.1 <= small.0 * 21 / 20 + 18 * MIB, "{small:?} in blocks of {bytes}");
+        assert!(large.1 - small.1 <= large.0 * 21 / 20 + LINE_BYTES, "{small:?}, {large:?} in blocks of {bytes}");
+    }
+}
+
+#[test]
+fn freed_slots_of_a_fine_class_serve_smaller_blocks_too() {
+    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+    let blocks = allocate_many(&heap, cache, Request::new(0, 4600), 20_000);
+    blocks.iter().step_by(2).for_each(|&block| heap.free(cache, block));
+    let before = heap.backing().committed_bytes();
+    allocate_many(&heap, cache, Request::new(0, 4200), 9000);
+    assert_eq!(heap.backing().committed_bytes(), before);
+}
+
 #[test]
 fn a_site_that_had_to_share_gets_its_arena_as_the_heap_grows() {
     let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
@@ -144,6 +171,17 @@ fn a_shrinking_block_gives_its_room_back_and_is_seldom_copied() {
         assert!(heap.backing().reserved_bytes(block) < 2 * heap.usable_bytes(block), "at {mib} MiB");
     }
     assert!(state(&heap).touched_bytes < 256 * MIB);
+}
+
+#[test]
+fn a_mapping_that_has_lost_its_end_grows_without_a_copy() {
+    let heap = fake::heap(64 * MIB);
+    let start = heap.map(0, 60 * MIB, Access::Open).unwrap();
+    state(&heap).write(start..start + 60 * MIB);
+    heap.unmap(start + 41 * MIB..start + 60 * MIB);
+    assert_eq!(heap.remap(start..start + 41 * MIB, 0, 62 * MIB, true), Ok(start));
+    assert!(state(&heap).is_all(start..start + 41 * MIB, true));
+    assert!(state(&heap).is_all(start + 41 * MIB..start + 62 * MIB, false));
 }
 
 #[test]
@@ -208,13 +246,22 @@ impl Live {
     }
 }
 
+/// Blocks after which the heap rounds finely.
+fn ballast(heap: &Heap<Fake>, cache: &mut ThreadCache) -> Vec<usize> {
+    let classes = Class::all().filter(|class| !class.is_fine() && class.slot_bytes() > 2048);
+    let sizes = classes.map(|class| (class.slot_bytes(), 6 * MIB / class.slot_bytes())).chain([(8 * MIB + 1, 9)]);
+    let requests = sizes.flat_map(|size| [(0, size), (1, size)]);
+    requests.flat_map(|(tag, (bytes, count))| allocate_many(heap, cache, Request::new(tag, bytes), count)).collect()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
-    fn blocks_are_apart_committed_zeroed_and_kept(steps in prop::collection::vec(step(), 200)) {
+    fn blocks_are_apart_committed_zeroed_and_kept(steps in prop::collection::vec(step(), 200), is_large: bool) {
         let (heap, cache, mut live) = (fake::heap(1 << 40), &mut ThreadCache::default(), Live::default());
         heap.add_sites([SITE]);
+        let ballast = if is_large { ballast(&heap, cache) } else { Vec::new() };
         for step in steps {
             match step {
                 Step::Allocate(request) => {
@@ -248,8 +295,10 @@ proptest! {
         for (start, (bytes, is_mapping)) in live.0 {
             if is_mapping { heap.unmap(start..start + bytes) } else { heap.free(cache, start) }
         }
+        ballast.into_iter().for_each(|block| heap.free(cache, block));
         heap.flush(cache);
         heap.trim();
+        prop_assert_eq!(heap.waste_bytes.load(Relaxed), 0);
         prop_assert!(state(&heap).committed.is_empty());
     }
 }
