@@ -253,7 +253,12 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A static program that a job had started could hang in `exit`, and its large `mmap`s failed](bugs/static-child-hangs-at-exit.md)
 - [Changing ids in two threads, or under a seccomp filter, ended a job](bugs/changing-ids-in-threads-aborts.md)
 - [After a stop, a handler's bare `mremap` returned the mapping of the call that it had interrupted](bugs/handler-takes-a-withdrawn-verdict.md)
-- [A block that `realloc` had shrunk kept all of its far memory](bugs/shrunk-block-keeps-its-far-memory.md) \*
+- [A block that `realloc` had shrunk kept all of its far memory](bugs/shrunk-block-keeps-its-far-memory.md)
+- [Memory that was given back beside some in use stayed reserved](bugs/freed-memory-keeps-its-slabs.md) \*
+- [Rounded sizes broke the rule for sizing a cluster](bugs/rounded-sizes-break-the-sizing-rule.md) \*
+- [A mapping that had lost its end needed twice its room to grow](bugs/cut-mapping-needs-double-room-to-grow.md) \*
+- [A job that had been granted nothing kept room for its pool](bugs/refused-job-keeps-room-for-its-pool.md)
+- [A job would have ended at its 2^32nd slab](bugs/panic-after-four-billion-slabs.md)
 - [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md)
 - [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
 - [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)

@@ -1,18 +1,20 @@
 //! Creating, committing, resizing and freeing objects: what the heap asks of the cache.
 
-mod extent;
+mod places;
 pub mod pool_room;
+mod stripe;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Instant;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
-use farside_store::{Placement, Refused, Store};
+use farside_store::{Placement, Refused, Slab, Store};
+use rangemap::RangeSet;
 
 use crate::address::{
     LineId, PAGE_BYTES, PageSet, addresses, lines_inside, lines_touched, narrow, overlap, page_range, pages_of,
@@ -26,16 +28,17 @@ use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf};
 use crate::lines::{Layout, LineGuard, Lines};
 use crate::protocol::{Backing, Event, State};
 use crate::sharing::Sharing;
-use crate::space::extent::{Extent, Gaps, Stripe, slab_sizes};
+use crate::space::places::{Places, Vacancy};
 use crate::space::pool_room::PoolRoom;
+use crate::space::stripe::{Gaps, Stripe, places, slab_sizes};
 use crate::stats::Counters;
 use crate::sys::{self, Guard, Lock};
 use crate::table::object::{MAX_OBJECTS, Object, ObjectSpec};
 use crate::table::{Place, Table};
 
-/// Small slabs find room in a cluster that is nearly full. But an extent is not cut into more than this many for it.
+/// Small slabs find room in a cluster that is nearly full. But a reservation is not cut into more than this many for it.
 const MAX_SMALL_SLABS: usize = 4096;
-/// An arena cannot give back part of an extent. So all that a job reserves ahead is at most one part in this many of the
+/// An arena cannot give back part of a slab. So all that a job reserves ahead is at most one part in this many of the
 /// lenders' room, lest that be what another allocation lacks.
 const SPARE_DIVISOR: usize = 64;
 /// It is also at most that part of the job's heap, which docs/sizing.md allows for, or this much (24 MiB) if that is more.
@@ -65,29 +68,22 @@ pub enum AllocError {
     NoLocalMemory(usize),
 }
 
-/// An object's slabs.
-struct ObjectSlabs {
+/// How an object is laid over slabs.
+struct Holding {
     placement: Placement,
     stripe_width: usize,
-    /// By their first line.
-    extents: BTreeMap<usize, Extent>,
-}
-
-impl ObjectSlabs {
-    fn extent_at(&mut self, line: usize) -> Option<&mut Extent> {
-        self.extents
-            .range_mut(..=line)
-            .next_back()
-            .map(|(_, extent)| extent)
-            .filter(|extent| extent.lines.contains(&line))
-    }
+    /// Counted from its first line.
+    committed: RangeSet<usize>,
+    /// It has shrunk, and its owner may copy it to be rid of its slabs. Others' lines there would keep them.
+    may_be_copied: bool,
 }
 
 /// Who has which addresses and slabs. Faults never need it.
 struct Space {
     gaps: Gaps,
     /// By object id.
-    slabs: HashMap<u32, ObjectSlabs>,
+    holdings: HashMap<u32, Holding>,
+    places: Places,
     free_ids: Vec<u32>,
     /// Each label once, where an object can point to it for ever.
     sites: BTreeMap<&'static str, &'static &'static str>,
@@ -95,11 +91,12 @@ struct Space {
 
 impl Space {
     fn new() -> Self {
-        Self { gaps: Gaps::new(), slabs: HashMap::new(), free_ids: Vec::new(), sites: BTreeMap::new() }
+        let (holdings, places, free_ids, sites) = Default::default();
+        Self { gaps: Gaps::new(), holdings, places, free_ids, sites }
     }
 
-    fn reservation(&mut self, object: Object) -> &mut ObjectSlabs {
-        self.slabs.get_mut(&object.id()).expect("the object has been destroyed")
+    fn holding(&mut self, object: Object) -> &mut Holding {
+        self.holdings.get_mut(&object.id()).expect("the object has been destroyed")
     }
 }
 
@@ -117,8 +114,6 @@ pub struct AddressSpace {
     /// The phase of the forks in which an allocation was last refused after waiting for children.
     waited_in_vain: AtomicU64,
     store: Arc<Store>,
-    /// The lines of all extents. It changes only while `space` is locked.
-    reserved_lines: AtomicUsize,
     cores: usize,
     config: &'static Config,
     counters: &'static Counters,
@@ -139,7 +134,6 @@ impl AddressSpace {
             strays: Lock::default(),
             waited_in_vain: AtomicU64::new(0),
             store,
-            reserved_lines: AtomicUsize::new(0),
             cores,
             config,
             counters,
@@ -156,16 +150,15 @@ impl AddressSpace {
     pub fn create(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
         let (_layout, mut space) = self.lock();
         let (lines, align_lines) = (spec.address_bytes.div_ceil(LINE_BYTES), spec.align_bytes.div_ceil(LINE_BYTES));
-        let has_id = space.slabs.len() + 1 < MAX_OBJECTS;
+        let has_id = space.holdings.len() + 1 < MAX_OBJECTS;
         let lines = has_id.then(|| space.gaps.take(lines.max(1), align_lines.max(1))).flatten();
         let lines = lines.ok_or(AllocError::NoAddresses(spec.address_bytes))?;
-        let id = space.free_ids.pop().unwrap_or_else(|| narrow(space.slabs.len() + 1));
+        let id = space.free_ids.pop().unwrap_or_else(|| narrow(space.holdings.len() + 1));
         let ObjectSpec { stripe_width, site, density, .. } = spec;
         let stripe_width =
             (stripe_width * self.cores.div_ceil(CORES_PER_STRIPE)).min(self.store.stripe_width(0).max(stripe_width));
-        let reservation =
-            ObjectSlabs { placement: Placement::new(stripe_width), stripe_width, extents: BTreeMap::new() };
-        space.slabs.insert(id, reservation);
+        let (placement, committed) = (Placement::new(stripe_width), RangeSet::new());
+        space.holdings.insert(id, Holding { placement, stripe_width, committed, may_be_copied: false });
         let object = self.table.object(id);
         object.describe(space.sites.entry(site).or_insert_with(|| Box::leak(Box::new(site))), density);
         object.set_range(addresses(&lines));
@@ -183,10 +176,9 @@ impl AddressSpace {
         let (layout, mut space) = self.lock();
         let all = lines_of(object);
         let lines = overlap(&lines_touched(&range), &all);
-        self.admit_lines(
-            lines.clone().filter(|&index| self.table.object_at(LineId::new(index).start()).is_none()).count(),
-        )?;
-        self.reserve(space.reservation(object), lines.start - all.start..lines.end - all.start, all.len())?;
+        let count = lines.clone().filter(|&index| self.table.object_at(LineId::new(index).start()).is_none()).count();
+        self.admit_lines(count)?;
+        self.reserve(&mut space, object, count, all.len())?;
         self.commit_lines(&layout, &mut space, object, lines);
         Ok(())
     }
@@ -232,7 +224,8 @@ impl AddressSpace {
         let (_layout, mut space) = self.lock();
         let lines = lines_of(object);
         self.decommit_lines(&mut space, object, lines.clone());
-        space.slabs.remove(&object.id());
+        space.holdings.remove(&object.id());
+        space.places.disown(object.id());
         space.gaps.give_back(lines);
         space.free_ids.push(object.id());
         object.set_range(0..0);
@@ -241,10 +234,13 @@ impl AddressSpace {
 
     /// Changes the size of a wholly committed object, in place if it can, else (if `may_move`) by moving it to new
     /// addresses: see its `range` afterwards. Nothing is copied. New lines read as zeros. On failure nothing changes.
+    ///
+    /// An object that shrinks stays where it is. `may_move` then says that the caller may go on to copy it.
     pub fn resize(&self, object: Object, new_bytes: usize, may_move: bool) -> Result<(), AllocError> {
         let (layout, mut space) = self.lock();
         let (old, count) = (lines_of(object), new_bytes.div_ceil(LINE_BYTES).max(1));
         if count <= old.len() {
+            space.holding(object).may_be_copied = may_move;
             self.decommit_lines(&mut space, object, old.start + count..old.end);
             space.gaps.give_back(old.start + count..old.end);
             object.set_range(addresses(&(old.start..old.start + count)));
@@ -262,7 +258,7 @@ impl AddressSpace {
             space.gaps.give_back(taken);
             return Err(AllocError::Stuck);
         }
-        if let Err(refused) = self.reserve(space.reservation(object), old.len()..count, count) {
+        if let Err(refused) = self.reserve(&mut space, object, count - old.len(), count) {
             space.gaps.give_back(taken);
             return Err(refused.into());
         }
@@ -283,12 +279,12 @@ impl AddressSpace {
 
     /// What is reserved on the lenders for an object's lines, committed or not.
     pub fn reserved_bytes(&self, object: Object) -> usize {
-        self.space.lock().reservation(object).extents.values().map(|extent| extent.lines.len() * LINE_BYTES).sum()
+        object.committed_bytes() + self.space.lock().places.vacancies_of(object.id()) * LINE_BYTES
     }
 
     /// What is reserved on the lenders for lines that are not committed.
     pub fn spare_bytes(&self) -> usize {
-        (self.reserved_lines.load(Relaxed) * LINE_BYTES).saturating_sub(self.committed_bytes())
+        self.space.lock().places.vacancies_of_all(|_| true) * LINE_BYTES
     }
 
     /// Evicts lines for `bytes` of ordinary memory that the caller is about to take for the heap's metadata, so that it need
@@ -320,15 +316,15 @@ impl AddressSpace {
         (self.lines.lock_layout(), self.space.lock())
     }
 
-    /// Makes sure that `lines`, counted from the start of an object of `limit` lines, have places on the lenders.
+    /// Makes sure that an object of `limit` lines has vacancies for `count` more, which the caller commits at once.
     ///
     /// The room may be taken by what is kept for forked children. Then it waits for them to go, but at length only once for each fork.
-    fn reserve(&self, reservation: &mut ObjectSlabs, lines: Range<usize>, limit: usize) -> Result<(), Refused> {
+    fn reserve(&self, space: &mut Space, object: Object, count: usize, limit: usize) -> Result<(), Refused> {
         let (began, phase) = (Instant::now(), self.lines.forks.phase());
         let patience = if self.waited_in_vain.load(Relaxed) == phase { PATIENCE / 50 } else { PATIENCE };
         loop {
             let may_get_room = self.lines.errands.has_shelves();
-            match self.try_reserve(reservation, lines.clone(), limit) {
+            match self.try_reserve(space, object, count, limit) {
                 Err(_) if may_get_room && began.elapsed() < patience => std::thread::sleep(RETRY_PAUSE),
                 Err(refused) if may_get_room => {
                     self.waited_in_vain.store(phase, Relaxed);
@@ -339,48 +335,72 @@ impl AddressSpace {
         }
     }
 
-    fn try_reserve(&self, reservation: &mut ObjectSlabs, lines: Range<usize>, limit: usize) -> Result<(), Refused> {
-        let mut next = lines.start;
-        while next < lines.end {
-            if let Some(extent) = reservation.extent_at(next) {
-                next = extent.lines.end;
-                continue;
-            }
-            // The job must not itself take the room that its sync will need.
-            self.pool_room.keep().inspect_err(|_| self.release_unused(reservation))?;
-            let room = reservation.extents.range(next..).next().map_or(limit, |(&start, _)| start) - next;
-            let needed = room.min(lines.end - next);
+    /// Other objects' vacancies come before new slabs if the job has more than it may keep spare, so that it holds no more
+    /// than at its peak. The rest come after: a job is not refused what it has room for.
+    fn try_reserve(&self, space: &mut Space, object: Object, count: usize, limit: usize) -> Result<(), Refused> {
+        let lacking = count.saturating_sub(space.places.vacancies_of(object.id()));
+        if lacking == 0 {
+            return Ok(());
+        }
+        let is_other = |id| id != object.id();
+        let stays = |holdings: &HashMap<u32, Holding>, id| holdings.get(&id).is_none_or(|it| !it.may_be_copied);
+        let surplus = space.places.vacancies_of_all(|id| is_other(id) && stays(&space.holdings, id));
+        let surplus = surplus.saturating_sub(self.most_spare_lines()).min(lacking);
+        let Err(refused) = self.add_slabs(space, object, lacking - surplus, limit, surplus) else {
+            space.places.hand_over(object.id(), surplus, |id| is_other(id) && stays(&space.holdings, id));
+            return Ok(());
+        };
+        let all = space.places.vacancies_of_all(is_other).min(lacking);
+        if all == surplus || self.add_slabs(space, object, lacking - all, limit, all).is_err() {
+            return Err(refused);
+        }
+        space.places.hand_over(object.id(), all, is_other);
+        Ok(())
+    }
+
+    /// Reserves new slabs for `needed` lines or more, for an object that is about to get `borrowed` vacancies besides.
+    fn add_slabs(
+        &self,
+        space: &mut Space,
+        object: Object,
+        needed: usize,
+        limit: usize,
+        borrowed: usize,
+    ) -> Result<(), Refused> {
+        if needed == 0 {
+            return Ok(());
+        }
+        let reserved = object.committed_bytes() / LINE_BYTES + space.places.vacancies_of(object.id()) + borrowed;
+        let spare = space.places.vacancies_of_all(|_| true);
+        let holding = space.holding(object);
+        // The job must not itself take the room that its sync will need.
+        let (lines, slabs, pairs) = self.pool_room.keep_if_granted(|| {
             let stripe = Stripe {
-                pairs: self.store.stripe_width(reservation.stripe_width).max(1),
-                is_narrow: reservation.stripe_width != 0,
+                pairs: self.store.stripe_width(holding.stripe_width).max(1),
+                is_narrow: holding.stripe_width != 0,
             };
-            let reserved: usize = reservation.extents.values().map(|extent| extent.lines.len()).sum();
-            let generous = stripe.growth_lines(reserved).min(needed + self.spare_lines_left()).clamp(needed, room);
+            let room = usize::try_from(self.store.room_bytes()).unwrap_or(usize::MAX) / LINE_BYTES;
+            let spare_left = self.most_spare_lines().min(room / SPARE_DIVISOR).saturating_sub(spare);
+            let generous = stripe.growth_lines(reserved).min(needed + spare_left).min(limit - reserved).max(needed);
             let [slab_lines, small_lines] =
                 self.store.slab_limits().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX) / LINE_BYTES);
             let count_for = |lines: usize| stripe.slab_count(lines, reserved).max(stripe.count_of(lines, slab_lines));
             let mut attempt = |lines: usize, slabs: usize| {
                 let reserve = if lines > needed { Store::reserve_spare } else { Store::reserve };
-                let slabs = reserve(&self.store, &slab_sizes(lines, slabs), &mut reservation.placement)?;
-                Ok(Extent::new(next..next + lines, slabs, stripe.pairs))
+                Ok((lines, reserve(&self.store, &slab_sizes(lines, slabs), &mut holding.placement)?, stripe.pairs))
             };
             let (count, small_count) = (count_for(needed), needed.div_ceil(small_lines).min(MAX_SMALL_SLABS));
-            let extent = attempt(generous, count_for(generous))
+            attempt(generous, count_for(generous))
                 .or_else(|refused| if generous > needed { attempt(needed, count) } else { Err(refused) })
-                .or_else(|refused| if small_count > count { attempt(needed, small_count) } else { Err(refused) });
-            let extent = extent.inspect_err(|_| self.release_unused(reservation))?;
-            self.reserved_lines.fetch_add(extent.lines.len(), Relaxed);
-            reservation.extents.insert(next, extent);
-        }
+                .or_else(|refused| if small_count > count { attempt(needed, small_count) } else { Err(refused) })
+        })?;
+        space.places.add(object.id(), places(&slabs, lines, pairs));
         Ok(())
     }
 
-    /// How many more lines the job may reserve ahead of need, for all its arenas together.
-    fn spare_lines_left(&self) -> usize {
-        let committed = self.budget.committed_bytes() / LINE_BYTES;
-        let room = usize::try_from(self.store.room_bytes()).unwrap_or(usize::MAX) / LINE_BYTES;
-        let spare = self.spare_bytes() / LINE_BYTES;
-        (committed / SPARE_DIVISOR).max(LEAST_SPARE_LINES).min(room / SPARE_DIVISOR).saturating_sub(spare)
+    /// How many vacancies the job may keep, for all its arenas together.
+    fn most_spare_lines(&self) -> usize {
+        (self.budget.committed_bytes() / LINE_BYTES / SPARE_DIVISOR).max(LEAST_SPARE_LINES)
     }
 
     /// Refuses `count` more lines if their metadata would not fit.
@@ -402,26 +422,19 @@ impl AddressSpace {
         }
     }
 
-    fn release_unused(&self, reservation: &mut ObjectSlabs) {
-        for (_, extent) in reservation.extents.extract_if(.., |_, extent| extent.committed_lines == 0) {
-            self.reserved_lines.fetch_sub(extent.lines.len(), Relaxed);
-            self.store.release(&extent.slabs);
-        }
-    }
-
     /// Commits those of an object's `lines` that are vacant. They have been reserved.
     fn commit_lines(&self, layout: &Layout, space: &mut Space, object: Object, lines: Range<usize>) {
+        let first = lines_of(object).start;
+        if !lines.is_empty() {
+            space.holding(object).committed.insert(lines.start - first..lines.end - first);
+        }
         let vacant: Vec<_> = lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_none()).collect();
         let bytes = vacant.len() * LINE_BYTES;
         let is_passthrough = self.lines.charge_passthrough(layout, bytes);
-        let (first, reservation) = (lines_of(object).start, space.reservation(object));
         self.prepare_records(layout, vacant.iter().copied());
         let _strays = self.clear_strays(&vacant);
         for &id in &vacant {
-            let extent = reservation.extent_at(id.index() - first).expect("the line has been reserved");
-            let (slab, offset) = extent.place(id.index() - first);
-            let is_stale = extent.stale[id.index() - first - extent.lines.start];
-            extent.committed_lines += 1;
+            let Vacancy { slab, offset, is_stale } = space.places.occupy(object.id());
             let mut line = self.lines.line(id);
             line.commit(
                 Place { object: object.id(), slab, offset },
@@ -449,30 +462,40 @@ impl AddressSpace {
     }
 
     fn decommit_lines(&self, space: &mut Space, object: Object, lines: Range<usize>) {
-        let (first, reservation, mut bytes) = (lines_of(object).start, space.reservation(object), 0);
-        for extent in reservation.extents.values_mut() {
-            let lines = overlap(&lines, &(first + extent.lines.start..first + extent.lines.end));
-            if !self.lines.is_intercepting() {
-                self.lines.discard_passthrough(&lines);
-            }
-            let committed = || lines.clone().map(LineId::new).filter(|id| self.table.object_at(id.start()).is_some());
-            // The slabs of an extent that goes altogether can stay as they are for forked children, and need no copy.
-            let (is_leaving, mut shelves) = (committed().count() == extent.committed_lines, HashMap::new());
-            for id in committed() {
-                let line = self.when_possible(id, |line| {
-                    if is_leaving {
-                        let new = |slab| Shelf::new(slab, false, &self.store, &self.lines.errands);
-                        line.bequeath_place(|slab| Arc::clone(shelves.entry(slab).or_insert_with(|| new(slab))));
-                    }
-                    line.fire(Event::Decommit)
-                });
-                extent.stale[id.index() - first - extent.lines.start] = line.machine().backing == Backing::Stale;
-                extent.committed_lines -= 1;
-                bytes += LINE_BYTES;
-            }
-            extent.slabs.retain(|slab| !shelves.contains_key(slab));
+        let (first, committed) = (lines_of(object).start, &mut space.holding(object).committed);
+        let mut runs = Vec::new();
+        if !lines.is_empty() {
+            let own = lines.start - first..lines.end - first;
+            runs.extend(committed.overlapping(&own).map(|run| overlap(&lines, &(first + run.start..first + run.end))));
+            committed.remove(own);
         }
-        self.release_unused(reservation);
+        if !self.lines.is_intercepting() {
+            runs.iter().for_each(|run| self.lines.discard_passthrough(run));
+        }
+        let slab_of = |id: LineId| self.table.place(id.start()).expect("the line is committed").0;
+        let ids = || runs.iter().cloned().flatten().map(LineId::new);
+        // A slab that loses all of its lines can stay as it is for forked children, and needs no copy.
+        let (mut leaving, mut shelves) = (HashMap::<Slab, usize>::new(), HashMap::new());
+        ids().for_each(|id| *leaving.entry(slab_of(id)).or_default() += 1);
+        leaving.retain(|&slab, lines| *lines == space.places.lines_in(slab));
+        for id in ids() {
+            let line = self.when_possible(id, |line| {
+                if leaving.contains_key(&line.place().slab) {
+                    let new = |slab| Shelf::new(slab, false, &self.store, &self.lines.errands);
+                    line.bequeath_place(|slab| Arc::clone(shelves.entry(slab).or_insert_with(|| new(slab))));
+                }
+                line.fire(Event::Decommit)
+            });
+            let (Place { slab, offset, .. }, is_stale) = (line.place(), line.machine().backing == Backing::Stale);
+            drop(line);
+            space.places.vacate(object.id(), Vacancy { slab, offset, is_stale });
+        }
+        let mut empty = space.places.remove_empty(object.id());
+        empty.retain(|slab| !shelves.contains_key(slab));
+        if !empty.is_empty() {
+            self.store.release(&Vec::from_iter(empty));
+        }
+        let bytes = ids().count() * LINE_BYTES;
         object.set_committed_bytes(object.committed_bytes() - bytes);
         self.budget.set_committed_bytes(self.budget.committed_bytes() - bytes);
     }

@@ -50,6 +50,8 @@ pub struct PoolRoom {
     lines: [Line; MOST_LINES],
     /// The room grows with the pool.
     is_kept: AtomicBool,
+    /// The job has had far memory, or has begun a sync.
+    is_kept_for_good: AtomicBool,
     slabs: Lock<Slabs>,
     /// No slab is given back while this is held.
     copying: Lock<()>,
@@ -58,9 +60,10 @@ pub struct PoolRoom {
 
 impl PoolRoom {
     pub(super) fn new(store: Arc<Store>) -> Self {
-        let (start, used_bytes, is_kept, copying) = Default::default();
+        let (start, used_bytes, is_kept, is_kept_for_good, copying) = Default::default();
         let slabs = Lock::new(Slabs { rooms: [None; _], placement: Placement::new(0), refused_at: None });
-        Self { start, used_bytes, lines: std::array::from_fn(|_| Line::default()), is_kept, slabs, copying, store }
+        let lines = std::array::from_fn(|_| Line::default());
+        Self { start, used_bytes, lines, is_kept, is_kept_for_good, slabs, copying, store }
     }
 
     /// Lets the heap use `range` of the pool at `start`. False if the lenders have no room for its copy.
@@ -100,6 +103,29 @@ impl PoolRoom {
 
     /// Reserves room for what is used of the pool, and returns the part in which that lies. From now on the room grows with the pool.
     pub(crate) fn keep(&self) -> Result<Range<usize>, Refused> {
+        if !self.is_kept_for_good.load(SeqCst) {
+            // The room may be going back at this moment.
+            let _slabs = self.slabs.lock();
+            self.is_kept_for_good.store(true, SeqCst);
+        }
+        self.begin_to_keep()
+    }
+
+    /// Reserves that room, and then far memory. If the job's first is refused, the room goes back.
+    pub(super) fn keep_if_granted<T>(&self, reserve: impl FnOnce() -> Result<T, Refused>) -> Result<T, Refused> {
+        let result = self.begin_to_keep().and_then(|_| reserve());
+        if !self.is_kept_for_good.fetch_or(result.is_ok(), SeqCst) && result.is_err() {
+            let mut slabs = self.slabs.lock();
+            if !self.is_kept_for_good.load(SeqCst) {
+                self.is_kept.store(false, SeqCst);
+                self.lines.iter().for_each(|line| line.has_room.store(false, SeqCst));
+                self.store.release(&Vec::from_iter(slabs.rooms.iter_mut().filter_map(|room| Some(room.take()?.slab))));
+            }
+        }
+        result
+    }
+
+    fn begin_to_keep(&self) -> Result<Range<usize>, Refused> {
         let bytes = self.used_bytes.load(SeqCst);
         if self.lines.iter().any(|line| line.is_used.load(SeqCst) && !line.has_room.load(SeqCst)) {
             self.grow(&mut self.slabs.lock(), |index| self.lines[index].is_used.load(SeqCst))?;

@@ -15,37 +15,19 @@ const NARROW_SLAB_LINES: usize = 2 * SLAB_LINES;
 const MANY_SLABS: usize = 256;
 const MAX_SLAB_LINES: usize = 512;
 
-/// Lines that were reserved together, and are striped over their slabs.
-pub(crate) struct Extent {
-    /// Counted from the object's first line.
-    pub lines: Range<usize>,
-    pub slabs: Vec<Slab>,
-    /// This many slabs in a row are each on another pair of lenders.
-    pairs: usize,
-    pub committed_lines: usize,
-    /// The lines whose place still holds what they had before they were decommitted.
-    pub stale: Vec<bool>,
-}
-
-impl Extent {
-    pub fn new(lines: Range<usize>, slabs: Vec<Slab>, pairs: usize) -> Self {
-        Self { stale: vec![false; lines.len()], lines, slabs, pairs, committed_lines: 0 }
-    }
-
-    /// The slab of one of its lines, and the offset there.
-    ///
-    /// Lines take the slabs in rounds, and a round takes the pairs in turns, each turn in an order of its own. If all had the
-    /// same, threads that sweep would leave a lender together once they had met there, and go on meeting at every other.
-    pub fn place(&self, line: usize) -> (Slab, u32) {
-        let index = line - self.lines.start;
-        let (round, in_round) = (index / self.slabs.len(), index % self.slabs.len());
-        let in_turn = in_round % self.pairs;
-        let (first_slab, first_index) = (in_round - in_turn, index - in_turn);
-        let width = self.pairs.min(self.slabs.len() - first_slab).min(self.lines.len() - first_index);
-        let mut turn = self.slabs[first_slab..][..width].to_vec();
-        fastrand::Rng::with_seed(first_index as u64).shuffle(&mut turn);
-        (turn[in_turn], narrow(round * LINE_BYTES))
-    }
+/// The places of new slabs that hold `lines`, as a slab and an offset there, in the order in which lines take them.
+///
+/// The slabs are filled a *band* at a time: one on each of the `pairs`. So a band's slabs go back when that part of the
+/// object is freed. Lines take a band's slabs in turns, each turn in an order of its own. If all had the same, threads that
+/// sweep would leave a lender together once they had met there, and go on meeting at every other.
+pub(crate) fn places(slabs: &[Slab], lines: usize, pairs: usize) -> impl Iterator<Item = (Slab, u32)> {
+    let firsts = (0..slabs.len()).step_by(pairs);
+    let turns = firsts.flat_map(move |first| (first..lines).step_by(slabs.len()).map(move |index| (first, index)));
+    turns.flat_map(move |(first, index)| {
+        let mut turn = slabs[first..][..pairs.min(slabs.len() - first).min(lines - index)].to_vec();
+        fastrand::Rng::with_seed(index as u64).shuffle(&mut turn);
+        turn.into_iter().map(move |slab| (slab, narrow(index / slabs.len() * LINE_BYTES)))
+    })
 }
 
 /// The pairs of lenders that an object is spread over.
@@ -139,8 +121,10 @@ mod tests {
             let sizes = slab_sizes(lines, Stripe { pairs: width, is_narrow: width == 1 }.slab_count(lines, 0));
             assert_eq!(sizes.iter().sum::<u64>(), (lines * LINE_BYTES) as u64);
             assert!(sizes.iter().all(|size| (1..=MAX_SLAB_BYTES).contains(size)));
-            let extent = Extent::new(3..3 + lines, (0..narrow(sizes.len())).map(Slab).collect(), width);
-            let places: HashSet<_> = extent.lines.clone().map(|line| extent.place(line)).collect();
+            let slabs: Vec<_> = (0..narrow(sizes.len())).map(Slab).collect();
+            assert_eq!(places(&slabs, lines, width).count(), lines);
+            assert!(places(&slabs, lines, width).is_sorted_by_key(|(slab, _)| slab.0 as usize / width));
+            let places: HashSet<_> = places(&slabs, lines, width).collect();
             assert_eq!(places.len(), lines);
             assert!(places.iter().all(|&(slab, offset)| u64::from(offset) < sizes[slab.0 as usize]));
         }

@@ -1,0 +1,58 @@
+//! The lenders' room that a job takes: no more than its heap needs, and what it gives back can be had again.
+
+use farside_e2e::{Cluster, Ledger, Program, Run, wait_until};
+
+const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
+
+fn regrower() -> Program {
+    Program::compile("cluster/regrower.c", &["-fno-builtin"])
+}
+
+/// Three lenders of 128 MiB hold that much heap.
+#[test]
+fn memory_that_is_given_back_beside_some_in_use_is_granted_again() {
+    let (program, cluster) = (regrower(), Cluster::start(3, "128MiB"));
+    for how in ["end", "start", "mremap", "sbrk", "scattered"] {
+        let mut job = cluster.run(&BUDGET, &program.far).arg(how).start();
+        job.wait_for_output("shrunk");
+        if how != "scattered" {
+            wait_until("other jobs can have it too", || cluster.status().used_bytes() <= 2 * (32 << 20));
+        }
+        job.send_line("");
+        job.finish().success();
+        wait_until("the job's memory is back", || cluster.status().used_bytes() == 0);
+    }
+}
+
+#[test]
+fn a_mapping_that_has_lost_its_end_grows_without_room_for_a_copy() {
+    Cluster::start(3, "128MiB").run(&BUDGET, &regrower().far).arg("regrow").success();
+}
+
+#[test]
+fn places_that_change_hands_keep_all_words_beside_syncs_forks_and_a_crash() {
+    let (program, cluster) = (regrower(), Cluster::start(4, "1GiB"));
+    let job = cluster.run(&BUDGET, &program.far).args(["random", "1", "200"]).start();
+    wait_until("the job has data", || !job.is_running() || cluster.status().used_bytes() > 200 << 20);
+    cluster.kill(0);
+    job.finish().success();
+}
+
+/// By the rule of docs/sizing.md, five lenders of 256 MiB hold a heap of 487 MiB.
+#[test]
+fn blocks_of_a_power_of_two_and_a_header_fit_by_the_sizing_rule() {
+    let (program, cluster) = (regrower(), Cluster::start(5, "256MiB"));
+    for bytes in ["1040", "4112", "32784", "8388624"] {
+        cluster.run(&BUDGET, &program.far).args(["fill", bytes, "460"]).success();
+        wait_until("the job's memory is back", || cluster.status().used_bytes() == 0);
+    }
+}
+
+#[test]
+fn a_job_that_has_been_granted_nothing_keeps_nothing() {
+    let cluster = Cluster::start(3, "64MiB");
+    let mut ledger = Ledger::start(&cluster, &[]);
+    assert_eq!(ledger.ask("allocate 1000"), "refused");
+    wait_until("the room for its pool is back", || cluster.status().used_bytes() == 0);
+    ledger.run(&["allocate 16", "write", "check"]);
+}
