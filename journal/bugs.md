@@ -259,6 +259,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A mapping that had lost its end needed twice its room to grow](bugs/cut-mapping-needs-double-room-to-grow.md) \*
 - [A job that had been granted nothing kept room for its pool](bugs/refused-job-keeps-room-for-its-pool.md)
 - [A job would have ended at its 2^32nd slab](bugs/panic-after-four-billion-slabs.md)
+- [A Python job that had lost its lenders neither went on nor ended](bugs/refusals-each-wait-a-timeout.md)
 - [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md)
 - [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
 - [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)

@@ -312,6 +312,7 @@ impl Coordinator {
             self.events.handle_stalled_relay(pair, &self.peers);
         }
         self.shortfall.observe(&self.peers);
+        self.peers.has_waited_in_vain &= self.peers.is_cut_off();
         self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);
         if !self.peers.are_standbys_waived {
             self.set_recalled(false);
@@ -459,6 +460,7 @@ impl Coordinator {
 
     /// The reservation has nothing.
     fn refuse(&mut self, reservation: &Reservation) {
+        self.peers.has_waited_in_vain |= self.peers.now - reservation.began >= self.unreachable_timeout;
         self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
         self.grants.push((reservation.ticket, Err(self.refusal(reservation.bytes()))));
     }

@@ -202,6 +202,8 @@ pub(super) struct Peers {
     pub failing_after: Duration,
     /// No lender is asked to stand by for now. See [`super::shortfall`].
     pub are_standbys_waived: bool,
+    /// A reservation has waited its whole timeout, and the job has been [cut off](Self::is_cut_off) ever since.
+    pub has_waited_in_vain: bool,
     has_holds: bool,
     pub detours: Detours,
     pub now: Duration,
@@ -240,11 +242,17 @@ impl Peers {
             failing_after,
             patience: least_patience,
             are_standbys_waived: false,
+            has_waited_in_vain: false,
             has_holds: config.has_holds,
             detours: Detours::default(),
             now,
             beat_at,
         }
+    }
+
+    /// Whether too few lenders take copies for any new slab.
+    pub fn is_cut_off(&self) -> bool {
+        self.lenders.iter().filter(|lender| lender.takes_copies()).count() < 2
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Peer, &Lender)> + Clone {

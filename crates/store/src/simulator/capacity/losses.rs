@@ -316,6 +316,23 @@ fn a_job_that_only_ever_reached_one_lender_is_refused_after_its_own_timeout() {
 }
 
 #[test]
+fn a_job_that_is_cut_off_waits_its_timeout_once_for_each_outage() {
+    let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100)], 1, 1);
+    cluster.configure(|config| Config { unreachable_timeout: Duration::from_secs(30), ..config });
+    for _ in 0..2 {
+        assert!(cluster.take(0, &[1]));
+        cluster.lenders[1..].iter_mut().for_each(|lender| lender.is_silent = true);
+        let began = cluster.now;
+        assert!(!cluster.take(0, &[1]) && cluster.now - began >= Duration::from_secs(30));
+        assert!((0..100).all(|_| !cluster.take(0, &[1])));
+        assert!(cluster.now - began < Duration::from_secs(40), "{:?}", cluster.now - began);
+        cluster.lenders.iter_mut().for_each(|lender| lender.is_silent = false);
+        let back = cluster.now + Duration::from_secs(5);
+        cluster.run_until("they are back", |it| it.now >= back);
+    }
+}
+
+#[test]
 fn however_a_lender_leaves_the_job_gets_what_it_would_have_after_a_crash() {
     // Of the 144 that four lenders could repair, the margin takes one slab.
     for way in ["not at all", "crash", "drain", "drain and stop"] {
