@@ -5,7 +5,7 @@
 - **Found by:** a tester of the promises on capacity.
 - **How it showed:** lenders that hold 487 MiB by the rule refused 440 MiB in blocks of a power of two and a header.
 - **Cause:** there were four size classes to each doubling, then whole pages, then whole lines. The rule allows a twentieth, and these took up to a quarter, or a half at a tuned site.
-- **Fix:** a size class that has 4 MiB of an arena goes on in [fine classes](../../crates/heap/src/class.rs), 32 to each doubling. In an arena of 32 MiB these also serve blocks of up to 128 KiB that fill their pages badly.
+- **Fix:** a size class that has 4 MiB of an arena goes on in [fine classes](../../crates/heap/src/class.rs), 32 to each doubling. In an arena of 32 MiB these also serve common sizes of up to 128 KiB that fill their pages badly.
   Once objects' last lines waste 16 MiB and a 64th of the heap, blocks that would add to that are runs of pages.
 - **Tests:** `rounding_stays_within_the_sizing_rule` in the heap's tests, and `blocks_of_a_power_of_two…` in `room.rs`; seen to fail without the fix.
 - **Cost:** speed was not measured. `malloc` looks at a second stack for a fine class. Many fine classes above 1 KiB have no plots, so threads share their lines. A large block that is a run is no object

@@ -1,5 +1,6 @@
 //! An arena: one contiguous range, shared by all threads, that is cut into spans and runs.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,8 +22,11 @@ use crate::table::{ArenaId, Entry, Table, invalid_block};
 const FAR_SPAN_BYTES: usize = 64 << 10;
 /// A coarse class that has this much of a far arena is used heavily.
 const HEAVY_CLASS_BYTES: usize = 4 << 20;
-/// Slots take the place of short runs in an arena that holds this much.
+/// Slots take the place of short runs in an arena that holds this much, if so many of the latest such blocks had their class.
+/// Blocks of many sizes waste less as runs, which merge when they are freed.
 const LARGE_ARENA_BYTES: usize = 32 << 20;
+const COMMON_COUNT: usize = 12;
+const LATEST_COUNT: usize = 64;
 /// A fine class with so many partly free spans serves smaller sizes too.
 const MANY_SPANS: usize = 16;
 /// One run may take at most this fraction of what the pool has left.
@@ -48,6 +52,8 @@ pub(crate) struct Arena {
     classes: Box<[Mutex<Spans>]>,
     pages: Mutex<Pages>,
     plots: AtomicUsize,
+    /// What [`Self::prefers`] was asked about.
+    latest: Mutex<VecDeque<Class>>,
 }
 
 impl Arena {
@@ -61,6 +67,7 @@ impl Arena {
             classes,
             pages: Mutex::new(Pages::new(range, memory)),
             plots: AtomicUsize::new(0),
+            latest: Mutex::default(),
         }
     }
 
@@ -84,7 +91,13 @@ impl Arena {
 
     /// Whether a block that would be a short run should be a slot of this fine class.
     pub(crate) fn prefers(&self, class: Class) -> bool {
-        self.classes[class.index()].lock().partial_count() > 0 || self.pages.lock().live_bytes() >= LARGE_ARENA_BYTES
+        let mut latest = self.latest.lock();
+        latest.truncate(LATEST_COUNT - 1);
+        latest.push_front(class);
+        let is_common = latest.iter().filter(|&&it| it == class).count() >= COMMON_COUNT;
+        drop(latest);
+        self.classes[class.index()].lock().partial_count() > 0
+            || is_common && self.pages.lock().live_bytes() >= LARGE_ARENA_BYTES
     }
 
     /// Pushes up to `wanted` free slots on the empty `slots`; none if the arena has no room.

@@ -249,7 +249,8 @@ impl Live {
 /// Blocks after which the heap rounds finely.
 fn ballast(heap: &Heap<Fake>, cache: &mut ThreadCache) -> Vec<usize> {
     let classes = Class::all().filter(|class| !class.is_fine() && class.slot_bytes() > 2048);
-    let sizes = classes.map(|class| (class.slot_bytes(), 6 * MIB / class.slot_bytes())).chain([(8 * MIB + 1, 9)]);
+    let others = [(8 * MIB + 1, 9), (32_800, 20), (33_800, 20), (37_000, 20), (65_600, 20)];
+    let sizes = classes.map(|class| (class.slot_bytes(), 6 * MIB / class.slot_bytes())).chain(others);
     let requests = sizes.flat_map(|size| [(0, size), (1, size)]);
     requests.flat_map(|(tag, (bytes, count))| allocate_many(heap, cache, Request::new(tag, bytes), count)).collect()
 }
