@@ -11,6 +11,8 @@
 
 PREFIX ?= $(if $(filter 0,$(shell id -u)),/usr/local,$(HOME)/.local)
 TOOLS = target/release
+# As old as the latest `make build`.
+BUILT = $(TOOLS)/built
 HOME_OF_TOOLS = $(DESTDIR)$(PREFIX)/lib/farside
 PROGRAMS = farside farside-cc farside-ld farside-tune cargo-farside
 COMMANDS = farside farside-cc farside-c++ cargo-farside
@@ -30,6 +32,7 @@ WITH_RUST = scripts/with-rust
 build: prerequisites
 	$(WITH_RUST) cargo build --release --workspace --exclude farside-e2e --target-dir target
 	ln -sf farside-cc $(TOOLS)/farside-c++
+	@touch $(BUILT)
 
 demo: build userfaultfd
 	$(WITH_RUST) scripts/demo
@@ -65,6 +68,8 @@ packages: build
 # The tools find each other, the runtime and the header beside their own files, so all lie in one folder.
 # Under sudo it builds nothing, for that would leave files of root's in target/: run `make build` first.
 install: $(if $(SUDO_USER),,build)
+	@[ -e $(BUILT) ] && [ -z "$$(find crates Cargo.toml Cargo.lock -type f -newer $(BUILT))" ] || \
+	{ echo "The sources are newer than what was built. Run \`make build\` first, without sudo." >&2; exit 1; }
 	install -d $(HOME_OF_TOOLS)/include $(DESTDIR)$(PREFIX)/bin $(dir $(COMPLETIONS))
 	install $(addprefix $(TOOLS)/,$(PROGRAMS) libfarside_runtime.so) $(HOME_OF_TOOLS)
 	install -m 644 crates/runtime/include/*.h $(HOME_OF_TOOLS)/include

@@ -13,6 +13,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} lenders are down. Jobs that had both copies there wait for one, then end with status 69."
+      - alert: FarsideLenderRestarted
+        # A job that is stopped neither repairs nor serves metrics, so FarsideOneCopy says nothing of it.
+        expr: resets(farside_lender_requests_total[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has restarted, without its copies. See in `farside status` that no job still lacks one."
       - alert: FarsideOneCopy
         expr: farside_job_under_replicated_bytes > 0
         for: 2m

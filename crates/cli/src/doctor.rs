@@ -212,8 +212,11 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     }
     let answering: Vec<_> = reports.iter().map(|&(member, _)| member).collect();
     between_lenders(&answering, &secret)?.into_iter().try_for_each(|finding| examination.note("network", finding))?;
-    examination.note("TLS", encryption(answers.iter().flatten().count(), &in_the_clear))?;
     examination.note("two copies", placement(&hosts))?;
+    if reports.is_empty() {
+        return examination.note("data", Skipped("no lender answers, so nothing is known of it, or of TLS".into()));
+    }
+    examination.note("TLS", encryption(reports.len(), &in_the_clear))?;
     data_at_risk(cluster::risks(&reports, &secret))
         .into_iter()
         .try_for_each(|finding| examination.note("data", finding))

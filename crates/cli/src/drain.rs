@@ -106,6 +106,8 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     let members = directory.members()?;
     let others = members.iter().filter(|other| other.id != member.id);
     let others: Vec<_> = others.clone().zip(cluster::query_all(others, secret)).collect();
+    let silent = others.iter().filter(|(other, report)| report.is_err() && !other.draining);
+    let silent: Vec<_> = silent.map(|(other, _)| ("", other.capacity_bytes)).collect();
     let others: Vec<_> = others.into_iter().filter_map(|(other, report)| Some((other, report.ok()?))).collect();
     // Abandoned copies and the extra ones of hot slabs do not count: their jobs drop them when the room is needed.
     let reports = others.iter().map(|(_, report)| report).chain([&own]);
@@ -117,6 +119,8 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     let staying = others.iter().filter(|(other, _)| !other.draining).map(|(_, report)| &report.counters);
     // Two copies may share a host for the time being, as after a repair.
     let sizes: Vec<_> = staying.map(|it| ("", it.capacity_bytes.saturating_sub(it.held_bytes))).collect();
+    // A silent third lender may be back in a moment, and then there must be room for repair.
+    let sizes = std::cmp::min_by_key([&sizes[..], &silent].concat(), sizes, |sizes| most_heap_bytes(sizes));
     // Jobs rely on it even if it holds nothing: if it is the standby of their slabs, or another drain is under way.
     let is_empty = |report: &Report| report.counters.used_bytes + report.counters.slack_bytes == 0;
     let is_counted_on = !member.draining && others.iter().any(|(other, report)| other.draining && !is_empty(report));

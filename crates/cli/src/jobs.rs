@@ -21,6 +21,8 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);
     }
+    // The heap that an `exec` has ended may be listed for a while yet.
+    jobs.lapsed.retain(|job| jobs.leased.iter().all(|it| it.first_id() != job.first_id()));
     Ok(jobs)
 }
 

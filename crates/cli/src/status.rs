@@ -233,6 +233,7 @@ impl fmt::Display for Status {
         let capacity = show_size(up.iter().map(|counters| counters.capacity_bytes).sum());
         write!(f, "{} of {} lenders are up, with {used} of {capacity} in use. ", up.len(), self.lenders.len())?;
         match self.risks.under_replicated_bytes {
+            0 if up.is_empty() => writeln!(f, "Nothing is known of the data.")?,
             0 => writeln!(f, "Nothing awaits repair.")?,
             bytes => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
         }

@@ -327,7 +327,8 @@ impl<M> Ledger<M> {
         allocate: impl FnOnce(u64) -> Option<M>,
     ) -> Step<M> {
         let is_heard = |account: &&mut Account<M>| {
-            account.session == session || matches!(command, Command::Reclaim | Command::Probe(_))
+            let is_handover = matches!(command, Command::Hold { inherits_from: Some(_), .. });
+            account.session == session || is_handover || matches!(command, Command::Reclaim | Command::Probe(_))
         };
         let Some(account) = self.accounts.get_mut(&job).filter(is_heard) else { return Step::Close };
         account.commands += 1;

@@ -161,7 +161,7 @@ pub enum Command {
     Hold {
         /// How much; 0 ends the hold.
         bytes: u64,
-        /// A job that has ended in an `exec`, and whose hold passes to this one.
+        /// A job that has ended in an `exec`, and whose hold passes to this one. The job's agent says so, in any session.
         inherits_from: Option<JobId>,
     },
     /// The job is about to exit: take its memory back once its last connection has closed. The answer is [`Outcome::Pong`].

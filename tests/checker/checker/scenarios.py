@@ -346,8 +346,14 @@ def drain(with_kill, stage):
     """A drained lender can go together with any other. While it drains, any other can go."""
     leaving, other = stage.random.sample(stage.cluster.holders()[:4], 2)
     if with_kill:
-        with stage.on_copying(between_lenders, lambda _: faults.kill(stage, other)) as restarts:
+        with stage.on_copying(between_lenders, lambda _: faults.kill(stage, other), lambda: draining.poll() == 0) as restarts:
             draining = stage.cluster.drain(leaving)
+        if not restarts:
+            # It had just come back from an earlier fault, and held only copies that the jobs had replaced. Now those are gone.
+            stage.cluster.drain(leaving, "--cancel").wait()
+            leaving, other = stage.cluster.holders()[:2]
+            with stage.on_copying(between_lenders, lambda _: faults.kill(stage, other)) as restarts:
+                draining = stage.cluster.drain(leaving)
     else:
         draining, restarts = stage.cluster.drain(leaving), []
     if draining.wait():

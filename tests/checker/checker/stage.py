@@ -106,8 +106,11 @@ class Stage:
             yield
 
     @contextlib.contextmanager
-    def on_traffic(self, matches, action, what):
-        """Calls action(chunk) once, in the middle of a transfer that the body causes. Yields a list for its result."""
+    def on_traffic(self, matches, action, what, is_needless=lambda: False):
+        """Calls action(chunk) once, in the middle of a transfer that the body causes. Yields a list for its result.
+
+        That stays empty only if the transfer `is_needless`.
+        """
         results, bytes_left = [], self.random.randrange(1 << 12, 1 << 19)
 
         def watch(chunk):
@@ -120,16 +123,16 @@ class Stage:
         untap = self.network.tap(watch)
         try:
             yield results
-            wait_until(lambda: results or self.check_jobs(), "repair", lambda: f"there has been no {what}")
+            wait_until(lambda: results or is_needless() or self.check_jobs(), "repair", lambda: f"there has been no {what}")
         finally:
             untap()
 
     @contextlib.contextmanager
-    def on_copying(self, matches, action):
+    def on_copying(self, matches, action, is_needless=lambda: False):
         """Lenders also pass writes on to each other. With none left to pass on, what they send is a copy."""
         with self.quiet():
             self.sync()
-            with self.on_traffic(matches, action, "copying between lenders") as results:
+            with self.on_traffic(matches, action, "copying between lenders", is_needless) as results:
                 yield results
 
     def check_jobs(self):

@@ -120,6 +120,15 @@ fn the_doctor_takes_neither_reserved_nor_drained_memory_for_free_and_misses_the_
 }
 
 #[test]
+fn neither_the_doctor_nor_the_status_calls_data_safe_that_no_lender_has_shown() {
+    let cluster = Cluster::start(2, "8MiB");
+    (0..2).for_each(|lender| cluster.kill(lender));
+    let findings = cluster.farside(&["doctor"]).finish().stdout;
+    assert!(findings.contains("nothing is known") && !findings.contains("all of it has copies"), "{findings}");
+    assert!(cluster.farside(&["status"]).success().contains("Nothing is known of the data"));
+}
+
+#[test]
 fn the_doctor_names_a_dead_lender_until_it_is_forgotten() {
     let cluster = Cluster::start(3, "8MiB");
     cluster.farside(&["doctor"]).success();

@@ -23,8 +23,19 @@ const SCRIPT: &str = r#"
 "#;
 
 #[test]
+fn a_stale_build_is_not_installed() {
+    let (folder, mut make) = (scratch(), command("make"));
+    let stamp = folder.path().join("built");
+    std::fs::File::create(&stamp).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    make.args([format!("BUILT={}", stamp.display()), format!("PREFIX={}", folder.path().display())]);
+    make.arg("install").env("SUDO_USER", "alice").current_dir(root()).finish().failure(2, &["make build"]);
+}
+
+#[test]
 fn the_debian_packages_build_and_run_a_job_and_the_wheel_runs_that_and_python() {
     let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
+    std::fs::create_dir(folder.path().join("packages")).unwrap();
+    std::fs::write(folder.path().join("packages/farside-0.0.1-py3-none-any.whl"), "an earlier release").unwrap();
     command(root().join("scripts/make-packages")).arg(folder.path().join("packages")).success();
     let said =
         cluster.command("bash").args(["-euxc", SCRIPT]).env("PATH", "/usr/bin:/bin").current_dir(&folder).success();

@@ -247,6 +247,75 @@ fn a_reservation_that_comes_just_as_etcd_returns_gives_the_queue_time_to_registe
 }
 
 #[test]
+fn a_reservation_outlasts_execs_while_its_lenders_are_out_of_reach() {
+    let cluster = Cluster::proxied(3, "192MiB");
+    let mut job = Ledger::start(&cluster, &["--reserve=96MiB"]);
+    job.run(&["check"]);
+    let mut hoarder = hoarder(&cluster);
+    (0..3).for_each(|lender| cluster.partition(lender));
+    job.run(&["exec", "exec"]);
+    wait_until("the job to be listed once", || cluster.status().jobs.len() == 2);
+    (0..3).for_each(|lender| cluster.proxy(lender).hang_up());
+    (0..3).for_each(|lender| cluster.heal(lender));
+    let listed = || cluster.directory().jobs().map(|jobs| jobs.leased.len() + jobs.lapsed.len()).unwrap();
+    wait_until("the ends of the first two heaps to be reported", || listed() == 2);
+    while hoarder.ask("allocate 8") == "ok" {}
+    job.run(&["allocate 88", "write", "check"]);
+}
+
+/// Two lenders need no room for repair, but the third will be back.
+#[test]
+fn a_reservation_is_not_granted_because_the_smallest_of_three_lenders_is_away() {
+    for is_drained in [false, true] {
+        let mut cluster = Cluster::proxied(2, "256MiB");
+        let small = cluster.add_lender_with(&["--capacity=128MiB"]);
+        let mut first = Ledger::start(&cluster, &[]);
+        first.run(&["allocate 64"]);
+        if is_drained {
+            cluster.farside(&["drain", &cluster.address(small).to_string()]).success();
+            queued(&cluster, &["--reserve=64MiB"], "no room yet");
+        } else {
+            let waiter = queued(&cluster, &["--reserve=64MiB", "--unreachable-timeout=5s"], "no room yet");
+            cluster.partition(small);
+            waiter.process.wait_for_output("later jobs may pass it");
+        }
+    }
+}
+
+#[test]
+fn nor_is_a_drain_accepted() {
+    let mut cluster = Cluster::proxied(3, "256MiB");
+    let small = cluster.add_lender_with(&["--capacity=32MiB"]);
+    let mut job = Ledger::start(&cluster, &[]);
+    job.run(&["allocate 64"]);
+    cluster.partition(small);
+    cluster.farside(&["drain", &cluster.address(0).to_string()]).finish().failure(1, &["Add a lender first"]);
+}
+
+#[test]
+fn a_reservation_does_not_take_the_room_that_a_stopped_job_needs_for_its_copies() {
+    let cluster = Cluster::start(4, "256MiB");
+    let mut first = Ledger::start(&cluster, &[]);
+    first.run(&["allocate 32"; 8]);
+    first.process.signal(Signal::STOP);
+    cluster.kill(0);
+    // Three lenders can repair no more than the job has.
+    queued(&cluster, &["--reserve=4MiB"], "no room yet");
+}
+
+#[test]
+fn a_waiting_job_is_refused_once_the_cluster_has_another_secret() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let mut first = Ledger::start(&cluster, &["--reserve=32MiB"]);
+    first.run(&["check"]);
+    let waiter = queued(&cluster, &["--reserve=32MiB", "--unreachable-timeout=2s"], "no room yet");
+    std::fs::write(cluster.secret_file(), "a new secret, as long as the old one was").unwrap();
+    (0..2).for_each(|lender| cluster.kill(lender));
+    (0..2).for_each(|lender| cluster.restart(lender));
+    waiter.finish().failure(78, &["has another secret"]);
+}
+
+#[test]
 fn a_reservation_that_needs_a_lender_which_only_etcd_hears_lets_others_pass() {
     let cluster = Cluster::proxied(4, "128MiB");
     cluster.partition(0);

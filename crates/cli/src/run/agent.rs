@@ -267,14 +267,32 @@ impl Agent {
         }
         (record.id_before_exec, record.id) = (Some(record.first_id()), job);
         *self.listing.lock() = self.directory.register_job_later(record);
-        // A lender that does not answer loses its share, as if it had died.
-        self.holds.ask(job, Some(settings.job), &settings.secret);
-        let ended = std::mem::replace(&mut settings.job, job);
+        let (ended, secret) = (std::mem::replace(&mut settings.job, job), settings.secret.clone());
+        let patience = settings.unreachable_timeout;
+        // The end of the old heap would end its hold, so a lender must not hear of that before it has passed its share on.
+        let mut pending = self
+            .holds
+            .hand_over(ended, job, &secret, |answer| answer.as_ref().map_or_else(has_gone, |&is_held| is_held));
+        let late = pending.lenders();
         let (directory, listing, members) = (Arc::clone(&self.directory), self.listing.clone(), self.members());
         // The new program may need the old one's room at once.
-        let gone = free_heap(ended, &members, &self.request.settings.secret);
+        let prompt: Vec<_> = members.iter().filter(|it| late.iter().all(|late| late.id != it.id)).cloned().collect();
+        let gone = free_heap(ended, &prompt, &secret);
         self.reporters.retain(|reporter| !reporter.is_finished());
+        let earlier = if late.is_empty() { Vec::new() } else { std::mem::take(&mut self.reporters) };
+        let membership = Arc::clone(&self.membership);
         self.reporters.push(thread::spawn(move || {
+            // A share may still be with the heap before that.
+            earlier.into_iter().for_each(|reporter| drop(reporter.join()));
+            let is_listed = |lender: &Member| {
+                membership.lock().unwrap_or_else(PoisonError::into_inner).members.iter().any(|it| it.id == lender.id)
+            };
+            let start = Instant::now();
+            while pending.lenders().iter().any(is_listed) && start.elapsed() < patience {
+                thread::sleep(RETRY_PAUSE);
+                pending = pending.hand_over(ended, job, &secret, |answer| answer.as_ref().err().is_none_or(has_gone));
+            }
+            free_heap(ended, &late, &secret);
             persist(&members, || directory.announce_exec(ended, &listing.record()).is_ok());
         }));
         Ok(gone)
@@ -349,9 +367,7 @@ fn free_heap(heap: JobId, members: &[Member], secret: &Secret) -> Vec<LenderId> 
     for member in members {
         let (done, member, secret) = (done.clone(), member.clone(), secret.clone());
         thread::spawn(move || {
-            let failure =
-                farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT).err().map(|error| error.kind());
-            if matches!(failure, Some(io::ErrorKind::ConnectionRefused | io::ErrorKind::AddrInUse)) {
+            if farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT).is_err_and(|error| has_gone(&error)) {
                 let _ = done.send(member.id);
             }
         });
@@ -361,13 +377,38 @@ fn free_heap(heap: JobId, members: &[Member], secret: &Secret) -> Vec<LenderId> 
     std::iter::from_fn(|| answers.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()).collect()
 }
 
+/// Whether a lender's address is vacant, or has another lender.
+fn has_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::AddrInUse)
+}
+
 /// Repeats a report to etcd until it succeeds. It outwaits an outage, unless the lenders have gone too.
 fn persist(members: &[Member], report: impl Fn() -> bool) {
     let deadline = Instant::now() + EXIT_REPORT_TIME;
-    let listens = |member: &Member| TcpStream::connect_timeout(&member.address, cluster::QUERY_TIMEOUT).is_ok();
+    // Silence shows nothing: this machine may be the one that is cut off.
+    let may_live = |member: &Member| {
+        !TcpStream::connect_timeout(&member.address, cluster::QUERY_TIMEOUT).is_err_and(|error| has_gone(&error))
+    };
     let mut pause = RETRY_PAUSE;
-    while !report() && Instant::now() < deadline && members.iter().any(listens) {
+    while !report() && Instant::now() < deadline && members.iter().any(may_live) {
         thread::sleep(pause);
         pause = (2 * pause).min(Duration::from_secs(2));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_report_is_repeated_while_the_network_is_unreachable() {
+        // The kernel has no route for TCP to a multicast address.
+        let address = SocketAddr::from(([224, 0, 0, 1], 7400));
+        let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
+        let tries = Cell::new(0);
+        persist(&[member], || tries.replace(tries.get() + 1) == 2);
+        assert_eq!(tries.get(), 3);
     }
 }

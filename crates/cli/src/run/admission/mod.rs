@@ -6,11 +6,14 @@
 mod queue;
 mod shares;
 
+use std::collections::HashMap;
+use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use farside_directory::{Directory, JobRecord, LenderRecord};
-use farside_wire::{JobId, LenderId, Member, Secret};
+use farside_directory::{Directory, Error, JobRecord, LenderRecord};
+use farside_lender::Report;
+use farside_wire::{JobId, LenderId, Member, Secret, most_heap_bytes};
 
 use super::listing::Listing;
 use crate::cluster::{self, QUERY_TIMEOUT};
@@ -81,6 +84,8 @@ pub struct Waiter {
     impossible_since: Option<Instant>,
     /// Since when others have been registering again, without a break.
     settling_since: Option<Instant>,
+    /// Since when the lenders have had another secret, or another protocol.
+    rejected_since: Option<Instant>,
     /// The members that did not answer when they were last asked.
     silent: Vec<LenderId>,
     appealed_at: Option<Instant>,
@@ -93,6 +98,7 @@ impl Waiter {
             too_large_since: None,
             impossible_since: None,
             settling_since: None,
+            rejected_since: None,
             silent: Vec::new(),
             appealed_at: None,
         }
@@ -110,7 +116,13 @@ impl Waiter {
             settling.is_err() || self.settling_since.is_some_and(|since| since.elapsed() < LONGEST_SETTLING);
         let lists =
             directory.quotas().and_then(|quotas| Ok((quotas, jobs::list(directory, secret)?, directory.members()?)));
-        let Ok((quotas, jobs, mut members)) = lists else { return silence() };
+        let (quotas, jobs, members) = match lists {
+            Ok(lists) => lists,
+            Err(error @ Error::WrongSecret(_)) => {
+                return self.bear_rejection(&before, cluster::with_cure(error).to_string());
+            }
+            Err(_) => return silence(),
+        };
         let quota = quotas.get(&job.owner).copied();
         check_quota(&job, quota)?;
         if !is_settling {
@@ -122,12 +134,18 @@ impl Waiter {
             return Ok(Turn::Wait("others are registering with etcd again".to_owned()));
         }
 
-        members.retain(|member| !member.draining);
+        let (draining, members): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.draining);
         let doubtful = members.iter().filter(|it| before.silent.contains(&it.id));
         let answers = doubtful.clone().zip(cluster::query_all(doubtful, secret));
-        self.silent = answers.filter(|(_, answer)| answer.is_err()).map(|(it, _)| it.id).collect();
-        members.retain(|member| !self.silent.contains(&member.id));
-        let empty: Vec<_> = members.iter().map(|it| (it.host.as_str(), it.capacity_bytes)).collect();
+        let failures: Vec<_> = answers.filter_map(|(member, answer)| Some((member, answer.err()?))).collect();
+        self.silent = failures.iter().map(|(member, _)| member.id).collect();
+        let rejection = failures.iter().find_map(|(member, error)| cluster::rejection(member, error));
+        if let Some(reason) = rejection.filter(|_| failures.len() == members.len()) {
+            return self.bear_rejection(&before, reason);
+        }
+        // A silent member has no room, but it counts: without it, three lenders would pass for two, which need none for repair.
+        let capacity_bytes = |it: &Member| if self.silent.contains(&it.id) { 0 } else { it.capacity_bytes };
+        let empty: Vec<_> = members.iter().map(|it| (it.host.as_str(), capacity_bytes(it))).collect();
         if shares::divide(job.reserved_bytes, &empty).is_none() {
             let Ok(roster) = directory.roster() else { return silence() };
             let (now, size) = (Instant::now(), check_size(&job, &roster));
@@ -145,15 +163,29 @@ impl Waiter {
         } else if let Some(reason) = queue::obstacle(job.id, &jobs::all(jobs), &quotas) {
             return Ok(Turn::Wait(reason));
         }
-        Ok(match self.take_room(job.id, job.reserved_bytes, &members, secret) {
+        Ok(match self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) {
             Some(holds) => Turn::Granted { holds, limit_bytes: quota.map(|_| job.reserved_bytes) },
             None => Turn::Wait("it is next, but the lenders have no room yet".to_owned()),
         })
     }
 
+    /// The lenders may yet be restarted as they were.
+    fn bear_rejection(&mut self, before: &Self, reason: String) -> Result<Turn> {
+        let since = *self.rejected_since.insert(before.rejected_since.unwrap_or_else(Instant::now));
+        ensure!(since.elapsed() < self.patience, "{reason}");
+        Ok(Turn::Wait(reason))
+    }
+
     /// If there is none, copies that are only for speed are asked to make way for a later try.
-    fn take_room(&mut self, job: JobId, bytes: u64, members: &[Member], secret: &Secret) -> Option<Holds> {
-        let holds = take_holds(job, bytes, members, secret, &mut self.silent);
+    fn take_room(
+        &mut self,
+        job: JobId,
+        bytes: u64,
+        members: &[Member],
+        draining: &[Member],
+        secret: &Secret,
+    ) -> Option<Holds> {
+        let holds = take_holds(job, bytes, members, draining, secret, &mut self.silent);
         if holds.is_none() && self.appealed_at.is_none_or(|at| at.elapsed() >= APPEAL_INTERVAL) {
             let answering = members.iter().filter(|member| !self.silent.contains(&member.id));
             cluster::ask_all(answering, |member| farside_lender::appeal(member, secret, job, QUERY_TIMEOUT));
@@ -163,39 +195,89 @@ impl Waiter {
     }
 }
 
-/// Adds those that do not answer to `silent`.
+/// Asks none of the `silent`, and adds to them those that do not answer.
 fn take_holds(
     job: JobId,
     bytes: u64,
     members: &[Member],
+    draining: &[Member],
     secret: &Secret,
     silent: &mut Vec<LenderId>,
 ) -> Option<Holds> {
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
-    let rooms = cluster::ask_all(members.iter(), |member| {
-        farside_lender::hold(member, secret, job, 0, None, QUERY_TIMEOUT).ok()?;
-        let counters = cluster::query(member, secret, QUERY_TIMEOUT).ok()?.counters;
-        Some(counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes))
-    });
-    silent.extend(members.iter().zip(&rooms).filter(|(_, room)| room.is_none()).map(|(it, _)| it.id));
-    let rooms: Vec<_> = members.iter().zip(rooms).map(|(it, room)| (it.host.as_str(), room.unwrap_or(0))).collect();
-    if let Some(shares) = shares::divide(bytes, &rooms) {
-        let holds = Holds(members.iter().cloned().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
-        if holds.ask(job, None, secret) {
-            return Some(holds);
+    let reports = cluster::ask_all(members.iter().chain(draining), |member| {
+        if silent.contains(&member.id) {
+            return None;
         }
-        Holds(holds.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job, None, secret);
+        farside_lender::hold(member, secret, job, 0, None, QUERY_TIMEOUT).ok()?;
+        cluster::query(member, secret, QUERY_TIMEOUT).ok()
+    });
+    let lenders: Vec<_> =
+        members.iter().chain(draining).zip(&reports).map(|(it, report)| (it, report.as_ref())).collect();
+    let serving = &lenders[..members.len()];
+    *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
+    let room_bytes = |Report { counters, .. }: &Report| {
+        counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes)
+    };
+    let rooms: Vec<_> = serving.iter().map(|(it, report)| (it.host.as_str(), report.map_or(0, room_bytes))).collect();
+    let shares = shares::divide(bytes, &rooms).filter(|_| leaves_room_for_repair(bytes, &lenders))?;
+    let holds = Holds(members.iter().cloned().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
+    if holds.ask(job, secret) {
+        return Some(holds);
     }
+    Holds(holds.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job, secret);
     None
+}
+
+/// The lenders' books show no room for a copy that has yet to be made or moved, nor for a missing standby. So while there is any
+/// such, all heaps together must fit: without the lenders that drain, and with them, since they may be back soon.
+fn leaves_room_for_repair(bytes: u64, lenders: &[(&Member, Option<&Report>)]) -> bool {
+    let reports = || lenders.iter().filter_map(|&(member, report)| Some((member.host.as_str(), report?)));
+    let risks = Report::risks(reports(), || None);
+    if risks.under_replicated_bytes + risks.no_standby_bytes == 0 && lenders.iter().all(|(it, _)| !it.draining) {
+        return true;
+    }
+    let copies = reports().flat_map(|(_, report)| &report.copies);
+    let slabs: HashMap<_, _> = copies.map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
+    let held_bytes = |report: Option<&Report>| report.map_or(u64::MAX, |it| it.counters.held_bytes);
+    let usual_bytes = lenders.iter().filter(|(it, _)| !it.draining).map(|it| held_bytes(it.1)).min().unwrap_or(0);
+    [false, true].into_iter().all(|with_draining| {
+        let counted = lenders.iter().filter(|(it, _)| !it.draining || (with_draining && it.capacity_bytes > 0));
+        let sizes = counted.map(|&(it, report)| {
+            (
+                it.host.as_str(),
+                it.capacity_bytes.saturating_sub(if it.draining { usual_bytes } else { held_bytes(report) }),
+            )
+        });
+        slabs.values().sum::<u64>() + bytes <= most_heap_bytes(&sizes.collect::<Vec<_>>())
+    })
 }
 
 impl Holds {
     /// Asks all the lenders at once, and says whether each has granted its share.
-    pub fn ask(&self, job: JobId, inherits_from: Option<JobId>, secret: &Secret) -> bool {
+    fn ask(&self, job: JobId, secret: &Secret) -> bool {
         let answers = cluster::ask_all(self.0.iter(), |(member, bytes)| {
-            farside_lender::hold(member, secret, job, *bytes, inherits_from, QUERY_TIMEOUT)
+            farside_lender::hold(member, secret, job, *bytes, None, QUERY_TIMEOUT)
         });
         answers.into_iter().all(|answer| answer.unwrap_or(false))
+    }
+
+    /// Passes the shares from an `ended` heap to the next. Returns those whose lenders' answers are not `is_final`.
+    pub fn hand_over(
+        &self,
+        ended: JobId,
+        next: JobId,
+        secret: &Secret,
+        is_final: fn(&io::Result<bool>) -> bool,
+    ) -> Self {
+        let answers = cluster::ask_all(self.0.iter(), |(member, bytes)| {
+            farside_lender::hold(member, secret, next, *bytes, Some(ended), QUERY_TIMEOUT)
+        });
+        Self(self.0.iter().zip(answers).filter(|(_, answer)| !is_final(answer)).map(|(it, _)| it.clone()).collect())
+    }
+
+    pub fn lenders(&self) -> Vec<Member> {
+        self.0.iter().map(|(member, _)| member.clone()).collect()
     }
 }
 
@@ -211,9 +293,9 @@ mod tests {
         let cluster = LocalCluster::start(32, 12 * SLAB_UNIT_BYTES);
         let (store, members, secret, job) = (cluster.store(), cluster.members(), cluster.secret(), JobId(99));
         let slab = store.reserve(&[2 * SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
-        let take = |bytes| take_holds(job, bytes, &members, &secret, &mut Vec::new());
+        let take = |bytes| take_holds(job, bytes, &members, &[], &secret, &mut Vec::new());
         let most_bytes = (1..64).rev().map(|units| units * SLAB_UNIT_BYTES).find(|&bytes| take(bytes).is_some());
-        while !Holds(members.iter().map(|member| (member.clone(), 0)).collect()).ask(job, None, &secret) {}
+        while !Holds(members.iter().map(|member| (member.clone(), 0)).collect()).ask(job, &secret) {}
 
         let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
         let mut read = || {
@@ -224,7 +306,7 @@ mod tests {
             read();
         }
         let mut waiter = Waiter::new(Duration::MAX);
-        while waiter.take_room(job, most_bytes.unwrap() - 2 * SLAB_UNIT_BYTES, &members, &secret).is_none() {
+        while waiter.take_room(job, most_bytes.unwrap() - 2 * SLAB_UNIT_BYTES, &members, &[], &secret).is_none() {
             read();
         }
     }

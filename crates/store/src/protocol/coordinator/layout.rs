@@ -176,6 +176,11 @@ impl Layout {
         Self { wishes_for_free_memory: true, ..self }
     }
 
+    /// Both copies of a slab may then lie on one host.
+    pub fn sharing_hosts(&self) -> Self {
+        Self { may_share_hosts: true, ..self.clone() }
+    }
+
     /// Spots for new slabs of these sizes, if they all fit as things are.
     pub fn place(&self, sizes: &[u64], rng: &mut fastrand::Rng) -> Option<Vec<Spot>> {
         STEEPNESSES.into_iter().find_map(|steepness| {

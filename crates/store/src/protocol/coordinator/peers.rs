@@ -109,6 +109,8 @@ pub(super) struct Lender {
     awaited: VecDeque<u64>,
     /// The latest roll call since which it was asked something, and has answered.
     answered_roll_call: u64,
+    /// When it last answered.
+    pub answered_at: Duration,
     /// When it last answered, or began to be awaited.
     quiet_since: Duration,
     retry_at: Duration,
@@ -338,6 +340,7 @@ impl Peers {
                     suspected_at: Duration::ZERO,
                     awaited: VecDeque::new(),
                     answered_roll_call: 0,
+                    answered_at: Duration::ZERO,
                     quiet_since: Duration::ZERO,
                     retry_at: Duration::ZERO,
                 }),
@@ -488,7 +491,7 @@ impl Peers {
             lender.emptied_at = self.now;
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
-        lender.served_bytes = Some(answer.served_bytes);
+        (lender.served_bytes, lender.answered_at) = (Some(answer.served_bytes), self.now);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
         let has_changed = lender.update_member();
         let slowest_request = round_up(answer.slowest_request);

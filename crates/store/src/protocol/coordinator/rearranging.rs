@@ -268,21 +268,30 @@ impl Coordinator {
                 _ => is_held || (is_repairable && heap_bytes <= survey.most_heap_bytes(peers)),
             };
         self.rearranging.survey_at += BRISK_PERIOD * u32::try_from(sizes.len() / SLABS_PER_PERIOD).unwrap_or(u32::MAX);
-        if is_waived && may_waive {
+        // A job that only allocates what it could have with standbys must get them back, however often it does that.
+        let needs_waiver = is_waived && may_waive && (has_two_lenders || heap_bytes > repairable_bytes);
+        if needs_waiver {
             self.shortfall.waive(&mut self.peers);
         }
         let layout = Layout::new(&survey.books, rule, |peer| reservation.is_barred(peer), &self.peers);
         let awaits_host = survey.usable(&self.peers).any(|(peer, _)| self.peers.awaits_other_host(peer));
+        let may_share_hosts = is_held && Shortfall::is_held_by_one_host(&self.peers);
+        let place = |rng: &mut fastrand::Rng| {
+            layout.place(&sizes, rng).or_else(|| may_share_hosts.then(|| layout.sharing_hosts().place(&sizes, rng))?)
+        };
         if has_memory
             && (if is_waived { may_waive } else { is_repairable })
             && !awaits_host
-            && let Some(spots) = layout.place(&sizes, &mut self.rng)
+            && let Some(spots) = place(&mut self.rng)
         {
             let lost = if let Rule::CopiesOnly(lost) = rule { lost } else { None };
             reservation.take(&spots, lost, &mut self.peers);
             reservation.most_heap_bytes = (!is_held).then_some(if is_waived { due_bytes } else { repairable_bytes });
             self.rearranging.effort = None;
             return true;
+        }
+        if is_waived && may_waive {
+            self.shortfall.waive(&mut self.peers);
         }
         let has_failed = self.rearranging.failure.is_some_and(|(failed, at)| {
             let is_as_hard = heap_bytes >= failed.heap_bytes && request.slab_bytes >= failed.slab_bytes;

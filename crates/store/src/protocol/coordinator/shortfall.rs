@@ -14,6 +14,7 @@
 //! *recalled*: it takes the job's copies for as long as standbys are waived, and then drains again as far as there is room.
 //!
 //! There is one other case. A reservation that was made on two lenders holds no room for repair, and stays good when a third joins.
+//! One that was made on one host likewise stays good when a second joins.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +43,8 @@ struct Offer {
     /// The latest capacity other than none.
     last_bytes: u64,
     left_at: Option<Duration>,
+    /// When it was last not known to take copies.
+    came_at: Duration,
 }
 
 #[derive(Default)]
@@ -71,11 +74,16 @@ impl Shortfall {
             let stays =
                 lender.takes_copies() || lender.lingers() || (lender.is_up() && (1..offer.most_bytes).contains(&bytes));
             offer.left_at = (!stays).then(|| offer.left_at.unwrap_or(peers.now));
+            if !lender.takes_copies() || lender.served_bytes.is_none() {
+                offer.came_at = peers.now;
+            }
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
-            let present_bytes = self.repairable_bytes(peers, Lender::takes_copies);
+            let present_bytes = self.repairable_bytes(peers, Lender::takes_copies).min(two_hosts_bytes(peers));
             // One host may hold less once a second has joined, as copies must then part. That is no loss.
-            if present_bytes >= self.whole_bytes || self.whole.iter().all(|&peer| peers[peer].takes_copies()) {
+            let is_no_loss =
+                present_bytes >= self.whole_bytes || self.whole.iter().all(|&peer| peers[peer].takes_copies());
+            if is_no_loss && self.have_served_together(peers) {
                 (self.whole_bytes, self.whole) = (present_bytes, those(peers, Lender::takes_copies));
             }
             self.supposed_bytes = 0;
@@ -86,6 +94,14 @@ impl Shortfall {
                 self.whole = those(peers, is_listed);
             }
         }
+    }
+
+    /// A newcomer may be the replacement of a lender whose death has yet to be noticed. So it counts once all have answered after it came.
+    fn have_served_together(&self, peers: &Peers) -> bool {
+        let serving = those(peers, Lender::takes_copies);
+        let newcomers = serving.iter().filter(|peer| self.whole.binary_search(peer).is_err());
+        let came_at = newcomers.map(|peer| self.offers[peer].came_at).max().filter(|_| self.whole_bytes > 0);
+        came_at.is_none_or(|came_at| serving.iter().all(|&peer| peers[peer].answered_at > came_at))
     }
 
     pub fn whole_bytes(&self) -> u64 {
@@ -108,6 +124,12 @@ impl Shortfall {
     /// Then its reservation includes no room for repair.
     pub fn is_held_by_two_lenders(peers: &Peers) -> bool {
         peers.iter().filter(|(_, lender)| lender.room.held_bytes.is_some()).count() == 2
+    }
+
+    /// Then its reservation includes no room for copies on two hosts.
+    pub fn is_held_by_one_host(peers: &Peers) -> bool {
+        let mut hosts = peers.iter().filter(|(_, it)| it.room.held_bytes.is_some()).map(|(_, it)| &it.member.host);
+        hosts.next().is_some_and(|first| hosts.all(|host| host == first))
     }
 
     /// Whether the whole counts on a lender which will soon either answer or be unlisted, and two others would do without it.
@@ -138,7 +160,7 @@ impl Shortfall {
     pub fn present_bytes(peers: &Peers) -> u64 {
         let members = peers.iter().filter(|(_, lender)| lender.takes_copies()).map(|(_, lender)| &lender.member);
         let lenders: Vec<_> = members.map(|member| (member.host.as_str(), member.capacity_bytes)).collect();
-        grantable_bytes(&lenders)
+        grantable_bytes(&lenders).min(two_hosts_bytes(peers))
     }
 
     /// Whether it offers less than it did, but still something.
@@ -179,6 +201,16 @@ impl Shortfall {
 
 fn those(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> Vec<Peer> {
     peers.iter().filter(|(_, lender)| counts(lender)).map(|(peer, _)| peer).collect()
+}
+
+/// The most heap whose copies could lie on two hosts. A second host counts while it is away, or its absence would lift that bound.
+fn two_hosts_bytes(peers: &Peers) -> u64 {
+    let mut hosts = BTreeMap::<&str, u64>::new();
+    for (_, Lender { member, .. }) in peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.may_return()) {
+        *hosts.entry(&member.host).or_default() += member.capacity_bytes;
+    }
+    let largest_bytes = hosts.values().max().filter(|_| hosts.len() > 1);
+    largest_bytes.map_or(u64::MAX, |largest_bytes| hosts.values().sum::<u64>() - largest_bytes)
 }
 
 /// The most heap that these lenders, each a host and a size, are to be given.

@@ -90,6 +90,18 @@ fn nor_does_one_that_joined_before_the_jobs_program_began() {
     assert!((0..3).all(|_| cluster.take(0, &[5; 10])), "{:?}", cluster.books());
 }
 
+#[test]
+fn a_second_host_takes_nothing_from_a_reservation_that_was_made_on_one() {
+    for (seed, joining_units) in (0..12).zip([16, 32, 100].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, &[(0, 200), (0, 200), (0, 200)], 2, 1);
+        cluster.hold(0, 176);
+        assert!(cluster.take(0, &[5; 10]) && cluster.take(1, &[2]));
+        cluster.join("1".into(), joining_units);
+        assert!(cluster.take(0, &[5; 10]) && cluster.take(0, &[5; 10]), "seed {seed}: {:?}", cluster.books());
+        cluster.run_until("safe", Cluster::has_room_for_any_loss);
+    }
+}
+
 /// One object is striped over fewer lenders than hold its reservation.
 #[test]
 fn a_job_that_uses_its_reservation_takes_nothing_more_from_another() {

@@ -199,6 +199,8 @@ fn an_allocation_outwaits_the_first_seconds_of_a_full_lenders_silence() {
     let mut cluster = Cluster::new(1, &[(0, 30), (1, 30), (2, 30)], 1, 1);
     cluster.fill(|_| ());
     cluster.join("3".into(), 30);
+    // All four answer a heartbeat, or the fourth would be the first one's replacement.
+    (0..150).for_each(|_| cluster.step());
     cluster.lenders[0].is_silent = true;
     cluster.run_until("noticed", |it| !it.jobs[0].news.is_empty());
     (0..100).for_each(|_| cluster.step());
@@ -288,6 +290,46 @@ fn a_third_lender_that_is_away_lets_no_job_take_more_than_the_three_could_repair
         cluster.run_until("safe again", Cluster::has_room_for_any_loss);
         cluster.lose(0);
     }
+}
+
+#[test]
+fn a_second_host_that_is_away_lets_no_job_take_more_than_two_hosts_could_hold() {
+    let mut cluster = Cluster::new(1, &[(0, 200), (0, 200), (0, 200), (1, 32)], 1, 4);
+    assert!(cluster.take(0, &[4]));
+    cluster.lenders[3].is_silent = true;
+    (0..200).for_each(|_| cluster.step());
+    while cluster.take(0, &[4]) {}
+    assert_eq!(cluster.granted_units(), 32);
+}
+
+#[test]
+fn a_replacement_does_not_count_beside_the_lender_whose_death_has_yet_to_be_noticed() {
+    let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100), (3, 100)], 1, 4);
+    assert!(cluster.take(0, &[4; 8]));
+    cluster.lenders[3].is_silent = true;
+    cluster.join("4".into(), 100);
+    (0..10).for_each(|_| cluster.step());
+    cluster.lose(3);
+    while cluster.take(0, &[4]) {}
+    assert!(cluster.granted_units() <= 150, "{}", cluster.granted_units());
+    cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+}
+
+#[test]
+fn a_job_that_once_needed_a_lost_lenders_share_regains_its_standbys_while_it_goes_on_allocating() {
+    let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100), (3, 100)], 1, 4);
+    assert!(cluster.take(0, &[4; 4]));
+    cluster.lose(3);
+    assert!(cluster.take(0, &[4; 25]));
+    let mut was_safe = false;
+    for _ in 0..20 {
+        let job = &mut cluster.jobs[0];
+        job.slabs.drain(4..).for_each(|slab| job.coordinator.handle_release(slab));
+        (0..50).for_each(|_| cluster.step());
+        was_safe |= cluster.has_room_for_any_loss();
+        assert!(cluster.take(0, &[4]));
+    }
+    assert!(was_safe);
 }
 
 #[test]
