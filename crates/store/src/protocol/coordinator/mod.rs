@@ -68,6 +68,9 @@ pub(crate) struct Coordinator {
     unsettled: BTreeSet<Slab>,
     backlog: Backlog,
     reservations: Vec<Reservation>,
+    /// One of them has waited its whole timeout, and the job has been cut off ever since. Further ones are refused at once:
+    /// Python answers a refusal with thousands more.
+    has_waited_in_vain: bool,
     grants: Vec<(u64, Grant)>,
     syncs: Syncs,
     heat: Heat,
@@ -98,6 +101,7 @@ impl Coordinator {
             unsettled: BTreeSet::new(),
             backlog: Backlog::default(),
             reservations: Vec::new(),
+            has_waited_in_vain: false,
             grants: Vec::new(),
             syncs: Syncs::default(),
             heat: Heat::default(),
@@ -136,7 +140,8 @@ impl Coordinator {
         }
         let usable =
             self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.lingers() || lender.may_return());
-        if bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
+        let is_hopeless = self.has_waited_in_vain && self.peers.is_cut_off();
+        if is_hopeless || bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
@@ -312,7 +317,7 @@ impl Coordinator {
             self.events.handle_stalled_relay(pair, &self.peers);
         }
         self.shortfall.observe(&self.peers);
-        self.peers.has_waited_in_vain &= self.peers.is_cut_off();
+        self.has_waited_in_vain &= self.peers.is_cut_off();
         self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);
         if !self.peers.are_standbys_waived {
             self.set_recalled(false);
@@ -460,7 +465,7 @@ impl Coordinator {
 
     /// The reservation has nothing.
     fn refuse(&mut self, reservation: &Reservation) {
-        self.peers.has_waited_in_vain |= self.peers.now - reservation.began >= self.unreachable_timeout;
+        self.has_waited_in_vain |= self.peers.now - reservation.began >= self.unreachable_timeout;
         self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
         self.grants.push((reservation.ticket, Err(self.refusal(reservation.bytes()))));
     }

@@ -204,8 +204,6 @@ pub(super) struct Peers {
     pub failing_after: Duration,
     /// No lender is asked to stand by for now. See [`super::shortfall`].
     pub are_standbys_waived: bool,
-    /// A reservation has waited its whole timeout, and the job has been [cut off](Self::is_cut_off) ever since.
-    pub has_waited_in_vain: bool,
     has_holds: bool,
     pub detours: Detours,
     pub now: Duration,
@@ -244,7 +242,6 @@ impl Peers {
             failing_after,
             patience: least_patience,
             are_standbys_waived: false,
-            has_waited_in_vain: false,
             has_holds: config.has_holds,
             detours: Detours::default(),
             now,

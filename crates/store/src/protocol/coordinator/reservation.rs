@@ -131,11 +131,10 @@ impl Reservation {
 
     /// A pause or a partition should cost a job time, not an allocation. But a full cluster with a dead lender is full.
     ///
-    /// A lender that has been silent for the whole timeout is not waited for again by each further allocation: Python
-    /// answers a refusal with thousands more.
+    /// A lender that has been silent for the whole timeout is not waited for again by each further allocation.
     pub fn may_wait(&self, peers: &Peers) -> bool {
         let bytes = self.parts.iter().map(|part| part.bytes).min().unwrap_or(0);
-        let is_cut_off = peers.is_cut_off() && !peers.has_waited_in_vain;
+        let is_cut_off = peers.is_cut_off();
         let mut absent = peers.iter().filter(|(_, lender)| lender.may_return() && lender.room.bytes >= bytes);
         let is_expected = |lender: &Lender| {
             let time = if lender.has_copies() { self.timeout } else { self.timeout.min(LONGEST_ABSENCE) };

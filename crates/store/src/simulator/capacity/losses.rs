@@ -366,7 +366,7 @@ fn a_job_that_is_cut_off_waits_its_timeout_once_for_each_outage() {
         cluster.lenders[1..].iter_mut().for_each(|lender| lender.is_silent = true);
         let began = cluster.now;
         assert!(!cluster.take(0, &[1]) && cluster.now - began >= Duration::from_secs(30));
-        assert!((0..100).all(|_| !cluster.take(0, &[1])));
+        assert!((0..1000).all(|_| !cluster.take(0, &[1])));
         assert!(cluster.now - began < Duration::from_secs(40), "{:?}", cluster.now - began);
         cluster.lenders.iter_mut().for_each(|lender| lender.is_silent = false);
         let back = cluster.now + Duration::from_secs(5);
