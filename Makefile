@@ -16,6 +16,8 @@ BUILT = $(TOOLS)/built
 HOME_OF_TOOLS = $(DESTDIR)$(PREFIX)/lib/farside
 PROGRAMS = farside farside-cc farside-ld farside-tune cargo-farside
 COMMANDS = farside farside-cc farside-c++ cargo-farside
+# Other names of farside-cc. For link-time optimisation, CMake wants the last two beside the compiler.
+ALIASES = farside-c++ farside-llvm-ar farside-llvm-ranlib
 COMPLETIONS = $(DESTDIR)$(PREFIX)/share/bash-completion/completions/farside
 # It lets gdb run the script that the runtime library carries. Each prefix has a file of its own, and only root can write one.
 GDB_SETTINGS = $(DESTDIR)/etc/gdb/gdbinit.d/farside$(subst /,-,$(PREFIX)).gdb
@@ -31,7 +33,7 @@ WITH_RUST = scripts/with-rust
 
 build: prerequisites
 	$(WITH_RUST) cargo build --release --workspace --exclude farside-e2e --target-dir target
-	ln -sf farside-cc $(TOOLS)/farside-c++
+	for name in $(ALIASES); do ln -sf farside-cc $(TOOLS)/$$name; done
 	@touch $(BUILT)
 
 demo: build userfaultfd
@@ -73,7 +75,7 @@ install: $(if $(SUDO_USER),,build)
 	install -d $(HOME_OF_TOOLS)/include $(DESTDIR)$(PREFIX)/bin $(dir $(COMPLETIONS))
 	install $(addprefix $(TOOLS)/,$(PROGRAMS) libfarside_runtime.so) $(HOME_OF_TOOLS)
 	install -m 644 crates/runtime/include/*.h $(HOME_OF_TOOLS)/include
-	ln -sf farside-cc $(HOME_OF_TOOLS)/farside-c++
+	for name in $(ALIASES); do ln -sf farside-cc $(HOME_OF_TOOLS)/$$name; done
 	ln -sf $(addprefix ../lib/farside/,$(COMMANDS)) $(DESTDIR)$(PREFIX)/bin
 	$(TOOLS)/farside completions bash > $(COMPLETIONS)
 	@if (mkdir -p $(dir $(GDB_SETTINGS)) && echo '$(GDB_TRUST)' > $(GDB_SETTINGS)) 2> /dev/null; \

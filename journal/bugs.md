@@ -69,7 +69,14 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A computed table beside other arithmetic differed from the stock build's](bugs/table-beside-a-local-array-differs.md)
 - [A table that is computed from constants differed in a last bit](bugs/tables-differ-under-other-flags.md)
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md) \*
-- [With `-flto` a table or a `pow` differed in its last bit](bugs/users-lto-folds-otherwise.md) \*
+- [With `-flto` a table or a `pow` differed in its last bit](bugs/users-lto-folds-otherwise.md)
+- [With a full `-flto` a last bit differed, and `-fvirtual-function-elimination` did not build](bugs/full-lto-rounds-otherwise.md)
+- [In Rust, the last bit of `powf` can differ from the stock build's](bugs/rusts-powers-round-otherwise.md) (open)
+- [Memory that was read as another type across a call gave an old value once tuned](bugs/aliasing-across-a-call-is-lost.md)
+- [A file that was compiled without `-flto` took part in LTO all the same](bugs/file-without-lto-is-inlined-by-the-link.md)
+- [An exception that passed the function behind an empty one ended the program](bugs/exception-behind-an-empty-function-aborts.md)
+- [An untuned recursion overflowed if it passed through a callback, or was built with `-flto`](bugs/untuned-recursion-by-a-callback-overflows.md) \*
+- [CMake found no archiver for link-time optimisation](bugs/cmake-ipo-finds-no-archiver.md)
 - [Two options failed the link or the tuning](bugs/two-options-fail-the-link-or-the-tuning.md)
 - [Tuning failed on some spellings of a label in a function's assembly](bugs/odd-label-fails-the-tuning.md)
 - [Outside a job, a filter that kills at `prlimit64` ended a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) \*

@@ -1,6 +1,6 @@
 # With `-flto` a table or a `pow` differed in its last bit
 
-**Status:** mended for `-flto=thin`. [Open](../../tests/bugs/full-lto-rounds-otherwise/run) for a full `-flto`, which is linked as ThinLTO; and where objects that were compiled without the flag, or by rustc, are in the link. Rust's documents leave those last bits open.
+**Status:** mended for `-flto=thin`, and since then for [a full `-flto`](full-lto-rounds-otherwise.md) and [beside files without the flag](file-without-lto-is-inlined-by-the-link.md). [Rust](rusts-powers-round-otherwise.md) is open.
 
 - **Found by:** the author of [the fix for other builds](tables-differ-under-other-flags.md), by its generated tables.
 - **How it showed:** about 4% of them differed from the stock build's at `-O2 -flto=thin`, tuned or not.
@@ -10,4 +10,4 @@
 - **Test:** `tables_and_powers_that_the_users_own_lto_computes` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such an untuned program gets no hints. Tuning optimises its modules with such calls two or three times more, and serves already unrolled loops less well.
 - **Attempts to break it:** a tester's notes: 100 generated programs of eight tables each were compared with the stock build, untuned and tuned. All 60 without LTO, or
-  wholly with `-flto=thin` or `-flto`, matched to the bit. Three of 40 with a file compiled without the flag differed in a last bit, which is the part that is still open.
+  wholly with `-flto=thin` or `-flto`, matched to the bit. Three of 40 with a file compiled without the flag differed in a last bit, which has been mended since.

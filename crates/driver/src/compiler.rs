@@ -13,10 +13,10 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::link::{INTEL_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, passes, response};
+use crate::link::{FULL_LTO_FLAG, INTEL_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, hide_bitcode, passes, response};
 use crate::{seal, toolchain};
 
-const BITCODE_FLAGS: &[&str] = &["-flto=thin", "-ffat-lto-objects"];
+const THIN_LTO_FLAG: &str = "-flto=thin";
 
 /// How clang names the place of an error in assembly.
 const IN_ASSEMBLY: &[u8] = b"<inline asm>";
@@ -24,13 +24,19 @@ const IN_ASSEMBLY: &[u8] = b"<inline asm>";
 /// Runs clang.
 pub fn main() -> Result<ExitCode> {
     let mut arguments = env::args_os();
-    let is_cxx = arguments.next().is_some_and(|name| name.as_bytes().ends_with(b"++"));
+    let name = arguments.next().unwrap_or_default();
+    // CMake takes `farside-` for a toolchain's prefix, and looks for these under it.
+    if let Some(tool) = ["llvm-ar", "llvm-ranlib"].into_iter().find(|tool| name.as_bytes().ends_with(tool.as_bytes())) {
+        return Err(toolchain::become_tool(toolchain::llvm_tool(tool).args(arguments)));
+    }
+    let is_cxx = name.as_bytes().ends_with(b"++");
     let arguments: Vec<_> = arguments.collect();
     let (expanded, has_drained) = response::expand_and_tell(arguments.clone())?;
     let arguments = if has_drained { expanded.clone() } else { arguments };
     let has = |flag: &str| expanded.iter().any(|argument| argument == flag);
 
-    let is_lto = expanded.iter().any(|argument| argument.as_bytes().starts_with(b"-flto"));
+    let lto = users_lto(&expanded);
+    let is_lto = lto.is_some();
     let (include_folder, linker) = (toolchain::include_folder()?, toolchain::home()?.join("farside-ld"));
     let clang = |first_flags: &[&str], bitcode_flags: &[&str]| {
         let mut clang = toolchain::llvm_tool(if is_cxx { "clang++" } else { "clang" });
@@ -71,9 +77,9 @@ pub fn main() -> Result<ExitCode> {
     {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
-    let line = [&[seal::OPEN], is_intel.then_some(INTEL_FLAG).as_slice(), &passes::flags_to_record(&expanded)]
-        .concat()
-        .join(" ");
+    let full = lto.filter(|&flag| flag == FULL_LTO_FLAG);
+    let own_flags = Vec::from_iter([Some(seal::OPEN), is_intel.then_some(INTEL_FLAG), full].into_iter().flatten());
+    let line = [own_flags, passes::flags_to_record(&expanded)].concat().join(" ");
     let is_recorded = has("-frecord-command-line") || has("-frecord-gcc-switches");
     let line = if is_recorded { format!("{} {line}", expanded.join(" ".as_ref()).display()) } else { line };
     let record = ["-Xclang", "-record-command-line", "-Xclang", &line];
@@ -83,7 +89,7 @@ pub fn main() -> Result<ExitCode> {
     let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
     let output = toolchain::run_in_our_place(&mut clang(
         colours.as_slice(),
-        &[BITCODE_FLAGS, &record, unsplit.as_slice()].concat(),
+        &[&[lto.unwrap_or(THIN_LTO_FLAG), "-ffat-lto-objects"][..], &record, unsplit.as_slice()].concat(),
     ))?;
     // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails gets
     // only machine code.
@@ -92,9 +98,23 @@ pub fn main() -> Result<ExitCode> {
     }
     std::io::stderr().write_all(&output.stderr)?;
     if output.status.success() && compiles {
-        objects(&expanded).iter().try_for_each(|object| seal::close(object, seal::IN_OBJECT))?;
+        for object in objects(&expanded) {
+            if seal::close(&object, seal::IN_OBJECT)? && !is_lto {
+                hide_bitcode(&object)?;
+            }
+        }
     }
     Ok(toolchain::exit_code(output.status))
+}
+
+/// The kind of LTO that the user has asked for, as a flag.
+fn users_lto(arguments: &[OsString]) -> Option<&'static str> {
+    let kind = |argument: &OsString| match argument.to_str()? {
+        "-fno-lto" => Some(None),
+        THIN_LTO_FLAG => Some(Some(THIN_LTO_FLAG)),
+        flag => (flag == "-flto" || flag.starts_with("-flto=")).then_some(Some(FULL_LTO_FLAG)),
+    };
+    arguments.iter().rev().find_map(kind)?
 }
 
 fn chooses_lld(argument: &[u8]) -> bool {
@@ -143,7 +163,7 @@ mod tests {
     #[test]
     fn the_user_overrides_debug_information_but_not_lto() {
         let users = ["-g", "-flto=full", "--", "-odd.c"].map(OsString::from);
-        let all = clang_arguments(&users, BITCODE_FLAGS, Path::new("/include"), Path::new("/ld"));
+        let all = clang_arguments(&users, &[THIN_LTO_FLAG], Path::new("/include"), Path::new("/ld"));
         let at = |flag: &str| all.iter().position(|argument| argument == flag).unwrap();
         assert!(at("-gline-tables-only") < at("-g"));
         assert!(at("-flto=full") < at("-flto=thin"));

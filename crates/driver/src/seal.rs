@@ -24,14 +24,15 @@ pub const IN_PROGRAM: &str = ".farside.seal";
 const CONTENTS: [u32; 5] =
     [elf::SHT_PROGBITS, elf::SHT_NOBITS, elf::SHT_INIT_ARRAY, elf::SHT_FINI_ARRAY, elf::SHT_PREINIT_ARRAY];
 
-/// Closes the seal in `section`, if `path` is a file that has an open one.
-pub fn close(path: &Path, section: &str) -> std::io::Result<()> {
-    let Some(contents) = path.is_file().then(|| std::fs::read(path).ok()).flatten() else { return Ok(()) };
-    let Ok(file) = ElfFile64::parse(&*contents) else { return Ok(()) };
+/// Closes the seal in `section`, if `path` is a file that has an open one. Returns whether it had.
+pub fn close(path: &Path, section: &str) -> std::io::Result<bool> {
+    let Some(contents) = path.is_file().then(|| std::fs::read(path).ok()).flatten() else { return Ok(false) };
+    let Ok(file) = ElfFile64::parse(&*contents) else { return Ok(false) };
     let place = file.section_by_name(section).and_then(|section| {
         Some(section.file_range()?.0 + memchr::memmem::find(section.data().ok()?, OPEN.as_bytes())? as u64)
     });
-    place.map_or(Ok(()), |place| File::options().write(true).open(path)?.write_all_at(closed(&file).as_bytes(), place))
+    let Some(place) = place else { return Ok(false) };
+    File::options().write(true).open(path)?.write_all_at(closed(&file).as_bytes(), place).map(|()| true)
 }
 
 /// Whether `section` has a closed seal that does not fit the file.

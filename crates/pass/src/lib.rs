@@ -21,4 +21,6 @@ pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
 pub use partition::Partition;
 pub use rewrite::{Spoilt, fit_for_library, hint_sweeps, may_round_otherwise, rewrite};
-pub use settle::{Floats, assumes_ordinary_numbers, folded_by_link, has_open_calls, settle, with_folded_calls};
+pub use settle::{
+    Floats, assumes_ordinary_numbers, folded_by_link, forget_types, has_open_calls, settle, with_folded_calls,
+};

@@ -84,6 +84,16 @@ fn an_installed_program_keeps_the_libraries_that_it_was_installed_with() {
 }
 
 #[test]
+fn cmake_finds_an_archiver_for_link_time_optimisation() {
+    same_as_stock(
+        "echo 'cmake_minimum_required(VERSION 3.16)\n project(job C)\n add_library(sum STATIC sum.c weight.c)
+               add_executable(job main.c)\n target_link_libraries(job sum)' > CMakeLists.txt
+         cmake -B build -DCMAKE_C_COMPILER=${CC%% *} -DCMAKE_BUILD_TYPE=Release -DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON > log
+         cmake --build build > log; tune build/job; build/job",
+    );
+}
+
+#[test]
 fn a_library_whose_last_call_is_optimised_away_is_still_loaded() {
     same_as_stock(&format!(
         "{PARTS}; $CC -shared a.o -o liba.so; echo 'int a(void); int unused(void) {{ return a(); }}' > unused.c
@@ -339,6 +349,75 @@ fn an_exception_is_caught_in_the_large_code_model() {
            $CXX -O2 -mcmodel=large catches.cpp -o job; ./job
            $CC -O2 -mcmodel=large -c sum.c weight.c; $CXX -O2 catches.cpp sum.o weight.o -o job; ./job
            $CC -O2 -mcmodel=large main.c sum.o weight.o -o job; tune ./job; ./job"#,
+    );
+}
+
+/// A function or a block that cannot be reached has no code, and so shares its address with the next.
+#[test]
+fn and_once_tuned_or_with_lto_or_behind_an_empty_function() {
+    let printed = same_as_stock(
+        r#"CXX=${CXX% -fuse-ld=lld}; $CC -O2 -c -DFIRST=ask main.c sum.c weight.c
+           echo 'void never() { __builtin_unreachable(); } __attribute__((noinline)) void fail() { throw 7; } void (*kept)() = never;
+                 extern "C" int ask() { try { fail(); } catch (int it) { return it; } return 0; }' > ask.cpp
+           for flags in -rdynamic -fbasic-block-sections=all -mcmodel=large '-mcmodel=large -flto'; do
+             $CXX -O2 $flags main.o sum.o weight.o ask.cpp -o job; ./job; tune ./job; ./job
+           done"#,
+    );
+    assert!(printed.ends_with("\n7\n"), "{printed}");
+}
+
+#[test]
+fn an_untuned_recursion_through_a_callback_fits_its_stack() {
+    same_as_stock(
+        "echo 'long via(long (*p)(long), long d) { return p(d) + 1; }' > via.c; $CC -O2 -fPIC -shared via.c -o libvia.so; ulimit -Ss 8192
+         for other in via.c ./libvia.so; do $CC -O2 callback.c $other -o job; ./job 100000; done
+         for lto in full thin; do $CC -O2 -flto=$lto callback.c ./libvia.so -o job; ./job 60000; done",
+    );
+}
+
+#[test]
+fn thread_local_variables_that_are_emulated() {
+    let printed = same_as_stock(
+        "echo '__thread int rate = 5;' > rate.c; echo 'extern __thread int rate; int ask(void) { return rate; }' > ask.c
+         $CC -O2 -femulated-tls -fPIC -shared rate.c -o librate.so; $CC -O2 -femulated-tls -c ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.o ./librate.so -o job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n5\n"), "{printed}");
+}
+
+/// C forbids it, but a call to another file keeps the two accesses in order: whether both are there, or one, or neither.
+const PUNS: &str = "echo 'void set(float *to) { *to = 1; } int get(int *from) { return *from; } void nothing(void) {}' > other.c
+    echo 'void set(float *), nothing(void); int get(int *); int word, *volatile as_int = &word; float *volatile as_float = (float *)&word;
+          int ask(void) { int *i = as_int; float *f = as_float;
+            *i = 0; set(f); int one = *i != 0;
+            *i = 0; nothing(); *f = 1; nothing(); int two = *i != 0;
+            *i = 0; nothing(); int before = get(i); set(f); return one + 2 * two + 4 * (get(i) != before); }' > ask.c";
+
+#[test]
+fn memory_that_is_read_as_another_type_across_a_call() {
+    let printed = same_as_stock(&format!(
+        "{PUNS}; $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c other.c -o job; tune ./job; ./job"
+    ));
+    assert!(printed.ends_with("\n7\n"), "{printed}");
+}
+
+#[test]
+fn a_file_that_is_compiled_without_lto_stays_out_of_it() {
+    let printed = same_as_stock(&format!(
+        "{PUNS}; $CC -O2 -flto -fno-lto -c other.c; $CC -O2 -c sum.c; ar rc other.a other.o sum.o
+         job() {{ $CC -O2 -flto=thin main.c weight.c \"$@\" other.a -lm -o job; ./job; tune ./job; ./job; }}
+         job -DFIRST=tables tables.c; job -DFIRST=ask ask.c"
+    ));
+    assert!(printed.ends_with("\n7\n"), "{printed}");
+}
+
+/// It inlines a large function that has one caller, and then computes its result fused. ThinLTO would not.
+#[test]
+fn a_full_lto_is_the_stock_builds() {
+    same_as_stock(
+        r#"echo "volatile long sink; double large(double n) { $(seq -f 'sink += %g;' 60 | xargs) return n * .1 - 1; }" > large.c
+           echo 'double large(double); int ask(void) { return large(10) == 0; }' > ask.c
+           $CC -O2 -flto -fvirtual-function-elimination -DFIRST=ask main.c sum.c weight.c ask.c large.c -o job; ./job; tune ./job; ./job"#,
     );
 }
 

@@ -71,7 +71,6 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
     let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
     if taken.iter().copied().any(is_odd)
         || has_rival_namesakes(&taken)
-        || unwinds_large_code(&taken)
         || members(&theirs.trace) != members(&ours.trace)
     {
         return None;
@@ -161,11 +160,6 @@ fn has_rival_namesakes(members: &[&Part]) -> bool {
 /// GNU ld moves these to `.init_array` and `.fini_array`. lld leaves them where nothing runs them.
 fn has_old_constructors(part: &Part) -> bool {
     has_section(part, ".ctors") || has_section(part, ".dtors")
-}
-
-/// With `-mcmodel=large`, lld puts code on both sides of `.eh_frame_hdr` and sorts that table wrongly, so nothing is ever caught.
-fn unwinds_large_code(parts: &[&Part]) -> bool {
-    [".ltext", ".gcc_except_table"].iter().all(|prefix| parts.iter().any(|part| has_section(part, prefix)))
 }
 
 /// Whether an object has contents in a section whose name starts with `prefix`.

@@ -144,7 +144,8 @@ impl Collector {
             return None;
         }
         let name = |path: &Path| Some(path.file_name()?.to_string_lossy().into_owned());
-        let contents = self.prefers_bitcode.then(|| member::bitcode(contents)).flatten().unwrap_or(contents);
+        let is_compiled = self.prefers_bitcode && member::offers_bitcode(contents);
+        let contents = is_compiled.then(|| member::bitcode(contents)).flatten().unwrap_or(contents);
         Some(Part::Object {
             name: name(path)?,
             contents: member::with_files_read(contents).unwrap_or_else(|| contents.to_vec()),

@@ -1,5 +1,9 @@
 //! One object of a link: its machine code, its bitcode, and which of the two a second link may use.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
 use farside_pass::Module;
 use farside_plan::Obstacle;
 use object::read::elf::{ElfFile64, ElfSymbol64, SectionHeader};
@@ -12,12 +16,17 @@ const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
 
 /// Where a fat object keeps its bitcode.
 const FAT_SECTION: &str = ".llvm.lto";
+/// The same without its first letter, where no linker looks.
+const HIDDEN_SECTION: &str = "llvm.lto";
 
 /// The vector function ABI starts the names of a library's vector functions so.
 const VECTOR_FUNCTION_PREFIX: &[u8] = b"_ZGV";
 
 /// Bitcode does not say that its assembly is in this syntax, so `farside-cc` records the flag beside the object's seal.
 pub const INTEL_FLAG: &str = "-masm=intel";
+
+/// Recorded likewise. LTO merges all bitcode that was made with this flag.
+pub const FULL_LTO_FLAG: &str = "-flto=full";
 
 /// The flags that `farside-cc` has recorded in an object.
 pub fn recorded_flags(contents: &[u8]) -> Vec<String> {
@@ -39,12 +48,31 @@ pub fn is_bitcode(contents: &[u8]) -> bool {
 pub fn bitcode(contents: &[u8]) -> Option<&[u8]> {
     // A partial link by GNU ld strings its inputs' sections together, which is no longer a bitcode file.
     let is_one_module = |bitcode: &&[u8]| memchr::memmem::find_iter(bitcode, BITCODE_START).eq([0]);
-    if is_bitcode(contents) { Some(contents) } else { section::find(contents, FAT_SECTION).filter(is_one_module) }
+    let beside = || section::find(contents, FAT_SECTION).xor(section::find(contents, HIDDEN_SECTION));
+    if is_bitcode(contents) { Some(contents) } else { beside().filter(is_one_module) }
 }
 
-/// Whether an object has a section for bitcode that is of no use.
+/// Makes a link with LTO take the machine code of a fat object, as it does of the stock compiler's if that had no `-flto`.
+pub fn hide_bitcode(path: &Path) -> std::io::Result<()> {
+    let contents = std::fs::read(path)?;
+    let Ok(file) = ElfFile64::<LittleEndian>::parse(&*contents) else { return Ok(()) };
+    let Some(header) = file.section_by_name(FAT_SECTION).map(|it| it.elf_section_header()) else { return Ok(()) };
+    // Names share their letters, so it is the place at which this one starts that changes.
+    let place = std::ptr::from_ref(&header.sh_name).addr() - contents.as_ptr().addr();
+    File::options()
+        .write(true)
+        .open(path)?
+        .write_all_at(&(header.sh_name(LittleEndian) + 1).to_le_bytes(), place as u64)
+}
+
+/// Whether a link with LTO would look for bitcode in an object.
+pub fn offers_bitcode(contents: &[u8]) -> bool {
+    section::find(contents, FAT_SECTION).is_some()
+}
+
+/// Whether an object offers bitcode that is of no use.
 pub fn is_unreadable(contents: &[u8]) -> bool {
-    section::find(contents, FAT_SECTION).is_some() && bitcode(contents).is_none()
+    offers_bitcode(contents) && bitcode(contents).is_none()
 }
 
 /// The bitcode that Rust's `core` and `alloc` carry. With it tuning can follow a loop through them, as when it formats a far

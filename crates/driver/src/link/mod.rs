@@ -13,6 +13,7 @@ pub(crate) mod response;
 mod structors;
 mod unit;
 mod untuned;
+mod unwinding;
 
 use std::env;
 use std::ffi::OsString;
@@ -27,7 +28,7 @@ use farside_pass::Module;
 pub use bundle::{Bundle, Part};
 pub use interface::Interface;
 use line::Product;
-pub(crate) use member::INTEL_FLAG;
+pub(crate) use member::{FULL_LTO_FLAG, INTEL_FLAG, hide_bitcode};
 pub use relink::{ORDINARY_IMPORT_INSTRUCTIONS, Relink};
 pub use unit::{Unit, in_parallel};
 
@@ -80,6 +81,9 @@ pub fn main() -> Result<ExitCode> {
     let bundle = input::collect(&words);
     let stored = (product != Product::Other).then(|| bundle.to_bytes()).transpose()?;
     let (status, is_by_lld) = first.run(&[runtime, users].concat(), stored.as_deref())?;
+    if status.success() && is_by_lld {
+        unwinding::correct(line::output(&words))?;
+    }
     if let Some(stored) = stored.filter(|_| product == Product::Executable && status.success() && is_by_lld) {
         // Whatever stops a link with hints, the program is there without them.
         let _ = untuned::add_hints(bundle, &stored, &words);

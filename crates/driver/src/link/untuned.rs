@@ -22,7 +22,9 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     ensure!(!relink.has_open_calls_in_lto()?, "finding out what that link computed would treble its time");
     // An untuned program sees no further between files than its stock build.
     let sees_across = relink.compiled_bitcode();
-    if !sees_across {
+    if sees_across {
+        relink.compile_only_bitcode();
+    } else {
         relink.keep_files_apart();
     }
     let (mut units, found) = in_parallel(&relink.resolve(ORDINARY_IMPORT_INSTRUCTIONS)?, |unit| {
@@ -31,12 +33,16 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
         module.run_passes("function(loop-simplify)")?;
         let is_hinted = farside_pass::hint_sweeps(&module);
         module.verify()?;
-        Ok((module.to_bitcode(), (is_hinted, Cycles::calls_of(&module))))
+        Ok((module.to_bitcode(), (is_hinted, Cycles::likely_calls_of(&module))))
     })?;
     let (mut hinted, calls): (Vec<_>, Vec<_>) = found.into_iter().unzip();
-    if !sees_across {
-        // Compiled again, a recursion may have larger frames, and an untuned program has no larger stacks.
-        let cycles = Cycles::new(&calls);
+    // Compiled again, a recursion may have larger frames, and an untuned program has no larger stacks.
+    let cycles = Cycles::new(&calls);
+    if sees_across && is_lto {
+        for unit in &units {
+            ensure!(!cycles.pass_through(&Module::parse(&unit.contents)?), "no module can keep its code by itself");
+        }
+    } else if !sees_across {
         let mut changed = Vec::new();
         for (unit, _) in units.into_iter().zip(hinted).filter(|&(_, is_hinted)| is_hinted) {
             if !cycles.pass_through(&Module::parse(&unit.contents)?) {

@@ -79,7 +79,11 @@ impl<'a> Image<'a> {
     pub fn unpack(program: &'a Program, bundle: Bundle, is_large: bool, keep: Option<PathBuf>) -> Result<Self> {
         let libraries = program.libraries()?;
         let relink = Relink::unpack(bundle, program.interface()?, &libraries)?;
-        let units = relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?;
+        let (units, _) = in_parallel(&relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?, |unit| {
+            let module = Module::parse(&unit.contents)?;
+            farside_pass::forget_types(&module);
+            Ok((module.to_bitcode(), ()))
+        })?;
         // An instrumented program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
         let folders = libraries.values().filter_map(|path| path.parent());
         let search_path = folders.map(|folder| folder.display().to_string()).collect();

@@ -56,6 +56,22 @@ impl Cycles {
         callers.flat_map(calls_of).collect()
     }
 
+    /// Those, and its likely calls through pointers. A function's type stands between such a call and the function; and whoever is
+    /// handed a function may call it.
+    pub fn likely_calls_of(module: &Module) -> HashSet<(String, String)> {
+        let mut calls = Self::calls_of(module);
+        let taken = module.unit().functions().into_iter().filter(|function| function.has_its_address_taken());
+        calls.extend(taken.map(|function| (function.ty().text(), function.name())));
+        for caller in module.unit().definitions() {
+            for call in caller.instructions().into_iter().filter(|&one| one.is_call() && may_call_back(one)) {
+                let handed = call.arguments().into_iter().filter_map(Value::as_function).map(Function::name);
+                let by_pointer = call.callee().is_none().then(|| call.call_type().text());
+                calls.extend(handed.chain(by_pointer).map(|callee| (caller.name(), callee)));
+            }
+        }
+        calls
+    }
+
     /// Finds the cycles among the calls of all modules.
     pub fn new(calls: &[HashSet<(String, String)>]) -> Self {
         let edges = calls.iter().flatten().map(|(caller, callee)| (caller.as_str(), callee.as_str()));

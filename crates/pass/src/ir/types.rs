@@ -8,6 +8,14 @@ impl Type {
         ffi!(LLVMGetTypeKind(self.0))
     }
 
+    /// As it is written, which is the same in every module.
+    pub fn text(self) -> String {
+        let message = ffi!(LLVMPrintTypeToString(self.0));
+        let text = ffi!(std::ffi::CStr::from_ptr(message)).to_string_lossy().into_owned();
+        ffi!(LLVMDisposeMessage(message));
+        text
+    }
+
     /// Whether this is `void`.
     pub fn is_void(self) -> bool {
         self.kind() == Kind::LLVMVoidTypeKind

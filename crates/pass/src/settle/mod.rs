@@ -31,6 +31,17 @@ pub fn settle(module: &Module) -> bool {
         | settle_constant_tests(module)
 }
 
+/// Lets any access alias one of another type, as `-fno-strict-aliasing` does.
+///
+/// Much code breaks C's rule on that, and is right in the stock build because a call stands between the two accesses. Once the call is
+/// inlined, LLVM would reorder them, even if both are the caller's own. What the first compilation has made of the rule stays.
+pub fn forget_types(module: &Module) {
+    for access in module.unit().definitions().into_iter().flat_map(Function::instructions) {
+        access.remove_metadata("tbaa");
+        access.remove_metadata("tbaa.struct");
+    }
+}
+
 /// Whether any of a module's arithmetic may assume that no number is infinite or NaN, or that zero has no sign. Inlined beside
 /// it, a test for those would be folded.
 pub fn assumes_ordinary_numbers(module: &Module) -> bool {

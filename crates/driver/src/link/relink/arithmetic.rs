@@ -64,10 +64,10 @@ impl Relink {
         Ok(())
     }
 
-    /// Whether the first link compiled all the bitcode, and may have computed some of its arithmetic. Rust leaves those last bits open.
+    /// Whether the first link compiled bitcode, and may have computed some of its arithmetic. Rust leaves those last bits open.
     pub fn has_open_calls_in_lto(&self) -> Result<bool> {
         let compiled = || self.inputs.iter().filter(|input| input.was_bitcode && !input.is_lazy);
-        if self.fat_objects().next().is_some() || compiled().any(|input| input.is_rust) {
+        if compiled().any(|input| input.is_rust) {
             return Ok(false);
         }
         let is_open = |input: &Input| {
@@ -90,7 +90,9 @@ impl Relink {
     /// They import only what they did then. One that holds a function in which anything was folded, even an imported one, is taken
     /// as that link optimised it.
     pub(super) fn as_folded_by_lto(&self) -> Result<Option<Vec<Unit>>> {
-        let units = self.import(ORDINARY_IMPORT_INSTRUCTIONS)?;
+        let units = self.import(ORDINARY_IMPORT_INSTRUCTIONS, |input| !input.was_bitcode)?;
+        let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
+        let (apart, units): (Vec<_>, Vec<_>) = units.into_iter().partition(|unit| had_code.contains(&unit.name));
         let passes =
             |unit: &Unit| format!("{}<{}>", if unit.name == MERGED { "lto" } else { "thinlto" }, self.lto_level());
         let find = |unit: &Unit| Ok((Vec::new(), farside_pass::folded_by_link(&unit.contents, &passes(unit))?));
@@ -103,6 +105,6 @@ impl Relink {
             }
             Ok((module.to_bitcode(), ()))
         };
-        (!folded.is_empty()).then(|| Ok(in_parallel(&units, choose)?.0)).transpose()
+        (!folded.is_empty()).then(|| Ok(in_parallel(&units, choose)?.0.into_iter().chain(apart).collect())).transpose()
     }
 }

@@ -28,7 +28,7 @@ use super::interface::Interface;
 use super::line::{self, Word};
 use super::structors::Structors;
 use super::unit::{Unit, in_parallel};
-use super::{SEAL, USUAL_HOMES, lld, member, runtime_library};
+use super::{SEAL, USUAL_HOMES, lld, member, runtime_library, unwinding};
 use crate::{seal, section, toolchain};
 
 /// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
@@ -170,7 +170,9 @@ impl Relink {
                     },
                 };
                 let flags = member::recorded_flags(&contents);
-                let stands_alone = member::has_indirect_function(&contents) || member::has_outer_assembly(&contents);
+                let stands_alone = member::has_indirect_function(&contents)
+                    || member::has_outer_assembly(&contents)
+                    || flags.iter().any(|flag| flag == member::FULL_LTO_FLAG);
                 self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, is_rust, flags, stands_alone });
                 return Ok(object_arguments(path, is_lazy));
             }
@@ -247,6 +249,11 @@ impl Relink {
         self.inputs.iter_mut().filter(|input| !names.contains(&input.name)).for_each(|input| input.bitcode = None);
     }
 
+    /// Lets all objects keep the machine code that the first link took from them.
+    pub fn compile_only_bitcode(&mut self) {
+        self.inputs.iter_mut().filter(|input| !input.was_bitcode).for_each(|input| input.bitcode = None);
+    }
+
     /// Whether the first link compiled any object, and so inlined between files.
     pub fn compiled_bitcode(&self) -> bool {
         self.inputs.iter().any(|input| input.was_bitcode)
@@ -256,7 +263,7 @@ impl Relink {
     pub fn resolve(&self, import_instructions: usize) -> Result<Vec<Unit>> {
         let has_lto = self.has_open_calls_in_lto()?;
         let as_linked = if has_lto { self.as_folded_by_lto()? } else { None };
-        let units = as_linked.map_or_else(|| self.import(import_instructions), Ok)?;
+        let units = as_linked.map_or_else(|| self.import(import_instructions, |input| input.stands_alone), Ok)?;
         let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
@@ -271,9 +278,9 @@ impl Relink {
         Ok(in_parallel(&units, guard)?.0)
     }
 
-    fn import(&self, import_instructions: usize) -> Result<Vec<Unit>> {
+    fn import(&self, import_instructions: usize, stands_alone: fn(&Input) -> bool) -> Result<Vec<Unit>> {
         let path = |input: &Input| {
-            input.bitcode.clone().filter(|_| !input.stands_alone).unwrap_or_else(|| self.folder().join(&input.name))
+            input.bitcode.clone().filter(|_| !stands_alone(input)).unwrap_or_else(|| self.folder().join(&input.name))
         };
         let mut arguments = self.line(self.inputs.iter(), |input| Ok(object_arguments(path(input), input.is_lazy)))?;
         let saved =
@@ -297,7 +304,7 @@ impl Relink {
             units.push(Unit { name, contents: fs::read(&path)? });
             fs::remove_file(path)?;
         }
-        for input in self.inputs.iter().filter(|input| input.stands_alone) {
+        for input in self.inputs.iter().filter(|input| stands_alone(input) && !input.is_lazy) {
             let Some(path) = &input.bitcode else { continue };
             let module = Module::parse(&fs::read(path)?)?;
             module.keep_copies();
@@ -387,6 +394,7 @@ impl Relink {
     fn link_as(&self, name: &str, line: &[OsString]) -> Result<PathBuf> {
         let output = self.folder().join(name);
         toolchain::capture(&mut lld(&[line, &["-o".into(), output.clone().into()]].concat(), self.folder())?)?;
+        unwinding::correct(&output)?;
         seal::close(&output, seal::IN_PROGRAM)?;
         Ok(output)
     }

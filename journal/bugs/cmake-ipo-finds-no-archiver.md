@@ -1,0 +1,11 @@
+# CMake found no archiver for link-time optimisation
+
+**Status:** mended.
+
+- **Found by:** a tester of users' programs.
+- **How it showed:** with `CMAKE_INTERPROCEDURAL_OPTIMIZATION` and a static library, the build failed with `CMAKE_CXX_COMPILER_AR-NOTFOUND`.
+- **Cause:** CMake takes `farside-` for a toolchain's prefix, and looks only for `farside-llvm-ar` and `farside-llvm-ranlib`.
+- **Fix:** both lie beside the compiler, and run LLVM's.
+- **Test:** `cmake_finds_an_archiver_for_link_time_optimisation` in `tests/e2e/tests/relinking.rs`. The finder's script failed without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.

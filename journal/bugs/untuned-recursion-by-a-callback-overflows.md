@@ -1,0 +1,11 @@
+# An untuned recursion overflowed if it passed through a callback, or was built with `-flto`
+
+**Status:** mended in part. [Open](../../tests/bugs/untuned-recursion-by-a-library-overflows/run) in Rust, and where a library calls back a function that it was given earlier. Any call of a library might do that, so nearly every file with a callback would lose its hints.
+
+- **Found by:** a tester of [the fix](untuned-recursion-overflows-its-stack.md) for direct recursions.
+- **How it showed:** `SIGSEGV` at half the depth that the stock build reaches.
+- **Cause:** the link that adds hints saw no cycle, or did not look, and compiled the file again.
+- **Fix:** it also [follows calls through pointers](../../crates/pass/src/frames/mod.rs) between files, by their types, and takes whoever is handed a function to call it. With `-flto`, a program with any cycle keeps its first link.
+- **Test:** `an_untuned_recursion_through_a_callback_fits_its_stack` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** such a file, or with `-flto` the whole program, has no hints until it is tuned. Not measured.
+- **Attempts to break it:** none yet by anyone but its author.

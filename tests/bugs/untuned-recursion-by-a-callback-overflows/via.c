@@ -1,1 +1,0 @@
-long via(long (*p)(long), long d) { return p(d) + 1; }
