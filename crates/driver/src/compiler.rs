@@ -13,7 +13,10 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::link::{FULL_LTO_FLAG, INTEL_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, hide_bitcode, passes, response};
+use crate::link::{
+    FULL_LTO_FLAG, INTEL_FLAG, UNOPTIMISED_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, coroutines, hide_bitcode,
+    passes, response,
+};
 use crate::{seal, toolchain};
 
 const THIN_LTO_FLAG: &str = "-flto=thin";
@@ -87,7 +90,7 @@ pub fn main() -> Result<ExitCode> {
     let unsplit = (has("-fsplit-lto-unit") && !is_lto).then_some("-fno-split-lto-unit");
     let has_colours = std::io::stderr().is_terminal() && env::var_os("TERM").is_some_and(|name| name != "dumb");
     let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
-    let output = toolchain::run_in_our_place(&mut clang(
+    let mut output = toolchain::run_in_our_place(&mut clang(
         colours.as_slice(),
         &[&[lto.unwrap_or(THIN_LTO_FLAG), "-ffat-lto-objects"][..], &record, unsplit.as_slice()].concat(),
     ))?;
@@ -95,6 +98,21 @@ pub fn main() -> Result<ExitCode> {
     // only machine code.
     if can_repeat && !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
+    }
+    let is_meant = |object: &PathBuf| {
+        object.is_file() && std::fs::read(object).is_ok_and(|it| coroutines::may_round_otherwise(&it))
+    };
+    let rounds_otherwise = || match compiles {
+        true => objects(&expanded).iter().any(is_meant),
+        false => memchr::memmem::find(&output.stderr, coroutines::WARNING.as_bytes()).is_some(),
+    };
+    if can_repeat && !is_lto && output.status.success() && rounds_otherwise() {
+        if expanded.iter().any(|argument| instruments(&argument.to_string_lossy())) {
+            return Err(toolchain::become_tool(&mut clang(&[], &[])));
+        }
+        let line = format!("{line} {UNOPTIMISED_FLAG}");
+        let flags = [coroutines::EMBED_FLAGS, &record[..3], &[&line]].concat();
+        output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &flags))?;
     }
     std::io::stderr().write_all(&output.stderr)?;
     if output.status.success() && compiles {
@@ -115,6 +133,13 @@ fn users_lto(arguments: &[OsString]) -> Option<&'static str> {
         flag => (flag == "-flto" || flag.starts_with("-flto=")).then_some(Some(FULL_LTO_FLAG)),
     };
     arguments.iter().rev().find_map(kind)?
+}
+
+/// Whether a flag adds passes that a second link could not repeat.
+fn instruments(flag: &str) -> bool {
+    let starts =
+        ["-fprofile", "-fcs-profile", "-fmemory-profile", "-fsanitize", "-ftest-coverage", "-coverage", "--coverage"];
+    starts.iter().any(|start| flag.starts_with(start))
 }
 
 fn chooses_lld(argument: &[u8]) -> bool {

@@ -610,6 +610,14 @@ fn tables_that_the_compiler_computes_in_part_or_only_under_some_flags() {
 }
 
 #[test]
+fn a_table_in_a_coroutine() {
+    same_as_stock(
+        "$CXX -O2 -std=c++20 coroutine.cpp -o job 2>&1; ./job
+         $CXX -O2 -std=c++20 -ffunction-sections -c coroutine.cpp; $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job",
+    );
+}
+
+#[test]
 fn tables_and_powers_that_the_users_own_lto_computes() {
     same_as_stock(
         "echo '#include <math.h>

@@ -28,6 +28,14 @@ pub const INTEL_FLAG: &str = "-masm=intel";
 /// Recorded likewise. LTO merges all bitcode that was made with this flag.
 pub const FULL_LTO_FLAG: &str = "-flto=full";
 
+/// Recorded for [an object](super::coroutines) whose bitcode was saved before any pass had run.
+pub const UNOPTIMISED_FLAG: &str = "-fno-lto";
+
+/// Whether it is such an object.
+pub fn is_unoptimised(contents: &[u8]) -> bool {
+    was_built_with(contents, UNOPTIMISED_FLAG)
+}
+
 /// The flags that `farside-cc` has recorded in an object.
 pub fn recorded_flags(contents: &[u8]) -> Vec<String> {
     let line = String::from_utf8_lossy(section::find(contents, seal::IN_OBJECT).unwrap_or_default());
@@ -48,7 +56,9 @@ pub fn is_bitcode(contents: &[u8]) -> bool {
 pub fn bitcode(contents: &[u8]) -> Option<&[u8]> {
     // A partial link by GNU ld strings its inputs' sections together, which is no longer a bitcode file.
     let is_one_module = |bitcode: &&[u8]| memchr::memmem::find_iter(bitcode, BITCODE_START).eq([0]);
-    let beside = || section::find(contents, FAT_SECTION).xor(section::find(contents, HIDDEN_SECTION));
+    let unoptimised = || section::find(contents, ".llvmbc").filter(|_| is_unoptimised(contents));
+    let beside =
+        || section::find(contents, FAT_SECTION).xor(section::find(contents, HIDDEN_SECTION)).or_else(unoptimised);
     if is_bitcode(contents) { Some(contents) } else { beside().filter(is_one_module) }
 }
 

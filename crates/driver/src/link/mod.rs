@@ -1,6 +1,7 @@
 //! `farside-ld`: lld, with a [`Bundle`] added to each executable and shared library, and the runtime to each executable.
 
 mod bundle;
+pub(crate) mod coroutines;
 mod environment;
 mod gnu;
 mod input;
@@ -28,7 +29,7 @@ use farside_pass::Module;
 pub use bundle::{Bundle, Part};
 pub use interface::Interface;
 use line::Product;
-pub(crate) use member::{FULL_LTO_FLAG, INTEL_FLAG, hide_bitcode};
+pub(crate) use member::{FULL_LTO_FLAG, INTEL_FLAG, UNOPTIMISED_FLAG, hide_bitcode};
 pub use relink::{ORDINARY_IMPORT_INSTRUCTIONS, Relink};
 pub use unit::{Unit, in_parallel};
 
@@ -79,6 +80,7 @@ pub fn main() -> Result<ExitCode> {
 
     let words = line::parse(&users);
     let bundle = input::collect(&words);
+    coroutines::warn(&bundle);
     let stored = (product != Product::Other).then(|| bundle.to_bytes()).transpose()?;
     let (status, is_by_lld) = first.run(&[runtime, users].concat(), stored.as_deref())?;
     if status.success() && is_by_lld {

@@ -48,12 +48,9 @@ impl Passes {
             return Ok(());
         }
         let Some(folded) = farside_pass::with_folded_calls(&contents, &self.under(flags)?)? else { return Ok(()) };
-        // Only clang can add the summary that ThinLTO needs.
         let plain = bitcode.with_added_extension("folded");
         std::fs::write(&plain, folded)?;
-        let mut clang = toolchain::llvm_tool("clang");
-        clang.args(["-c", "-flto=thin", "-O0", "-xir"]).arg(plain);
-        toolchain::capture(clang.arg("-o").arg(bitcode)).map(drop)
+        summarise(&plain, bitcode)
     }
 
     fn under(&self, flags: &[String]) -> Result<String> {
@@ -71,4 +68,17 @@ impl Passes {
         }
         Ok(known[flags].clone())
     }
+}
+
+/// Runs all of clang's passes on the file `bitcode`, under the recorded `flags`.
+pub fn run_all(bitcode: &Path, flags: &[String]) -> Result<()> {
+    let (plain, mut clang) = (bitcode.with_added_extension("folded"), toolchain::llvm_tool("clang"));
+    toolchain::capture(clang.args(flags).args(["-c", "-emit-llvm", "-xir"]).arg(bitcode).arg("-o").arg(&plain))?;
+    summarise(&plain, bitcode)
+}
+
+/// Only clang can add the summary that ThinLTO needs.
+fn summarise(plain: &Path, to: &Path) -> Result<()> {
+    let mut clang = toolchain::llvm_tool("clang");
+    toolchain::capture(clang.args(["-c", "-flto=thin", "-O0", "-xir"]).arg(plain).arg("-o").arg(to)).map(drop)
 }

@@ -4,15 +4,20 @@ use anyhow::{Result, ensure};
 use farside_pass::{Cycles, Module};
 
 use super::line::{self, REPORTS, Word};
-use super::{Bundle, Interface, ORDINARY_IMPORT_INSTRUCTIONS, Relink, in_parallel, replace};
+use super::{Bundle, Interface, ORDINARY_IMPORT_INSTRUCTIONS, Part, Relink, in_parallel, member, replace};
 
 /// Replaces the program that `words` have linked by one with hints, and with `stored` as its bundle.
 ///
 /// It stays as it is if there is nothing to hint at, or if the user wants a link of lld's own.
-/// A large program goes without hints too: compiling it all again would double its build's time.
+/// A large program goes without hints too, and so does one with unoptimised bitcode: compiling it all again would double its build's time.
 pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     let is_for_debugging = line::values(words, &["plugin-opt"]).any(|option| option == "O0" || option == "O1");
-    if is_for_debugging || line::values(words, REPORTS).next().is_some() || bundle.is_large() {
+    let is_dear = |part: &Part| matches!(part, Part::Object { contents, .. } if member::is_unoptimised(contents));
+    if is_for_debugging
+        || bundle.parts.iter().any(is_dear)
+        || line::values(words, REPORTS).next().is_some()
+        || bundle.is_large()
+    {
         return Ok(());
     }
     let output = line::output(words);

@@ -11,7 +11,7 @@ use farside_plan::FunctionId;
 use rayon::prelude::*;
 
 use super::{Input, MERGED, ORDINARY_IMPORT_INSTRUCTIONS, Relink};
-use crate::link::passes::Passes;
+use crate::link::passes::{self, Passes};
 use crate::link::unit::{Unit, in_parallel, pool};
 use crate::link::{environment, member};
 
@@ -26,7 +26,13 @@ impl Relink {
     /// Puts what the compiler computed after saving their bitcode into that.
     pub(super) fn restore_folded_calls(&self) -> Result<()> {
         let (passes, objects) = (Passes::default(), self.fat_objects().collect::<Vec<_>>());
-        let restore = |(input, bitcode): (&Input, &PathBuf)| passes.restore_folded_calls(bitcode, &input.flags);
+        let restore = |(input, bitcode): (&Input, &PathBuf)| {
+            if input.flags.iter().any(|flag| flag == member::UNOPTIMISED_FLAG) {
+                passes::run_all(bitcode, &input.flags)
+            } else {
+                passes.restore_folded_calls(bitcode, &input.flags)
+            }
+        };
         pool()?.install(|| objects.into_par_iter().try_for_each(restore))
     }
 

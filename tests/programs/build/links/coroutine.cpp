@@ -11,4 +11,8 @@ struct Task {
     std::coroutine_handle<promise_type> handle;
 };
 Task fill(double *to) { for (int i = 0; i < 32; i++) to[i] = -1 + i * .1; co_return; }
-int main(int count, char **) { static double edges[32]; fill(edges).handle.resume(); std::printf("%a\n", edges[9 + count]); }
+int main(int count, char **) {
+    double *edges = new double[500000 * count]();
+    fill(edges).handle.resume();
+    for (int i = 0; i < 32; i++) std::printf("%a\n", edges[i * count]);
+}
