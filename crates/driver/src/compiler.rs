@@ -72,6 +72,7 @@ pub fn main() -> Result<ExitCode> {
         }) || expanded.windows(2).any(|pair| pair[0] == "-Xassembler" && pair[1].to_string_lossy().contains("-defsym"));
     // Assembly text is made to be read or edited, and bitcode in it would outlive the edits. And clang embeds bitcode only once.
     if is_unrecorded
+        || expanded.iter().filter_map(|argument| argument.to_str()).any(forbids_fat_objects)
         || embeds.into_iter().any(has)
         || has("-S")
         || has("--assemble")
@@ -87,7 +88,11 @@ pub fn main() -> Result<ExitCode> {
     let line = if is_recorded { format!("{} {line}", expanded.join(" ".as_ref()).display()) } else { line };
     let record = ["-Xclang", "-record-command-line", "-Xclang", &line];
     // Without LTO that flag means nothing, but with ours it would take the tables of classes out of the machine code.
-    let unsplit = (has("-fsplit-lto-unit") && !is_lto).then_some("-fno-split-lto-unit");
+    // And a split unit is two modules, which a second link cannot read. Only CFI cannot do without.
+    let splits = has("-fsplit-lto-unit") || has("-fwhole-program-vtables");
+    let has_cfi =
+        expanded.iter().filter_map(|it| it.to_str()).any(|it| it.starts_with("-fsanitize=") && it.contains("cfi"));
+    let unsplit = (splits && full.is_none() && !has_cfi).then_some("-fno-split-lto-unit");
     let has_colours = std::io::stderr().is_terminal() && env::var_os("TERM").is_some_and(|name| name != "dumb");
     let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
     let mut output = toolchain::run_in_our_place(&mut clang(
@@ -133,6 +138,13 @@ fn users_lto(arguments: &[OsString]) -> Option<&'static str> {
         flag => (flag == "-flto" || flag.starts_with("-flto=")).then_some(Some(FULL_LTO_FLAG)),
     };
     arguments.iter().rev().find_map(kind)?
+}
+
+/// Whether a flag asks for another kind of output, or makes clang warn or crash over a fat object. No job can have those sanitizers.
+fn forbids_fat_objects(flag: &str) -> bool {
+    let mut sanitizers = flag.strip_prefix("-fsanitize=").unwrap_or_default().split(',');
+    ["-emit-llvm", "-fvirtual-function-elimination"].contains(&flag)
+        || sanitizers.any(|name| ["address", "hwaddress", "memory", "thread"].contains(&name))
 }
 
 /// Whether a flag adds passes that a second link could not repeat.

@@ -220,6 +220,30 @@ fn options_for_split_units_and_for_llvms_own_assembler() {
 }
 
 #[test]
+fn options_for_whole_programs_for_sanitizers_and_for_bitcode() {
+    same_as_stock(
+        "echo 'struct A { virtual int f() { return 5; } virtual int g() { return 6; } }; struct B : A { int f() { return 7; } };
+               A *volatile a = new A, *volatile b = new B; extern \"C\" int ask() { return a->f() * b->f() * b->g(); }' > ask.cpp
+         $CC -O2 -c -DFIRST=ask main.c sum.c weight.c
+         for flags in '-flto=thin -fwhole-program-vtables' '-flto -fvirtual-function-elimination'; do
+           $CXX -O2 $flags -fvisibility=hidden main.o sum.o weight.o ask.cpp -o job; ./job; tune ./job; ./job
+         done
+         $CC -O2 -Werror -fsanitize=undefined,address -c sum.c; $CC -c -emit-llvm sum.c; ls sum.*",
+    );
+}
+
+#[test]
+fn explain_names_an_object_that_a_partial_link_has_made() {
+    let script = "cp $0/* .; farside-cc -O2 -c main.c sum.c weight.c
+                  for link in ld farside-cc; do
+                    $link -r sum.o weight.o -o both.o; farside-cc main.o both.o -o job; farside tune -- ./job > log
+                    farside explain job.tuned | grep 'both.o is left as it was'
+                  done";
+    let (folder, sources) = (scratch(), root().join("tests/programs/build/links"));
+    command("sh").args(["-ec", script]).arg(sources).current_dir(&folder).success();
+}
+
+#[test]
 fn what_lld_would_link_otherwise_than_gnu_ld() {
     let printed = same_as_stock(
         "CC=${CC% -fuse-ld=lld}; REST='-O2 main.c sum.c weight.c'
@@ -417,7 +441,7 @@ fn a_full_lto_is_the_stock_builds() {
     same_as_stock(
         r#"echo "volatile long sink; double large(double n) { $(seq -f 'sink += %g;' 60 | xargs) return n * .1 - 1; }" > large.c
            echo 'double large(double); int ask(void) { return large(10) == 0; }' > ask.c
-           $CC -O2 -flto -fvirtual-function-elimination -DFIRST=ask main.c sum.c weight.c ask.c large.c -o job; ./job; tune ./job; ./job"#,
+           $CC -O2 -flto -DFIRST=ask main.c sum.c weight.c ask.c large.c -o job; ./job; tune ./job; ./job"#,
     );
 }
 
@@ -714,6 +738,27 @@ fn and_if_it_is_set_by_a_start_file_or_by_a_library_with_a_name_like_the_toolcha
          echo 'double third(double); int ask(void) { return (third(1) > 0x1.5555555555555p-2) + 2 * (third(0x1p-1022) > 0); }' > ask.c
          clang-22 -fPIC -shared up.c -lm -o libompl.so; $CC -O2 -c -DFIRST=ask main.c sum.c weight.c ask.c third.c
          for more in -mdaz-ftz ./libompl.so; do $CC main.o sum.o weight.o ask.o third.o $more -o job; tune ./job; ./job; done",
+    );
+}
+
+#[test]
+fn a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program() {
+    let script = r##"cp $0/* .; library() { echo "#include <fenv.h>
+          $2 void mode(int is_up) { $3; }" | clang-22 -O2 -xc - -fPIC -shared -lm -o $1; }
+        echo 'double ratio(double a, double b) { return a / b; }' > ratio.c
+        echo 'extern "C" { void mode(int); double ratio(double, double); volatile double one = 1;
+              int ask() try { double x = one; mode(0); double low = ratio(x, 3); mode(1); low -= ratio(x, 3); mode(0); return low < 0; }
+              catch (...) { return 2; } }' > ask.cpp
+        farside-cc -O2 -DFIRST=ask -c main.c sum.c weight.c ratio.c ask.cpp; library libmode.so; farside-c++ *.o ./libmode.so -o job
+        for scope in all ran; do farside tune --scope $scope -o $scope -- ./job > log; done
+        status() { "$@" > log 2>&1 && tail -1 log || echo $? $(grep -c 'Tune it again' log); }
+        library libup.so '__attribute__((constructor)) static' 'fesetround(FE_UPWARD)'; status ./all; status env LD_PRELOAD=./libup.so ./all
+        library libmode.so '' 'fesetround(is_up ? FE_UPWARD : FE_TONEAREST)'; status ./all; status ./ran
+        farside tune -o all -- ./job > log; status ./all"##;
+    let (folder, sources) = (scratch(), root().join("tests/programs/build/links"));
+    assert_eq!(
+        command("sh").args(["-ec", script]).arg(sources).current_dir(&folder).success(),
+        "0\n78 1\n78 1\n78 1\n1\n"
     );
 }
 

@@ -2,10 +2,12 @@
 //!
 //! LLVM takes the arithmetic that it can see to depend on neither, and so merges, moves and drops it. A call to another file prevents
 //! that in the stock build. So such calls stay, unless all the code that can run is seen to leave that environment alone.
+//! A library can be replaced later, so the program then [checks the mode](Trust) as it runs.
 
+use std::collections::HashSet;
 use std::path::Path;
 
-use farside_pass::Floats;
+use farside_pass::{Floats, Module};
 use object::read::elf::ElfFile64;
 use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, SectionKind};
 
@@ -23,6 +25,35 @@ const TOOLCHAIN: &[&str] = &[
     "libm", "libmvec", "libomp", "libstdc++",
 ];
 
+/// What a second link has taken for granted.
+#[derive(Default)]
+pub struct Trust {
+    /// The arithmetic that it may inline between files.
+    pub floats: Floats,
+    /// The libraries' functions after which the mode is to be checked; none, if there is no such arithmetic.
+    pub functions: HashSet<String>,
+}
+
+impl Trust {
+    /// Adds the checks to a module that has been optimised.
+    pub fn add_checks(&self, module: &Module) {
+        self.floats.check_after_calls(module, |name| self.functions.contains(name));
+    }
+
+    /// A module that checks the mode once the libraries' constructors have run, if that is needed.
+    pub fn first_check(&self) -> Option<String> {
+        let text = r#"
+            target triple = "x86_64-unknown-linux-gnu"
+            @slot = private global ptr @farside.check_rounding, section ".init_array.0", align 8
+            declare void @farside_check_rounding(i32, i32) nonlazybind
+            define internal void @farside.check_rounding() nounwind {
+              CHECK
+              ret void
+            }"#;
+        (self.floats != Floats::NONE).then(|| text.replace("CHECK", &self.floats.check_as_text()))
+    }
+}
+
 /// The arithmetic that a file's machine code might affect by calls.
 fn reached_by_calls(contents: &[u8]) -> Floats {
     let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return Floats::NONE };
@@ -30,13 +61,21 @@ fn reached_by_calls(contents: &[u8]) -> Floats {
     if wanted.any(|symbol| symbol.name().is_ok_and(|name| CALLS.contains(&name))) { Floats::ALL } else { Floats::NONE }
 }
 
-/// The same by calls or by instructions, for a file that has no bitcode. Any bytes that look like such an instruction count.
+/// The functions of a shared library, unless it is the toolchain's. Any of them might come to change the environment.
+pub fn functions_of(name: &Path, contents: &[u8]) -> Vec<String> {
+    let file = ElfFile64::<LittleEndian>::parse(contents).ok().filter(|_| !is_toolchains(name));
+    let defined = file.iter().flat_map(|file| file.dynamic_symbols()).filter(|symbol| !symbol.is_undefined());
+    defined.filter_map(|symbol| Some(symbol.name().ok()?.to_owned())).collect()
+}
+
+fn is_toolchains(path: &Path) -> bool {
+    TOOLCHAIN.contains(&path.file_name().unwrap_or_default().to_string_lossy().split('.').next().unwrap_or_default())
+}
+
+/// The arithmetic that a file without bitcode might affect, by calls or by instructions. Any bytes that look like such an instruction count.
 pub fn reached_by_code(name: &Path, contents: &[u8]) -> Floats {
-    let name = name.file_name().unwrap_or_default().to_string_lossy();
     let file = ElfFile64::<LittleEndian>::parse(contents).ok();
-    let Some(file) = file.filter(|_| !TOOLCHAIN.contains(&name.split('.').next().unwrap_or_default())) else {
-        return Floats::NONE;
-    };
+    let Some(file) = file.filter(|_| !is_toolchains(name)) else { return Floats::NONE };
     let code = file.sections().filter(|section| section.kind() == SectionKind::Text).flat_map(|section| section.data());
     code.map(reached_by_bytes).fold(reached_by_calls(contents), Floats::or)
 }

@@ -286,7 +286,7 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
             "Move that assembly to a file of its own.",
         ),
         Obstacle::Edited { .. } => (
-            "it was edited after it was compiled, and compiling it again would undo that",
+            "it was edited, or joined with others by `-r`, after it was compiled, and compiling it again would undo that",
             "Move its loops to a file that is linked as it was compiled.",
         ),
         Obstacle::UnrepeatablePasses { .. } => (

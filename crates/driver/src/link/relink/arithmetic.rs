@@ -66,6 +66,16 @@ impl Relink {
         let has_strict_file = found.iter().any(|(_, own)| own.is_some_and(|(_, assumes)| !assumes));
         for (input, (_, own)) in self.inputs.iter_mut().zip(found) {
             input.stands_alone |= own.is_some_and(|(used, assumes)| used.meets(reached) || assumes && has_strict_file);
+            let inlined = own.filter(|_| !input.stands_alone).map_or(Floats::NONE, |(used, _)| used);
+            self.trust.floats = self.trust.floats.or(inlined);
+        }
+        if self.inputs.iter().filter(|input| input.bitcode.is_some() && !input.is_lazy && !input.stands_alone).count()
+            < 2
+        {
+            self.trust.floats = Floats::NONE;
+        }
+        for path in libraries.values().filter(|_| self.trust.floats != Floats::NONE) {
+            self.trust.functions.extend(environment::functions_of(path, &fs::read(path).unwrap_or_default()));
         }
         Ok(())
     }

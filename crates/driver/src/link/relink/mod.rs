@@ -24,6 +24,7 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 
 use super::bundle::{Bundle, Part};
+use super::environment::Trust;
 use super::interface::Interface;
 use super::line::{self, Word};
 use super::structors::Structors;
@@ -66,6 +67,8 @@ struct Input {
 pub struct Relink {
     /// The objects that keep their machine code although they have bitcode, and why.
     pub kept_as_built: Vec<(String, Obstacle)>,
+    /// What the result must check as it runs.
+    pub trust: Trust,
     work: TempDir,
     first: Interface,
     /// The [copies](member::copies) in the first link's objects.
@@ -84,9 +87,9 @@ impl Relink {
     /// libraries that the file loads.
     pub fn unpack(bundle: Bundle, first: Interface, libraries: &HashMap<String, PathBuf>) -> Result<Self> {
         let work = crate::scratch::folder()?;
-        let (kept_as_built, copies, inputs, first_line, rest) = Default::default();
+        let (kept_as_built, trust, copies, inputs, first_line, rest) = Default::default();
         let is_library = bundle.is_library();
-        let mut relink = Self { kept_as_built, work, first, copies, is_library, inputs, first_line, rest };
+        let mut relink = Self { kept_as_built, trust, work, first, copies, is_library, inputs, first_line, rest };
         let runtime = || toolchain::runtime_folder().map(|folder| folder.join(RUNTIME_LIBRARY));
         let mut whole_line = if is_library { Vec::new() } else { vec![runtime()?.into()] };
         for (index, part) in bundle.parts.into_iter().enumerate() {
@@ -159,7 +162,13 @@ impl Relink {
                 self.copies.extend(member::copies(&contents));
                 let of_rust = || member::rust_library_bitcode(&given, &contents).filter(|_| opens_rust_library);
                 let bitcode = match member::bitcode(&contents).or_else(of_rust) {
-                    None => None,
+                    None => {
+                        // A partial link keeps its objects' seals, and spoils their bitcode.
+                        if seal::is_broken(&contents, seal::IN_OBJECT) {
+                            self.kept_as_built.push((given.clone(), Obstacle::Edited { object: given }));
+                        }
+                        None
+                    }
                     Some(_) if was_bitcode => Some(path.clone()),
                     Some(bitcode) => match member::obstacle(&given, &contents) {
                         Some(obstacle) => {
