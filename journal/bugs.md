@@ -77,6 +77,11 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [An exception that passed the function behind an empty one ended the program](bugs/exception-behind-an-empty-function-aborts.md)
 - [An untuned recursion overflowed if it passed through a callback, or was built with `-flto`](bugs/untuned-recursion-by-a-callback-overflows.md) \*
 - [CMake found no archiver for link-time optimisation](bugs/cmake-ipo-finds-no-archiver.md)
+- [A table that a coroutine computes differed in a last bit, even untuned](bugs/table-in-a-coroutine-differs.md)
+- [A rounding mode was lost if only a library that came after the tuning set it](bugs/later-librarys-rounding-mode-is-lost.md) \*
+- [A library's own `signal` or `close` was skipped if it had a symbol version](bugs/versioned-namesake-is-skipped.md) \*
+- [More of clang's options failed the build or the tuning](bugs/whole-program-vtables-cannot-be-tuned.md)
+- [Code that went through a partial link was left untuned without a word](bugs/partial-link-is-silently-left-untuned.md)
 - [Two options failed the link or the tuning](bugs/two-options-fail-the-link-or-the-tuning.md)
 - [Tuning failed on some spellings of a label in a function's assembly](bugs/odd-label-fails-the-tuning.md)
 - [Outside a job, a filter that kills at `prlimit64` ended a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) \*

@@ -1,6 +1,6 @@
 # A rounding mode that an instruction, a host or a plug-in set was lost
 
-**Status:** mended for all code that is there at the tuning. A library that is preloaded or replaced later is not looked at.
+**Status:** mended for all code that is there at the tuning. A library that is preloaded or replaced later is [checked as the program runs](later-librarys-rounding-mode-is-lost.md).
 
 - **Found by:** a tester of [the fix](rounding-mode-and-flags-lost-across-files.md) for `fesetround`.
 - **How it showed:** an interval had no width once tuned.

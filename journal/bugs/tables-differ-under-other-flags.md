@@ -1,6 +1,6 @@
 # A table that is computed from constants differed in a last bit
 
-**Status:** mended, and [with `-flto=thin`](users-lto-folds-otherwise.md) too; but [not in coroutines](../../tests/bugs/table-in-a-coroutine-differs/run), whose first machine code already differs.
+**Status:** mended, and [with `-flto=thin`](users-lto-folds-otherwise.md) and [in coroutines](table-in-a-coroutine-differs.md) too.
 
 - **Found by:** a tester of [the fix](settled-multiply-add-differs-from-stock.md) for computed tables.
 - **How it showed:** under `-fno-vectorize` or `-O1 -funroll-loops`, `-1 + i * .1` gave another last bit than the stock build once tuned. So did a table of which the stock

@@ -33,12 +33,15 @@ pub(crate) fn yield_to_later_libraries() {
     for (name, stand_in) in ours.exports().filter(|&(name, _)| is_contested(name)) {
         let theirs = symbols::next(name);
         let library = Library::around(theirs);
-        // Callers that ask for the C library's version pass by a function that has another. Before glibc 2.34, its libpthread has
-        // copies of some functions, which have versions too.
-        if !library.defines_for_all_versions(name) || !glibc.redefine(name, stand_in) || !ours.redefine(name, theirs) {
+        // Before glibc 2.34, its libpthread has copies of some functions, with glibc's versions.
+        let version = library.newest_version(name).filter(|version| !version.to_bytes().starts_with(b"GLIBC_"));
+        if library.defines_for_all_versions(name) && glibc.redefine(name, stand_in) && ours.redefine(name, theirs) {
+            rebind(name, stand_in, theirs);
+        } else if version.is_some() && symbols::first(name) == stand_in && glibc.redefine(name, stand_in) {
+            rebind_version(name, version, stand_in, theirs);
+        } else {
             continue;
         }
-        rebind(name, stand_in, theirs);
         for (_, alias) in ALIASES.into_iter().filter(|&(original, _)| original == name) {
             rebind(alias, symbols::in_glibc(alias), stand_in);
             glibc.redefine(alias, stand_in);
@@ -52,6 +55,18 @@ fn rebind(name: &CStr, old: usize, new: usize) {
     Library::visit_all(&mut |library| {
         if !library.contains((rebind as *const ()).addr()) {
             library.bindings().filter(is_misled).for_each(|(place, ..)| _ = library.overwrite(place, new));
+        }
+    });
+}
+
+/// Binds the references that ask for `version` or for none, even those that are to be bound at their first call. The others pass it by.
+fn rebind_version(name: &CStr, version: Option<&CStr>, old: usize, new: usize) {
+    Library::visit_all(&mut |library| {
+        if !library.contains((rebind as *const ()).addr()) {
+            let is_misled = |&(_, wanted, address): &(usize, Option<&CStr>, usize)| {
+                (wanted.is_none() || wanted == version) && (address == old || library.contains(address))
+            };
+            library.bindings_of(name).filter(is_misled).for_each(|(place, ..)| _ = library.overwrite(place, new));
         }
     });
 }

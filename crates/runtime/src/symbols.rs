@@ -194,8 +194,11 @@ const DT_RELA: usize = 7;
 const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
 const DT_VERSYM: usize = 0x6fff_fff0;
+const DT_VERDEF: usize = 0x6fff_fffc;
+const DT_VERNEED: usize = 0x6fff_fffe;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
 const NO_VERSION: u16 = 1;
+const IS_OLD: u16 = 0x8000;
 
 /// A library, or the executable, that is never unloaded.
 #[derive(Clone, Copy)]
@@ -297,6 +300,16 @@ impl Library {
 
     /// Each word that the dynamic linker fills with a symbol's address: where it lies, the symbol's name, and what it holds.
     pub(crate) fn bindings(self) -> impl Iterator<Item = (usize, &'static CStr, usize)> {
+        self.references().map(move |(place, symbol, address)| (place, self.name_of(symbol), address))
+    }
+
+    /// Where each of those words for `name` lies, the version that it asks for, and what it holds.
+    pub(crate) fn bindings_of(self, name: &CStr) -> impl Iterator<Item = (usize, Option<&'static CStr>, usize)> {
+        let named = self.references().filter(move |&(_, symbol, _)| self.name_of(symbol) == name);
+        named.map(move |(place, symbol, address)| (place, self.version_name(symbol), address))
+    }
+
+    fn references(self) -> impl Iterator<Item = (usize, *mut Elf64_Sym, usize)> {
         /// `R_X86_64_64`, `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
         const KINDS: [u32; 3] = [1, 6, 7];
         let tables = [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)].into_iter();
@@ -308,11 +321,7 @@ impl Library {
             KINDS.contains(&(info as u32)).then(|| {
                 let (symbol, place) =
                     (ptr::with_exposed_provenance_mut::<Elf64_Sym>(self.table(DT_SYMTAB)), self.base + offset);
-                (
-                    place,
-                    self.name_of(symbol.add(info >> 32)),
-                    ptr::with_exposed_provenance::<usize>(place).read_unaligned(),
-                )
+                (place, symbol.add(info >> 32), ptr::with_exposed_provenance::<usize>(place).read_unaligned())
             })
         })
     }
@@ -362,9 +371,30 @@ impl Library {
         self.find_table(DT_VERSYM).map_or(NO_VERSION, read)
     }
 
+    /// The newest version in which it defines `name`.
+    pub(crate) fn newest_version(self, name: &CStr) -> Option<&'static CStr> {
+        self.find_table(DT_GNU_HASH)?;
+        self.version_name(self.definitions(name).find(|&symbol| self.version_of(symbol) & IS_OLD == 0)?)
+    }
+
+    fn version_name(self, symbol: *mut Elf64_Sym) -> Option<&'static CStr> {
+        let index = usize::from(Some(self.version_of(symbol) & !IS_OLD).filter(|&index| index > NO_VERSION)?);
+        // SAFETY: the tables are loaded, and every offset below is that of a field in ELF's records of versions.
+        let word = |at: usize| unsafe { ptr::with_exposed_provenance::<u32>(at).read_unaligned() } as usize;
+        let chain = |first: Option<usize>, link: usize| {
+            std::iter::successors(first, move |&at| (word(at + link) != 0).then(|| at + word(at + link)))
+        };
+        let defined = chain(self.find_table(DT_VERDEF), 16).find(|at| word(at + 4) & 0xffff == index);
+        let mut needed = chain(self.find_table(DT_VERNEED), 12).flat_map(|file| chain(Some(file + word(file + 8)), 12));
+        let field = defined
+            .map(|at| at + word(at + 12))
+            .or_else(|| Some(needed.find(|at| word(at + 4) >> 16 == index)? + 8))?;
+        // SAFETY: the field holds the place of one of its strings.
+        Some(unsafe { CStr::from_ptr(ptr::with_exposed_provenance(self.table(DT_STRTAB) + word(field))) })
+    }
+
     /// The code of the newest version of its function of this name.
     pub(crate) fn function(self, name: &CStr) -> Option<usize> {
-        const IS_OLD: u16 = 0x8000;
         const STT_FUNC: u8 = 2;
         const STT_GNU_IFUNC: u8 = 10;
         let symbol = self.definitions(name).find(|&symbol| self.version_of(symbol) & IS_OLD == 0)?;

@@ -115,6 +115,17 @@ fn a_wrapper_may_pass_on_by_an_alias_and_a_namesake_of_another_version_is_passed
     assert_eq!(cluster().run(&["--local-memory", "48MiB"], &program.stock).success(), "2 9\n");
 }
 
+#[test]
+fn a_namesake_with_a_version_gets_the_calls_that_ask_for_it() {
+    let versioned = library(&["-DSIGNAL", "-O0", "-fuse-ld=bfd", "-Wl,--default-symver"]);
+    let cluster = cluster();
+    for binding in ["-Wl,-z,now", "-Wl,-z,lazy"] {
+        let program = Program::compile("process/namesakes.c", &["-DSIGNALS", "-fno-builtin", &versioned, binding]);
+        assert_eq!(command(&program.far).success(), "3\n", "{binding}");
+        assert_eq!(cluster.run(&["--local-memory", "48MiB"], &program.stock).success(), "3\n", "{binding}");
+    }
+}
+
 /// The job keeps its budget, so the library's `mmap` still ends in ours.
 #[test]
 fn functions_with_the_c_librarys_names_are_called_by_the_program_and_not_by_the_runtime() {

@@ -1,0 +1,12 @@
+# A table that a coroutine computes differed in a last bit, even untuned
+
+**Status:** mended, unless the source comes through a pipe.
+
+- **Found by:** the author of [the fix](tables-differ-under-other-flags.md) for other tables.
+- **How it showed:** `-1 + i * .1` in a coroutine's loop was fused in the stock build, and not in ours.
+- **Cause:** when clang makes a fat object, it splits coroutines later than otherwise, and then unrolls less.
+- **Fix:** a file with coroutines and such arithmetic is [compiled again](../../crates/driver/src/link/coroutines.rs) by the stock passes, with its bitcode saved before any of them. Tuning has clang run them all on that.
+  A fat object for full LTO would have been simpler, but its machine code is optimised twice.
+- **Test:** `a_table_in_a_coroutine` in `tests/e2e/tests/relinking.rs`. Its program differed without the fix.
+- **Cost:** such a file takes twice as long to compile, and is tuned after unrolling; so are all files of a command that also links. Its program has no hints until it is tuned. With options for profiles or coverage it is not tuned.
+- **Attempts to break it:** none yet by anyone but its author, whose 20 generated programs of 25 tables, under ten sets of flags, matched to the bit, untuned and tuned. Five had differed before.

@@ -1,0 +1,11 @@
+# A library's own `signal` or `close` was skipped if it had a symbol version
+
+**Status:** mended for the files that are loaded at the start. [Open](../../tests/bugs/plug-in-misses-a-versioned-namesake/run) for `dlsym` and for what `dlopen` loads: the loader takes our stand-in, which has no version, for any version.
+
+- **Found by:** the author of [the fix](linked-librarys-close-is-skipped.md) for such functions without a version.
+- **How it showed:** the program called the C library's function in its place.
+- **Cause:** that fix passed over the name altogether, so that the callers of the C library's version kept theirs.
+- **Fix:** each reference that asks for the library's version, or for none, is [bound to the library](../../crates/runtime/src/bindings.rs).
+- **Test:** `a_namesake_with_a_version_gets_the_calls_that_ask_for_it` in `tests/e2e/tests/stand_ins.rs`; seen to fail without the fix.
+- **Cost:** for each such name, a look at every file's bindings at the start.
+- **Attempts to break it:** none yet by anyone but its author.

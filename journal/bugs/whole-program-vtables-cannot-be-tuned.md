@@ -1,0 +1,11 @@
+# More of clang's options failed the build or the tuning
+
+**Status:** mended. A program with `-flto=thin -fsanitize=cfi` still cannot be tuned.
+
+- **Found by:** testers of users' programs and of the runtime.
+- **How it showed:** with `-flto=thin -fwhole-program-vtables`, tuning said "Expected a single module". `-c -emit-llvm` wrote an object. `-Werror -fsanitize=address` failed with "Redundant instrumentation".
+- **Cause:** the first splits a file's bitcode in two. The others do not go with fat objects.
+- **Fix:** the bitcode is not split. The others, and the sanitizers that no job can have, get what the stock compiler makes.
+- **Test:** `options_for_whole_programs_for_sanitizers_and_for_bitcode` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** such an object does not link with split ones of the stock compiler's.
+- **Attempts to break it:** none yet by anyone but its author.
