@@ -1,4 +1,4 @@
-# A library's own `signal` or `close` was skipped if it had a symbol version
+# A library's own `clone` or `close` was skipped if it had a symbol version
 
 **Status:** mended for the files that are loaded at the start. [Open](../../tests/bugs/plug-in-misses-a-versioned-namesake/run) for `dlsym` and for what `dlopen` loads: the loader takes our stand-in, which has no version, for any version.
 

@@ -1,6 +1,6 @@
 # More of clang's options failed the build or the tuning
 
-**Status:** mended. A program with `-flto=thin -fsanitize=cfi` still cannot be tuned.
+**Status:** mended. A program with `-fsanitize=cfi` or `-fvirtual-function-elimination` builds, but its tuning is refused.
 
 - **Found by:** testers of users' programs and of the runtime.
 - **How it showed:** with `-flto=thin -fwhole-program-vtables`, tuning said "Expected a single module". `-c -emit-llvm` wrote an object. `-Werror -fsanitize=address` failed with "Redundant instrumentation".

@@ -134,7 +134,8 @@ fn rustc_arguments(cargos: &[OsString]) -> Vec<OsString> {
         let (option, length) = codegen_option(rest);
         let (name, value) = option.split_once('=').unwrap_or((option, ""));
         let is_dropped = match name {
-            "linker" => !is_for_target && value.ends_with("/farside-cc"),
+            // One that the user's flags name would win over ours.
+            "linker" => is_for_target != value.ends_with("/farside-cc"),
             // rustc's own LTO would hand over loops that are already vectorised; the linker does it instead.
             "lto" | "linker-plugin-lto" | "embed-bitcode" => is_for_target,
             // Cargo asks for this in every release build, and `farside run` needs the line tables.
@@ -197,5 +198,12 @@ mod tests {
     #[test]
     fn build_scripts_are_built_as_usual() {
         assert_eq!(rewritten("build.rs -C linker=/bin/farside-cc -C lto=off"), "build.rs -C lto=off");
+    }
+
+    #[test]
+    fn only_our_linker_links_the_targets_crates() {
+        let line = rewritten(&format!("a.rs --target {TARGET} -C linker=/bin/farside-cc -C linker=clang"));
+        assert!(line.contains("-C linker=/bin/farside-cc") && !line.contains("clang"), "{line}");
+        assert_eq!(rewritten("build.rs -C linker=clang"), "build.rs -C linker=clang");
     }
 }

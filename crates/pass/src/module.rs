@@ -13,7 +13,7 @@ use llvm_sys::prelude::*;
 use farside_plan::{Code, FunctionId};
 
 use crate::analysis::fingerprint::fingerprint;
-use crate::ir::{Function, Unit};
+use crate::ir::{Function, Unit, Value};
 
 /// What LLVM refused to do, in its own words.
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +71,13 @@ impl Module {
     /// Whether any of its assembly has the assembler read a file.
     pub fn assembly_reads_files(&self) -> bool {
         self.unit().assembly_reads_files()
+    }
+
+    /// Whether it has checks of virtual or indirect calls, which only a link with LTO can turn into code.
+    pub fn checks_types(&self) -> bool {
+        let is_hint = |user: Value| user.callee().is_some_and(|callee| callee.name() == "llvm.assume");
+        let intrinsics = self.unit().functions().into_iter().filter(|one| one.name().starts_with("llvm.type."));
+        !intrinsics.flat_map(|one| one.as_value().users()).flat_map(Value::users).all(is_hint)
     }
 
     /// The words of its assembly, any of which may name a symbol.

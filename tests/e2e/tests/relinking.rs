@@ -224,11 +224,11 @@ fn options_for_whole_programs_for_sanitizers_and_for_bitcode() {
     same_as_stock(
         "echo 'struct A { virtual int f() { return 5; } virtual int g() { return 6; } }; struct B : A { int f() { return 7; } };
                A *volatile a = new A, *volatile b = new B; extern \"C\" int ask() { return a->f() * b->f() * b->g(); }' > ask.cpp
-         $CC -O2 -c -DFIRST=ask main.c sum.c weight.c
-         for flags in '-flto=thin -fwhole-program-vtables' '-flto -fvirtual-function-elimination'; do
-           $CXX -O2 $flags -fvisibility=hidden main.o sum.o weight.o ask.cpp -o job; ./job; tune ./job; ./job
-         done
-         $CC -O2 -Werror -fsanitize=undefined,address -c sum.c; $CC -c -emit-llvm sum.c; ls sum.*",
+         job() { $CXX -O2 $* -fvisibility=hidden -DFIRST=ask -xc main.c sum.c weight.c -xc++ ask.cpp -o job; ./job; }
+         job -flto=thin -fwhole-program-vtables; tune ./job; ./job
+         job -flto -fsanitize=cfi; job -flto -fvirtual-function-elimination
+         case $CC in farside-cc) tune ./job 2>&1 | grep -q 'cannot be tuned';; esac
+         ${CC% -fuse-ld=lld} -O2 -Werror -fsanitize=undefined,address -c sum.c; $CC -c -emit-llvm sum.c; ls sum.*",
     );
 }
 

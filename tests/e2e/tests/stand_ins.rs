@@ -117,10 +117,10 @@ fn a_wrapper_may_pass_on_by_an_alias_and_a_namesake_of_another_version_is_passed
 
 #[test]
 fn a_namesake_with_a_version_gets_the_calls_that_ask_for_it() {
-    let versioned = library(&["-DSIGNAL", "-O0", "-fuse-ld=bfd", "-Wl,--default-symver"]);
+    let versioned = library(&["-DTWIN", "-O0", "-fuse-ld=bfd", "-Wl,--default-symver"]);
     let cluster = cluster();
     for binding in ["-Wl,-z,now", "-Wl,-z,lazy"] {
-        let program = Program::compile("process/namesakes.c", &["-DSIGNALS", "-fno-builtin", &versioned, binding]);
+        let program = Program::compile("process/namesakes.c", &["-DTWINS", "-fno-builtin", &versioned, binding]);
         assert_eq!(command(&program.far).success(), "3\n", "{binding}");
         assert_eq!(cluster.run(&["--local-memory", "48MiB"], &program.stock).success(), "3\n", "{binding}");
     }

@@ -5,8 +5,8 @@
 //   -DMODEL     a library that calls `exp`
 //   -DALIAS     a `close` that passes on by another name
 //   -DVERSIONED a `dup2` that is something else, and is to have a version of its own
-//   -DSIGNAL    a `signal` that is something else, and is to have a version of its own
-//   -DSIGNALS   a `main` that calls that one
+//   -DTWIN      a `clone` that is something else, and is to have a version of its own
+//   -DTWINS     a `main` that calls that one
 //   -DDAEMON    a `main` that is linked without any of those, and closes all descriptors
 //   otherwise   the program, whose `unlink`, `socket` and `getpid` are something else too
 #include <stddef.h>
@@ -34,16 +34,16 @@ int close(int descriptor) { return __close(descriptor); }
 #elif defined VERSIONED
 void dup2(void) { abort(); }
 
-#elif defined SIGNAL
-long signal(long *count) { return ++*count; }
-long signal_twice(long *count) { return signal(count), signal(count); }
+#elif defined TWIN
+long clone(long *count) { return ++*count; }
+long clone_twice(long *count) { return clone(count), clone(count); }
 
-#elif defined SIGNALS
-long signal(long *), signal_twice(long *);
+#elif defined TWINS
+long clone(long *), clone_twice(long *);
 
 int main(void) {
     long count = 0;
-    signal(&count), signal_twice(&count);
+    clone(&count), clone_twice(&count);
     printf("%ld\n", count);
 }
 

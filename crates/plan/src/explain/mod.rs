@@ -72,7 +72,8 @@ impl Display for SiteTable<'_> {
         if sites.is_empty() {
             return writeln!(
                 f,
-                "No allocation site held much of the heap. If the real run's heap is large, tune on a larger input."
+                "No allocation site held much of the heap. If the real run's heap is large, tune on a larger input. \
+                 Only memory that the tuned code allocates counts, and not what its caller does, such as Python."
             );
         }
         let mut kinds = vec![BTreeMap::<SectionKind, f64>::new(); sites.len()];

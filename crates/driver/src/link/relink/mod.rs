@@ -14,7 +14,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use farside_abi::RUNTIME_LIBRARY;
 use farside_pass::Module;
 use farside_plan::Obstacle;
@@ -276,6 +276,10 @@ impl Relink {
         let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
+            ensure!(
+                !module.checks_types(),
+                "code that is built with -fsanitize=cfi or -fvirtual-function-elimination cannot be tuned"
+            );
             let is_settled = (has_lto || had_code.contains(&unit.name)) && farside_pass::settle(&module);
             if !self.first.replaceable.is_empty() {
                 module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
