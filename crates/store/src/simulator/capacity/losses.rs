@@ -366,8 +366,9 @@ fn a_job_that_is_cut_off_waits_its_timeout_once_for_each_outage() {
         cluster.lenders[1..].iter_mut().for_each(|lender| lender.is_silent = true);
         let began = cluster.now;
         assert!(!cluster.take(0, &[1]) && cluster.now - began >= Duration::from_secs(30));
-        assert!((0..1000).all(|_| !cluster.take(0, &[1])));
-        assert!(cluster.now - began < Duration::from_secs(40), "{:?}", cluster.now - began);
+        let refused_at = cluster.now;
+        assert!((0..100).all(|_| !cluster.take(0, &[1])));
+        assert_eq!(cluster.now - refused_at, 100 * super::STEP, "each is answered in the step in which it is asked");
         cluster.lenders.iter_mut().for_each(|lender| lender.is_silent = false);
         let back = cluster.now + Duration::from_secs(5);
         cluster.run_until("they are back", |it| it.now >= back);
