@@ -1,6 +1,5 @@
 //! An arena: one contiguous range, shared by all threads, that is cut into spans and runs.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,15 +19,6 @@ use crate::table::{ArenaId, Entry, Table, invalid_block};
 
 /// Far spans are this large, so that there are few of them. The pool is small, and its spans are a granule.
 const FAR_SPAN_BYTES: usize = 64 << 10;
-/// A coarse class that has this much of a far arena is used heavily.
-const HEAVY_CLASS_BYTES: usize = 4 << 20;
-/// Slots take the place of short runs in an arena that holds this much, if so many of the latest such blocks had their class.
-/// Blocks of many sizes waste less as runs, which merge when they are freed.
-const LARGE_ARENA_BYTES: usize = 32 << 20;
-const COMMON_COUNT: usize = 12;
-const LATEST_COUNT: usize = 64;
-/// A fine class with so many partly free spans serves smaller sizes too.
-const MANY_SPANS: usize = 16;
 /// One run may take at most this fraction of what the pool has left.
 const POOL_RUN_DIVISOR: usize = 16;
 /// When the lenders are full, heavy users of the pool stop this far before the end of its copy's room. That leaves some for the
@@ -52,52 +42,24 @@ pub(crate) struct Arena {
     classes: Box<[Mutex<Spans>]>,
     pages: Mutex<Pages>,
     plots: AtomicUsize,
-    /// What [`Self::prefers`] was asked about.
-    latest: Mutex<VecDeque<Class>>,
 }
 
 impl Arena {
     pub(crate) fn new(id: ArenaId, range: Range<usize>, memory: Memory) -> Self {
         let min_span_bytes = if id == ArenaId::POOL { GRANULE_BYTES } else { FAR_SPAN_BYTES };
         let spans = |class: Class| Mutex::new(Spans::new(class.slot_bytes(), class.span_bytes(min_span_bytes)));
-        let classes = Class::all().filter(|class| id != ArenaId::POOL || !class.is_fine()).map(spans).collect();
+        let classes = Class::all().map(spans).collect();
         Self {
             id,
             range: range.clone(),
             classes,
             pages: Mutex::new(Pages::new(range, memory)),
             plots: AtomicUsize::new(0),
-            latest: Mutex::default(),
         }
     }
 
     pub(crate) fn id(&self) -> ArenaId {
         self.id
-    }
-
-    /// The class in which to look for a slot of the `coarse` one, for a block of `bytes` that are a multiple of their alignment.
-    /// Slots that have been freed come before a new span.
-    pub(crate) fn class_for(&self, coarse: Class, bytes: usize, align_bytes: usize) -> Class {
-        let Some(fine) = Class::fine(bytes).filter(|_| self.id != ArenaId::POOL) else { return coarse };
-        let spans = |class: Class| self.classes[class.index()].lock();
-        if let Some(class) = [coarse, fine].into_iter().find(|&class| spans(class).partial_count() > 0) {
-            return class;
-        }
-        let larger = Class::all().skip(fine.index() + 1).take_while(|it| it.slot_bytes() <= coarse.slot_bytes());
-        let mut larger = larger.filter(|class| class.slot_bytes().is_multiple_of(align_bytes));
-        let is_heavy = spans(coarse).held_bytes() >= HEAVY_CLASS_BYTES;
-        larger.find(|&class| spans(class).partial_count() >= MANY_SPANS).unwrap_or(if is_heavy { fine } else { coarse })
-    }
-
-    /// Whether a block that would be a short run should be a slot of this fine class.
-    pub(crate) fn prefers(&self, class: Class) -> bool {
-        let mut latest = self.latest.lock();
-        latest.truncate(LATEST_COUNT - 1);
-        latest.push_front(class);
-        let is_common = latest.iter().filter(|&&it| it == class).count() >= COMMON_COUNT;
-        drop(latest);
-        self.classes[class.index()].lock().partial_count() > 0
-            || is_common && self.pages.lock().live_bytes() >= LARGE_ARENA_BYTES
     }
 
     /// Pushes up to `wanted` free slots on the empty `slots`; none if the arena has no room.
@@ -118,8 +80,7 @@ impl Arena {
         if !slots.is_empty() {
             return Ok(());
         }
-        // Longer spans would leave more of a line unused than a fine class saves.
-        if let Some(plot) = plot.filter(|_| !class.is_fine() || spans.span_bytes() == FAR_SPAN_BYTES)
+        if let Some(plot) = plot
             && let Some(span) = self.cut_span(ground, plot, class, spans.span_bytes())
         {
             self.enter_span(ground, span..span + spans.span_bytes(), class);

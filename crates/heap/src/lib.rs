@@ -6,8 +6,7 @@
 //! | up to 8 MiB (4 MiB at a planned site) | *run* of pages | an arena |
 //! | more | *object* of its own | the [`Backing`] |
 //!
-//! Lenders hold what rounding wastes, so a large heap bends this: common blocks of up to 128 KiB that fill their pages badly are
-//! slots, and those that would fill their lines badly are runs.
+//! Lenders hold what rounding wastes. So once many objects fill their last lines badly, further such blocks are runs.
 //!
 //! There is one arena for each planned allocation site and a general one; each is a single far object. Before the
 //! general arena comes the *pool*, a little ordinary memory, so that locks, queues and short-lived temporaries are

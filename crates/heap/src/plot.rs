@@ -37,11 +37,6 @@ impl Plot {
         Some(span)
     }
 
-    /// Whether its span of a class has slots left.
-    pub(crate) fn has_slots(&self, class: Class) -> bool {
-        self.spans.get(class.index()).is_some_and(|span| !span.is_empty())
-    }
-
     /// Pushes up to `wanted` slots of its span of a class on `slots`.
     pub(crate) fn take(&mut self, class: Class, slots: &mut Vec<usize>, wanted: usize) {
         let Some(span) = self.spans.get_mut(class.index()) else { return };

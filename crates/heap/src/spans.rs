@@ -86,11 +86,6 @@ impl Spans {
         self.span_count * self.span_bytes
     }
 
-    /// How many spans have free slots.
-    pub(crate) fn partial_count(&self) -> usize {
-        self.local.len() + self.far.len()
-    }
-
     /// Adds a span whose slots are all free.
     pub(crate) fn add(&mut self, bitmaps: &Bitmaps, backing: &impl Backing, span: usize) {
         let (mut free_bits, free_slots) = (bitmaps.new_local(backing, self.layout.words()), self.layout.slot_count);

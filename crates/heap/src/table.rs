@@ -51,7 +51,7 @@ impl Entry {
     fn pack(self) -> usize {
         let (kind, arena, detail) = match self {
             Self::Empty => (0, 0, 0),
-            Self::Span { arena, class, granule } => (1, arena.0, class.index() | usize::from(granule) << 16),
+            Self::Span { arena, class, granule } => (1, arena.0, class.index() | usize::from(granule) << 8),
             Self::Run { arena, bytes } => (2, arena.0, bytes / PAGE_BYTES),
             Self::Object { bytes } => (3, 0, bytes / PAGE_BYTES),
         };
@@ -60,10 +60,10 @@ impl Entry {
 
     #[inline]
     fn unpack(word: usize) -> Self {
-        let [kind, arena_low, arena_high, class_low, class_high, granule, ..] = word.to_le_bytes();
+        let [kind, arena_low, arena_high, class, granule, ..] = word.to_le_bytes();
         let arena = ArenaId(u16::from_le_bytes([arena_low, arena_high]));
         match kind {
-            1 => Self::Span { arena, class: Class(u16::from_le_bytes([class_low, class_high])), granule },
+            1 => Self::Span { arena, class: Class(class), granule },
             2 => Self::Run { arena, bytes: (word >> 24) * PAGE_BYTES },
             3 => Self::Object { bytes: (word >> 24) * PAGE_BYTES },
             _ => Self::Empty,
@@ -126,7 +126,7 @@ mod tests {
     #[test]
     fn entries_survive_packing() {
         let arena = ArenaId(300);
-        let span = Entry::Span { arena, class: Class(319), granule: 200 };
+        let span = Entry::Span { arena, class: Class(39), granule: 200 };
         for entry in [Entry::Empty, span, Entry::Run { arena, bytes: 36 << 10 }, Entry::Object { bytes: 1 << 44 }] {
             assert_eq!(Entry::unpack(entry.pack()), entry);
         }

@@ -174,7 +174,6 @@ impl<B: Backing> Heap<B> {
     /// Frees a block. An address that is plainly not a block's ends the process, as it does under glibc.
     pub fn free(&self, cache: &mut ThreadCache, block: usize) {
         match self.entry(block) {
-            Entry::Span { class, .. } if class.slot_bytes() > MAX_SLOT_BYTES => self.give_back(&mut vec![block], 1),
             Entry::Span { arena, class, .. } => {
                 let stack = cache.stack(arena.tag(), class);
                 if stack.len() == stack.capacity() {
@@ -285,49 +284,26 @@ impl<B: Backing> Heap<B> {
             None if self.is_object(request.tag, request.bytes.max(request.align_bytes)) => {
                 self.allocate_object(request)
             }
-            None => match self.allocate_large_slot(request) {
-                Some(slot) => Ok(slot),
-                None => self.allocate_run(self.preferred(request.tag), request),
-            },
+            None => self.allocate_run(self.preferred(request.tag), request),
         })
     }
 
-    fn allocate_slot(&self, cache: &mut ThreadCache, coarse: Class, request: Request) -> Result<usize, Exhausted> {
-        let Request { tag, align_bytes, .. } = request;
-        let (stack, plot) = cache.stack_and_plot(tag, coarse);
-        let (bytes, is_begun) = (request.bytes.max(1).next_multiple_of(align_bytes), plot.has_slots(coarse));
-        let slot = match stack.pop() {
-            Some(slot) => slot,
-            None => self.first_with_room(self.preferred(tag), |arena| {
-                let class = if is_begun { coarse } else { arena.class_for(coarse, bytes, align_bytes) };
-                let (stack, plot) = cache.stack_and_plot(tag, class);
-                if stack.is_empty() {
-                    let plot = (arena.id().tag() != 0).then_some(plot);
-                    arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2, plot)?;
-                    // What is allocated in order is then laid out in order, and can be streamed.
-                    stack.reverse();
-                }
-                Ok(stack.pop())
-            })?,
-        };
+    fn allocate_slot(&self, cache: &mut ThreadCache, class: Class, request: Request) -> Result<usize, Exhausted> {
+        let (stack, plot) = cache.stack_and_plot(request.tag, class);
+        if stack.is_empty() {
+            self.first_with_room(self.preferred(request.tag), |arena| {
+                let plot = (arena.id().tag() != 0).then_some(&mut *plot);
+                arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2, plot)?;
+                Ok(stack.first().copied())
+            })?;
+            // What is allocated in order is then laid out in order, and can be streamed.
+            stack.reverse();
+        }
+        let slot = stack.pop().expect("the stack was refilled");
         if request.zeroed {
             self.ground.backing.zero(slot..slot + request.bytes);
         }
         Ok(slot)
-    }
-
-    /// For a block of which whole pages would waste more than a fine class may. No thread keeps such slots.
-    fn allocate_large_slot(&self, request: Request) -> Option<usize> {
-        let Request { bytes, align_bytes, .. } = request;
-        let is_uneven = align_bytes < PAGE_BYTES && bytes.next_multiple_of(PAGE_BYTES) - bytes > bytes / 32;
-        let class = is_uneven.then(|| Class::fine(bytes.next_multiple_of(align_bytes)))??;
-        let (arena, mut slots) = (self.site_arena(request.tag).unwrap_or(&self.general), Vec::new());
-        arena.prefers(class).then(|| arena.take_slots(&self.ground, class, &mut slots, 1, None))?.ok()?;
-        slots.pop().inspect(|&slot| {
-            if request.zeroed {
-                self.ground.backing.zero(slot..slot + bytes);
-            }
-        })
     }
 
     fn allocate_run(&self, preferred: Option<&Arena>, request: Request) -> Result<usize, Exhausted> {

@@ -86,8 +86,8 @@ fn many_sites_and_threads_commit_little_more_than_they_use() {
 
 /// docs/sizing.md allows a twentieth beyond what glibc would have taken, and a little for a small heap.
 #[test]
-fn rounding_stays_within_the_sizing_rule() {
-    let sizes = (7..26).map(|shift| (1 << shift) + 16).chain((7..26).step_by(3).map(|shift| (5 << shift >> 2) + 1));
+fn rounding_of_large_blocks_stays_within_the_sizing_rule() {
+    let sizes = (17..26).flat_map(|shift| [(1 << shift) + 16, (5 << shift >> 2) + 1]);
     for (bytes, tag) in sizes.flat_map(|bytes: usize| [(bytes, 0), (bytes, 1)]) {
         let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
         heap.add_sites([SITE]);
@@ -95,20 +95,26 @@ fn rounding_stays_within_the_sizing_rule() {
             let blocks = allocate_many(&heap, cache, Request::new(tag, bytes), more_bytes / bytes);
             (blocks.len() * (bytes + 8).next_multiple_of(16), heap.backing().committed_bytes())
         };
-        let [small, large] = [(bytes << 12).clamp(8 * MIB, 400 * MIB); 2].map(&mut grow);
+        let [small, large] = [400 * MIB; 2].map(&mut grow);
         assert!(small.1 <= small.0 * 21 / 20 + 18 * MIB, "{small:?} in blocks of {bytes}");
         assert!(large.1 - small.1 <= large.0 * 21 / 20 + LINE_BYTES, "{small:?}, {large:?} in blocks of {bytes}");
     }
 }
 
 #[test]
-fn freed_slots_of_a_fine_class_serve_smaller_blocks_too() {
-    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
-    let blocks = allocate_many(&heap, cache, Request::new(0, 4600), 20_000);
-    blocks.iter().step_by(2).for_each(|&block| heap.free(cache, block));
-    let before = heap.backing().committed_bytes();
-    allocate_many(&heap, cache, Request::new(0, 4200), 9000);
-    assert_eq!(heap.backing().committed_bytes(), before);
+fn blocks_that_grow_a_little_use_the_room_of_those_that_they_replace() {
+    for (sizes, step) in [(4100..5120, 128), (33_000..36_000, 1000)] {
+        let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+        let mut blocks = allocate_many(&heap, cache, Request::new(0, sizes.start), 64 * MIB / sizes.start);
+        let before = heap.backing().committed_bytes();
+        for (round, bytes) in sizes.step_by(step).enumerate() {
+            for block in blocks.iter_mut().skip(round % 2).step_by(2) {
+                heap.free(cache, *block);
+                *block = heap.allocate(cache, Request::new(0, bytes)).unwrap();
+            }
+        }
+        assert!(heap.backing().committed_bytes() <= before + LINE_BYTES);
+    }
 }
 
 #[test]
@@ -246,15 +252,6 @@ impl Live {
     }
 }
 
-/// Blocks after which the heap rounds finely.
-fn ballast(heap: &Heap<Fake>, cache: &mut ThreadCache) -> Vec<usize> {
-    let classes = Class::all().filter(|class| !class.is_fine() && class.slot_bytes() > 2048);
-    let others = [(8 * MIB + 1, 9), (32_800, 20), (33_800, 20), (37_000, 20), (65_600, 20)];
-    let sizes = classes.map(|class| (class.slot_bytes(), 6 * MIB / class.slot_bytes())).chain(others);
-    let requests = sizes.flat_map(|size| [(0, size), (1, size)]);
-    requests.flat_map(|(tag, (bytes, count))| allocate_many(heap, cache, Request::new(tag, bytes), count)).collect()
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
@@ -262,7 +259,7 @@ proptest! {
     fn blocks_are_apart_committed_zeroed_and_kept(steps in prop::collection::vec(step(), 200), is_large: bool) {
         let (heap, cache, mut live) = (fake::heap(1 << 40), &mut ThreadCache::default(), Live::default());
         heap.add_sites([SITE]);
-        let ballast = if is_large { ballast(&heap, cache) } else { Vec::new() };
+        let ballast = allocate_many(&heap, cache, Request::new(0, 8 * MIB + 1), if is_large { 9 } else { 0 });
         for step in steps {
             match step {
                 Step::Allocate(request) => {

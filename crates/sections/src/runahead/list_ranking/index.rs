@@ -5,7 +5,6 @@
 //! list, are walked from too, and nobody ever arrives at them. Threads share an index and the work of making it, and
 //! none waits for another's part: from a splitter that is not known yet, links are followed one at a time.
 
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, Weak};
@@ -34,7 +33,7 @@ const FIRST_CELL: u32 = 2;
 /// Every index that some thread still uses, the newest last.
 static INDEXES: Mutex<Vec<Weak<SplitterIndex>>> = Mutex::new(Vec::new());
 
-/// Where lists of one kind keep their links: in one object, at one place in slots of about one size.
+/// Where lists of one kind keep their links: in one object, at one place in slots of one size.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct NodeLayout {
     start: usize,
@@ -51,7 +50,7 @@ impl NodeLayout {
         let object = job.cache.object_at(link)?;
         let start = object.range().start;
         let layout = if let Some(slot) = (job.config.block_around)(link, 0) {
-            Self { start, slot_bytes: rough_bytes(&slot), within: link - slot.start, is_array: false }
+            Self { start, slot_bytes: slot.len(), within: link - slot.start, is_array: false }
         } else {
             let neighbours = earlier.iter().filter(|&other| object.range().contains(other));
             let slot_bytes = neighbours.map(|other| other.abs_diff(link)).fold(0, common_divisor);
@@ -64,12 +63,6 @@ impl NodeLayout {
     pub fn slots(self, bytes: usize) -> usize {
         bytes / self.slot_bytes
     }
-}
-
-/// A slot's size, rounded up to one of four to each doubling. Blocks of one size may be in slots of several such sizes.
-#[inline]
-fn rough_bytes(slot: &Range<usize>) -> usize {
-    slot.len().next_multiple_of((slot.len().next_power_of_two() / 8).max(1))
 }
 
 fn common_divisor(left: usize, right: usize) -> usize {
@@ -137,11 +130,9 @@ impl SplitterIndex {
     fn splitter(&self, cell: usize) -> Option<usize> {
         let (NodeLayout { slot_bytes, within, is_array, .. }, distance) = (self.layout, cell * self.cell_bytes);
         let start = self.layout.start + distance;
-        let slot = match is_array {
-            true => start - distance % slot_bytes..start - distance % slot_bytes + slot_bytes,
-            false => (self.block_around)(start, 0).filter(|slot| rough_bytes(slot) == slot_bytes)?,
-        };
-        Some(within + if slot.start + within < start { slot.end } else { slot.start })
+        let allocated = || (self.block_around)(start, 0).filter(|slot| slot.len() == slot_bytes);
+        let link = within + if is_array { start - distance % slot_bytes } else { allocated()?.start };
+        Some(if link < start { link + slot_bytes } else { link })
     }
 
     /// The cell whose splitter a link is.

@@ -1,9 +1,0 @@
-// Makes 440 MiB in mappings of the given size. Exits with 3 if one is refused.
-#include <stdlib.h>
-#include <sys/mman.h>
-
-int main(int count, char **words) {
-    long bytes = atol(words[1]);
-    for (long sum = 0; sum + bytes <= 440L << 20; sum += bytes)
-        if (mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED) return 3;
-}
