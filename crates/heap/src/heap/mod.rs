@@ -30,6 +30,8 @@ const MIN_PLANNED_OBJECT_BYTES: usize = 4 << 20;
 /// The ends of objects' last lines may waste this fraction of the heap, or this much. Then blocks that would add to it are runs.
 const WASTE_DIVISOR: usize = 64;
 const LEAST_WASTE_BYTES: usize = 16 << 20;
+/// But not a block that wastes only this fraction of itself, which docs/sizing.md allows for. Gaps between runs take as much.
+const OWN_WASTE_DIVISOR: usize = 20;
 /// The general arena has this fraction of the far addresses, and each site's arena the next.
 const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
@@ -332,7 +334,7 @@ impl<B: Backing> Heap<B> {
     fn would_waste_too_much(&self, Request { bytes, align_bytes, .. }: Request) -> bool {
         let most_bytes = (self.ground.backing.committed_bytes() / WASTE_DIVISOR).max(LEAST_WASTE_BYTES);
         align_bytes < LINE_BYTES
-            && waste_bytes(bytes) > bytes / WASTE_DIVISOR
+            && waste_bytes(bytes) > bytes / OWN_WASTE_DIVISOR
             && self.waste_bytes.load(Relaxed) + waste_bytes(bytes) > most_bytes
     }
 
