@@ -134,7 +134,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A replacement was counted beside the dead lender](bugs/replacement-is-counted-beside-the-dead-lender.md)
 - [A blip let a reservation in without room for repair](bugs/blip-admits-a-reservation-without-room-for-repair.md)
 - [A blip let a drain leave no room for repair](bugs/drain-in-a-blip-leaves-no-room-for-repair.md)
-- [A paused host let a job outgrow two hosts](bugs/paused-host-lets-a-job-outgrow-two-hosts.md)
+- [A paused host lets a job outgrow two hosts](bugs/paused-host-lets-a-job-outgrow-two-hosts.md) \*
 - [A reservation took the room that a repair needed](bugs/reservation-takes-the-room-that-repairs-need.md)
 - [An `exec` in a blip lost the reservation](bugs/exec-in-a-blip-loses-the-reservation.md)
 - [A heap that ended in a blip was kept for an hour](bugs/heap-that-ends-in-a-blip-is-kept-for-an-hour.md)
@@ -144,6 +144,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The doctor called data safe that it had not seen](bugs/doctor-calls-unseen-data-safe.md)
 - [`sudo make install` installed the old release](bugs/install-after-a-pull-keeps-the-old-release.md)
 - [A stopped job's single copy raised no alert](bugs/stopped-jobs-single-copy-raises-no-alert.md)
+- [A small drained lender stalled the queue](bugs/drained-small-lender-stalls-the-queue.md)
+- [An `exec` beside a silent lender left a ghost](bugs/exec-beside-a-silent-lender-leaves-a-ghost-job.md)
+- [An `exec` after a loss forgets what the job was due](bugs/exec-after-a-loss-forgets-the-allowance.md) \*
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

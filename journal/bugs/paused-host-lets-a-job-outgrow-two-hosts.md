@@ -1,11 +1,10 @@
-# A paused host let a job outgrow two hosts
+# A paused host lets a job outgrow two hosts
 
-**Status:** mended for as long as the host is listed, which is 10 s if it loses its lease. After that the cluster has one host, for new jobs too. The finder's script waits that long, and so still shows it.
+**Status:** open.
 
 - **Found by:** a tester of the core.
-- **How it showed:** while the only lender of a small second host was paused, a job got three times what two hosts could hold. That stayed on one host, as `farside status` said.
-- **Cause:** [the same rule](blip-admits-a-reservation-without-room-for-repair.md): on one host, copies need not part.
-- **Fix:** a second host counts while it may return. Counting it for good was not tried: one small lender that came and went would cap every running job.
-- **Test:** `a_second_host_that_is_away…` in the store's simulator; seen to fail without the fix. `tests/bugs/unlisted-host-lets-a-job-outgrow-two-hosts` is expected to fail.
-- **Cost:** such an allocation waits until the host answers or is unlisted.
-- **Attempts to break it:** none yet by anyone but its author.
+- **How it showed:** while the only lender of a small second host was paused, a job got three times what two hosts could hold. That stayed on one host, as `farside status` said. One lender's crash is still survived.
+- **Cause:** on one host copies need not part, so the absence raises the bound.
+- **What was tried:** counting a second host for as long as it may return. That only delayed the grant until the host was unlisted. And a tester found that it refused
+  allocations which fitted, while the lenders of a dead host were unlisted one by one. It was undone. Counting the host for good would let one small lender that came and went cap every running job.
+- **Test:** `tests/bugs/unlisted-host-lets-a-job-outgrow-two-hosts` is expected to fail.

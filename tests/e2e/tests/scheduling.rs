@@ -254,13 +254,35 @@ fn a_reservation_outlasts_execs_while_its_lenders_are_out_of_reach() {
     let mut hoarder = hoarder(&cluster);
     (0..3).for_each(|lender| cluster.partition(lender));
     job.run(&["exec", "exec"]);
-    wait_until("the job to be listed once", || cluster.status().jobs.len() == 2);
+    assert_eq!(cluster.status().jobs.len(), 2);
     (0..3).for_each(|lender| cluster.proxy(lender).hang_up());
     (0..3).for_each(|lender| cluster.heal(lender));
     let listed = || cluster.directory().jobs().map(|jobs| jobs.leased.len() + jobs.lapsed.len()).unwrap();
     wait_until("the ends of the first two heaps to be reported", || listed() == 2);
     while hoarder.ask("allocate 8") == "ok" {}
     job.run(&["allocate 88", "write", "check"]);
+}
+
+#[test]
+fn a_handover_that_cannot_end_does_not_outlive_its_job() {
+    let cluster = Cluster::proxied(3, "128MiB");
+    let mut job = Ledger::start(&cluster, &["--reserve=16MiB", "--unreachable-timeout=1h"]);
+    job.run(&["check"]);
+    cluster.partition(0);
+    job.run(&["exec"]);
+    drop(job);
+    let listed = || cluster.directory().jobs().map(|jobs| jobs.leased.len() + jobs.lapsed.len()).unwrap();
+    wait_until("the ends of both heaps to be reported", || listed() == 0);
+}
+
+#[test]
+fn a_reservation_that_is_too_large_for_a_drained_third_lender_lets_others_pass() {
+    let cluster = Cluster::start(3, "256MiB");
+    let address = cluster.address(2).to_string();
+    cluster.farside(&["resize", &address, "32MiB"]).success();
+    cluster.farside(&["drain", &address]).success();
+    let _large = queued(&cluster, &["--reserve=128MiB", "--unreachable-timeout=2s"], "later jobs may pass it");
+    Ledger::start(&cluster, &["--reserve=2MiB"]).run(&["check"]);
 }
 
 /// Two lenders need no room for repair, but the third will be back.

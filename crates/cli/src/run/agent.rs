@@ -152,6 +152,7 @@ struct Agent {
     watch: Watch,
     membership: Arc<Mutex<Membership>>,
     has_begun: Arc<AtomicBool>,
+    has_exited: Arc<AtomicBool>,
     /// The threads that report the ends of earlier programs' heaps.
     reporters: Vec<JoinHandle<()>>,
 }
@@ -196,8 +197,9 @@ impl Agent {
                 let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
                 let _ = program.map(|program| program.send(&event));
             });
-        let (holds, reporters) = Default::default();
-        let mut agent = Self { request, directory, listing, holds, watch, membership, has_begun, reporters };
+        let (holds, has_exited, reporters) = Default::default();
+        let mut agent =
+            Self { request, directory, listing, holds, watch, membership, has_begun, has_exited, reporters };
         if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
             agent.listing.lock().end();
             agent.report_exit();
@@ -280,15 +282,16 @@ impl Agent {
         let gone = free_heap(ended, &prompt, &secret);
         self.reporters.retain(|reporter| !reporter.is_finished());
         let earlier = if late.is_empty() { Vec::new() } else { std::mem::take(&mut self.reporters) };
-        let membership = Arc::clone(&self.membership);
+        let (membership, has_exited) = (Arc::clone(&self.membership), Arc::clone(&self.has_exited));
+        let start = Instant::now();
         self.reporters.push(thread::spawn(move || {
             // A share may still be with the heap before that.
             earlier.into_iter().for_each(|reporter| drop(reporter.join()));
             let is_listed = |lender: &Member| {
                 membership.lock().unwrap_or_else(PoisonError::into_inner).members.iter().any(|it| it.id == lender.id)
             };
-            let start = Instant::now();
-            while pending.lenders().iter().any(is_listed) && start.elapsed() < patience {
+            let is_wanted = || start.elapsed() < patience && !has_exited.load(Ordering::Relaxed);
+            while pending.lenders().iter().any(is_listed) && is_wanted() {
                 thread::sleep(RETRY_PAUSE);
                 pending = pending.hand_over(ended, job, &secret, |answer| answer.as_ref().err().is_none_or(has_gone));
             }
@@ -304,6 +307,7 @@ impl Agent {
     }
 
     fn report_exit(&mut self) {
+        self.has_exited.store(true, Ordering::Relaxed);
         let (Settings { job, secret, .. }, members) = (&self.request.settings, self.members());
         if self.directory.announce_exit(*job).is_err() {
             free_heap(*job, &members, secret);

@@ -146,7 +146,10 @@ impl Waiter {
         // A silent member has no room, but it counts: without it, three lenders would pass for two, which need none for repair.
         let capacity_bytes = |it: &Member| if self.silent.contains(&it.id) { 0 } else { it.capacity_bytes };
         let empty: Vec<_> = members.iter().map(|it| (it.host.as_str(), capacity_bytes(it))).collect();
-        if shares::divide(job.reserved_bytes, &empty).is_none() {
+        let returning =
+            draining.iter().filter(|it| it.capacity_bytes > 0).map(|it| (it.host.as_str(), it.capacity_bytes));
+        let whole: Vec<_> = empty.iter().copied().chain(returning).collect();
+        if shares::divide(job.reserved_bytes, &empty).is_none() || job.reserved_bytes > most_heap_bytes(&whole) {
             let Ok(roster) = directory.roster() else { return silence() };
             let (now, size) = (Instant::now(), check_size(&job, &roster));
             self.too_large_since = before.too_large_since.or(Some(now));

@@ -79,7 +79,7 @@ impl Shortfall {
             }
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
-            let present_bytes = self.repairable_bytes(peers, Lender::takes_copies).min(two_hosts_bytes(peers));
+            let present_bytes = self.repairable_bytes(peers, Lender::takes_copies);
             // One host may hold less once a second has joined, as copies must then part. That is no loss.
             let is_no_loss =
                 present_bytes >= self.whole_bytes || self.whole.iter().all(|&peer| peers[peer].takes_copies());
@@ -160,7 +160,7 @@ impl Shortfall {
     pub fn present_bytes(peers: &Peers) -> u64 {
         let members = peers.iter().filter(|(_, lender)| lender.takes_copies()).map(|(_, lender)| &lender.member);
         let lenders: Vec<_> = members.map(|member| (member.host.as_str(), member.capacity_bytes)).collect();
-        grantable_bytes(&lenders).min(two_hosts_bytes(peers))
+        grantable_bytes(&lenders)
     }
 
     /// Whether it offers less than it did, but still something.
@@ -201,16 +201,6 @@ impl Shortfall {
 
 fn those(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> Vec<Peer> {
     peers.iter().filter(|(_, lender)| counts(lender)).map(|(peer, _)| peer).collect()
-}
-
-/// The most heap whose copies could lie on two hosts. A second host counts while it is away, or its absence would lift that bound.
-fn two_hosts_bytes(peers: &Peers) -> u64 {
-    let mut hosts = BTreeMap::<&str, u64>::new();
-    for (_, Lender { member, .. }) in peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.may_return()) {
-        *hosts.entry(&member.host).or_default() += member.capacity_bytes;
-    }
-    let largest_bytes = hosts.values().max().filter(|_| hosts.len() > 1);
-    largest_bytes.map_or(u64::MAX, |largest_bytes| hosts.values().sum::<u64>() - largest_bytes)
 }
 
 /// The most heap that these lenders, each a host and a size, are to be given.

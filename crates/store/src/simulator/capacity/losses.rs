@@ -293,16 +293,6 @@ fn a_third_lender_that_is_away_lets_no_job_take_more_than_the_three_could_repair
 }
 
 #[test]
-fn a_second_host_that_is_away_lets_no_job_take_more_than_two_hosts_could_hold() {
-    let mut cluster = Cluster::new(1, &[(0, 200), (0, 200), (0, 200), (1, 32)], 1, 4);
-    assert!(cluster.take(0, &[4]));
-    cluster.lenders[3].is_silent = true;
-    (0..200).for_each(|_| cluster.step());
-    while cluster.take(0, &[4]) {}
-    assert_eq!(cluster.granted_units(), 32);
-}
-
-#[test]
 fn a_replacement_does_not_count_beside_the_lender_whose_death_has_yet_to_be_noticed() {
     let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100), (3, 100)], 1, 4);
     assert!(cluster.take(0, &[4; 8]));
