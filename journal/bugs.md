@@ -147,6 +147,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A small drained lender stalled the queue](bugs/drained-small-lender-stalls-the-queue.md)
 - [An `exec` beside a silent lender left a ghost](bugs/exec-beside-a-silent-lender-leaves-a-ghost-job.md)
 - [An `exec` after a loss forgets what the job was due](bugs/exec-after-a-loss-forgets-the-allowance.md) \*
+- [An installation hid the runtime from gdb](bugs/reinstall-hides-the-runtime-from-gdb.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -1,15 +1,18 @@
 //! Keeps a job to the runtime library that it began with, whatever is installed meanwhile. Another version would refuse the job.
 //!
-//! Each program holds the file open. The next one is told to preload it by its path while that still leads there, as debuggers
+//! Each program holds the file open. The next one is told to preload it by its path while that leads to the same bytes, as debuggers
 //! then find it, and otherwise by the descriptor.
 
 use std::ffi::OsString;
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::Stat;
 use rustix::io::FdFlags;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The runtime library of a job.
 #[derive(Debug)]
@@ -38,8 +41,19 @@ impl Runtime {
         }
     }
 
+    /// For `farside run`, which has no shelter: gives the descriptor a number that the program's shelter will cover.
+    pub fn out_of_the_way(self) -> Self {
+        let limit = getrlimit(Resource::Nofile);
+        let floor = farside_shelter::floor_under(limit.maximum.unwrap_or(u64::MAX));
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let file = self.file.map(|file| rustix::io::fcntl_dupfd_cloexec(&file, floor).map_or(file, File::from));
+        let _ = setrlimit(Resource::Nofile, limit);
+        Self { file, ..self }
+    }
+
+    /// The dynamic linker and debuggers go on using the name that it was loaded by, so an inherited descriptor must not move.
     pub(crate) fn sheltered(self) -> Self {
-        Self { file: self.file.map(farside_shelter::shelter), ..self }
+        Self { file: self.file.map(farside_shelter::shelter_in_place), ..self }
     }
 
     /// The name by which the next program is to preload it.
@@ -61,10 +75,24 @@ impl Runtime {
 
     fn is_at_its_path(&self, file: &File) -> bool {
         let identity = |status: Stat| (status.st_dev, status.st_ino);
-        self.path
-            .as_ref()
-            .is_some_and(|path| rustix::fs::stat(path).map(identity) == rustix::fs::fstat(file).map(identity))
+        self.path.as_ref().is_some_and(|path| {
+            rustix::fs::stat(path).map(identity) == rustix::fs::fstat(file).map(identity)
+                || File::open(path).is_ok_and(|installed| are_alike(file, &installed).unwrap_or(false))
+        })
     }
+}
+
+/// As after the same version was installed again.
+fn are_alike(one: &File, other: &File) -> io::Result<bool> {
+    const PIECE_BYTES: u64 = 64 << 10;
+    let bytes = one.metadata()?.len();
+    let piece = |file: &File, offset: u64| {
+        let mut piece = vec![0; PIECE_BYTES.min(bytes - offset) as usize];
+        file.read_exact_at(&mut piece, offset).ok().map(|()| piece)
+    };
+    let mut offsets = (0..bytes).step_by(PIECE_BYTES as usize);
+    Ok(other.metadata()?.len() == bytes
+        && offsets.all(|at| piece(one, at).is_some_and(|it| Some(it) == piece(other, at))))
 }
 
 /// The last number of a name such as `/proc/12/fd/3`.

@@ -56,6 +56,14 @@ pub fn shelter<T: AsFd + From<OwnedFd>>(file: T) -> T {
     sheltered_copy(&file).ok().flatten().map_or(file, T::from)
 }
 
+/// Like [`shelter`], but a descriptor that is high enough already keeps its number.
+pub fn shelter_in_place<T: AsFd + From<OwnedFd>>(file: T) -> T {
+    let (descriptor, floor) = (file.as_fd().as_raw_fd(), floor());
+    let Some((word, bit)) = flag(descriptor).filter(|_| floor > 0 && descriptor >= floor) else { return shelter(file) };
+    word.fetch_or(bit, SeqCst);
+    file
+}
+
 /// Like [`shelter`], but if the shelter is full the file is closed.
 fn try_shelter(file: OwnedFd) -> io::Result<OwnedFd> {
     Ok(sheltered_copy(&file)?.unwrap_or(file))

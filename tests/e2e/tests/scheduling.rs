@@ -440,6 +440,30 @@ fn a_waiting_job_outlasts_a_new_installation() {
     job.finish().success();
 }
 
+/// Debuggers open the runtime by the name that it was loaded by.
+#[test]
+fn the_name_of_a_replaced_runtime_still_leads_to_it() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), tempfile::tempdir_in(tools()).unwrap());
+    let program = r#"#include <dlfcn.h>
+        int main(void) { Dl_info it; dladdr(dlsym(0, "farside_sync"), &it); char to[999] = ""; readlink(it.dli_fname, to, 998);
+                         printf("%s %s", it.dli_fname, to); }"#;
+    std::fs::write(folder.path().join("p.c"), program).unwrap();
+    let build = "gcc -D_GNU_SOURCE -include stdio.h -include unistd.h p.c -o p";
+    command("sh").args(["-c", build]).current_dir(&folder).success();
+    std::fs::hard_link(tools().join("farside"), folder.path().join("farside")).unwrap();
+    for (change, name) in [("true", "/libfarside_runtime.so "), ("echo >> new.so", "/libfarside_runtime.so (deleted)")]
+    {
+        let runtime = folder.path().join("libfarside_runtime.so");
+        let _ = std::fs::remove_file(&runtime);
+        std::fs::hard_link(tools().join("libfarside_runtime.so"), runtime).unwrap();
+        let script =
+            format!("cp libfarside_runtime.so new.so; {change}; mv new.so libfarside_runtime.so; exec env ./p");
+        let mut run = cluster.command(folder.path().join("farside"));
+        let said = run.args(["run", "--local-memory=48MiB", "sh", "-c", &script]).current_dir(&folder).success();
+        assert!(said.ends_with(name), "{said}");
+    }
+}
+
 /// The new runtime ends whatever loads it, as one of another version would. The last program is linked with a runtime too.
 #[test]
 fn a_job_keeps_its_runtime_when_another_is_installed() {

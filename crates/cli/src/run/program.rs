@@ -28,5 +28,5 @@ pub fn runtime() -> Result<Runtime> {
         "the dynamic linker cannot preload {}. Install Farside in a folder without a space or a colon in its path",
         path.display()
     );
-    Ok(Runtime::open(path.into()))
+    Ok(Runtime::open(path.into()).out_of_the_way())
 }
