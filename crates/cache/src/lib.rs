@@ -76,7 +76,8 @@ pub use space::pool_room::{MAX_POOL_BYTES, PoolRoom};
 pub use space::{AddressSpace, AllocError};
 pub use stats::{Peaks, Stats, Usage};
 pub use sys::{
-    Fault, FaultListener, SignalMask, Userfault, do_without_huge_page_switch, trim_for_core_dump, with_huge_page_switch,
+    Fault, FaultListener, SignalMask, Userfault, do_without_huge_page_switch, may_borrow_huge_page_switch,
+    trim_for_core_dump, with_huge_page_switch,
 };
 pub use table::object::{Object, ObjectSpec};
 pub use table::{Home, Homes, Table};

@@ -75,6 +75,11 @@ unsafe fn replace(
     let (entries, parted, turn) = thread.inside(|| {
         let turn = crate::halting::take_turn_to_end();
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
+            if std::fs::read_link("/proc/self").is_err() && farside_launch::is_executable(&program) {
+                return Err(
+                    "There is no /proc, without which the next program would ignore the budget. Mount one".into()
+                );
+            }
             with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
         });
         let entries = prepared.unwrap_or_else(|why| {

@@ -93,7 +93,9 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     if call.number == libc::SYS_prctl && matches!(call.int(0), libc::PR_GET_THP_DISABLE | libc::PR_SET_THP_DISABLE) {
         // SAFETY: the program has asked for it, and the switch is the whole process's.
         let make = || Verdict::Return(unsafe { bypass(call) });
-        return if Mode::get() == Mode::Far { farside_cache::with_huge_page_switch(make) } else { Verdict::Proceed };
+        // A filter that traps the call must find the program's signals unblocked.
+        let must_wait = Mode::get() == Mode::Far && farside_cache::may_borrow_huge_page_switch();
+        return if must_wait { farside_cache::with_huge_page_switch(make) } else { Verdict::Proceed };
     }
     let [_, second, third, ..] = call.arguments;
     let is_this_process = |id: c_int| id == 0 || id.cast_unsigned() == std::process::id();

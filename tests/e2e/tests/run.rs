@@ -69,6 +69,22 @@ fn a_program_that_would_ignore_the_budget_is_refused() {
 }
 
 #[test]
+fn an_exec_without_proc_is_refused() {
+    if command("unshare").args(["--mount", "true"]).finish().status != 0 {
+        return farside_e2e::skip("this machine forbids `unshare --mount`");
+    }
+    let cluster = Cluster::start(2, "64MiB");
+    let script = "mount -t tmpfs none /proc && exec /bin/true";
+    cluster.run(&BUDGET, "unshare").args(["--mount", "sh", "-c", script]).finish().failure(REFUSED, &["no /proc"]);
+}
+
+#[test]
+fn a_filter_may_trap_the_switch_for_huge_pages() {
+    let (cluster, program) = (Cluster::start(2, "64MiB"), farside_e2e::Program::compile("cluster/trapped.c", &[]));
+    assert_eq!(cluster.run(&BUDGET, &program.far).success(), "trapped\n");
+}
+
+#[test]
 fn a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job() {
     let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
     std::fs::write(folder.path().join("p.c"), "int main(void) {}").unwrap();

@@ -1,7 +1,7 @@
 //! The switch by which a process forbids itself transparent huge pages, as Redis does: `PR_SET_THP_DISABLE`.
 //!
 //! One of the tests for references is to collapse a frame. So the cache turns the switch back for that one call. The program's own
-//! calls to set or read it wait meanwhile, and so it never finds the switch otherwise than it has left it.
+//! calls to set or read it wait meanwhile, and so it finds the switch as it has left it. A `fork` or an `exec` does not wait, and may lose it.
 
 use std::ffi::{c_int, c_long};
 use std::io;
@@ -16,6 +16,11 @@ static MAY_SWITCH: AtomicBool = AtomicBool::new(true);
 /// For a process whose seccomp filter forbids those calls.
 pub fn do_without_huge_page_switch() {
     MAY_SWITCH.store(false, SeqCst);
+}
+
+/// False after [`do_without_huge_page_switch`].
+pub fn may_borrow_huge_page_switch() -> bool {
+    MAY_SWITCH.load(SeqCst)
 }
 
 /// Runs `work`, which may set or read the switch, while that is as the program has left it.

@@ -1,0 +1,11 @@
+# Children lose the switch for huge pages
+
+**Status:** mended for filters. Open for `fork` and `exec`.
+
+- **Found by:** a tester of the runtime's fixes.
+- **How it showed:** where `mbind` is forbidden and pages are tested, half of the children of a job with `PR_SET_THP_DISABLE` had huge pages again. And a filter that trapped that call killed any job.
+- **Cause:** [the test of pages](closed-direct-read-goes-unseen.md) borrows the switch, and the program's own call was made with its signals blocked.
+- **Fix:** under such a filter the call is left alone. `fork` and `exec` cannot take the lock: they may fault, and the fault may need it.
+- **Test:** `a_filter_may_trap…` in `tests/e2e/tests/run.rs`; its finder's script failed without the fix. `tests/bugs/children-lose-the-huge-page-switch` is expected to fail.
+- **Cost:** none. The old bug, wrong data, was worse than what is left.
+- **Attempts to break it:** none yet by anyone but its author.
