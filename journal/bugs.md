@@ -150,6 +150,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [An installation hid the runtime from gdb](bugs/reinstall-hides-the-runtime-from-gdb.md)
 - [An `exec` without `/proc` silently left the job](bugs/exec-without-proc-silently-leaves-the-job.md)
 - [Children lose the switch for huge pages](bugs/children-lose-the-huge-page-switch.md) \*
+- [An exit in a blip was not freed while etcd was down](bugs/exit-in-a-blip-is-not-freed-while-etcd-is-down.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -64,5 +64,5 @@
 | The hot lender's readers make all but two lenders look full, where they had unlisted them | The load had lost its premise, as jobs now use unlisted lenders: the hot slabs lay anywhere, and the run took 1.6x. Its marks and sizes are the same, and its figures are again those of 7f4d0a7. A second reader agrees: the old form put 13 to 15 of 80 hot copies on the two lenders, and the new one all |
 | The tests of direct I/O without `mbind`, and `closed-direct-read-goes-unseen`, also forbid the collapse by a filter | Switching huge pages off no longer reaches the refusal. The assertions are the same. No second reader yet |
 | `after_a_stop_a_handler_does_not_get…` has its 50 rounds with a second signal again, which 6ef6e70 had dropped | Stricter |
-| `an_allocation_outwaits_the_first_seconds…` lets all four lenders answer a heartbeat before one falls silent | The old form fell silent at the instant of the join, and so demanded [a bug](bugs/replacement-is-counted-beside-the-dead-lender.md). No second reader yet |
-| The checker's `kill-during-drain` drains a second lender if the first had nothing to move | It could pick one that held only abandoned copies, and then waited in vain for a copy. No second reader yet |
+| `an_allocation_outwaits_the_first_seconds…` lets all four lenders answer a heartbeat before one falls silent | The old form fell silent at the instant of the join, and so demanded [a bug](bugs/replacement-is-counted-beside-the-dead-lender.md). A second reader agrees, and found that neither form caught its own bug. It now asks for twice as much, and does |
+| The checker's `kill-during-drain` drains a second lender if the first had nothing to move | It could pick one that held only abandoned copies, and then waited in vain for a copy. As strict, by a second reader's reading |

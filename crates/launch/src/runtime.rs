@@ -84,13 +84,13 @@ impl Runtime {
 
 /// As after the same version was installed again.
 fn are_alike(one: &File, other: &File) -> io::Result<bool> {
-    const PIECE_BYTES: u64 = 64 << 10;
+    const PIECE_BYTES: usize = 64 << 10;
     let bytes = one.metadata()?.len();
     let piece = |file: &File, offset: u64| {
-        let mut piece = vec![0; PIECE_BYTES.min(bytes - offset) as usize];
+        let mut piece = vec![0; PIECE_BYTES.min(usize::try_from(bytes - offset).ok()?)];
         file.read_exact_at(&mut piece, offset).ok().map(|()| piece)
     };
-    let mut offsets = (0..bytes).step_by(PIECE_BYTES as usize);
+    let mut offsets = (0..bytes).step_by(PIECE_BYTES);
     Ok(other.metadata()?.len() == bytes
         && offsets.all(|at| piece(one, at).is_some_and(|it| Some(it) == piece(other, at))))
 }

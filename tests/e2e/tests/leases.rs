@@ -311,6 +311,20 @@ fn nothing_is_lost_when_etcd_sleeps_through_every_lease() {
 }
 
 #[test]
+fn a_job_that_dies_while_it_is_cut_off_and_etcd_is_down_gives_its_memory_back_afterwards() {
+    let mut cluster = Cluster::proxied(2, "128MiB");
+    let (first, mut second) = (Ledger::filled(&cluster, &[]), Ledger::start(&cluster, &[]));
+    second.run(&["check"]);
+    cluster.etcd.kill();
+    (0..2).for_each(|lender| cluster.partition(lender));
+    drop(first);
+    std::thread::sleep(WELL_PAST_THE_GRACE);
+    (0..2).for_each(|lender| cluster.proxy(lender).hang_up());
+    (0..2).for_each(|lender| cluster.heal(lender));
+    wait_until("the dead job's room", || second.ask("allocate 96") == "ok");
+}
+
+#[test]
 fn an_agent_does_not_outlive_its_cluster() {
     let mut cluster = Cluster::start(2, "128MiB");
     let ledger = Ledger::filled(&cluster, &[]);

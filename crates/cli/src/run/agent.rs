@@ -296,7 +296,7 @@ impl Agent {
                 pending = pending.hand_over(ended, job, &secret, |answer| answer.as_ref().err().is_none_or(has_gone));
             }
             free_heap(ended, &late, &secret);
-            persist(&members, || directory.announce_exec(ended, &listing.record()).is_ok());
+            persist(ended, &members, &secret, || directory.announce_exec(ended, &listing.record()).is_ok());
         }));
         Ok(gone)
     }
@@ -311,7 +311,7 @@ impl Agent {
         let (Settings { job, secret, .. }, members) = (&self.request.settings, self.members());
         if self.directory.announce_exit(*job).is_err() {
             free_heap(*job, &members, secret);
-            persist(&members, || self.directory.announce_exit(*job).is_ok());
+            persist(*job, &members, secret, || self.directory.announce_exit(*job).is_ok());
         }
         // One that panicked has nothing left to report.
         self.reporters.drain(..).for_each(|reporter| drop(reporter.join()));
@@ -386,15 +386,19 @@ fn has_gone(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::AddrInUse)
 }
 
-/// Repeats a report to etcd until it succeeds. It outwaits an outage, unless the lenders have gone too.
-fn persist(members: &[Member], report: impl Fn() -> bool) {
+/// Repeats the report of a heap's end until etcd takes it, and meanwhile tells the lenders itself. It outwaits an outage, unless
+/// the lenders have gone too.
+fn persist(heap: JobId, members: &[Member], secret: &Secret, report: impl Fn() -> bool) {
     let deadline = Instant::now() + EXIT_REPORT_TIME;
     // Silence shows nothing: this machine may be the one that is cut off.
     let may_live = |member: &Member| {
         !TcpStream::connect_timeout(&member.address, cluster::QUERY_TIMEOUT).is_err_and(|error| has_gone(&error))
     };
-    let mut pause = RETRY_PAUSE;
+    let (mut pause, mut untold) = (RETRY_PAUSE, Vec::from_iter(members));
     while !report() && Instant::now() < deadline && members.iter().any(may_live) {
+        let tell = |member: &Member| farside_lender::reclaim(member, secret, heap, cluster::QUERY_TIMEOUT);
+        let mut answers = cluster::ask_all(untold.iter().copied(), tell).into_iter();
+        untold.retain(|_| answers.next().is_some_and(|answer| answer.is_err_and(|error| !has_gone(&error))));
         thread::sleep(pause);
         pause = (2 * pause).min(Duration::from_secs(2));
     }
@@ -412,7 +416,7 @@ mod tests {
         let address = SocketAddr::from(([224, 0, 0, 1], 7400));
         let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
         let tries = Cell::new(0);
-        persist(&[member], || tries.replace(tries.get() + 1) == 2);
+        persist(JobId(1), &[member], &Secret::from_bytes(b""), || tries.replace(tries.get() + 1) == 2);
         assert_eq!(tries.get(), 3);
     }
 }

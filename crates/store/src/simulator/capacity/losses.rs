@@ -205,7 +205,7 @@ fn an_allocation_outwaits_the_first_seconds_of_a_full_lenders_silence() {
     cluster.run_until("noticed", |it| !it.jobs[0].news.is_empty());
     (0..100).for_each(|_| cluster.step());
     let job = &mut cluster.jobs[0];
-    job.coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES; 2], Placement::new(0));
+    job.coordinator.handle_reserve(0, &[2 * SLAB_UNIT_BYTES; 2], Placement::new(0));
     (job.is_reserving, job.refusals) = (true, 0);
     cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
     assert_eq!(cluster.jobs[0].refusals, 0);
