@@ -7,5 +7,5 @@
 - **Cause:** CMake takes `farside-` for a toolchain's prefix, and looks only for `farside-llvm-ar` and `farside-llvm-ranlib`.
 - **Fix:** both lie beside the compiler, and run LLVM's.
 - **Test:** `cmake_finds_an_archiver_for_link_time_optimisation` in `tests/e2e/tests/relinking.rs`. The finder's script failed without the fix.
-- **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Cost:** the compiler's package needs `llvm-22`.
+- **Attempts to break it:** a tester found that CMake may take that archiver for any project, and that the package only recommended LLVM's. It now depends on it.

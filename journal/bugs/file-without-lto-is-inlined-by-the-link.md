@@ -9,4 +9,4 @@
   replays the first link's arithmetic with those files apart.
 - **Test:** `a_file_that_is_compiled_without_lto_stays_out_of_it` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** beside files with `-flto`, or in a Rust program, such a file has no hints until it is tuned. Objects of an earlier release behave as before.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester found that it [changed the order of constructors](lto-beside-plain-files-reorders-constructors.md).

@@ -48,8 +48,20 @@ fn archives_in_a_group() {
 fn constructors_of_bitcode_and_of_machine_code() {
     same_as_stock(&format!(
         "{PARTS}; clang-22 -O2 -fPIC -c -DNAME=a -DNEXT=rand part.c -o a.o; $CC -O2 -flto=thin -c -DNAME=b -DNEXT=a part.c -o b.o
-         $CC -O2 -flto=thin -DFIRST=b main.c b.o a.o sum.c weight.c -o job; ./job; tune ./job; ./job"
+         $CC -fuse-ld=lld -O2 -flto=thin -DFIRST=b main.c b.o a.o sum.c weight.c -o job; ./job; tune ./job; ./job"
     ));
+}
+
+#[test]
+fn without_lld_being_asked_for_they_run_in_the_order_of_the_line() {
+    let printed = same_as_stock(&format!(
+        "{PARTS}; CC=${{CC% -fuse-ld=lld}}; ar rc a.a a.o
+         for lto in thin full; do
+           $CC -O2 -flto=$lto -c -DNAME=b -DNEXT=a part.c -o b.o
+           $CC -O2 -flto=$lto -DFIRST=b main.c b.o a.a sum.c weight.c -o job; ./job; tune ./job; ./job
+         done"
+    ));
+    assert!(printed.starts_with("start b\nstart a\n"), "{printed}");
 }
 
 #[test]
@@ -637,7 +649,7 @@ fn tables_that_the_compiler_computes_in_part_or_only_under_some_flags() {
 fn a_table_in_a_coroutine() {
     same_as_stock(
         "$CXX -O2 -std=c++20 coroutine.cpp -o job 2>&1; ./job
-         $CXX -O2 -std=c++20 -ffunction-sections -c coroutine.cpp; $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job",
+         $CXX -O2 -std=c++20 -ffunction-sections -frecord-command-line -c coroutine.cpp; $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job",
     );
 }
 
@@ -845,6 +857,14 @@ fn calls_to_a_vector_library_stay_in_the_users_own_lto() {
     same_as_stock(
         "$CC -O2 -flto=thin -fveclib=libmvec -fno-math-errno -DFIRST=growth main.c sum.c weight.c growth.c -lmvec -lm -o job
          nm -D job | grep -o '_ZGV[a-zA-Z0-9_]*'",
+    );
+}
+
+#[test]
+fn and_such_a_program_is_not_tuned_after_a_full_lto_either() {
+    same_as_stock(
+        "$CC -O2 -flto -fveclib=libmvec -fno-math-errno -DFIRST=growth main.c sum.c weight.c growth.c -lmvec -lm -o job; ./job
+         case $CC in farside-cc) tune ./job 2>&1 | grep -q 'without -fveclib';; esac",
     );
 }
 

@@ -13,9 +13,9 @@ use anyhow::Result;
 use object::read::elf::ElfFile64;
 use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, RelocationTarget};
 
-use super::bundle::Part;
+use super::bundle::{Bundle, Part};
 use super::line::{self, REPORTS, Word};
-use super::{Interface, always_needed, input, lld, response};
+use super::{Interface, always_needed, input, lld, member, response};
 use crate::toolchain;
 
 /// The options with which lld does as GNU ld does by default. They go first, so that the user's own win.
@@ -155,6 +155,16 @@ fn has_rival_namesakes(members: &[&Part]) -> bool {
         let mut defined = defined.filter_map(|symbol| symbol.name_bytes().ok());
         defined.any(|symbol| *definers.entry((archive, name, symbol)).or_insert(contents) != contents)
     })
+}
+
+/// Whether constructors or destructors would change places under lld's LTO. It puts what that compiles after all other objects, and
+/// GNU ld in the place of the first that has bitcode. The objects' own machine code keeps the order of the line.
+pub fn lto_moves_constructors(bundle: &Bundle) -> bool {
+    let is_compiled = |part: &&Part| matches!(part, Part::Object { contents, .. } if member::offers_bitcode(contents));
+    let has_any = |part: &&Part| has_section(part, ".init_array") || has_section(part, ".fini_array");
+    let later = bundle.parts.iter().skip_while(|part| !is_compiled(part)).filter(has_any);
+    let (compiled, others): (Vec<_>, Vec<_>) = later.partition(is_compiled);
+    !compiled.is_empty() && !others.is_empty()
 }
 
 /// GNU ld moves these to `.init_array` and `.fini_array`. lld leaves them where nothing runs them.

@@ -35,7 +35,7 @@ pub struct Interface {
     /// It was linked with `-Bsymbolic`.
     binds_to_itself: bool,
     /// It calls vector forms of `exp` and its like, which round otherwise than the plain ones.
-    calls_vector_library: bool,
+    pub(super) calls_vector_library: bool,
     /// Each in words, with its version, kind and visibility; and its bare name.
     exports: BTreeMap<String, String>,
     /// The names of all that it defines for the loader, copies included.

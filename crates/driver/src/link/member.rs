@@ -40,7 +40,8 @@ pub fn is_unoptimised(contents: &[u8]) -> bool {
 pub fn recorded_flags(contents: &[u8]) -> Vec<String> {
     let line = String::from_utf8_lossy(section::find(contents, seal::IN_OBJECT).unwrap_or_default());
     let ours = line.rsplit_once(seal::PREFIX).and_then(|(_, rest)| rest.split('\0').next());
-    ours.unwrap_or_default().split_whitespace().skip(1).map(str::to_owned).collect()
+    // Under `-frecord-command-line`, clang puts a backslash before each space.
+    ours.unwrap_or_default().split([' ', '\\']).filter(|word| !word.is_empty()).skip(1).map(str::to_owned).collect()
 }
 
 fn was_built_with(contents: &[u8], flag: &str) -> bool {

@@ -57,10 +57,13 @@ pub fn main() -> Result<ExitCode> {
     let work = crate::scratch::folder()?;
     let mut users = response::expand(env::args_os().skip(1))?;
     copy_pipes(&mut users, work.path())?;
-    if env::var_os(USER_LTO_VARIABLE).is_none() || input::collect(&line::parse(&users)).has_unreadable_bitcode() {
-        users.retain(|argument| argument != "--fat-lto-objects");
-    }
     let is_like_gnu = env::var_os(USER_LLD_VARIABLE).is_none();
+    let without_lto: Vec<_> = users.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
+    let spoils =
+        |bundle: Bundle| bundle.has_unreadable_bitcode() || is_like_gnu && gnu::lto_moves_constructors(&bundle);
+    if env::var_os(USER_LTO_VARIABLE).is_none() || spoils(input::collect(&line::parse(&without_lto))) {
+        users = without_lto;
+    }
     if is_like_gnu {
         users.splice(..0, gnu::DEFAULTS.map(OsString::from));
         users.extend(gnu::library_paths(&users));

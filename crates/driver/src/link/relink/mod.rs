@@ -270,6 +270,12 @@ impl Relink {
 
     /// The first half: the program's live modules, each with a copy of its callees of up to `import_instructions`.
     pub fn resolve(&self, import_instructions: usize) -> Result<Vec<Unit>> {
+        // Before a full LTO some of those calls are in the bitcode already, so the check of the interface would not miss the others.
+        let vectorises = self.rest.iter().any(|word| word.to_string_lossy().contains("-vector-library="));
+        ensure!(
+            !(vectorises && self.first.calls_vector_library && self.compiled_bitcode()),
+            "the program would no longer call its library of vector functions; build it without -flto, or without -fveclib"
+        );
         let has_lto = self.has_open_calls_in_lto()?;
         let as_linked = if has_lto { self.as_folded_by_lto()? } else { None };
         let units = as_linked.map_or_else(|| self.import(import_instructions, |input| input.stands_alone), Ok)?;
