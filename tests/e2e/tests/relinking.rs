@@ -649,7 +649,8 @@ fn tables_that_the_compiler_computes_in_part_or_only_under_some_flags() {
 fn a_table_in_a_coroutine() {
     same_as_stock(
         "$CXX -O2 -std=c++20 coroutine.cpp -o job 2>&1; ./job
-         $CXX -O2 -std=c++20 -ffunction-sections -frecord-command-line -c coroutine.cpp; $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job",
+         $CXX -O2 -std=c++20 -ffunction-sections -frecord-command-line -c coroutine.cpp; $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job
+         readelf -SW coroutine.o | grep -c '[.]llvmbc' || true; case $CC in farside-cc) farside explain job | grep -q coroutine.cpp;; esac",
     );
 }
 

@@ -18,6 +18,8 @@ const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
 const FAT_SECTION: &str = ".llvm.lto";
 /// The same without its first letter, where no linker looks.
 const HIDDEN_SECTION: &str = "llvm.lto";
+/// Where unoptimised bitcode is. It is hidden likewise, since `ar` leaves such an object out of its index if it has an older LLVM's plugin.
+const EMBEDDED_SECTION: &str = ".llvmbc";
 
 /// The vector function ABI starts the names of a library's vector functions so.
 const VECTOR_FUNCTION_PREFIX: &[u8] = b"_ZGV";
@@ -57,7 +59,12 @@ pub fn is_bitcode(contents: &[u8]) -> bool {
 pub fn bitcode(contents: &[u8]) -> Option<&[u8]> {
     // A partial link by GNU ld strings its inputs' sections together, which is no longer a bitcode file.
     let is_one_module = |bitcode: &&[u8]| memchr::memmem::find_iter(bitcode, BITCODE_START).eq([0]);
-    let unoptimised = || section::find(contents, ".llvmbc").filter(|_| is_unoptimised(contents));
+    let unoptimised = || {
+        [EMBEDDED_SECTION, &EMBEDDED_SECTION[1..]]
+            .iter()
+            .find_map(|name| section::find(contents, name))
+            .filter(|_| is_unoptimised(contents))
+    };
     let beside =
         || section::find(contents, FAT_SECTION).xor(section::find(contents, HIDDEN_SECTION)).or_else(unoptimised);
     if is_bitcode(contents) { Some(contents) } else { beside().filter(is_one_module) }
@@ -67,7 +74,8 @@ pub fn bitcode(contents: &[u8]) -> Option<&[u8]> {
 pub fn hide_bitcode(path: &Path) -> std::io::Result<()> {
     let contents = std::fs::read(path)?;
     let Ok(file) = ElfFile64::<LittleEndian>::parse(&*contents) else { return Ok(()) };
-    let Some(header) = file.section_by_name(FAT_SECTION).map(|it| it.elf_section_header()) else { return Ok(()) };
+    let name = if is_unoptimised(&contents) { EMBEDDED_SECTION } else { FAT_SECTION };
+    let Some(header) = file.section_by_name(name).map(|it| it.elf_section_header()) else { return Ok(()) };
     // Names share their letters, so it is the place at which this one starts that changes.
     let place = std::ptr::from_ref(&header.sh_name).addr() - contents.as_ptr().addr();
     File::options()
