@@ -449,8 +449,10 @@ impl Replicas {
             // One of the first may have gone well for a long time, and then met with an accident.
             let is_early = self.failed_pulls < HOPELESS_PULLS;
             self.hopeless_for += if is_early { took.min(self.longest_silence(source, peers)) } else { took };
+        } else {
+            self.rests_until = peers.now + took * REST_FACTOR;
         }
-        (self.failed_pulls, self.rests_until) = (self.failed_pulls + 1, peers.now + took * REST_FACTOR);
+        self.failed_pulls += 1;
         peers[target].shunned_until = peers.now + SHUN_FOR;
         if is_carried {
             [source, target].into_iter().for_each(|peer| peers.detours.forget(peer));
