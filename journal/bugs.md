@@ -152,6 +152,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [An `exec` without `/proc` silently left the job](bugs/exec-without-proc-silently-leaves-the-job.md)
 - [Children lose the switch for huge pages](bugs/children-lose-the-huge-page-switch.md) \*
 - [An exit in a blip was not freed while etcd was down](bugs/exit-in-a-blip-is-not-freed-while-etcd-is-down.md)
+- [A failed repair delayed a drain for a quarter of an hour](bugs/failed-repair-delays-a-drain.md)
+- [A second `exec` while etcd was down lost the reservation](bugs/second-exec-while-etcd-is-down-loses-the-reservation.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

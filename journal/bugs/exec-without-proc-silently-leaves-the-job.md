@@ -5,7 +5,7 @@
 - **Found by:** a tester of the runtime's fixes.
 - **How it showed:** after `chroot ROOT PROGRAM`, the program used 200 MiB of local memory under a budget of 48, without a word.
 - **Cause:** the next program checks its handover through `/proc`, and took it for another process's.
-- **Fix:** the `exec` is refused, as that of a static program is. The runtime needs `/proc` for much else.
+- **Fix:** the `exec` is refused, as that of a static program is. So is an `fexecve`, which a tester of this fix found to be missing. The runtime needs `/proc` for much else.
 - **Test:** `an_exec_without_proc_is_refused` in `tests/e2e/tests/run.rs`; its finder's script failed without the fix.
 - **Cost:** such a job used to run, locally.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -1,11 +1,11 @@
 # An upgrade by package changed nothing
 
-**Status:** mended for this release.
+**Status:** mended.
 
 - **Found by:** a tester of the operator's tools.
 - **How it showed:** apt said "already the newest version", and kept the old files.
 - **Cause:** the version had stayed 0.1.0 through several changes of the protocol.
-- **Fix:** it is 0.2.0. Nothing forces the next change of the protocol to raise it.
-- **Test:** none; `tests/e2e/tests/packages.rs` builds the packages under the new number.
+- **Fix:** it became 0.2.0.
+- **Test:** an assertion in `crates/wire/src/handshake.rs` fails the build if the protocol changes and the release does not.
 - **Cost:** none.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -20,6 +20,10 @@ use crate::{Class, JobId, LenderId, Secret, random_bytes};
 const MAGIC: [u8; 6] = *b"farsid";
 /// Changes whenever old and new peers could misunderstand each other.
 pub const VERSION: u16 = 14;
+const _: () = assert!(
+    matches!((VERSION, env!("CARGO_PKG_VERSION_MINOR").as_bytes()), (14, b"2")),
+    "raise the release's minor number with the protocol's, or package managers will not upgrade"
+);
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -74,8 +74,11 @@ fn an_exec_without_proc_is_refused() {
         return farside_e2e::skip("this machine forbids `unshare --mount`");
     }
     let cluster = Cluster::start(2, "64MiB");
-    let script = "mount -t tmpfs none /proc && exec /bin/true";
-    cluster.run(&BUDGET, "unshare").args(["--mount", "sh", "-c", script]).finish().failure(REFUSED, &["no /proc"]);
+    for program in ["'/bin/true'", "os.open('/bin/true', os.O_RDONLY)"] {
+        let script = format!("import os; os.system('mount -t tmpfs none /proc'); os.execve({program}, ['true'], {{}})");
+        let mut job = cluster.run(&BUDGET, "unshare");
+        job.args(["--mount", "/usr/bin/python3", "-c", &script]).finish().failure(REFUSED, &["no /proc"]);
+    }
 }
 
 #[test]

@@ -264,6 +264,21 @@ fn a_reservation_outlasts_execs_while_its_lenders_are_out_of_reach() {
 }
 
 #[test]
+fn a_handover_does_not_wait_for_etcd_to_hear_of_an_earlier_exec() {
+    let mut cluster = Cluster::proxied(3, "192MiB");
+    let mut job = Ledger::start(&cluster, &["--reserve=96MiB"]);
+    job.run(&["check"]);
+    let _hoarder = hoarder(&cluster);
+    cluster.etcd.kill();
+    job.run(&["exec"]);
+    (0..3).for_each(|lender| cluster.partition(lender));
+    job.run(&["exec"]);
+    (0..3).for_each(|lender| cluster.proxy(lender).hang_up());
+    (0..3).for_each(|lender| cluster.heal(lender));
+    wait_until("the reserved room", || job.ask("allocate 88") == "ok");
+}
+
+#[test]
 fn a_handover_that_cannot_end_does_not_outlive_its_job() {
     let cluster = Cluster::proxied(3, "128MiB");
     let mut job = Ledger::start(&cluster, &["--reserve=16MiB", "--unreachable-timeout=1h"]);

@@ -155,6 +155,8 @@ struct Agent {
     has_exited: Arc<AtomicBool>,
     /// The threads that report the ends of earlier programs' heaps.
     reporters: Vec<JoinHandle<()>>,
+    /// It closes when the latest of them has no more shares to pass on.
+    handover: Option<mpsc::Receiver<()>>,
 }
 
 impl Agent {
@@ -197,9 +199,9 @@ impl Agent {
                 let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
                 let _ = program.map(|program| program.send(&event));
             });
-        let (holds, has_exited, reporters) = Default::default();
+        let (holds, has_exited, reporters, handover) = Default::default();
         let mut agent =
-            Self { request, directory, listing, holds, watch, membership, has_begun, has_exited, reporters };
+            Self { request, directory, listing, holds, watch, membership, has_begun, has_exited, reporters, handover };
         if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
             agent.listing.lock().end();
             agent.report_exit();
@@ -281,12 +283,13 @@ impl Agent {
         let prompt: Vec<_> = members.iter().filter(|it| late.iter().all(|late| late.id != it.id)).cloned().collect();
         let gone = free_heap(ended, &prompt, &secret);
         self.reporters.retain(|reporter| !reporter.is_finished());
-        let earlier = if late.is_empty() { Vec::new() } else { std::mem::take(&mut self.reporters) };
+        let (handing_over, handover) = mpsc::channel();
+        let earlier = if late.is_empty() { None } else { self.handover.replace(handover) };
         let (membership, has_exited) = (Arc::clone(&self.membership), Arc::clone(&self.has_exited));
         let start = Instant::now();
         self.reporters.push(thread::spawn(move || {
             // A share may still be with the heap before that.
-            earlier.into_iter().for_each(|reporter| drop(reporter.join()));
+            let _ = earlier.map(|handover| handover.recv());
             let is_listed = |lender: &Member| {
                 membership.lock().unwrap_or_else(PoisonError::into_inner).members.iter().any(|it| it.id == lender.id)
             };
@@ -295,6 +298,7 @@ impl Agent {
                 thread::sleep(RETRY_PAUSE);
                 pending = pending.hand_over(ended, job, &secret, |answer| answer.as_ref().err().is_none_or(has_gone));
             }
+            drop(handing_over);
             free_heap(ended, &late, &secret);
             persist(ended, &members, &secret, || directory.announce_exec(ended, &listing.record()).is_ok());
         }));

@@ -128,6 +128,18 @@ fn a_drain_ends_although_all_free_memory_is_on_one_lender() {
 }
 
 #[test]
+fn a_repair_that_took_minutes_to_fail_does_not_delay_a_drain() {
+    [47100, 60649, 92684].into_iter().for_each(|seed| _ = World::new(seed).run_apart());
+}
+
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "cannot be written twice"]
+fn a_write_outlasts_any_number_of_connections_that_crowded_lenders_shed() {
+    World::new(84841).run_congested(84841);
+}
+
+#[test]
 fn a_lender_that_joins_and_drains_during_a_survey_is_not_left_out_of_the_plan() {
     capacity::run_sized(83669);
 }

@@ -1,0 +1,11 @@
+# A failed repair delayed a drain for a quarter of an hour
+
+**Status:** mended. The repair's own wait is not.
+
+- **Found by:** the simulator, with seeds 47100, 60649 and 92684 of lenders that cannot reach each other.
+- **How it showed:** a slab was still on a draining lender 900 s after the last fault.
+- **Cause:** after a failed pull a slab rests four times as long as that took. That is not meant for repairs, but followed them too; and the fifth pull of a repair can take four minutes to fail.
+- **Fix:** only a pull that was no repair is followed by a rest.
+- **Test:** `a_repair_that_took_minutes_to_fail…` in the store's simulator; those seeds fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.
