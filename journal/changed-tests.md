@@ -66,3 +66,7 @@
 | `after_a_stop_a_handler_does_not_get…` has its 50 rounds with a second signal again, which 6ef6e70 had dropped | Stricter |
 | `an_allocation_outwaits_the_first_seconds…` lets all four lenders answer a heartbeat before one falls silent | The old form fell silent at the instant of the join, and so demanded [a bug](bugs/replacement-is-counted-beside-the-dead-lender.md). A second reader agrees, and found that neither form caught its own bug. It now asks for twice as much, and does |
 | The checker's `kill-during-drain` drains a second lender if the first had nothing to move | It could pick one that held only abandoned copies, and then waited in vain for a copy. As strict, by a second reader's reading |
+| `a_second_host_that_is_away…`, and the tests of fine size classes | Removed with [their](bugs/paused-host-lets-a-job-outgrow-two-hosts.md) [fixes](bugs/rounded-sizes-break-the-sizing-rule.md), which were undone. Both bugs have expected failures |
+| `forbid_both_tests` and `closed.c` also forbid `MADV_COLLAPSE` (14f1be3); `Cluster::pause` waits until the lender has stopped (655471d) | As strict. The 50 rounds with a second signal are back |
+| `constructors_of_bitcode_and_of_machine_code` asks for lld on both sides (96e27ef) | As strict: its stock side did already, and a new test has the default linker |
+| The other tests of the heap, the cache, the link and the metrics, from eae9f39 to 7acb6c6 | As strict or stricter. The new `a_job_that_is_cut_off_waits…` lost the upper bound of its first wait (cb27181), which another test has |

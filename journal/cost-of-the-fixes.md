@@ -1,21 +1,20 @@
 # What the fixes cost the core jobs
 
-**`rollup` and `pagerank` take about as long as before. `join` is unsteady, and has been slower in each of three series: by 10% to 27% at the median.**
+**`pagerank` takes 9% longer at the median, and writes 9% more. `join` and `rollup` take no longer. All three differences in time are within the spread of the runs.**
 
-This compares 7f4d0a7, before the round's fixes, with ac1394b. Medians of three runs, with the best and the worst:
+This compares 7f4d0a7, before the round's fixes, with 0cad88d. Medians of three runs, with the best and the worst:
 
-| Job | All-local | Far, 7f4d0a7 | Far, ac1394b | Change of the median | Slowdown |
+| Job | All-local | Far, 7f4d0a7 | Far, 0cad88d | Change of the median | Slowdown |
 |---|---|---|---|---|---|
-| `join` | 8.9-14.2 s | 22.5 s (18.5-28.3) | 25.8 s (19.3-35.4) | +15% | 2.00x → 2.81x |
-| `rollup` | 5.5-7.1 s | 11.1 s (10.6-12.4) | 10.8 s (10.4-12.4) | -3% | 1.89x → 1.76x |
-| `pagerank` | 9.0-12.1 s | 20.5 s (20.2-21.5) | 20.2 s (19.5-23.8) | -1% | 2.01x → 2.01x |
+| `join` | 10.3-13.6 s | 22.0 s (19.1-26.6) | 21.1 s (20.2-21.5) | -4% | 1.77x → 1.97x |
+| `rollup` | 6.8-9.4 s | 13.2 s (10.8-14.4) | 11.5 s (11.5-12.9) | -13% | 1.58x → 1.54x |
+| `pagerank` | 9.4-13.1 s | 22.0 s (20.7-24.4) | 23.9 s (23.2-24.1) | +9% | 2.04x → 2.14x |
 
-The slowdown is the median of each far run over the all-local run before it. Those vary too, so believe the seconds. The host was short of processors during
-one run of each commit, which is its worst of `join`. Neither commit meets 1.5x. All 18 far runs printed what the all-local runs printed, stayed within the budget,
-and fetched at most 1% of their bytes by faults.
+The slowdown is the median of each far run over the all-local run before it. Those vary too, so believe the seconds. Neither commit meets 1.5x.
+All 18 far runs printed what the all-local runs printed, stayed within the budget, and fetched under 1% of their bytes by faults.
 
-Earlier series had `join` 27% slower on bed3315, all of it in its probe, and 10% on 2b62b83; the others were within 4%.
-`join` was [unsteady at 16 threads before](scale-sixteen-threads.md#once-more-on-52bc084). We have not looked for the cause.
+`pagerank` wrote 69 GB in each run, against 63. Earlier series had `join` slower: by 27% on bed3315, 10% on 2b62b83 and 15% on ac1394b, with the others within 4%.
+`join` was [unsteady at 16 threads before](scale-sixteen-threads.md#once-more-on-52bc084). We have not looked for the cause of either.
 
 ## What was measured
 

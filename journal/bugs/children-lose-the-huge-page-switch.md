@@ -8,4 +8,4 @@
 - **Fix:** under such a filter the call is left alone. `fork` and `exec` cannot take the lock: they may fault, and the fault may need it.
 - **Test:** `a_filter_may_trap…` in `tests/e2e/tests/run.rs`; its finder's script failed without the fix. `tests/bugs/children-lose-the-huge-page-switch` is expected to fail.
 - **Cost:** none. The old bug, wrong data, was worse than what is left.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A filter that traps the switch reaches the program's handler. The open bug was not tried.

@@ -29,3 +29,6 @@
   A tester's notes: without `mbind`, referenced pages stayed in whole, sparse, zero and refetched lines, after a fork, beside protected pages and under MADV_NOHUGEPAGE,
   and four threads' random writes, discards and forks read right. Writable and executable memory loses the referenced page, with `mbind` too and also before; and
   switching huge pages off for a while ended the test for good. Both have since been mended.
+  A tester's notes: Without `mbind` and with huge pages switched off, three evicting threads read right and kept the budget, 4,000 calls of `prctl` in a signal's handler
+  all saw the switch as it was set, and filters that kill or fail those calls did no harm. But up to half of such a job's `fork`s and `exec`s lost the switch, and a
+  filter that traps the call killed the job ([children-lose-the-huge-page-switch](children-lose-the-huge-page-switch.md)).

@@ -9,3 +9,5 @@
 - **Test:** `cmake_finds_an_archiver_for_link_time_optimisation` in `tests/e2e/tests/relinking.rs`. The finder's script failed without the fix.
 - **Cost:** the compiler's package needs `llvm-22`.
 - **Attempts to break it:** a tester found that CMake may take that archiver for any project, and that the package only recommended LLVM's. It now depends on it.
+  A tester's notes: A project with static and shared libraries, OpenMP and a precompiled header built and was tuned, with that option on all targets and on one. A plain
+  project failed where LLVM's archiver was not installed, which the package did not demand.

@@ -8,4 +8,5 @@
 - **Fix:** [`remap`](../../crates/heap/src/heap/mappings.rs) resizes the object if the mapping begins where that does, and is all that is left of it. The mark is gone.
 - **Tests:** `a_mapping_that_has_lost_its_end…` in the heap's tests and in `room.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Mappings were cut, written and grown again at random beside forks and lenders' failures, and large reservations were shrunk
+  and grown. It held: the new parts read as zeros, and the reservations were granted as before.

@@ -8,4 +8,4 @@
 - **Fix:** both say that nothing is known.
 - **Test:** `neither_the_doctor_nor_the_status…` in `tests/e2e/tests/operating.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's case passes, and the doctor still passes healthy clusters of four shapes. It held.

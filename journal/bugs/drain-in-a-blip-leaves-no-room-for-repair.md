@@ -8,4 +8,4 @@
 - **Fix:** the heaps must fit both with the silent lenders and without them.
 - **Test:** `nor_is_a_drain_accepted` in `tests/e2e/tests/scheduling.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's case passes, and ordinary drains on 3, 4, 5 and 40 lenders were accepted as before. It held.

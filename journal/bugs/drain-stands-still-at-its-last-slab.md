@@ -8,4 +8,6 @@
 - **Fix:** after four rounds without progress, a slab is planned only where the memory is free, even if it is promised. Allocations are planned likewise.
 - **Test:** `a_drain_ends_although_all_free_memory…`, with both seeds; seen to fail without the fix. The soak leaves out no seed any more.
 - **Cost:** none known. It is still a search, and proves nothing for other layouts.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 172 drains on real clusters of four to eight unequal lenders, with one to three jobs: 69 of a full cluster beside a barely
+  larger replacement, and 103 with the largest heap at which the drain was accepted. All ended, and every job outlived a further crash; it held, though no run is known to
+  have reached the new branch.

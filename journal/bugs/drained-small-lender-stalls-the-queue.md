@@ -8,4 +8,5 @@
 - **Fix:** both count them.
 - **Test:** `a_reservation_that_is_too_large_for_a_drained…` in `tests/e2e/tests/scheduling.rs`; its finder's script failed without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's case passes. The large job stood aside, a small one passed it, and it started once the lender was resized;
+  beside an ordinary drain the queue kept its order, as before. It held.

@@ -8,4 +8,4 @@
 - **Fix:** none. Letting all held memory do without standbys was rejected: in a whole cluster a job could then spend its room for repair. The agent would have to hand the allowance on.
 - **Test:** `tests/bugs/exec-after-a-loss-forgets-the-allowance` is expected to fail.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Its expected failure shows the bug. Nothing else was tried.

@@ -8,4 +8,6 @@
 - **Fix:** the handover ends with the job, and only a job's latest heap is listed.
 - **Test:** `a_handover_that_cannot_end…` and `a_reservation_outlasts_execs…` in `tests/e2e/tests/scheduling.rs`; its finder's script failed without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Through 150 execs in a row, six beside a silent lender and four without etcd, the job was listed once, its quota and the
+  queue held, `cancel` worked, and no agent stayed. One new bug: a second exec, in a blip during a long outage of etcd, lost the reservation, as the handover's patience
+  ran out while it waited for the first one's report.

@@ -8,4 +8,5 @@
 - **Fix:** the `exec` is refused, as that of a static program is. So is an `fexecve`, which a tester of this fix found to be missing. The runtime needs `/proc` for much else.
 - **Test:** `an_exec_without_proc_is_refused` in `tests/e2e/tests/run.rs`; its finder's script failed without the fix.
 - **Cost:** such a job used to run, locally.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: `execve` without /proc is refused, a missing program still gives its usual error, and namespaces with a /proc run as before.
+  `fexecve` without /proc still left the job without a word; that is old.

@@ -10,3 +10,5 @@
 - **Test:** `a_file_that_is_compiled_without_lto_stays_out_of_it` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** beside files with `-flto`, or in a Rust program, such a file has no hints until it is tuned. Objects of an earlier release behave as before.
 - **Attempts to break it:** a tester found that it [changed the order of constructors](lto-beside-plain-files-reorders-constructors.md).
+  A tester's notes: Mixed links of C, C++ and Rust, with archives, stripped archives, `--wrap`, `fesetround` and GNU's linkers, held, but for one thing: with the default
+  linker, constructors ran in another order than in the stock build.

@@ -12,4 +12,7 @@
   a forked child lives takes copies. A sweep of a huge object uses eight pairs of lenders at a time, where it used all that have second copies.
 - **What is left:** a slab that has one line in use serves only its own job: `scattered-frees-keep-slabs-from-others` in `tests/bugs`. So does up to a slab on each pair at either end of a cut.
   Lines would have to move. Sections read and drain by slab and offset without a lock, so a move could give them wrong bytes, and it was not tried. Nor can a line of 2 MiB go back while a small block lives in it.
-- **Attempts to break it:** none yet by anyone but its author. `regrower.c` checks every piece on three threads, beside syncs and forks, with a lender killed.
+- **Attempts to break it:** its author's `regrower.c` checks every piece on three threads, beside syncs and forks, with a lender killed.
+  A tester's notes: About 250 runs of three self-checking programs on up to four threads, untuned, tuned and with random plans, which mixed all sizes of block with cut,
+  protected, discarded and regrown mappings, `sbrk`, syncs and over 3,000 forks; about 100 were in small clusters, and 140 had a lender killed. It held: no wrong byte, no
+  dirty new memory, no crash and no hang.

@@ -8,4 +8,5 @@
 - **Fix:** it refuses while a source is newer than the last `make build`. `make packages` removes earlier packages.
 - **Test:** `a_stale_build_is_not_installed` in `tests/e2e/tests/packages.rs`, where the other test now begins with an earlier wheel.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A fresh build was installed and a stale one refused. A source file that is dated in the future is refused even right after a
+  build, until it is touched.

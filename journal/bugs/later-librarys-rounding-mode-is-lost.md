@@ -11,4 +11,5 @@
   would refuse ordinary programs after an upgrade: most large ones have bytes that look like such an instruction. And to see the other cases, every call through a pointer and every callback would need a check.
 - **Test:** `a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** in such a program, one more call after each call of such a library; not measured. It needs a runtime of this release or a later one.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: No false alarm came in programs with threads, OpenMP, `-ffast-math` or `fesetround`, nor with exceptions, variadic calls and
+  a deep tail recursion through a library. It held.

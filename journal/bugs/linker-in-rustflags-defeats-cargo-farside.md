@@ -8,4 +8,5 @@
 - **Fix:** it is dropped for the target's crates, as cargo's `linker` key is overridden.
 - **Test:** `only_our_linker_links_the_targets_crates` in `crates/driver/src/cargo.rs`. The finder's script failed without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A crate with C++ inside was built and tuned with clang and gold named in `rustflags`, and with either kind of LTO for its
+  C++. Nothing failed that had built before.

@@ -9,4 +9,5 @@
 - **Test:** `without_lld_being_asked_for_they_run_in_the_order_of_the_line` in `tests/e2e/tests/relinking.rs`. Seen to fail without the fix.
 - **Cost:** such a link does no LTO, and with a full `-flto` its files are tuned one by one.
 - **What is left:** [the result is that of a build without LTO](../../tests/bugs/mixed-link-does-no-lto/run). So a last bit can differ from the stock build's, and a file without the flag that stands between two with it runs its constructors there, not after both.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Six mixed builds of a project of seven files, with coroutines, OpenMP and both kinds of LTO, agreed with the stock build,
+  untuned, tuned and far. But to include `<iostream>` on both sides is enough to switch LTO off, and a last bit then differed.

@@ -8,4 +8,4 @@
 - **Fix:** the number wraps. The handle alone tells living slabs apart; the number only has to outlast requests in flight.
 - **Test:** `a_job_may_reserve_slabs_for_ever` in the store's coordinator; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Only read, as a real run cannot reach that many slabs in the time. No fault was found.

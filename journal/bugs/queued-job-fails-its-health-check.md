@@ -8,4 +8,4 @@
 - **Fix:** until it starts, the answer is a warning with status 200.
 - **Test:** `a_job_in_the_queue_warns…` in `tests/e2e/tests/operating.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: /health gave 200 with a warning in the queue, 200 once the job ran, and 503 while it was stopped. It held.

@@ -8,4 +8,5 @@
 - **Fix:** [it goes back](../../crates/cache/src/space/pool_room.rs), unless the job has had far memory or has begun a sync.
 - **Test:** `a_job_that_has_been_granted_nothing_keeps_nothing` in `room.rs`; seen to fail without the fix.
 - **Cost:** that job's first sync can be refused in a full cluster, as can that of any job without far memory.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: In 25 jobs, two threads were refused over and over while others filled the pool and synced. It held: every small block and
+  every sync was granted, and all bytes were right.

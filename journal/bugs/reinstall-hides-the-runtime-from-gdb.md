@@ -8,4 +8,5 @@
 - **Fix:** it has a high number from the start, and keeps it. If the installed file has the same bytes, its path is used.
 - **Test:** `the_name_of_a_replaced_runtime_still_leads_to_it` in `tests/e2e/tests/scheduling.rs`; its finder's scripts failed without the fix.
 - **Cost:** after another version was installed, gdb declines such a job's script, and says so.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's case passes. Limits on open files from 20 to 20,000, lowered limits, nested jobs, a container's first process
+  and wrappers behaved as before the change; most were also tried after the same and another runtime was installed. It held.

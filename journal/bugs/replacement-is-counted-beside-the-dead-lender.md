@@ -8,4 +8,5 @@
 - **Fix:** a newcomer counts once every lender has answered after it came.
 - **Test:** `a_replacement_does_not_count_beside…` in the store's simulator; seen to fail without the fix.
 - **Cost:** a lender that joins less than a heartbeat before another is lost counts as its replacement. One test had relied on that, and [was changed](../changed-tests.md).
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: After a join and a crash 3 s later on 5 and 40 lenders, and after rolling restarts and a crash, a job got exactly as much as
+  before the change. Nine random runs near the limit (96 faults, five with the seed that had failed) held.

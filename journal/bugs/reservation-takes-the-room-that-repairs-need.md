@@ -8,4 +8,5 @@
 - **Fix:** while any data lacks a copy or a standby, or a lender drains, all heaps and the reservation together must fit what the cluster can repair.
 - **Test:** `a_reservation_does_not_take_the_room…` in `tests/e2e/tests/scheduling.rs`; seen to fail without the fix.
 - **Cost:** at such times a reservation needs a little more room beside other reservations.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The same comparison, and reservations during rolling restarts, held. One new bug: beside a drained lender that had shrunk, a
+  job neither started nor stood aside, and the queue stalled in an empty cluster.

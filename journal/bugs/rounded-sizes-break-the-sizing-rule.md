@@ -13,3 +13,6 @@
 - **Attempts to break it:** a first fix also gave heavily used sizes 32 classes to each doubling, and the reproducer passed. A tester broke that: where records are replaced by slightly longer ones,
   each class strands its spans, and a heap of 290 MiB reserved up to 814 where it had taken 342. That was worse than the bug, so it was undone, and `blocks_that_grow_a_little…` holds the case.
   Small blocks would have to merge when they are freed, which takes metadata for each. The tester also had a run of 100 MiB refused its growth; blocks so large are objects again.
+  A tester's notes: Records that were replaced by slightly longer ones broke the fine size classes, which took up to 2.8 times the heap, and a block of 100 MiB that had
+  become a run could not grow in a nearly full cluster. Both cases pass since the fine classes were taken out and runs were kept to blocks that waste more than a
+  twentieth; 68 further random runs held.

@@ -11,4 +11,7 @@
 - **Test:** `a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job` in `tests/e2e/tests/run.rs`; seen to fail without the fix.
 - **Cost:** a job with clang's AddressSanitizer, which could get as far as its exit, is refused too.
 - **What is left:** GCC's static ones in a stripped program.
-- **Attempts to break it:** none yet by anyone but its author, who ran nine of clang's and four of GCC's, shared, static and preloaded.
+- **Attempts to break it:** by its author, who ran nine of clang's and four of GCC's, shared, static and preloaded.
+  A tester's notes: Eight builds with AddressSanitizer, LeakSanitizer or ThreadSanitizer were refused with status 78, and none of 19 others was wrongly refused: UBSan,
+  SafeStack, Scudo, libFuzzer, XRay, coverage, weak references to a sanitizer, a `.preinit_array`. It held; `-fmemory-profile` and cross-library CFI still fail at their
+  start with status 1, as before.

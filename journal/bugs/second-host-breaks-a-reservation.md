@@ -8,4 +8,4 @@
 - **Fix:** what is held on a single host may be placed there, with standbys, if it fits no other way.
 - **Test:** `a_second_host_takes_nothing…` in the store's simulator; seen to fail without the fix.
 - **Cost:** that data has both copies on one host, as before the other joined. `farside status` shows it.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: The finder's case passes, and reservations on one and two hosts were granted as before. Nothing else was tried.

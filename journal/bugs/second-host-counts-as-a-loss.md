@@ -9,4 +9,5 @@
 - **Fix:** the figure follows the cluster, down as well as up, while all the lenders that made it up are there.
 - **Test:** `a_second_host_that_joins_after_a_loss…` in the store's simulator, which was the expected failure. Its assertion is unchanged.
 - **Cost:** such a job is refused what two hosts cannot hold, as a job that has seen no loss is.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: In 47 real clusters a small lender, alone on its host, was killed or stopped and replaced by one or two larger ones, and the
+  job then allocated until it was refused. All its data had two hosts and room for repair, and it outlived a further crash; it held.

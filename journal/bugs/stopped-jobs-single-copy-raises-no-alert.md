@@ -8,4 +8,5 @@
 - **Fix:** the rule `FarsideLenderRestarted`, which sends the operator to `farside status`.
 - **Test:** `tests/alerts/check`.
 - **Cost:** it also fires for half an hour after a planned restart.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: With a real Prometheus, a quick restart beside a stopped job raised the alert in four clusters of four, and nothing raised
+  it before. It held.

@@ -8,4 +8,4 @@
 - **Fix:** it also [follows calls through pointers](../../crates/pass/src/frames/mod.rs) between files, by their types, and takes whoever is handed a function to call it. With `-flto`, a program with any cycle keeps its first link.
 - **Test:** `an_untuned_recursion_through_a_callback_fits_its_stack` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a file, or with `-flto` the whole program, has no hints until it is tuned. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: Only a tail recursion of three million calls through a library's callback was tried. It held.

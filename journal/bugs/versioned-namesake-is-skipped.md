@@ -8,4 +8,5 @@
 - **Fix:** each reference that asks for the library's version, or for none, is [bound to the library](../../crates/runtime/src/bindings.rs).
 - **Test:** `a_namesake_with_a_version_gets_the_calls_that_ask_for_it` in `tests/e2e/tests/stand_ins.rs`; seen to fail without the fix.
 - **Cost:** for each such name, a look at every file's bindings at the start.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A versioned library that wraps `close`, `mmap`, `munmap`, `sigaction`, `fork` and `dup2` got the calls that it gets in the
+  stock build, with and without PIE and `-z now`, in a job too. libbsd's `closefrom` did a job no harm.

@@ -8,4 +8,5 @@
 - **Fix:** the bitcode is not split. The others, and the sanitizers that no job can have, get what the stock compiler makes.
 - **Test:** `options_for_whole_programs_for_sanitizers_and_for_bitcode` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such an object does not link with split ones of the stock compiler's.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: It held with `-flto=thin`, and with a full `-flto` on all files. With a full `-flto` beside a C++ file without it, under
+  `-fuse-ld=lld`, tuning fails with "inconsistent LTO Unit splitting"; that did not even build before.
