@@ -10,3 +10,7 @@
 - **Cost:** such a job used to run, locally.
 - **Attempts to break it:** a tester's notes: `execve` without /proc is refused, a missing program still gives its usual error, and namespaces with a /proc run as before.
   `fexecve` without /proc still left the job without a word; that is old.
+  A tester's notes: A tester tried `execv`, `execveat` and `fexecve` (of a file and of a memfd), also in a child and with no descriptors left; with an empty `/proc` the
+  job's own are all refused. If `/proc` is unreadable instead, or `/proc/self` is a plain folder, the program still leaves the job silently; and without `/proc` an
+  `execveat` of a missing file ends the job instead of failing.
+  The check has since looked for `/proc/self/fd` itself, whatever the error.

@@ -8,4 +8,5 @@
 - **Fix:** only a pull that was no repair is followed by a rest.
 - **Test:** `a_repair_that_took_minutes_to_fail…` in the store's simulator; those seeds fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: A tester drained a lender beside a crash or a pause, under writes, with all lenders unable to reach each other, also with
+  extra copies of hot slabs. All seven drains ended within 16 s and every answer was right; the long delay itself was not reproduced outside the simulator.

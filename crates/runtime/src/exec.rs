@@ -76,8 +76,7 @@ unsafe fn replace(
         let turn = crate::halting::take_turn_to_end();
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
             let is_descriptor = program.starts_with("/proc/self/fd");
-            let lacks_proc =
-                std::fs::read_link("/proc/self").is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+            let lacks_proc = std::fs::metadata("/proc/self/fd").is_err();
             if lacks_proc && (is_descriptor || farside_launch::is_executable(&program)) {
                 return Err(
                     "There is no /proc, without which the next program would ignore the budget. Mount one".into()
