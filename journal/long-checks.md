@@ -5,16 +5,24 @@ All ran on one machine of 32 cores. Unless it says otherwise, that had three to 
 | Check | Commit | Result |
 |---|---|---|
 | The long checker, seeds 2 and 3 | 7b92213 | Passed |
-| Seed 1 | 7b92213 | **Failed:** two clusters took over two minutes for a round of `deal`. [That cause](bugs/starved-loop-crawls-until-its-next-poll.md) is mended; the seed has not been run since |
+| Seed 1 | 7b92213 | **Failed:** two clusters took over two minutes for a round of `deal`. [That cause](bugs/starved-loop-crawls-until-its-next-poll.md) is mended |
 | Seed 9 | 7b92213 | **Failed:** so did one under a random plan, mostly in page faults, of which it had made 150,000. Open |
+| Seeds 1 and 9 | eae9f39 | **Failed:** three such rounds of `deal`, in 2,266 faults. Untuned it also writes twelve times its data, and here all that passes through the checker's proxy. Two more clusters failed by [a mistake of the checker's](changed-tests.md) |
+| Seeds 1 and 9, with two to three times more work than cores | 7acb6c6 | Passed: 2,214 faults. Nothing that causes the crawl had changed, so it stays open |
 | The tours, and the short checker under TLS | 39e8d65 | Passed |
 | 500 generated programs of the family `shapes`, from 710000 | 7b92213 | All agree |
 | 253 of the family `loops`, from 700000, at a low priority | 7b92213 | **One failed:** 700080 thrashed past its time limit under a random plan. It ends at 39e8d65, at the usual priority |
+| 75 programs of `loops` and 95 of `shapes`, from 820000 | cb27181 | All agree |
 | The fuzz targets, long, seed 3 | b90d6f5 | Passed |
 | numpy's tests | b90d6f5 | 47,179 passed, as they do locally |
 | The simulator | to 1c7d4d9 | 100,000 seeds of two stories, and 7,500 to 27,500 of the other eight, over several builds. One seed failed, and was mended |
+| The simulator, 100,000 seeds of all ten stories | 46506f0 | **Four failed**, as they do at eae9f39, and each cut a share of 5,000 seeds short. [Three are mended](bugs/failed-repair-delays-a-drain.md); 84841 is [open](../tests/bugs/README.md) |
+| The same, the first 50,000 seeds | 7acb6c6 | Passed |
 | The planted bugs of the simulator, the cache and the sections | 39e8d65 | 18 of 18 caught. Those of the differential fuzzer and the checker were not run |
 | The storm | 39e8d65 | Met its marks on a quiet machine: a pause of 36 ms, and 82% in its worst second. Beside other work it had missed them: 134 ms and 55% |
 | The flood, with credits, beside a little other work | 39e8d65 | All three loads met their marks |
 | The hot lender's `one-minute`, beside other work | 39e8d65 | **Missed:** 1.13x against 1.1x, as at 7f4d0a7, with links 88% full. Its load [had to be mended](changed-tests.md) first |
 | `mixed` | 39e8d65 | 40 of 40 jobs right. **Missed:** 1.5% of the prefetched bytes were unused, against 1%, and 4% of the joins' |
+| `mixed`, beside the whole test suite | b54ce87 | 40 of 40 jobs right. **Missed:** 1.8%, and 4.6% of the joins' |
+| The hot lender's `one-minute`, likewise | b54ce87 | **Missed:** 1.07x for a key and 1.57x for a range. The cores were the bottleneck, with links only 67% full |
+| `make demo`, and the guide to Slurm | eae9f39 | Passed |
