@@ -75,7 +75,7 @@ A tester who had not written the code compared with stock builds, mostly at 64 M
 | **`std::stable_sort` gave a wrong order** if the comparator wrote to a `mutable` member | Such a type is still trivially copyable, and any change of a copy was taken for a move | A change counts only if the same two elements, given the other way round, both stay as they are. Otherwise the elements are put back, equal ones in their first order, and the library sorts at its old speed |
 | **A child that a comparator forked crashed** | It did not inherit the private area, and had no way to move elements | It inherits the area, and goes on by page faults |
 
-The second fix would miss a comparator that writes to an earlier element, but to neither of the same two when they are swapped.
+The second fix [missed a comparator that writes in only one order of its arguments](bugs/stable-sort-takes-a-write-for-a-move.md), and has been replaced.
 
 These held:
 

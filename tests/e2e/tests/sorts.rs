@@ -70,7 +70,7 @@ fn a_cxx_comparator_may_throw_and_the_buffer_may_be_short() {
 
 #[test]
 fn a_cxx_comparator_may_write_to_a_mutable_member() {
-    check_each(cxx(), &["stable_mutable"], true);
+    check_each(cxx(), &["stable_mutable", "stable_mutable_one_way"], true);
 }
 
 #[test]

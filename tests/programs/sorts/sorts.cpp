@@ -148,6 +148,13 @@ static uint64_t stable_mutable(uint64_t seed) {
     });
 }
 
+// Of two equal elements, it writes to one only if they come in their first order.
+static uint64_t stable_mutable_one_way(uint64_t seed) {
+    return sorted<std::vector<Counting>>(seed, [](auto &rows) {
+        return std::stable_sort(rows.begin(), rows.end(), [](auto &a, auto &b) { return a.key < (a.key == b.key && a.row[0] > b.row[0] ? b.used_key() : b.key); }), true;
+    });
+}
+
 // The comparator forks in the last merge, and both processes finish the sort. The child's digest is added to its parent's.
 static uint64_t stable_forking(uint64_t seed) {
     static pid_t child = -1;
@@ -250,6 +257,7 @@ int main(int count, char **words) {
         {"stable_throwing", stable_throwing},
         {"stable_short_of_memory", stable_short_of_memory},
         {"stable_mutable", stable_mutable},
+        {"stable_mutable_one_way", stable_mutable_one_way},
         {"stable_forking", stable_forking},
         {"qsort_short_of_memory", qsort_short_of_memory},
         {"qsort8", by_qsort<Row<8>>},

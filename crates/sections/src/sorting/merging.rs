@@ -88,23 +88,23 @@ impl<H: Host> Sorter<H> {
         })
     }
 
-    /// `None` if the program is to sort the array itself, once this is dropped.
-    pub async fn sort(&mut self) -> Option<()> {
+    /// False if the program is to sort the array itself.
+    pub async fn sort(&mut self) -> bool {
         let Array { start, count, width, finds_runs, .. } = self.array;
         let (middle, end) = (start + count / 2 * width, start + count * width);
-        if finds_runs && self.seems_ordered().await? {
-            return None;
+        if finds_runs && self.seems_ordered().await {
+            return false;
         }
         for (half, behind) in [(middle..end, end..end), (start..middle, middle..end)] {
             let mut runs = self.make_runs(half.clone()).await;
             runs.push(behind);
-            self.merge(runs, half.start).await?;
+            self.merge(runs, half.start).await;
         }
-        Some(())
+        true
     }
 
     /// Whether all of some neighbours are in order, or none. The program's sort may then need only one sweep.
-    async fn seems_ordered(&mut self) -> Option<bool> {
+    async fn seems_ordered(&mut self) -> bool {
         let Array { start, count, width, .. } = self.array;
         let (copies, mut descents) = (self.pieces() + self.pieces_bytes, 0);
         for sample in 0..SAMPLES {
@@ -113,9 +113,9 @@ impl<H: Host> Sorter<H> {
         }
         self.host.wait();
         for pair in (0..SAMPLES).map(|sample| copies + 2 * sample * width) {
-            descents += usize::from(self.is_descent(pair, pair + width).await?);
+            descents += usize::from(self.is_descent(pair, pair + width).await);
         }
-        Some(descents.is_multiple_of(SAMPLES))
+        descents.is_multiple_of(SAMPLES)
     }
 
     async fn make_runs(&mut self, half: Range<usize>) -> Vec<Range<usize>> {
@@ -138,7 +138,7 @@ impl<H: Host> Sorter<H> {
     }
 
     /// The last of the runs is in place, at the output's end. It may be empty.
-    async fn merge(&mut self, runs: Vec<Range<usize>>, output: usize) -> Option<()> {
+    async fn merge(&mut self, runs: Vec<Range<usize>>, output: usize) {
         let (width, total_bytes) = (self.array.width, runs.iter().map(Range::len).sum::<usize>());
         let (shared, mut next) = (self.pieces_bytes / width - runs.len(), self.pieces() + self.pieces_bytes);
         let open = |rest: Range<usize>| {
@@ -150,7 +150,7 @@ impl<H: Host> Sorter<H> {
         self.refill();
         self.host.wait();
         while self.in_buffer().any(|rest| !rest.is_empty()) {
-            let lengths = self.cut().await?;
+            let lengths = self.cut().await;
             let mut edges = vec![self.pieces()];
             for (run, &bytes) in self.runs.iter().zip(&lengths).filter(|(_, bytes)| **bytes > 0) {
                 let edge = edges[edges.len() - 1];
@@ -168,7 +168,6 @@ impl<H: Host> Sorter<H> {
             self.host.wait();
         }
         self.runs.clear();
-        Some(())
     }
 
     fn in_buffer(&self) -> impl Iterator<Item = Range<usize>> {
@@ -187,18 +186,18 @@ impl<H: Host> Sorter<H> {
     }
 
     /// The length of each window's piece. One is a whole window, whatever the comparator says.
-    async fn cut(&mut self) -> Option<Vec<usize>> {
+    async fn cut(&mut self) -> Vec<usize> {
         let (width, windows) = (self.array.width, Vec::from_iter(self.runs.iter().map(|run| run.window.clone())));
         let mut least = None::<(usize, usize)>;
         for (index, window) in windows.iter().enumerate() {
             let last = window.end - width;
             let is_partial = window.len() < self.runs[index].rest.len();
-            if is_partial && (least.is_none() || self.is_descent(least.map_or(0, |it| it.1), last).await?) {
+            if is_partial && (least.is_none() || self.is_descent(least.map_or(0, |it| it.1), last).await) {
                 least = Some((index, last));
             }
         }
         let mut lengths = Vec::from_iter(windows.iter().map(Range::len));
-        let Some((bounding, bound)) = least else { return Some(lengths) };
+        let Some((bounding, bound)) = least else { return lengths };
         for (index, window) in windows.iter().enumerate().filter(|&(index, _)| index != bounding) {
             // The first element is tried first: runs often do not overlap at all.
             let (mut low, mut high, mut tried) = (0, window.len() / width, 0);
@@ -206,40 +205,32 @@ impl<H: Host> Sorter<H> {
                 let element = window.start + tried * width;
                 // Of equal elements, those of earlier runs go first.
                 let goes_before = match index < bounding {
-                    true => !self.is_descent(element, bound).await?,
-                    false => self.is_descent(bound, element).await?,
+                    true => !self.is_descent(element, bound).await,
+                    false => self.is_descent(bound, element).await,
                 };
                 (low, high) = if goes_before { (tried + 1, high) } else { (low, tried) };
                 tried = low.midpoint(high);
             }
             lengths[index] = low * width;
         }
-        Some(lengths)
+        lengths
     }
 
     /// Whether the later of two elements is the lesser: whether the program moves the earlier, when it merges copies of them.
     ///
-    /// A comparator that writes to a `mutable` member changes the copies too. So a change counts as a move only if there is none
-    /// when they are given the other way round. Otherwise there is no telling, and this is `None`.
-    async fn is_descent(&mut self, earlier: usize, later: usize) -> Option<bool> {
-        match self.is_kept(earlier, later).await {
-            true => Some(false),
-            false => self.is_kept(later, earlier).await.then_some(true),
-        }
-    }
-
-    /// Whether a merge of copies of two elements leaves both as they were.
-    async fn is_kept(&mut self, earlier: usize, later: usize) -> bool {
+    /// A C++ comparator can change the copies too, through a `mutable` member. But that merge takes the earlier element to its
+    /// scratch, compares it there, and only then copies the lesser back. So whatever was written, the first is then like the
+    /// scratch unless they have moved. Rust's sort is taken over only for elements without a cell.
+    async fn is_descent(&mut self, earlier: usize, later: usize) -> bool {
         let (width, pair) = (self.array.width, self.pieces());
         copy(earlier, pair, width);
         copy(later, pair + width, width);
         // An element that goes to the scratch field by field, and comes back whole, must find its own padding there.
         copy(earlier, self.area, width);
         self.merge_neighbours(pair, pair + width, pair + 2 * width).await;
-        // SAFETY: all are elements in the area.
-        let is_same =
-            |one: usize, other: usize| unsafe { libc::memcmp(one as *const _, other as *const _, width) == 0 };
-        is_same(earlier, pair) && is_same(later, pair + width)
+        let compared = if self.array.finds_runs { earlier } else { self.area };
+        // SAFETY: both are elements in the area.
+        unsafe { libc::memcmp(compared as *const _, pair as *const _, width) != 0 }
     }
 
     /// Merges the pieces between `edges`, always the two neighbours that are shortest together.
@@ -331,6 +322,10 @@ mod tests {
             if step.right_count == 0 {
                 sort(elements, self.compare);
             } else {
+                // As in the library, the shorter part goes through the scratch.
+                let (left, right) = elements.split_at(step.left_count);
+                let shorter = if left.len() <= right.len() { left } else { right };
+                scratch[..shorter.len()].copy_from_slice(shorter);
                 merge(elements, step.left_count, self.compare);
             }
         }

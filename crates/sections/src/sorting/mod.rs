@@ -133,7 +133,7 @@ fn begin(job: &'static Job, array: Array) -> Option<Box<Sort>> {
     let host = FarHost { transfer, fetches: Vec::new(), step: step.clone(), area: ManuallyDrop::new(area) };
     // SAFETY: the host owns the area, and the program is sorting the array.
     let mut sorter = unsafe { Sorter::new(host, array, range) }?;
-    Some(Box::new(Sort { step, rest: Box::pin(async move { sorter.sort().await.is_some() }), is_sorted: false }))
+    Some(Box::new(Sort { step, rest: Box::pin(async move { sorter.sort().await }), is_sorted: false }))
 }
 
 #[unsafe(no_mangle)]
