@@ -127,7 +127,6 @@ deeper counts as code at a dictated address. Running every job with an executabl
 | A bare call | Is missed | What happens |
 |---|---|---|
 | `exit_group` | In code that is generated outside the job's addresses; or in searched code whose every bare call lies within 128 bytes after data | Forked children are killed, with a message |
-| `rt_sigaction` | At glibc's offset, in code that a library at the usual addresses has placed there by another call at glibc's offset: about one chance in ten million | A tuned job ends with status 78, unless the handler is gone within a second |
 | A large `mmap` | Outside the job's addresses; or in a library, at glibc's offset | The memory is local, beyond the budget |
 | `mremap`, `execve`, `execveat` | In a library, at glibc's offset | Likewise. After the `exec`, forked children are killed, with a message |
 | `set_robust_list` | Likewise | It is not refused, and a dead owner of a far lock may go unreported |

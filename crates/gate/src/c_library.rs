@@ -59,6 +59,13 @@ impl CLibrary {
         code.start - code.start % PAGE_BYTES - base..code.end.next_multiple_of(PAGE_BYTES) - base
     }
 
+    /// The offsets at which the filter lets a library set a handler, or put code where the same holds for that.
+    pub fn offsets_that_hide_handlers(&self) -> Vec<usize> {
+        let calls =
+            [libc::SYS_rt_sigaction, libc::SYS_mmap, libc::SYS_mprotect, libc::SYS_pkey_mprotect, libc::SYS_mremap];
+        calls.into_iter().flat_map(|number| self.page_offsets(number)).collect()
+    }
+
     /// The offsets in their pages of the addresses that their calls with this number return to. If one is missed, its
     /// calls are merely stopped for nothing.
     pub fn page_offsets(&self, number: c_long) -> Vec<usize> {

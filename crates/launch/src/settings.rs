@@ -27,8 +27,8 @@ pub struct Settings {
     pub governing: Governing,
     /// Where to write [`Stats`](crate::Stats); absolute.
     pub stats_path: Option<PathBuf>,
-    /// The gate takes an `rt_sigaction` from the usual addresses for the C library's if it returns to one of these offsets in its page.
-    pub sigaction_offsets: Vec<usize>,
+    /// A call from the usual addresses that returns to one of these offsets in its page can set a handler unseen, or place code that does.
+    pub unseen_offsets: Vec<usize>,
     /// The lenders at the job's start.
     pub members: Vec<Member>,
 }

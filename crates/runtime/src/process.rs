@@ -75,7 +75,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     descriptors::open_shelter();
     farside_shelter::keep_standard_error();
     let (mut settings, feed) = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
-    usual_addresses::survey(&settings.sigaction_offsets)?;
+    usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
     children::prepare();
     pthread::locate_slots();

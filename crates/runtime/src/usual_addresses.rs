@@ -35,8 +35,8 @@ static MAY_EXIT: OnceLock<String> = OnceLock::new();
 static WATCHED_STACK: OnceLock<usize> = OnceLock::new();
 static HAS_PLACED_CODE: AtomicBool = AtomicBool::new(false);
 
-/// Searches the code, and reserves the range. `sigaction_offsets` are those that the filter lets pass. Call it before any thread starts.
-pub(crate) fn survey(sigaction_offsets: &[usize]) -> io::Result<()> {
+/// Searches the code, and reserves the range. `unseen_offsets` are those that the filter lets pass. Call it before any thread starts.
+pub(crate) fn survey(unseen_offsets: &[usize]) -> io::Result<()> {
     if let Some(usual) = mapping_area()? {
         reserve(&usual)?;
     }
@@ -50,8 +50,8 @@ pub(crate) fn survey(sigaction_offsets: &[usize]) -> io::Result<()> {
         if !is_executable && usual_range_at(&code.addresses).is_none() {
             continue;
         }
-        // The gate stops every `rt_sigaction` of an executable's.
-        let offsets = if is_executable { &[] } else { sigaction_offsets };
+        // The gate stops every such call of an executable's.
+        let offsets = if is_executable { &[] } else { unseen_offsets };
         let name = code.path.display();
         // Any call may be an exit, as its number can be computed, or be loaded before a jump.
         let (sets_handlers, may_exit) = code.search(offsets).unwrap_or((!is_executable, true));

@@ -92,6 +92,16 @@ fn a_linked_librarys_handler_is_seen_or_the_job_runs_as_if_untuned() {
 }
 
 #[test]
+fn a_job_runs_as_if_untuned_if_a_linked_library_could_place_code_unseen() {
+    let offset = command(calls(&[]).stock).arg("offset-of-mprotect").success();
+    let library =
+        Program::compile("addresses/instructions.c", &["-shared", "-fPIC", &format!("-DONLY_AT=\"{offset}\"")]);
+    let tuned = calls(&["-Wl,--no-as-needed", library.stock.to_str().unwrap()]).tune(&["train"]);
+    let (said, was_tuned) = Jobs::new().handle(HARD_LIMIT, &tuned, "slipped-in");
+    assert_eq!((was_tuned, said.contains("as if untuned")), (false, true), "{said}");
+}
+
+#[test]
 fn the_handler_of_an_executable_without_pie_is_seen() {
     assert!(Jobs::new().handle(HARD_LIMIT, &without_pie().tune(&["train"]), "linked").1);
 }

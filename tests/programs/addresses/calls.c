@@ -47,7 +47,7 @@ static const char *find_table(const char *place) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | (IS(place, "dictated") ? MAP_FIXED_NOREPLACE : 0);
     if (IS(place, "slipped-in")) {
         char *code = mmap(address, TABLE_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
-        table = find_table("generated");
+        table = find_table(instructions ? "linked" : "generated");
         if (call(glibcs_return("gnu_get_libc_version", SYS_mprotect), SYS_mprotect, (long)fill(code), TABLE_BYTES, PROT_READ | PROT_EXEC, 0)) exit(1);
         return code;
     }
@@ -194,6 +194,7 @@ int main(int count, char **arguments) {
     } else if (count > 2) {
         table = find_table(arguments[2]);
     }
+    if (IS(what, "offset-of-mprotect")) printf("%zu", glibcs_return("gnu_get_libc_version", SYS_mprotect) % PAGE);
     if (IS(what, "train")) handle(3300000, 0);
     if (IS(what, "handler")) handle(HEAP_BYTES / sizeof(long), 1);
     if (IS(what, "exit") || IS(what, "exit-constant") || IS(what, "exit-i386")) leave_a_child(what);

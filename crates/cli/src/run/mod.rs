@@ -152,7 +152,7 @@ pub fn run(options: Options) -> Result<Infallible> {
             None => Governing::Measured,
         },
         stats_path: options.stats.as_deref().map(|path| prepare_stats_file(path, &first_stats)).transpose()?,
-        sigaction_offsets: farside_gate::CLibrary::locate().page_offsets(libc::SYS_rt_sigaction),
+        unseen_offsets: farside_gate::CLibrary::locate().offsets_that_hide_handlers(),
         members: Vec::new(),
     };
     let record = JobRecord {

@@ -75,7 +75,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
         without,
         governing,
         stats_path,
-        sigaction_offsets: _,
+        unseen_offsets: _,
         members,
     } = settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
