@@ -59,6 +59,7 @@ pub use farside_store::{Class, Gather, Op, Refused, Slab, Store, Unreachable};
 pub use address::{PAGE_BYTES, PageSet};
 pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
+pub use eviction::room::{Loan, Room};
 pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use lines::Lines;
 pub use lines::fork_clock::Fork;

@@ -57,6 +57,8 @@ pub struct Usage {
     pub fallback_bytes: usize,
     /// Borrowed buffers.
     pub buffer_bytes: usize,
+    /// The part of those that is held by [grants](crate::Room), and gives way to pinned objects and other buffers.
+    pub granted_bytes: usize,
     /// Code, stacks, metadata and all else outside the cache.
     pub other_bytes: usize,
     /// The process's page tables.

@@ -9,6 +9,7 @@
 //! | [`congestion`] | whether a nest is left on its plan while lenders are crowded | long waits, and bytes for each wait |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
+//! | [`grants`] | how the rest is divided between paged memory and other keepers of data | the time that each has at stake |
 //! | [`line`](mod@line) | whether a line is served by pages, whole, or by sectors | its faults, and how soon such a choice was undone |
 //! | [`trips`] | which shared lines are mapped after all | their share of the small round trips |
 //! | [`paging`] | which pages a fault takes, and which leave first | what they look like, their ages, and how soon they were wanted back |
@@ -25,6 +26,7 @@ pub mod backoff;
 pub mod batch;
 pub mod budget;
 pub mod congestion;
+pub mod grants;
 pub mod line;
 pub mod paging;
 pub mod runs;

@@ -4,6 +4,7 @@
 //! A whole line's charge travels with its huge page, from the pool into a line and back.
 
 pub mod footprint;
+pub mod grants;
 pub mod queue;
 
 use std::io;
@@ -15,6 +16,7 @@ use farside_abi::LINE_BYTES;
 
 use crate::address::{FAR_BYTES, LineId};
 use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure, Replies};
+use crate::budget::grants::Grants;
 use crate::budget::queue::{Need, QueueEntry, Queues, Rank, Victim};
 use crate::config::Config;
 use crate::stats::{Peaks, Usage};
@@ -55,6 +57,8 @@ impl Frame {
 struct Ledger {
     charged_bytes: usize,
     borrowed_bytes: usize,
+    /// The part of that which is held by grants.
+    granted_bytes: usize,
     /// What a starving thread is waiting for. All others leave that much free.
     claimed_bytes: usize,
     /// How much may be cleaned ahead, in return for memory that was taken.
@@ -89,6 +93,7 @@ pub(crate) struct Budget {
     was_short: AtomicBool,
     config: &'static Config,
     footprint: Footprint,
+    pub grants: Box<Grants>,
 }
 
 /// A thread's attempts to get memory. After many it claims what it needs, so that small takers cannot starve it.
@@ -111,6 +116,7 @@ impl Budget {
             was_short: AtomicBool::new(false),
             config,
             footprint: Footprint::default(),
+            grants: Box::default(),
         })
     }
 
@@ -269,7 +275,9 @@ impl Budget {
     /// Notes that `bytes` more are borrowed, unless that would be more than `most_eighths` of the capacity.
     pub fn begin_loan(&self, bytes: usize, most_eighths: usize) -> bool {
         let mut ledger = self.ledger.lock();
-        let fits = bytes <= (self.capacity_bytes() / 8 * most_eighths).saturating_sub(ledger.borrowed_bytes);
+        let (capacity_bytes, share_bytes) = (self.capacity_bytes(), self.capacity_bytes() / 8 * most_eighths);
+        let most_bytes = (share_bytes + ledger.granted_bytes).min(share_bytes.max(capacity_bytes - MIN_LINE_BYTES));
+        let fits = bytes <= most_bytes.saturating_sub(ledger.borrowed_bytes);
         ledger.borrowed_bytes += if fits { bytes } else { 0 };
         fits
     }
@@ -284,6 +292,23 @@ impl Budget {
 
     pub fn end_loan(&self, bytes: usize) {
         self.ledger.lock().borrowed_bytes -= bytes;
+    }
+
+    pub fn begin_granted_loan(&self, bytes: usize) -> bool {
+        let fits = self.begin_vital_loan(bytes);
+        self.ledger.lock().granted_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn end_granted_loan(&self, bytes: usize) {
+        self.ledger.lock().granted_bytes -= bytes;
+        self.end_loan(bytes);
+    }
+
+    /// Brings the grants up to date.
+    pub fn divide(&self) {
+        let Usage { pinned_bytes, buffer_bytes, granted_bytes, .. } = self.usage();
+        self.grants.divide(self.capacity_bytes().saturating_sub(pinned_bytes + buffer_bytes - granted_bytes));
     }
 
     pub fn requeue(&self, line: LineId, old: Option<QueueEntry>, new: Option<QueueEntry>) {
@@ -354,6 +379,7 @@ impl Budget {
             ]),
             fallback_bytes: sum(&[Rank::Split]),
             buffer_bytes: ledger.borrowed_bytes,
+            granted_bytes: ledger.granted_bytes,
             other_bytes: self.footprint.other.bytes(),
             page_table_bytes: self.footprint.page_tables.bytes(),
             socket_bytes: self.footprint.sockets.bytes(),

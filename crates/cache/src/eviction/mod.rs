@@ -7,6 +7,7 @@
 
 pub mod failures;
 pub mod returned;
+pub mod room;
 
 use std::cell::Cell;
 use std::ptr;
@@ -83,6 +84,14 @@ impl Evictor {
             lanes,
             lines,
         }
+    }
+
+    /// Runs `fetch`, which brings a page in. If more room would have kept that page, the time is part of paged memory's stake.
+    pub(crate) fn timing_regret<T>(&self, id: LineId, page: usize, fetch: impl FnOnce() -> T) -> T {
+        let since_ns = (self.ghosts.heat(id.index(), page) > Heat::default()).then(sys::now_ns);
+        let result = fetch();
+        since_ns.inspect(|since_ns| self.budget.grants.note_regret(sys::now_ns() - since_ns));
+        result
     }
 
     /// A full frame. Only a prefetch can be declined.

@@ -74,7 +74,7 @@ impl Pager {
         let fetches = is_stored && !matches!(line.state(), State::Fetching | State::WritingLine);
         drop(line);
         let stall = self.counters.stall();
-        self.map_whole(id, intent, Cause::Hint);
+        self.evictor.timing_regret(id, 0, || self.map_whole(id, intent, Cause::Hint));
         drop(stall);
         self.evictor.clean_ahead();
         fetches

@@ -8,18 +8,23 @@ use crate::address::PAGE_BYTES;
 use crate::budget::Budget;
 use crate::eviction::Evictor;
 use crate::eviction::returned::{Charge, Charged};
+use crate::eviction::room::{Room, Share};
 use crate::sys::{self, Region};
 
 /// Borrowed memory, given back on drop.
 pub struct Buffer {
     memory: ManuallyDrop<Charged>,
     is_zeroed: bool,
+    /// If it was borrowed in a [`Room`].
+    share: Option<Share>,
     evictor: &'static Evictor,
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        self.evictor.budget.end_loan(self.bytes());
+        if self.share.is_none() {
+            self.evictor.budget.end_loan(self.bytes());
+        }
         // SAFETY: the field is not used again.
         let memory = unsafe { ManuallyDrop::take(&mut self.memory) };
         self.evictor.returned.keep(memory);
@@ -73,18 +78,34 @@ impl Buffers {
         self.borrow_within(bytes, 5)
     }
 
+    /// A new claim on the budget, with no grant yet.
+    pub fn room(&self) -> Room {
+        Room::new(self.evictor)
+    }
+
+    /// Like [`Self::borrow`], but within a grant.
+    pub fn borrow_in(&self, room: &Room, bytes: usize) -> Option<Buffer> {
+        let bytes = bytes.max(1).checked_next_multiple_of(PAGE_BYTES)?;
+        self.buffer(bytes, Some(room.share(bytes)?))
+    }
+
     fn borrow_within(&self, bytes: usize, most_eighths: usize) -> Option<Buffer> {
         let bytes = bytes.max(1).checked_next_multiple_of(PAGE_BYTES)?;
         if !self.budget.begin_loan(bytes, most_eighths) {
             return None;
         }
+        let buffer = self.buffer(bytes, None);
+        if buffer.is_none() {
+            self.budget.end_loan(bytes);
+        }
+        buffer
+    }
+
+    fn buffer(&self, bytes: usize, share: Option<Share>) -> Option<Buffer> {
         let used = self.evictor.returned.take(bytes);
         let is_zeroed = used.is_none();
         let memory = used.or_else(|| self.map_charged(bytes));
-        if memory.is_none() {
-            self.budget.end_loan(bytes);
-        }
-        Some(Buffer { memory: ManuallyDrop::new(memory?), is_zeroed, evictor: self.evictor })
+        Some(Buffer { memory: ManuallyDrop::new(memory?), is_zeroed, share, evictor: self.evictor })
     }
 
     fn map_charged(&self, bytes: usize) -> Option<Charged> {

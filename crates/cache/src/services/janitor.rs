@@ -98,6 +98,7 @@ impl Janitor {
 
     fn tick(&mut self) {
         self.measure();
+        self.budget.divide();
         while self.evictor.returned.free_oldest(|| false) {}
         self.shrink();
         self.tend_lanes();

@@ -174,7 +174,8 @@ fn describe(pins: &[Arc<Pin>], now: Duration) -> Vec<Pinned> {
 }
 
 fn budget(cache: &Cache) -> Budget {
-    Budget { bytes: cache.budget_bytes(), buffer_bytes: cache.usage().buffer_bytes }
+    let usage = cache.usage();
+    Budget { bytes: cache.budget_bytes(), buffer_bytes: usage.buffer_bytes - usage.granted_bytes }
 }
 
 fn fits(cache: &Cache, object: Object, bid: Bid) -> bool {

@@ -169,7 +169,7 @@ impl Handler {
                 (direction, direction.history((1..).map_while(behind).map(|line| line.pages().mapped), sweep_pages))
             }),
         };
-        let is_whole = self.resolve(&access);
+        let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
 
         drop((stall, sampled));
         // A thread that is woken in vain faults again, and a second handler fetches its page too.
