@@ -107,3 +107,4 @@
 | `Heap::check` in the store's tests of faults also reads by a round of gathers; the simulator has a story with rounds | Only added to: the other stories draw the same numbers. A read of elements with a list of one is now a bundle, so `no_request_with_right_checksums…` sends some that it skipped, and its later draws have moved. **Second reader:** `Heap::check` is stricter, as its old reads come first. The moved draws keep their seed, count and assertions. But their bundles have counts that almost never add up, so they test only the refusal; `operations.rs` has a part that is out of range |
 | `a_child_that_a_comparator_forks_can_finish_the_sort` is new, and does not use its file's `check` | **Second reader, by reading:** it replaces nothing, and compares both processes' results with the stock build's, the child's modulo 251. It is easier than its neighbours: it bounds no memory, not even the parent's, and demands only that a sort is in the statistics, not that it fetched anything |
 | The mock of the library in `sorting/merging.rs` leaves a merge's shorter part in the scratch, as libstdc++ does | The sort now reads that copy. Its seeds and assertions are the same. No second reader yet |
+| Four refusals in `a_cluster_that_cannot_serve…`, and that of one host in `repair.rs`, expect status 75 | The status has changed on purpose, and the words that they demand are the same. No second reader yet |

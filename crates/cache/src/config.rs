@@ -23,8 +23,8 @@ pub struct Config {
     pub sections: bool,
     /// Whether dirty bytes are bounded and cleaned continuously.
     pub pacing: bool,
-    /// Called once, just before the cache ends the job (status 69 or 78). It may call `stats` and `usage`, and nothing else.
-    pub before_exit: fn(),
+    /// Called once, just before the cache ends the job with this status, 69 or 78. It may call `stats` and `usage`, and nothing else.
+    pub before_exit: fn(i32),
     /// Called before each write to the lenders, before a line begins to take writes in sectors, and now and then while
     /// any does. Locks are held: it may end the job, and call nothing of the cache's.
     pub before_write: fn(),
@@ -39,7 +39,7 @@ impl Config {
             hints: true,
             sections: true,
             pacing: true,
-            before_exit: || (),
+            before_exit: |_| (),
             before_write: || (),
         }
     }
@@ -62,7 +62,7 @@ impl Config {
         static ONCE: Once = Once::new();
         ONCE.call_once(|| {
             explain();
-            (self.before_exit)();
+            (self.before_exit)(status);
         });
         sys::exit(status)
     }

@@ -10,6 +10,7 @@ use farside_directory::{Cluster, Directory, Tls};
 use farside_lender::Report;
 use farside_wire::{Member, Risks, Secret};
 
+use crate::transient::transient;
 use crate::variables::{CLUSTER, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, SECRET_FILE};
 
 /// How long a lender may take to answer before it is shown as down.
@@ -67,7 +68,7 @@ impl ClusterOptions {
 pub fn with_cure(error: farside_directory::Error) -> anyhow::Error {
     match error {
         farside_directory::Error::WrongSecret(_) => anyhow::anyhow!("{error}. {}", secret_cure()),
-        _ => anyhow::anyhow!("{error}. {ETCD_CURE}"),
+        _ => transient(format!("{error}. {ETCD_CURE}")),
     }
 }
 

@@ -8,6 +8,7 @@ mod cluster;
 mod doctor;
 mod drain;
 mod health;
+mod history;
 mod host;
 mod http;
 mod jobs;
@@ -25,6 +26,7 @@ mod scratch;
 mod status;
 mod table;
 mod tools;
+mod transient;
 mod values;
 mod variables;
 
@@ -101,13 +103,17 @@ fn main() -> ExitCode {
     if !matches!(&command, Command::Playground(options) if options.is_for_keeper()) {
         variables::warn_of_unknown();
     }
-    let failure = if matches!(command, Command::Run(_)) { farside_launch::EXIT_REFUSED } else { 1 };
+    let is_run = matches!(command, Command::Run(_));
     let status = execute(command).unwrap_or_else(|error| {
         // The reader of `farside status | head -1` has all that it wanted.
         if error.downcast_ref::<std::io::Error>().is_none_or(|error| error.kind() != std::io::ErrorKind::BrokenPipe) {
             eprintln!("farside: {error:#}");
         }
-        failure
+        match is_run {
+            true if transient::is_transient(&error) => farside_launch::EXIT_TRY_AGAIN,
+            true => farside_launch::EXIT_REFUSED,
+            false => 1,
+        }
     });
     ExitCode::from(u8::try_from(status).unwrap_or(u8::MAX))
 }

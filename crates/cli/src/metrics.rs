@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::health::Health;
 use crate::http::{self, Response};
+use crate::transient::transient;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -33,7 +34,10 @@ pub fn serve<C: Collector>(
         }
         _ => Response::plain(404, "see /metrics and /health\n"),
     };
-    http::serve(address, page).map_err(|error| anyhow!("cannot serve metrics at {address}: {error}"))
+    http::serve(address, page).map_err(|error| {
+        let message = format!("cannot serve metrics at {address}: {error}");
+        if error.kind() == std::io::ErrorKind::AddrInUse { transient(message) } else { anyhow!(message) }
+    })
 }
 
 fn render(collector: impl Collector) -> String {
@@ -53,11 +57,11 @@ impl Family<'_> {
         self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 
-    /// A gauge that is always 1, and has a label of its own name.
-    fn label(&mut self, name: &str, help: &str, value: &str) -> fmt::Result {
+    /// A gauge that is always 1, and says all by its labels.
+    fn labels(&mut self, name: &str, help: &str, labels: &[(&str, &str)]) -> fmt::Result {
         let family = format!("{}_{name}", self.1);
         let mut encoder = self.0.encode_descriptor(&family, help, None, MetricType::Gauge)?;
-        encoder.encode_family(&[(name, value)])?.encode_gauge(&1)
+        encoder.encode_family(&labels)?.encode_gauge(&1)
     }
 
     fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
@@ -78,7 +82,7 @@ pub struct LenderMetrics {
 impl Collector for LenderMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (counters, mut out) = (&self.counters, Family(encoder, "farside_lender"));
-        out.label("host", "Lenders on one host fail together.", &self.host)?;
+        out.labels("host", "Lenders on one host fail together.", &[("host", &self.host)])?;
         out.gauge("capacity_bytes", "All that it lends, slack included.", counters.capacity_bytes as f64)?;
         out.gauge("committed_bytes", "The memory that it has from its machine.", counters.committed_bytes as f64)?;
         out.gauge("excess_bytes", "To be given back, once its data has moved.", counters.excess_bytes as f64)?;
@@ -112,11 +116,16 @@ fn demand_wait_seconds(histogram: &[u64], share: f64) -> f64 {
 
 /// A job's metrics.
 #[derive(Debug)]
-pub struct JobMetrics(pub Stats);
+pub struct JobMetrics {
+    pub stats: Stats,
+    pub name: String,
+    pub owner: String,
+}
 
 impl Collector for JobMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (stats, mut out) = (&self.0, Family(encoder, "farside_job"));
+        let (stats, mut out) = (&self.stats, Family(encoder, "farside_job"));
+        out.labels("info", "Its --name and --owner.", &[("name", &self.name), ("owner", &self.owner)])?;
         out.gauge("local_memory_bytes", "Its --local-memory.", stats.local_memory_bytes as f64)?;
         out.gauge("peak_far_bytes", "The most that it has had allocated at once.", stats.peak_far_bytes as f64)?;
         out.gauge(

@@ -13,8 +13,8 @@ use farside_wire::{Member, Risks, Secret};
 use serde::Serialize;
 
 use crate::cluster::{self, ClusterOptions};
-use crate::values::show_size;
-use crate::{host, jobs, placement, table};
+use crate::values::{show_age, show_size};
+use crate::{history, host, jobs, placement, table};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -22,6 +22,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const EXAMPLES: &str = "\
 Examples:
   farside status --watch
+  farside status --history
   farside status --json | jq .under_replicated_bytes";
 
 #[derive(clap::Args)]
@@ -33,6 +34,9 @@ pub struct Options {
     /// Print again every second
     #[arg(long)]
     watch: bool,
+    /// List the jobs that have ended in the last week instead, with their peaks, times and statuses
+    #[arg(long, conflicts_with = "watch")]
+    history: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -40,6 +44,11 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
     let mut output = std::io::stdout();
+    if options.history {
+        let jobs = directory.history().map_err(cluster::with_cure)?;
+        let text = if options.json { serde_json::to_string(&jobs)? + "\n" } else { history::render(&jobs) };
+        return Ok(output.write_all(text.as_bytes())?);
+    }
     let clear = if options.watch && !options.json && output.is_terminal() { CLEAR_SCREEN } else { "" };
     loop {
         match Status::gather(&directory, &secret) {
@@ -201,7 +210,6 @@ impl JobStatus {
 
     fn row(&self) -> [String; 12] {
         let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
-        let age = self.age_seconds;
         [
             self.id.clone(),
             self.name.clone(),
@@ -209,7 +217,7 @@ impl JobStatus {
             self.state.to_owned(),
             self.host.clone(),
             self.pid.to_string(),
-            format!("{}:{:02}:{:02}", age / 3600, age / 60 % 60, age % 60),
+            show_age(self.age_seconds),
             show_size(self.local_memory_bytes),
             show_size(self.far_bytes),
             or_dash((self.reserved_bytes > 0).then(|| show_size(self.reserved_bytes))),

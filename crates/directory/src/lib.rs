@@ -9,6 +9,7 @@
 
 mod access;
 mod connection;
+mod history;
 mod lease;
 mod local;
 mod members;
@@ -28,6 +29,7 @@ use tokio::runtime::Runtime;
 
 use connection::Connection;
 pub use connection::{Cluster, Error, Tls};
+pub use history::EndedJob;
 pub use lease::{LEASE_TIME, Registration};
 pub use local::LocalEtcd;
 pub use members::MemberWatch;

@@ -11,6 +11,7 @@
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
+//! | `history/COUNTDOWN-ID` | [`EndedJob`](crate::EndedJob), under a key by which the latest comes first | a week |
 //! | `settling` | [`MARK`] | a few seconds after anyone has had to register again |
 //! | `trial` | [`MARK`] | a few seconds after someone has tried whether etcd takes writes |
 //! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes, or `null` | for good |
@@ -34,6 +35,7 @@ pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
+pub(crate) const HISTORY: &str = "/farside/1/history/";
 pub(crate) const SETTLING: &str = "/farside/1/settling";
 pub(crate) const TRIAL: &str = "/farside/1/trial";
 pub(crate) const QUOTAS: &str = "/farside/1/quotas/";

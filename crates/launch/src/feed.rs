@@ -25,6 +25,8 @@ pub enum Event {
     Notice(String),
     /// The job is to end as if by SIGKILL, which the agent cannot send to the first process of its container.
     Kill,
+    /// The job is to say this, and end with [`EXIT_THRASHED`](crate::EXIT_THRASHED).
+    GiveUp(String),
 }
 
 /// What a job sends to its agent: when asked, and once more as it exits.
@@ -34,8 +36,8 @@ pub struct Report {
     pub stats: Stats,
     /// What has been sampled since the last report.
     pub samples: Samples,
-    /// The job is exiting.
-    pub is_last: bool,
+    /// Its status, if the job is exiting.
+    pub exit_status: Option<u8>,
 }
 
 /// The stream of [`Event`]s from the agent.

@@ -73,6 +73,7 @@ unsafe fn replace(
         let turn = crate::halting::take_turn_to_end();
         crate::signals::refuse_unseen_handlers();
         crate::job::refuse_hidden_stores();
+        JOB.get().inspect(|job| _ = job.report(None));
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
             let is_descriptor = program.starts_with("/proc/self/fd");
             let lacks_proc = std::fs::metadata("/proc/self/fd").is_err();

@@ -89,9 +89,9 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
             leave(status);
         }
     };
-    job::start(settings, feed, tidy, || {
+    job::start(settings, feed, tidy, |status| {
         fork::condemn_children();
-        job::abandon();
+        job::abandon(status);
     })?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
@@ -159,7 +159,7 @@ fn leave(status: c_int) {
         job::refuse_hidden_stores();
         children::mention();
         let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
-        job::finish();
+        job::finish(status);
         job::say_goodbye(|| _ = halt_the_program());
         exit_now(status)
     })

@@ -107,7 +107,7 @@ fn one_host_is_given_nothing_however_long_the_other_is_away() {
     let [first, second, third] = ["a"; 3].map(|host| cluster.add_lender_on(host, "256MiB"));
     Ledger::command(&cluster, &[])
         .finish()
-        .failure(farside_launch::EXIT_REFUSED, &["two copies need two hosts", "--host"]);
+        .failure(farside_launch::EXIT_TRY_AGAIN, &["two copies need two hosts", "--host"]);
     let other = cluster.add_lender_on("b", "128MiB");
     let mut ledger = Ledger::start(&cluster, &[]);
     cluster.kill(other);

@@ -9,6 +9,7 @@ use farside_e2e::{Cluster, Program, Run, Signal, command, scratch};
 use farside_wire::{LenderId, Member};
 
 const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
+const TRY_AGAIN: i32 = farside_launch::EXIT_TRY_AGAIN;
 const REFUSED: i32 = farside_launch::EXIT_REFUSED;
 
 fn citizen() -> PathBuf {
@@ -112,13 +113,13 @@ fn a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job() {
 fn a_cluster_that_cannot_serve_is_refused_with_the_cure() {
     let (mut cluster, folder) = (Cluster::start(1, "64MiB"), scratch());
     let run = |cluster: &Cluster| cluster.run(&BUDGET, citizen());
-    run(&cluster).finish().failure(REFUSED, &["two lenders", "farside lend"]);
+    run(&cluster).finish().failure(TRY_AGAIN, &["two lenders", "farside lend"]);
     cluster.add_lender();
     run(&cluster).success();
 
     run(&cluster).env_remove("FARSIDE_CLUSTER").finish().failure(REFUSED, &["FARSIDE_CLUSTER", "playground"]);
-    run(&cluster).env("FARSIDE_CLUSTER", "127.0.0.1:1").finish().failure(REFUSED, &["127.0.0.1:1", "playground"]);
-    run(&cluster).env("FARSIDE_CLUSTER", "no such thing").finish().failure(REFUSED, &["no such thing"]);
+    run(&cluster).env("FARSIDE_CLUSTER", "127.0.0.1:1").finish().failure(TRY_AGAIN, &["127.0.0.1:1", "playground"]);
+    run(&cluster).env("FARSIDE_CLUSTER", "no such thing").finish().failure(TRY_AGAIN, &["no such thing"]);
     run(&cluster).env_remove("FARSIDE_SECRET_FILE").finish().failure(REFUSED, &["FARSIDE_SECRET_FILE"]);
     let secret = folder.path().join("secret");
     run(&cluster).env("FARSIDE_SECRET_FILE", &secret).finish().failure(REFUSED, &["cannot read the secret"]);
@@ -127,7 +128,7 @@ fn a_cluster_that_cannot_serve_is_refused_with_the_cure() {
 
     cluster.kill(0);
     cluster.kill(1);
-    run(&cluster).finish().failure(REFUSED, &["lenders answers", "farside doctor"]);
+    run(&cluster).finish().failure(TRY_AGAIN, &["lenders answers", "farside doctor"]);
 }
 
 /// A lender of any version begins with the same six bytes, and then its version.

@@ -27,8 +27,9 @@ use super::detached::spawn_detached;
 use super::listing::Listing;
 use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
+use crate::transient::{is_transient, transient};
 use crate::values::show_size;
-use crate::{cluster, health, roll_call};
+use crate::{cluster, health, host, roll_call};
 
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
@@ -49,6 +50,8 @@ pub struct Request {
     pub settings: Settings,
     pub record: JobRecord,
     pub metrics: Option<SocketAddr>,
+    pub reserve_timeout: Option<Duration>,
+    pub max_thrashing: Option<Duration>,
 }
 
 /// The agent's answers.
@@ -57,7 +60,10 @@ enum Verdict {
     /// A line for the user. Another answer follows.
     Waiting(String),
     Admitted,
-    Refused(String),
+    Refused {
+        reason: String,
+        is_transient: bool,
+    },
 }
 
 /// Starts an agent, and waits until it has admitted the job. Returns the socket for the job's handover.
@@ -72,7 +78,8 @@ pub fn start(request: &Request) -> Result<OwnedFd> {
         match link.receive().map_err(ended)? {
             Verdict::Waiting(line) => eprintln!("farside: {line}"),
             Verdict::Admitted => break,
-            Verdict::Refused(reason) => bail!(reason),
+            Verdict::Refused { reason, is_transient: true } => return Err(transient(reason)),
+            Verdict::Refused { reason, .. } => bail!(reason),
         }
     }
     Ok(link.as_fd().try_clone_to_owned()?)
@@ -85,7 +92,11 @@ pub fn serve() -> Result<()> {
     resume_on_news(&link);
     let (mut agent, process) = match Agent::admit(request, &link) {
         Ok(admitted) => admitted,
-        Err(error) => return Ok(link.send(&Verdict::Refused(format!("{error:#}")))?),
+        Err(error) => {
+            return Ok(
+                link.send(&Verdict::Refused { reason: format!("{error:#}"), is_transient: is_transient(&error) })?
+            );
+        }
     };
 
     let mut cores = Cores::new(agent.request.record.pid);
@@ -120,8 +131,11 @@ pub fn serve() -> Result<()> {
     has_ended(&process, None)?;
     // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
     let mending = thread::spawn(move || cores.mend());
+    let ended_at = host::unix_seconds();
     agent.listing.lock().end();
     agent.report_exit();
+    // Nobody could be told of a failure.
+    let _ = agent.directory.remember(&agent.watch.outcome().of(&agent.request.record, ended_at));
     let _ = mending.join();
     // The members are still being watched, so the directory must not be dropped.
     std::process::exit(0)
@@ -166,7 +180,7 @@ impl Agent {
         let pid = Pid::from_raw(request.record.pid.cast_signed()).context("no such process")?;
         let process =
             rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
-        let (watch, has_begun) = (Watch::default(), Arc::new(AtomicBool::new(false)));
+        let (watch, has_begun) = (Watch::new(request.max_thrashing), Arc::new(AtomicBool::new(false)));
         if let Some(address) = request.metrics {
             let scrape = watch.scraper();
             let (sample, has_begun) = (watch.scraper(), Arc::clone(&has_begun));
@@ -174,7 +188,9 @@ impl Agent {
                 true => health::of_job(sample().as_ref()),
                 false => health::Health::Serving(vec!["the job is waiting to start".to_owned()]),
             };
-            let server = metrics::serve(address, move || scrape().map(JobMetrics), check)?;
+            let JobRecord { name, owner, .. } = request.record.clone();
+            let label = move |stats| JobMetrics { stats, name: name.clone(), owner: owner.clone() };
+            let server = metrics::serve(address, move || scrape().map(&label), check)?;
             // The next job may want the port, while this agent still waits for etcd.
             let process = process.try_clone()?;
             thread::spawn(move || has_ended(&process, None).map(|_| server.stop()));
@@ -184,7 +200,7 @@ impl Agent {
         let members = directory.members().map_err(cluster::with_cure)?;
         let hosts: Vec<_> = members.iter().filter(|it| !it.draining).map(|member| member.host.as_str()).collect();
         if let Some(obstacle) = crate::placement::obstacle(&hosts) {
-            bail!(obstacle);
+            return Err(transient(obstacle));
         }
         check_secret(&members, &request.settings.secret)?;
         request.settings.members.clone_from(&members);
@@ -215,8 +231,8 @@ impl Agent {
     }
 
     fn await_reservation(&mut self, link: &Link, process: &OwnedFd, cancelled: &cancellation::Reason) -> Result<()> {
-        let Request { record, settings, .. } = &mut self.request;
-        let (size, mut last_reason) = (show_size(record.reserved_bytes), None);
+        let Request { record, settings, reserve_timeout, .. } = &mut self.request;
+        let (size, mut last_reason, began) = (show_size(record.reserved_bytes), None, Instant::now());
         let mut waiter = Waiter::new(settings.unreachable_timeout);
         while record.is_waiting {
             if let Some(reason) = cancelled.get() {
@@ -227,6 +243,11 @@ impl Agent {
                     (self.holds, settings.far_limit_bytes) = (holds, limit_bytes);
                     self.listing.edit(|record| record.is_waiting = false);
                     *record = self.listing.record();
+                }
+                Turn::Wait(reason) if reserve_timeout.is_some_and(|timeout| began.elapsed() >= timeout) => {
+                    return Err(transient(format!(
+                        "--reserve-timeout has passed without {size} of far memory: {reason}"
+                    )));
                 }
                 Turn::Wait(reason) => {
                     if last_reason.as_ref() != Some(&reason) {
@@ -368,7 +389,10 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
         bail!(message);
     }
     let example = failures.first().map(|(member, error)| format!(" ({}: {error})", member.address)).unwrap_or_default();
-    bail!("none of the cluster's {} lenders answers{example}. `farside doctor` shows why", members.len())
+    Err(transient(format!(
+        "none of the cluster's {} lenders answers{example}. `farside doctor` shows why",
+        members.len()
+    )))
 }
 
 /// Tells the lenders that a heap has ended, and returns those that prove to have gone. A silent one learns of it from etcd.

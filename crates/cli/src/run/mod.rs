@@ -5,6 +5,7 @@
 
 mod admission;
 pub mod agent;
+mod budget;
 mod cancellation;
 mod cores;
 mod detached;
@@ -21,10 +22,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use farside_directory::JobRecord;
 use farside_launch::{Governing, Handover, PRELOAD_VARIABLE, Settings, Stats, Without};
 
+use self::budget::Budget;
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, values};
 
@@ -34,14 +36,18 @@ Examples:
   farside run --local-memory 48GiB -- python3 job.py
   farside run --local-memory 512MiB --stats run.json -- ./job.tuned && farside report run.json
 
-The exit status is the program's; or 78 if it was refused at the start; or 69 if its data stayed unreachable.";
+The exit status is the program's, or:
+  69  its data stayed unreachable
+  71  it thrashed for longer than --max-thrashing
+  75  it could not start, but may if it is tried again
+  78  Farside refused something, and a retry would not help";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Options {
-    /// Bound the peak resident size of the whole process, plus its page tables and socket buffers
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
-    local_memory: u64,
+    /// Bound the peak resident size of the whole process, plus its page tables and socket buffers. `auto` takes what its cgroup or machine can spare
+    #[arg(long, value_name = "SIZE", value_parser = Budget::parse)]
+    local_memory: Budget,
     /// Wait until this much far memory is free, and keep it for this job. Give the job's peak; copies and repair are added
     // It keeps later jobs from taking the memory that this one will need: in all 25 cases tried, jobs got their
     // reservations after another had filled the cluster. No gain in time was measured. Off by default because only the
@@ -49,6 +55,16 @@ pub struct Options {
     // quota it is required. See journal/cluster-reservations.md.
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     reserve: Option<u64>,
+    /// Stop waiting for the reservation after this long, with status 75
+    // It frees a node that would otherwise idle; it gains no speed. Off by default because only a scheduler can use the
+    // node. Turn it on under one that retries. See journal/pipelines-and-schedulers.md.
+    #[arg(long, value_name = "TIME", value_parser = values::time, requires = "reserve")]
+    reserve_timeout: Option<Duration>,
+    /// End the job, with status 71, once it has thrashed for this long in all
+    // It saves the hours that a hopeless run would take. Off by default because a job that thrashes in one step may
+    // still end in time. Turn it on under a scheduler that retries with more memory. See journal/pipelines-and-schedulers.md.
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    max_thrashing: Option<Duration>,
     /// What `farside status` and `farside cancel` call the job [default: the program's name]
     #[arg(long)]
     name: Option<String>,
@@ -113,26 +129,21 @@ enum Mechanism {
 }
 
 pub fn run(options: Options) -> Result<Infallible> {
-    farside_cache::check(usize::try_from(options.local_memory)?)?;
-    check_budget_fits(options.local_memory)?;
+    let local_memory_bytes = options.local_memory.bytes()?;
+    farside_cache::check(usize::try_from(local_memory_bytes)?)?;
     let (name, arguments) = options.command.split_first().context("no program was given")?;
     let (program, runtime) = (program::find(name)?, program::runtime()?);
     let cluster = options.cluster.cluster()?;
     let off = |mechanism| options.without.contains(&mechanism);
     let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let first_stats = Stats {
-        program: program_name.clone(),
-        local_memory_bytes: options.local_memory,
-        cut_short: true,
-        ..Stats::default()
-    };
+    let first_stats = Stats { program: program_name.clone(), local_memory_bytes, cut_short: true, ..Stats::default() };
     let reserved_bytes = options.reserve.unwrap_or(0);
     let settings = Settings {
         job: farside_directory::new_job_id()?,
         secret: cluster::secret()?,
         far_limit_bytes: None,
         has_reservation: options.reserve.is_some(),
-        local_memory_bytes: options.local_memory,
+        local_memory_bytes,
         unreachable_timeout: options.unreachable_timeout,
         without: Without {
             prefetch: off(Mechanism::Prefetch),
@@ -163,7 +174,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         program: program_name,
         host: host::name(),
         pid: std::process::id(),
-        local_memory_bytes: options.local_memory,
+        local_memory_bytes,
         reserved_bytes,
         submitted_at: host::unix_seconds(),
         is_waiting: reserved_bytes > 0,
@@ -174,26 +185,14 @@ pub fn run(options: Options) -> Result<Infallible> {
     };
     host::raise_descriptor_limit();
 
-    let socket = agent::start(&agent::Request { cluster, settings, record, metrics: options.metrics })?;
+    let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
+    let socket = agent::start(&agent::Request { cluster, settings, record, metrics, reserve_timeout, max_thrashing })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
     handover.raise_stack_limit();
     let error = Command::new(&program).arg0(name).args(arguments).envs(variables).exec();
     Err(error).with_context(|| format!("cannot run {}", program.display()))
-}
-
-/// A job evicts nothing until it reaches its budget, so the kernel would kill it first, perhaps hours from now.
-fn check_budget_fits(budget_bytes: u64) -> Result<()> {
-    match host::memory_limit_bytes() {
-        Some(limit_bytes) if limit_bytes < budget_bytes => bail!(
-            "--local-memory is {}, but this machine or its cgroup allows only {}. Lower --local-memory to less than that, \
-             leaving room for other processes",
-            values::show_size(budget_bytes),
-            values::show_size(limit_bytes)
-        ),
-        _ => Ok(()),
-    }
 }
 
 /// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.

@@ -64,7 +64,7 @@ pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
 
 /// Connects to the cluster, and makes the heap far. `tidy` is called every second, and `before_exit` if the cache ends
 /// the job. The error names its cure.
-pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn()) -> Result<(), Box<dyn Error>> {
+pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(i32)) -> Result<(), Box<dyn Error>> {
     let Settings {
         job,
         secret,
@@ -148,7 +148,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
         timeline: Timeline::default(),
         reporter: Reporter::new(feed, stats_path),
     });
-    job.start_reporting()?;
+    job.start_reporting(before_exit)?;
     Mode::Far.set();
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use farside_launch::{Event, Feed, Findings, Report, Stats};
+use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Report, Stats};
 use parking_lot::{Condvar, Mutex};
 
 use super::{JOB, Job};
@@ -40,25 +40,32 @@ impl Reporter {
 }
 
 impl Job {
-    pub(super) fn start_reporting(&'static self) -> io::Result<()> {
+    pub(super) fn start_reporting(&'static self, before_exit: fn(i32)) -> io::Result<()> {
         farside_sampler::start()?;
         if let Some(path) = &self.reporter.stats_path {
             std::thread::Builder::new().name("farside-stats".into()).spawn(|| self.keep_stats(path))?;
         }
-        std::thread::Builder::new().name("farside-feed".into()).spawn(|| self.follow_agent()).map(drop)
+        std::thread::Builder::new().name("farside-feed".into()).spawn(move || self.follow_agent(before_exit)).map(drop)
     }
 
-    fn follow_agent(&self) {
+    fn follow_agent(&self, before_exit: fn(i32)) {
         let reporter = &self.reporter;
         for event in reporter.feed.events() {
             match event {
                 Event::Members(members) => self.store.set_members(members),
-                Event::ReportWanted => _ = self.report(false),
+                Event::ReportWanted => _ = self.report(None),
                 Event::Findings(findings) => {
                     *reporter.findings.lock() = findings;
                     reporter.new_findings.notify_all();
                 }
                 Event::Notice(text) => post(text),
+                Event::GiveUp(why) => {
+                    say(why);
+                    // No more can come, as this thread would have to receive them.
+                    reporter.findings.lock().are_final = true;
+                    before_exit(EXIT_THRASHED);
+                    exit_now(EXIT_THRASHED)
+                }
                 Event::Kill => {
                     say_goodbye(|| ());
                     exit_now(128 + libc::SIGKILL)
@@ -75,10 +82,11 @@ impl Job {
         reporter.new_findings.notify_all();
     }
 
-    fn report(&self, is_last: bool) -> bool {
+    /// Sends the agent the figures so far, and says whether it could.
+    pub(crate) fn report(&self, exit_status: Option<u8>) -> bool {
         // The agent needs only the totals.
         let stats = Stats { lines: Vec::new(), sections: Vec::new(), budget: Vec::new(), ..self.stats() };
-        self.reporter.feed.report(&Report { stats, samples: farside_sampler::take_samples(), is_last })
+        self.reporter.feed.report(&Report { stats, samples: farside_sampler::take_samples(), exit_status })
     }
 
     fn keep_stats(&self, path: &Path) {
@@ -99,14 +107,14 @@ impl Job {
     }
 }
 
-/// Writes the final statistics, if they were asked for. Nothing is written back: the heap dies with the job.
-pub(crate) fn finish() {
-    write_last_stats(false);
+/// Tells the agent the status, and writes the final statistics if they were asked for. Nothing is written back: the heap dies with the job.
+pub(crate) fn finish(status: i32) {
+    write_last_stats(status, false);
 }
 
 /// Likewise for a job that the runtime has to end.
-pub(crate) fn abandon() {
-    write_last_stats(true);
+pub(crate) fn abandon(status: i32) {
+    write_last_stats(status, true);
     say_goodbye(|| ());
 }
 
@@ -118,13 +126,15 @@ pub(crate) fn say_goodbye(if_slow: fn()) {
     }
 }
 
-fn write_last_stats(cut_short: bool) {
+fn write_last_stats(status: i32, cut_short: bool) {
     let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return };
     let reporter = &job.reporter;
-    let Some(path) = reporter.stats_path.as_ref().filter(|_| !reporter.has_finished.swap(true, Relaxed)) else {
+    if reporter.has_finished.swap(true, Relaxed) {
         return;
-    };
-    if job.report(true) {
+    }
+    let is_heard = job.report(Some(status.to_le_bytes()[0]));
+    let Some(path) = &reporter.stats_path else { return };
+    if is_heard {
         let is_awaited = |findings: &mut Findings| !findings.are_final;
         reporter.new_findings.wait_while_for(&mut reporter.findings.lock(), is_awaited, FINDINGS_TIMEOUT);
     }

@@ -1,0 +1,61 @@
+//! The value of `--local-memory`.
+
+use anyhow::{Context, Result, ensure};
+
+use crate::host;
+use crate::values::{self, show_size};
+
+/// For the agent, the gatekeeper and a shell around them.
+const OTHERS_BYTES: u64 = 128 << 20;
+/// The kernel needs this fraction more, for its own data and for the files that the job is reading or writing.
+const KERNELS_DIVISOR: u64 = 20;
+
+#[derive(Clone, Copy)]
+pub enum Budget {
+    Auto,
+    Bytes(u64),
+}
+
+impl Budget {
+    pub fn parse(text: &str) -> Result<Self, String> {
+        if text == "auto" { Ok(Self::Auto) } else { values::size(text).map(Self::Bytes) }
+    }
+
+    /// A job evicts nothing until it reaches its budget. With too high a one the kernel would kill it, perhaps hours from now.
+    pub fn bytes(self) -> Result<u64> {
+        let Self::Bytes(bytes) = self else {
+            let spare_bytes = farside_launch::memory::spare_bytes(farside_launch::memory::MEMINFO.as_ref());
+            return within(spare_bytes.context("--local-memory auto needs /proc/meminfo. Give a size")?);
+        };
+        let limit_bytes = host::memory_limit_bytes().unwrap_or(u64::MAX);
+        ensure!(
+            bytes <= limit_bytes,
+            "--local-memory is {}, but this machine or its cgroup allows only {}. Lower --local-memory to less than that, \
+             leaving room for other processes, or write `auto`",
+            show_size(bytes),
+            show_size(limit_bytes)
+        );
+        Ok(bytes)
+    }
+}
+
+fn within(spare_bytes: u64) -> Result<u64> {
+    let bytes = (spare_bytes - spare_bytes / KERNELS_DIVISOR).saturating_sub(OTHERS_BYTES);
+    ensure!(
+        bytes >= farside_cache::MIN_BUDGET_BYTES as u64,
+        "--local-memory is auto, but this machine or its cgroup has only {} to spare. Raise its limit",
+        show_size(spare_bytes)
+    );
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_automatic_budget_leaves_room_or_says_that_there_is_none() {
+        assert_eq!(within(2000 << 20).unwrap(), 1772 << 20);
+        assert!(within(150 << 20).unwrap_err().to_string().contains("only 150.0 MiB"));
+    }
+}

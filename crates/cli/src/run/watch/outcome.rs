@@ -1,0 +1,39 @@
+//! A job's figures over all the programs that it has run, for the cluster's history.
+
+use farside_directory::{EndedJob, JobRecord};
+use farside_launch::Report;
+
+#[derive(Clone, Copy, Default)]
+pub struct Outcome {
+    status: Option<u8>,
+    peak_local_bytes: u64,
+    peak_reserved_bytes: u64,
+    pub thrashing_seconds: f64,
+}
+
+impl Outcome {
+    /// Counts one more program, by its last report.
+    pub fn add(&mut self, Report { stats, exit_status, .. }: &Report) {
+        self.status = *exit_status;
+        self.peak_local_bytes = self.peak_local_bytes.max(stats.peak_local_bytes);
+        self.peak_reserved_bytes = self.peak_reserved_bytes.max(stats.peak_reserved_bytes);
+        self.thrashing_seconds += stats.thrashing_seconds;
+    }
+
+    pub fn of(self, job: &JobRecord, ended_at: u64) -> EndedJob {
+        let Self { status, peak_local_bytes, peak_reserved_bytes, thrashing_seconds } = self;
+        EndedJob {
+            id: job.first_id().to_string(),
+            name: job.name.clone(),
+            owner: job.owner.clone(),
+            host: job.host.clone(),
+            ended_at,
+            seconds: ended_at.saturating_sub(job.submitted_at),
+            status,
+            local_memory_bytes: job.local_memory_bytes,
+            peak_local_bytes,
+            peak_reserved_bytes,
+            thrashing_seconds,
+        }
+    }
+}

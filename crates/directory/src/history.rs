@@ -1,0 +1,60 @@
+//! The jobs that have lately ended. Nothing depends on these entries: they are for people.
+
+use std::time::Duration;
+
+use etcd_client::{Client, GetOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::records::{self, HISTORY};
+use crate::{Directory, Error, text};
+
+const KEEPING_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
+const MOST_LISTED: i64 = 1000;
+
+/// How a job went.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EndedJob {
+    /// Its first id.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub id: String,
+    /// Its `--name`.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub name: String,
+    /// Its `--owner`.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub owner: String,
+    /// Its machine.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub host: String,
+    /// In seconds since 1970, by its machine's clock.
+    pub ended_at: u64,
+    /// How long it took, its wait for a reservation included.
+    pub seconds: u64,
+    /// `None` if it ended without a word, as by a signal.
+    pub status: Option<u8>,
+    /// Its `--local-memory`.
+    pub local_memory_bytes: u64,
+    /// The most that it used of that.
+    pub peak_local_bytes: u64,
+    /// What its `--reserve` would have had to cover.
+    pub peak_reserved_bytes: u64,
+    /// The wall time for which it was thrashing.
+    pub thrashing_seconds: f64,
+}
+
+impl Directory {
+    /// Lists a job in the [history](Self::history) for a week.
+    pub fn remember(&self, job: &EndedJob) -> Result<(), Error> {
+        let key = format!("{HISTORY}{:016x}-{}", u64::MAX - job.ended_at, job.id);
+        self.put(&key, &records::encode(job), Some(KEEPING_TIME))
+    }
+
+    /// The last thousand jobs to have ended, the latest first.
+    pub fn history(&self) -> Result<Vec<EndedJob>, Error> {
+        let latest = GetOptions::new().with_prefix().with_limit(MOST_LISTED);
+        let get = async |client: &mut Client| client.get(HISTORY, Some(latest.clone())).await;
+        let entries =
+            records::entries(&self.connection.secret, self.runtime.block_on(self.connection.call(get))?.kvs());
+        Ok(entries.keys().filter_map(|key| records::decode(&entries, key)).collect())
+    }
+}

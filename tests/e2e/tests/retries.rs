@@ -1,0 +1,87 @@
+//! What a scheduler needs to act on a job: its status, limits on its patience, and its history.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use farside_directory::EndedJob;
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, listening, scratch, wait_for, wait_until};
+use farside_launch::{EXIT_THRASHED, EXIT_TRY_AGAIN, Stats};
+
+/// Waits for the entry, which the job's agent writes just after the exit.
+fn ended(cluster: &Cluster, name: &str) -> EndedJob {
+    wait_for("the job's history", || {
+        let jobs = cluster.farside(&["status", "--history", "--json"]).success();
+        serde_json::from_str::<Vec<EndedJob>>(&jobs).unwrap().into_iter().find(|job| job.name == name)
+    })
+}
+
+#[test]
+fn a_port_that_is_taken_is_worth_a_retry() {
+    let (cluster, port) = (Cluster::start(2, "64MiB"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let metrics = format!("--metrics={}", port.local_addr().unwrap());
+    cluster
+        .run(&["--local-memory=64MiB", &metrics], "true")
+        .finish()
+        .failure(EXIT_TRY_AGAIN, &["cannot serve metrics"]);
+}
+
+#[test]
+fn a_job_stops_waiting_for_its_reservation_and_leaves_the_queue() {
+    let cluster = Cluster::start(3, "256MiB");
+    let mut hoarder = Ledger::start(&cluster, &[]);
+    while hoarder.ask("allocate 8") == "ok" {}
+    let impatient = || cluster.run(&["--local-memory=64MiB", "--reserve=100MiB", "--reserve-timeout=1s"], "true");
+    impatient().finish().failure(EXIT_TRY_AGAIN, &["--reserve-timeout has passed"]);
+    assert_eq!(cluster.status().jobs.len(), 1);
+}
+
+#[test]
+fn a_job_that_thrashes_for_too_long_ends_and_frees_its_memory() {
+    let (cluster, folder) = (Cluster::start(3, "512MiB"), scratch());
+    let options = ["--local-memory=48MiB", "--max-thrashing=1s", "--stats=stats.json", "--name=hopeless"];
+    let outcome = cluster.run(&options, Program::compile("endless_chase.c", &[]).stock).current_dir(&folder).finish();
+    outcome.failure(EXIT_THRASHED, &["--max-thrashing"]);
+    let stats: Stats = serde_json::from_slice(&std::fs::read(folder.path().join("stats.json")).unwrap()).unwrap();
+    assert!(stats.cut_short && stats.thrashing_seconds >= 1.0, "{stats:#?}");
+    assert_eq!(ended(&cluster, "hopeless").status.map(i32::from), Some(EXIT_THRASHED));
+    wait_until("the memory to come back", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn an_automatic_budget_is_less_than_the_limit() {
+    let cluster = Cluster::start(2, "64MiB");
+    cluster.run(&["--local-memory=auto"], "true").success();
+    let limit_bytes = farside_launch::memory::memory_limit_bytes().unwrap();
+    assert!((48 << 20..limit_bytes).contains(&ended(&cluster, "true").local_memory_bytes));
+}
+
+#[test]
+fn the_history_has_each_jobs_status_and_its_peak_over_all_its_programs() {
+    let cluster = Cluster::start(3, "512MiB");
+    let job = "import os, time; kept = bytes(1) * (100 << 20); os.execvp('sh', ['sh', '-c', 'exit 3'])";
+    let options = ["--local-memory=64MiB", "--name=steps", "--owner=alice"];
+    assert_eq!(cluster.run(&options, "/usr/bin/python3").args(["-c", job]).finish().status, 3);
+    let steps = ended(&cluster, "steps");
+    assert!(steps.status == Some(3) && steps.owner == "alice" && steps.peak_reserved_bytes >= 100 << 20, "{steps:?}");
+
+    let victim = Ledger::filled(&cluster, &["--name=victim"]);
+    victim.process.signal(Signal::KILL);
+    assert_eq!(ended(&cluster, "victim").status, None);
+    let table = cluster.farside(&["status", "--history"]).success();
+    assert!(["steps", "alice", "victim", "killed"].iter().all(|word| table.contains(word)), "{table}");
+}
+
+#[test]
+fn a_jobs_metrics_carry_its_name_and_owner() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = Ledger::start(&cluster, &["--metrics=127.0.0.1:0", r#"--name=the "big\one"#, "--owner=alice"]);
+    job.run(&["check"]);
+    let scrape = |address| {
+        let (mut stream, mut page) = (TcpStream::connect(address).ok()?, String::new());
+        stream.set_read_timeout(Some(std::time::Duration::from_secs(3))).ok()?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+        stream.read_to_string(&mut page).ok().and(page.contains("farside_job_").then_some(page))
+    };
+    let page = wait_for("the metrics", || listening(cluster.agents()[0]).find_map(scrape));
+    assert!(page.contains(r#"farside_job_info{name="the \"big\\one",owner="alice"} 1"#), "{page}");
+}
