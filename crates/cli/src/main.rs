@@ -18,6 +18,7 @@ mod placement;
 mod playground;
 mod quota;
 mod rehearse;
+mod remedy;
 mod report;
 mod resize;
 mod roll_call;

@@ -94,6 +94,18 @@ pub struct Sample {
     pub registers: Registers,
     /// The words that look like addresses, in order, each after its distance in words from the stack pointer.
     pub words: Vec<(u16, usize)>,
+    /// The thread's id.
+    pub thread: u32,
+    /// When it was taken, by [`Self::now_ns`].
+    pub at_ns: u64,
+}
+
+impl Sample {
+    /// The clock that a job shares with its agent.
+    pub fn now_ns() -> u64 {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        (now.tv_sec * 1_000_000_000 + now.tv_nsec).cast_unsigned()
+    }
 }
 
 /// Where the sampler found one of the program's threads.

@@ -16,6 +16,7 @@ static TRAYS: [Mutex<Tray>; 4] = [const { Mutex::new(Tray::EMPTY) }; 4];
 
 struct Tray {
     is_full: bool,
+    thread: u32,
     costs: Costs,
     registers: Registers,
     length: usize,
@@ -25,6 +26,7 @@ struct Tray {
 impl Tray {
     const EMPTY: Self = Self {
         is_full: false,
+        thread: 0,
         costs: Costs([0; _]),
         registers: Registers { instruction: 0, stack: 0, frame: 0 },
         length: 0,
@@ -44,6 +46,8 @@ pub(crate) fn copy_own(costs: impl FnOnce() -> Costs) {
         asm!("lea rax, [rip]", "mov rcx, rsp", "mov rdx, rbp", out("rax") instruction, out("rcx") stack, out("rdx") frame);
     }
     (tray.registers, tray.length) = read_programs_stack(Registers { instruction, stack, frame }, &mut tray.words);
+    // SAFETY: it takes no argument.
+    tray.thread = unsafe { libc::gettid() }.cast_unsigned();
     (tray.is_full, tray.costs) = (true, costs());
 }
 
@@ -51,7 +55,8 @@ pub(crate) fn copy_own(costs: impl FnOnce() -> Costs) {
 pub(crate) fn collect() -> impl Iterator<Item = Sample> {
     TRAYS.iter().filter_map(|tray| {
         let mut tray = tray.try_lock().ok()?;
-        std::mem::take(&mut tray.is_full).then(|| sample(tray.costs, tray.registers, &tray.words[..tray.length]))
+        std::mem::take(&mut tray.is_full)
+            .then(|| sample(tray.thread, tray.costs, tray.registers, &tray.words[..tray.length]))
     })
 }
 
@@ -64,15 +69,15 @@ pub(crate) fn copy_blocked(thread_id: u32, costs: impl FnOnce() -> Costs) -> Opt
     let registers = Registers { instruction: numbers.next()??, stack: numbers.next()??, frame: 0 };
     let mut words = [0; STACK_WORDS];
     let (registers, length) = read_programs_stack(registers, &mut words);
-    Some(sample(costs(), registers, &words[..length]))
+    Some(sample(thread_id, costs(), registers, &words[..length]))
 }
 
 /// Keeps only the words that could be a return address or a saved frame pointer.
-fn sample(costs: Costs, registers: Registers, words: &[usize]) -> Sample {
+fn sample(thread: u32, costs: Costs, registers: Registers, words: &[usize]) -> Sample {
     let is_link = |(_, word): &(u16, usize)| USER_ADDRESSES.contains(word) && !FAR_RANGE.contains(word);
     let mut words: Vec<_> = (0..).zip(words.iter().copied()).filter(is_link).collect();
     words.shrink_to_fit();
-    Sample { costs, registers, words }
+    Sample { costs, registers, words, thread, at_ns: Sample::now_ns() }
 }
 
 /// Reads the stack that `registers` point to, or if that is the runtime's own, the one that the thread came from.

@@ -71,6 +71,15 @@ fn code_without_line_tables_is_named_by_its_function() {
     blames(&thrasher(&["-DTHROUGH_LIBC", "-g0"]).far, "main in thrasher");
 }
 
+#[test]
+fn python_is_named_by_the_line_of_the_script_and_the_function_that_it_calls() {
+    let (cluster, script) = (Cluster::start(2, "512MiB"), root().join("tests/programs/thrasher.py"));
+    let line = 1 + std::fs::read_to_string(&script).unwrap().lines().position(|it| it.ends_with("to blame")).unwrap();
+    let job = cluster.run(&["--local-memory=64MiB"], "/usr/bin/python3").arg(script).start();
+    job.wait_for_output(&format!("at thrasher.py:{line} ("));
+    assert!(["times as slow", "choices in random),"].iter().all(|it| job.stderr().contains(it)), "{}", job.stderr());
+}
+
 fn report(file: &Path) -> String {
     command("farside").arg("report").arg(file).success();
     std::fs::read_to_string(file.with_extension("html")).unwrap()

@@ -3,6 +3,7 @@
 use farside_launch::{PrefetchStats, Stats};
 
 use super::figures::{escape, percent, show_time};
+use crate::remedy::remedy;
 
 /// A run whose threads together waited for less than this share of its time needs no advice.
 const HARMLESS_STALL_SHARE: f64 = 0.1;
@@ -17,40 +18,42 @@ pub fn advise(stats: &Stats) -> Vec<String> {
         return Vec::new();
     }
     let notable = |part: u64, whole: f64| (part as f64 > NOTABLE_SHARE * whole).then(|| percent(part as f64, whole));
-    let PrefetchStats { used_bytes, late_bytes, wasted_bytes } = stats.prefetch;
-    let prefetched_bytes = used_bytes as f64 + late_bytes as f64 + wasted_bytes as f64;
+    let PrefetchStats { late_bytes, wasted_bytes, .. } = stats.prefetch;
     let passes = stats.fetched_bytes.checked_div(stats.peak_far_bytes).filter(|&passes| passes >= MANY_PASSES);
     let sentences = [
         (stats.thrashing_seconds > 0.0)
             .then(|| format!("The job was thrashing for {}.", show_time(stats.thrashing_seconds))),
         worst_line(stats),
-        notable(stats.fault_bytes, stats.fetched_bytes as f64).map(|share| {
-            format!(
-                "{share} of the reads came by page faults, the slow way. Run <code>farside tune</code> on a typical \
-                 input; if that was done, <code>farside explain</code> lists what is not fetched ahead, and why."
-            )
-        }),
+        notable(stats.fault_bytes, stats.fetched_bytes as f64)
+            .map(|share| format!("{share} of the reads came by page faults, the slow way.")),
         passes.map(|passes| {
             format!(
                 "The job read {passes} times its peak size. If its work does not call for that, something that it uses \
                  over and over does not fit: raise <code>--local-memory</code>."
             )
         }),
-        notable(wasted_bytes, prefetched_bytes).map(|share| {
-            format!("{share} of the prefetched bytes were never used. Tuning on an input more like this one may help.")
+        notable(wasted_bytes, stats.fetched_bytes as f64).map(|share| {
+            format!(
+                "{share} of the reads were prefetched and never used. Tuning on an input more like this one may help."
+            )
         }),
-        notable(late_bytes, prefetched_bytes).map(|share| {
-            format!("{share} of the prefetched bytes came late. The lenders' cores or the link are the limit.")
+        notable(late_bytes, stats.fetched_bytes as f64).map(|share| {
+            format!(
+                "{share} of the reads were prefetched, but came late. The lenders' cores or the link are the limit."
+            )
         }),
     ];
     sentences.into_iter().flatten().collect()
 }
 
-/// The line that has most of the overhead, if one has.
 fn worst_line(stats: &Stats) -> Option<String> {
-    let worst = stats.lines.iter().find(|line| line.overhead.seconds() > stats.overhead.seconds() / 2.0)?;
+    let worst = stats.lines.first().filter(|line| line.overhead.seconds() > 0.0)?;
     let (share, site) = (percent(worst.overhead.seconds(), stats.overhead.seconds()), escape(&worst.site));
-    Some(format!("{share} of the time that far memory took was at <code>{site}</code>."))
+    let remedy = remedy(&worst.site, &worst.overhead);
+    let as_html =
+        |(index, piece): (usize, &str)| if index % 2 == 1 { format!("<code>{piece}</code>") } else { piece.into() };
+    let remedy: String = remedy.split('`').enumerate().map(as_html).collect();
+    Some(format!("{share} of the time that far memory took was at <code>{site}</code>. {remedy}."))
 }
 
 #[cfg(test)]

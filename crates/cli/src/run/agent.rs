@@ -17,7 +17,7 @@ use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Admission, Event, Link, Settings};
 use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::process::{Pid, PidfdFlags};
+use rustix::process::{PTracer, Pid, PidfdFlags, set_ptracer};
 use serde::{Deserialize, Serialize};
 
 use super::admission::{self, Holds, Turn, Waiter};
@@ -59,7 +59,8 @@ pub struct Request {
 enum Verdict {
     /// A line for the user. Another answer follows.
     Waiting(String),
-    Admitted,
+    /// By the agent with this process id.
+    Admitted(u32),
     Refused {
         reason: String,
         is_transient: bool,
@@ -77,7 +78,11 @@ pub fn start(request: &Request) -> Result<OwnedFd> {
     loop {
         match link.receive().map_err(ended)? {
             Verdict::Waiting(line) => eprintln!("farside: {line}"),
-            Verdict::Admitted => break,
+            Verdict::Admitted(agent) => {
+                // Where Yama lets only ancestors read a process, the agent needs leave to read Python's frames. Elsewhere this fails.
+                let _ = Pid::from_raw(agent.cast_signed()).map(|agent| set_ptracer(PTracer::ProcessID(agent)));
+                break;
+            }
             Verdict::Refused { reason, is_transient: true } => return Err(transient(reason)),
             Verdict::Refused { reason, .. } => bail!(reason),
         }
@@ -101,7 +106,7 @@ pub fn serve() -> Result<()> {
 
     let mut cores = Cores::new(agent.request.record.pid);
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
-    let _ = link.send(&Verdict::Admitted);
+    let _ = link.send(&Verdict::Admitted(std::process::id()));
     agent.listing.publish_activity(agent.watch.scraper());
     let mut members = agent.directory.watch_members(agent.request.settings.members.clone());
     let membership = Arc::clone(&agent.membership);

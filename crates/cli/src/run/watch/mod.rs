@@ -4,6 +4,7 @@
 
 mod image;
 mod outcome;
+mod python;
 mod stacks;
 mod thrashing;
 mod threads;
@@ -134,15 +135,11 @@ struct Analyst {
 impl Analyst {
     fn new(pid: u32, keeps_lines: bool, patience_seconds: Option<f64>) -> Self {
         let (detector, findings, elapsed_seconds) = Default::default();
-        Self {
-            program: Program::new(pid),
-            threads: Threads::new(pid),
-            detector,
-            findings,
-            keeps_lines,
-            elapsed_seconds,
-            patience_seconds,
+        let mut program = Program::new(pid);
+        if keeps_lines {
+            program.expect_changes();
         }
+        Self { program, threads: Threads::new(pid), detector, findings, keeps_lines, elapsed_seconds, patience_seconds }
     }
 
     /// It is given once.

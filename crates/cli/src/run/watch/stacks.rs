@@ -11,6 +11,7 @@ use farside_launch::{Registers, Sample};
 use farside_plan::Location;
 
 use super::image::{Image, Step};
+use super::python::{Place, Script};
 
 const MOST_FRAMES: usize = 128;
 
@@ -34,7 +35,10 @@ struct Code {
 
 /// The code of a running process.
 pub struct Program {
+    pid: u32,
     folder: PathBuf,
+    /// If it has a Python interpreter.
+    script: Option<Script>,
     mappings: Vec<Mapping>,
     images: HashMap<String, Option<Rc<Image>>>,
     known: HashMap<usize, Rc<Code>>,
@@ -45,38 +49,30 @@ pub struct Program {
 impl Program {
     pub fn new(pid: u32) -> Self {
         let (mappings, images, known) = Default::default();
-        Self { folder: format!("/proc/{pid}").into(), mappings, images, known, may_reread: true }
+        Self { pid, script: None, folder: format!("/proc/{pid}").into(), mappings, images, known, may_reread: true }
     }
 
     /// Call it before each batch of samples.
     pub fn expect_changes(&mut self) {
         self.may_reread = true;
+        if self.mappings.is_empty() {
+            self.read_mappings();
+        }
+        self.script.iter().for_each(Script::want);
     }
 
-    /// The innermost line of the user's own code, however deep in libraries the thread was. Failing that, a line of a
-    /// package; and for code without line tables, a function and its library.
+    /// Where the user would look for the cause. In Python that is a line of the script, followed by what it has called.
     pub fn site(&mut self, sample: &Sample) -> Option<String> {
         let mut frames = self.unwind(sample);
         frames.retain(|code| code.file_name != RUNTIME_LIBRARY);
-        let mut lines = Location::default();
-        for code in &frames {
-            lines.0.extend_from_slice(&code.location.get_or_init(|| code.image.location(code.address)).0);
-            if lines.users_lines().next().is_some() {
-                return Some(lines.to_string());
-            }
-        }
-        if !lines.0.is_empty() {
-            return Some(lines.to_string());
-        }
-        // `memcpy` and its kin say less than their caller does.
-        let in_libc = frames.iter().position(|code| !code.file_name.starts_with("libc.so")).unwrap_or(0);
-        let frames = &frames[in_libc..];
-        let innermost = frames.first()?;
-        let named = frames.iter().take_while(|code| code.file_name == innermost.file_name).find_map(|code| {
-            let function = code.function.get_or_init(|| code.image.function(code.address)).as_ref()?;
-            Some(format!("{function} in {}", code.file_name))
-        });
-        Some(named.unwrap_or_else(|| format!("{}+{:#x}", innermost.file_name, innermost.address)))
+        let Some(script) = &self.script else { return native_site(&frames) };
+        frames.truncate(frames.iter().take_while(|code| !is_interpreter(&code.file_name)).count());
+        let native = || native_site(&frames).filter(|_| !frames.iter().all(|code| code.is_in_libc()));
+        let Some(Place { line, callee }) = script.place(sample) else {
+            return Some(native().unwrap_or_else(|| "the Python interpreter".to_owned()));
+        };
+        let without_tags = |site: String| site.split(".cpython-").next().map(str::to_owned);
+        Some(callee.or_else(|| without_tags(native()?)).map_or(line.clone(), |callee| format!("{line} ({callee})")))
     }
 
     /// The frames, innermost first, as far as the copy of the stack goes.
@@ -114,11 +110,7 @@ impl Program {
         }
         let holds = |mapping: &&Mapping| mapping.range.contains(&address);
         if !self.mappings.iter().any(|mapping| holds(&mapping)) && std::mem::take(&mut self.may_reread) {
-            let text = std::fs::read_to_string(self.folder.join("maps")).unwrap_or_default();
-            // A process that has ended has none, and its last samples need the old ones.
-            if !text.is_empty() {
-                self.mappings = text.lines().filter_map(parse_mapping).collect();
-            }
+            self.read_mappings();
         }
         let mapping = self.mappings.iter().find(holds)?;
         let open = || {
@@ -140,6 +132,51 @@ impl Program {
         self.known.insert(address, Rc::clone(&code));
         Some(code)
     }
+
+    fn read_mappings(&mut self) {
+        let text = std::fs::read_to_string(self.folder.join("maps")).unwrap_or_default();
+        // A process that has ended has none, and its last samples need the old ones.
+        if !text.is_empty() {
+            self.mappings = text.lines().filter_map(parse_mapping).collect();
+        }
+        if self.mappings.iter().any(|mapping| mapping.path.rsplit('/').next().is_some_and(is_interpreter)) {
+            self.script.get_or_insert_with(|| Script::follow(self.pid));
+        }
+    }
+}
+
+impl Code {
+    fn is_in_libc(&self) -> bool {
+        self.file_name.starts_with("libc.so")
+    }
+}
+
+fn is_interpreter(file_name: &str) -> bool {
+    let version = file_name.trim_start_matches("lib").strip_prefix("python");
+    version.is_some_and(|version| version.chars().next().is_none_or(|first| first.is_ascii_digit()))
+}
+
+/// The innermost line of the user's own code, however deep in libraries the thread was. Failing that, a line of a
+/// package; and for code without line tables, a function and its library.
+fn native_site(frames: &[Rc<Code>]) -> Option<String> {
+    let mut lines = Location::default();
+    for code in frames {
+        lines.0.extend_from_slice(&code.location.get_or_init(|| code.image.location(code.address)).0);
+        if lines.users_lines().next().is_some() {
+            break;
+        }
+    }
+    if !lines.0.is_empty() {
+        return Some(lines.to_string());
+    }
+    // `memcpy` and its kin say less than their caller does.
+    let frames = &frames[frames.iter().position(|code| !code.is_in_libc()).unwrap_or(0)..];
+    let innermost = frames.first()?;
+    let named = frames.iter().take_while(|code| code.file_name == innermost.file_name).find_map(|code| {
+        let function = code.function.get_or_init(|| code.image.function(code.address)).as_ref()?;
+        Some(format!("{function} in {}", code.file_name))
+    });
+    Some(named.unwrap_or_else(|| format!("{}+{:#x}", innermost.file_name, innermost.address)))
 }
 
 /// The caller's registers. Its instruction is the last byte of the call, which has the call's line.

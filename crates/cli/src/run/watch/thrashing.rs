@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use farside_launch::{Cost, Costs};
 
+use crate::remedy::{cause, remedy};
+
 /// The verdict is on the last this many seconds.
 const WINDOW_SECONDS: f64 = 5.0;
 /// How many seconds of each kind a job may spend for each second in its own code. It thrashes if together they take
@@ -16,6 +18,8 @@ const TOLERATED: [(Cost, f64); 5] = [
     (Cost::RuntimeTime, 10.0),
     (Cost::WaitTime, 20.0),
 ];
+/// So much look-ahead, for each second in the program, is work that it would do in local memory too.
+const OWN_LOOK_AHEAD: f64 = 5.0;
 /// Far memory must also keep at least this many threads busy. A job that mostly sleeps is not held up by far memory.
 const LEAST_BUSY_THREADS: f64 = 0.4;
 /// Each line is named once, and two notices are at least this far apart.
@@ -85,28 +89,27 @@ impl Detector {
         let all_ns: u64 = lines.values().map(Costs::time_ns).sum();
         let worst = lines.into_iter().max_by_key(|(_, costs)| costs.time_ns()).filter(|_| all_ns > 0);
         let blame = worst.map_or(String::new(), |(site, costs)| {
-            let how = match Cost::TIMES.into_iter().max_by_key(|&cost| costs[cost]) {
-                Some(Cost::FaultTime) => "waiting for page faults",
-                Some(Cost::MissTime) => "waiting for data that was not fetched ahead",
-                Some(Cost::WaitTime) => "waiting for lenders",
-                Some(Cost::LookAheadTime) => "looking ahead",
-                _ => "running Farside's runtime",
-            };
-            format!(", {:.0}% of that at {site}, mostly {how}", 100.0 * costs.time_ns() as f64 / all_ns as f64)
+            let (percent, overhead) = (100.0 * costs.time_ns() as f64 / all_ns as f64, costs.into());
+            format!(
+                ". {percent:.0}% of the delay is at {site}, mostly {}. {}",
+                cause(&overhead),
+                remedy(site, &overhead)
+            )
         });
-        let percent = 100.0 * self.overhead_share();
+        let slowdown = self.slowdown();
         let is_new = self.blamed.insert(worst.map_or("", |(site, _)| site).to_owned());
         is_new.then(|| {
             self.quiet_seconds = QUIET_SECONDS;
-            format!(
-                "this job is thrashing: far memory takes {percent:.0}% of its time{blame}. Tune it with `farside tune`; \
-                 if it is tuned, `farside explain` lists what is not fetched ahead. More --local-memory helps too"
-            )
+            format!("this job is thrashing, and is now about {slowdown:.0} times as slow as in local memory{blame}")
         })
     }
 
-    fn overhead_share(&self) -> f64 {
-        self.sum(Period::overhead_seconds) / self.sum(|period| period.overhead_seconds() + period.program_seconds)
+    /// Of the window's bad periods. A thread's own time is known only to a hundredth.
+    fn slowdown(&self) -> f64 {
+        let sum = |figure: fn(&Period) -> f64| self.sum(|period| if period.is_bad() { figure(period) } else { 0.0 });
+        let (program, overhead) = (sum(|period| period.program_seconds), sum(Period::overhead_seconds));
+        let look_ahead = sum(|period| period.costs[Cost::LookAheadTime] as f64 / 1e9);
+        (program + overhead) / (program + look_ahead.min(OWN_LOOK_AHEAD * program)).max((program + overhead) / 100.0)
     }
 
     fn sum(&self, figure: impl Fn(&Period) -> f64) -> f64 {
@@ -151,6 +154,16 @@ mod tests {
             let said = notices(&[(100, 16, JOIN, "a.c:2"), (500, 1, trouble, "a.c:3")]);
             let [(101..=110, text)] = &said[..] else { panic!("{said:?}") };
             assert!(text.contains("at a.c:3") && text.contains(words), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_notice_tells_a_slow_job_from_a_hopeless_one() {
+        for (percentages, words) in
+            [([25, 0, 0, 0, 0, 75], "about 4 times"), (MISSES, "about 7 times"), (FAULTS, "about 100 times")]
+        {
+            let said = notices(&[(10, 1, percentages, "a.c:2")]);
+            assert!(said[0].1.contains(words), "{said:?}");
         }
     }
 
