@@ -75,9 +75,14 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// Writes the statistics as JSON. A plain file is replaced in one step, so that it is never seen half written.
+    /// The text of the file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("statistics are plain data") + "\n"
+    }
+
+    /// Writes the file. A plain file is replaced in one step, so that it is never seen half written.
     pub fn write(&self, path: &Path) -> io::Result<()> {
-        let json = serde_json::to_string_pretty(self)? + "\n";
+        let json = self.to_json();
         if !Self::can_replace(path) {
             return std::fs::write(path, json);
         }

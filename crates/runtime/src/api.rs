@@ -22,6 +22,18 @@ extern "C" fn farside_sync() -> c_int {
     errno.map(set_errno).map_or(0, |()| -1)
 }
 
+/// For the Python module: the job's totals as JSON, in the manner of `snprintf`. Outside a job the length is 0.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_stats(text: *mut u8, room_bytes: usize) -> c_int {
+    let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
+    let json = Thread::current().inside(|| job.totals().to_json() + "\0");
+    if json.len() <= room_bytes {
+        // SAFETY: the caller has that much room.
+        unsafe { text.copy_from_nonoverlapping(json.as_ptr(), json.len()) };
+    }
+    c_int::try_from(json.len() - 1).unwrap_or(0)
+}
+
 /// A shared library has a `farside_sync` of its own, which calls this if it is there.
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync_for_library() -> c_int {

@@ -19,6 +19,11 @@ const SCRIPT: &str = r#"
     . environment/bin/activate
     pip install --quiet --no-index packages/*.whl
     farside run --local-memory 48MiB -- ./job
+    python3 -c 'import farside; farside.sync(); assert farside.stats() is None'
+    farside run --local-memory 256MiB -- python3 -c 'import farside
+kept = bytes(range(256)) * (1 << 16)
+farside.sync()
+assert farside.stats().written_bytes >= 2 * len(kept) and farside.stats().local_memory_bytes == 256 << 20'
     farside run --local-memory 64MiB --stats run.json -- python3 -c 'print(sum((b"\1" * (96 << 20))[::4096]))'
 "#;
 
@@ -42,4 +47,13 @@ fn the_debian_packages_build_and_run_a_job_and_the_wheel_runs_that_and_python() 
     assert!(said.ends_with("\n24576\n"), "{said}");
     let stats = std::fs::read(folder.path().join("run.json")).unwrap();
     assert!(serde_json::from_slice::<farside_launch::Stats>(&stats).unwrap().written_bytes > 0);
+}
+
+#[test]
+#[ignore = "it builds Farside anew"]
+fn pip_builds_and_installs_from_the_repository() {
+    let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
+    let script = r#"python3 -m venv environment && . environment/bin/activate && pip install --quiet "git+file://$0"
+        farside run --local-memory 64MiB -- python3 -c 'import farside; print(farside.stats().local_memory_bytes >> 20)'"#;
+    assert_eq!(cluster.command("bash").args(["-euc", script]).arg(root()).current_dir(&folder).success(), "64\n");
 }

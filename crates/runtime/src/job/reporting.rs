@@ -84,9 +84,11 @@ impl Job {
 
     /// Sends the agent the figures so far, and says whether it could.
     pub(crate) fn report(&self, exit_status: Option<u8>) -> bool {
-        // The agent needs only the totals.
-        let stats = Stats { lines: Vec::new(), sections: Vec::new(), budget: Vec::new(), ..self.stats() };
-        self.reporter.feed.report(&Report { stats, samples: farside_sampler::take_samples(), exit_status })
+        self.reporter.feed.report(&Report {
+            stats: self.totals(),
+            samples: farside_sampler::take_samples(),
+            exit_status,
+        })
     }
 
     fn keep_stats(&self, path: &Path) {

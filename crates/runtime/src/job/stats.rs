@@ -32,6 +32,11 @@ impl Timeline {
 }
 
 impl Job {
+    /// Its statistics without their long lists.
+    pub(crate) fn totals(&self) -> Stats {
+        Stats { lines: Vec::new(), sections: Vec::new(), budget: Vec::new(), ..self.stats() }
+    }
+
     pub(super) fn stats(&self) -> Stats {
         let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
         let peaks = self.cache.peaks();

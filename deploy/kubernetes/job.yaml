@@ -1,0 +1,46 @@
+# A job on far memory. docs/kubernetes.md has the steps.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: nightly
+spec:
+  backoffLimit: 3
+  podFailurePolicy:
+    rules:
+      # The same pod would fail in the same way.
+      - action: FailJob
+        onExitCodes: {operator: In, values: [71, 78]}
+  template:
+    spec:
+      restartPolicy: Never
+      # As a container's first process, the job would ignore SIGTERM.
+      shareProcessNamespace: true
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 1000
+        runAsGroup: 1000
+        fsGroup: 1000
+        # The group of /dev/userfaultfd on the nodes.
+        supplementalGroups: [7400]
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: job
+          image: nightly
+          command: [farside, run, --name=nightly, --owner=analytics, --local-memory=auto, --]
+          args: [python3, job.py]
+          envFrom:
+            - configMapRef: {name: farside}
+          resources:
+            requests: {cpu: 16}
+            limits: {memory: 48Gi, farside.internal/userfaultfd: 1}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: keys, mountPath: /etc/farside, readOnly: true}
+      volumes:
+        - name: keys
+          secret: {secretName: farside, defaultMode: 0440}

@@ -1,0 +1,50 @@
+"""Farside's optional API. A script needs none of it to run on far memory, or to survive a lender's death."""
+
+from __future__ import annotations
+
+import ctypes
+import dataclasses
+import json
+import os
+
+__all__ = ["Stats", "stats", "sync"]
+
+# The runtime is part of this process only if `farside run` has put it there.
+_process = ctypes.CDLL(None, use_errno=True)
+
+
+@dataclasses.dataclass(frozen=True)
+class Stats:
+    """This process's totals so far. They have the names and meanings of the keys that `farside run --stats` writes."""
+
+    elapsed_seconds: float
+    local_memory_bytes: int
+    peak_local_bytes: int
+    peak_far_bytes: int
+    peak_reserved_bytes: int
+    fetched_bytes: int
+    written_bytes: int
+    faults: int
+    stall_seconds: float
+    thrashing_seconds: float
+    under_replicated_bytes: int
+
+
+def sync() -> None:
+    """Returns once every heap write before the call is on two lenders, or raises `OSError`. Outside a job it returns at once."""
+    if hasattr(_process, "farside_sync") and _process.farside_sync() != 0:
+        number = ctypes.get_errno()
+        raise OSError(number, f"cannot sync far memory: {os.strerror(number)}")
+
+
+def stats() -> Stats | None:
+    """The figures, or `None` outside a job."""
+    if not hasattr(_process, "farside_stats"):
+        return None
+    text = ctypes.create_string_buffer(0)
+    while (length := _process.farside_stats(text, ctypes.c_size_t(len(text)))) >= len(text):
+        text = ctypes.create_string_buffer(2 * length + 1)
+    if length == 0:
+        return None
+    figures = json.loads(text.value)
+    return Stats(**{field.name: figures[field.name] for field in dataclasses.fields(Stats)})
