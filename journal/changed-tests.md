@@ -108,3 +108,4 @@
 | `a_child_that_a_comparator_forks_can_finish_the_sort` is new, and does not use its file's `check` | **Second reader, by reading:** it replaces nothing, and compares both processes' results with the stock build's, the child's modulo 251. It is easier than its neighbours: it bounds no memory, not even the parent's, and demands only that a sort is in the statistics, not that it fetched anything |
 | The mock of the library in `sorting/merging.rs` leaves a merge's shorter part in the scratch, as libstdc++ does | The sort now reads that copy. Its seeds and assertions are the same. No second reader yet |
 | Four refusals in `a_cluster_that_cannot_serve…`, and that of one host in `repair.rs`, expect status 75 | The status has changed on purpose, and the words that they demand are the same. No second reader yet |
+| `it_prints_the_slowdown_and_a_remedy…` names its budget of 48 MiB, which was the default | The default is now a series, with a test of its own. No second reader yet |

@@ -15,3 +15,18 @@ A thrashing job could only be killed, a reservation waited for ever, and `farsid
 
 A job now reports once more at each `exec`. Without that, a step of under half a second left no peak.
 A wrong guess: that the metrics library writes labels unescaped. The test with a quote in a job's name showed them escaped twice.
+
+## Installing and deploying
+
+- **A backend of our own for pip,** since `make packages` already wrote the wheel in twenty lines, offline. maturin builds one crate, and we need a program and a library side by side.
+- **A device plugin for `/dev/userfaultfd`.** A `hostPath` device works only in a privileged pod, and a capability does nothing for a user who is not root. The sysctl would give the right to every process of the node.
+- `tests/kubernetes/check` passed with the API server of Kubernetes 1.34.3, under Docker's default seccomp profile and under that of containers-common 0.50.
+
+## Rehearsing
+
+It passed a script whose steps ran locally, chose budgets below the size of the code, had no time limit, and took 7.3 times pandas' peak.
+
+- **Real runs in falling budgets, not a model.** One trace could give the misses for every budget, but not the time, nor what the governor would choose.
+- **Two measured budgets bound the least one.** Between them there is often a cliff, which interpolating would hide.
+- **It measures the whole tree of processes from outside,** by proportional sizes, so that a forked child's shared pages count once.
+- Four lenders now have 2.9 times what is mapped, not 4: 4.5 GiB for a pandas job with a peak of 0.94.

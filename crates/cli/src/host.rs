@@ -1,6 +1,6 @@
 //! Facts about this machine and this process's share of it.
 
-pub use farside_launch::memory::{MEMINFO, available_bytes, mapped_bytes, memory_limit_bytes, spare_bytes};
+pub use farside_launch::memory::{MEMINFO, available_bytes, memory_limit_bytes, spare_bytes};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// More descriptors than this only slow down programs that close every possible one.

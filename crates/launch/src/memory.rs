@@ -47,6 +47,11 @@ pub fn mapped_bytes(pid: u32) -> Option<u64> {
     Some(data? + peak?.saturating_sub(size?))
 }
 
+/// The size after `key` in one of a process's files, such as `status`.
+pub fn process_bytes(pid: u32, file: &str, key: &str) -> Option<u64> {
+    find_bytes(&String::from_utf8_lossy(&std::fs::read(format!("/proc/{pid}/{file}")).ok()?), key)
+}
+
 fn meminfo_bytes(key: &str) -> Option<u64> {
     read_meminfo(Path::new(MEMINFO), key)
 }

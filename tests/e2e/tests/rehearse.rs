@@ -15,10 +15,33 @@ fn rehearse(arguments: &[&str]) -> Outcome {
 #[test]
 fn it_prints_the_slowdown_and_a_remedy_for_the_costliest_line() {
     let program = Program::compile("crashes/crashes.c", &["-O1"]).far;
-    let said = rehearse(&[program.to_str().unwrap(), "33554432", "fill"]).success();
-    for words in ["Slowdown:", "in 48.0 MiB", "1. crashes.c:", "%, mostly ", "outputs are the same"] {
+    let said = rehearse(&["--local-memory=48MiB", program.to_str().unwrap(), "33554432", "fill"]).success();
+    for words in ["Slowdown:", "In 48.0 MiB", "--reserve", "1. crashes.c:", "%, mostly ", "outputs are the same"] {
         assert!(said.contains(words), "{words}: {said}");
     }
+}
+
+#[test]
+fn it_tries_falling_budgets_and_names_the_least_for_each_slowdown() {
+    let job =
+        "import time; start = time.time(); kept = b'x' * (100 << 20); time.sleep(max(0, start + 10 - time.time()))";
+    let said = rehearse(&["/usr/bin/python3", "-c", job]).success();
+    for words in ["DATA LOCAL", "x  #", "For 1.5x, ", "For 3x, ", "cannot tell", "outputs are the same"] {
+        assert!(said.contains(words), "{words}: {said}");
+    }
+}
+
+#[test]
+fn a_script_whose_step_exceeds_the_budget_locally_fails() {
+    let step = "/usr/bin/python3 -c 'import time; kept = bytes(range(200)) * (1 << 20); time.sleep(3)'; true";
+    rehearse(&["sh", "-c", step]).failure(1, &["exceeded its budget", "child processes"]);
+}
+
+#[test]
+fn a_run_that_does_not_end_is_stopped_with_its_children_and_proves_nothing() {
+    let outcome = rehearse(&["--time-limit=8s", "sh", "-c", "test -z $FARSIDE_CLUSTER || sleep 1000; true"]);
+    outcome.failure(1, &["no far run ended in time"]);
+    assert!(outcome.stdout.contains("over ") && !outcome.stdout.contains("are the same"), "{outcome:#?}");
 }
 
 /// numpy does that, with 32 MiB for each core.

@@ -9,46 +9,85 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::host;
+use super::curve::Needs;
+use super::sizes::{Sizes, family_of};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(5);
+/// A look that takes long is followed by a pause of this many times as long.
+const PAUSE_FACTOR: u32 = 10;
 
 pub struct Take {
     pub status: ExitStatus,
     pub seconds: f64,
-    /// The peak resident size.
-    pub peak_bytes: u64,
-    /// The most that it was seen to have mapped. Lenders reserve all of that, although the job may never touch it.
-    pub mapped_bytes: u64,
+    /// It was killed at its time limit.
+    pub was_stopped: bool,
+    pub sizes: Sizes,
+    /// The peak resident size of its largest process, which no look can miss.
+    peak_bytes: u64,
     /// What the user calls each output, and where its copy is.
     outputs: Vec<(String, PathBuf)>,
 }
 
 impl Take {
-    /// Runs `command`, and keeps its standard output and the `files` that it writes in a new `folder`.
-    pub fn record(command: &mut Command, input: Option<&Path>, files: &[PathBuf], folder: &Path) -> Result<Self> {
-        std::fs::create_dir(folder)?;
+    /// Runs `command`, and keeps its standard output and the `files` that it writes in `folder`.
+    pub fn record(
+        command: &mut Command,
+        limit: Option<Duration>,
+        input: Option<&Path>,
+        files: &[PathBuf],
+        folder: &Path,
+    ) -> Result<Self> {
+        std::fs::create_dir_all(folder)?;
         let open = |path: &Path| File::open(path).with_context(|| format!("cannot read {}", path.display()));
         command.stdin(input.map(open).transpose()?.map_or_else(Stdio::null, Stdio::from));
         command.stdout(File::create(folder.join("stdout"))?);
         let modified = |file: &PathBuf| file.metadata().and_then(|metadata| metadata.modified()).ok();
         let before: Vec<_> = files.iter().map(modified).collect();
 
-        let start = Instant::now();
-        let (status, peak_bytes, mapped_bytes) =
-            run_measured(command).with_context(|| format!("cannot run {}", command.get_program().display()))?;
-        let seconds = start.elapsed().as_secs_f64();
+        let take =
+            Self::measure(command, limit).with_context(|| format!("cannot run {}", command.get_program().display()))?;
 
         let mut outputs = vec![("standard output".to_owned(), folder.join("stdout"))];
-        for (index, (file, before)) in files.iter().zip(before).enumerate().filter(|_| status.success()) {
+        for (index, (file, before)) in files.iter().zip(before).enumerate().filter(|_| take.status.success()) {
             // An earlier run's file would always compare equal.
             ensure!(modified(file) != before, "the job did not write {}, which --compare names", file.display());
             let copy = folder.join(format!("{index}-{}", file.file_name().unwrap_or_default().display()));
             std::fs::copy(file, &copy).with_context(|| format!("cannot copy {}", file.display()))?;
             outputs.push((file.display().to_string(), copy));
         }
-        Ok(Self { status, seconds, peak_bytes, mapped_bytes, outputs })
+        Ok(Self { outputs, ..take })
+    }
+
+    fn measure(command: &mut Command, limit: Option<Duration>) -> io::Result<Self> {
+        let (start, pid, (running, ended)) = (Instant::now(), command.spawn()?.id(), mpsc::channel::<()>());
+        let sampler = std::thread::spawn(move || {
+            let (mut sizes, mut pause) = (Sizes::default(), Duration::ZERO);
+            while ended.recv_timeout(pause.max(SAMPLE_PERIOD)) == Err(RecvTimeoutError::Timeout) {
+                let age = start.elapsed();
+                if limit.is_some_and(|limit| age > limit) {
+                    let family = family_of(pid).into_iter().filter_map(|pid| Pid::from_raw(pid.cast_signed()));
+                    // One may have just ended.
+                    family.for_each(|pid| _ = kill_process(pid, Signal::KILL));
+                    return (sizes, true);
+                }
+                sizes.look_at(pid);
+                pause = PAUSE_FACTOR * (start.elapsed() - age);
+            }
+            (sizes, false)
+        });
+        let (status, peak_bytes) = wait(pid.cast_signed())?;
+        let seconds = start.elapsed().as_secs_f64();
+        drop(running);
+        let (sizes, was_stopped) = sampler.join().expect("sampling does not panic");
+        Ok(Self { status, seconds, was_stopped, sizes, peak_bytes, outputs: Vec::new() })
+    }
+
+    /// What an all-local run has shown.
+    pub fn needs(&self) -> Needs {
+        let Sizes { data_bytes, code_bytes, .. } = self.sizes;
+        Needs { code_bytes, data_bytes: data_bytes.max(self.peak_bytes.saturating_sub(code_bytes)) }
     }
 
     /// Where this run's outputs first differ from the other's, such as `line 3 of standard output`.
@@ -75,21 +114,6 @@ fn first_different_line(mut one: impl BufRead, mut other: impl BufRead) -> io::R
         number += 1;
     }
     Ok(None)
-}
-
-/// Returns the status, the peak resident size, and the most that was mapped. The kernel keeps no peak of the last.
-fn run_measured(command: &mut Command) -> io::Result<(ExitStatus, u64, u64)> {
-    let (pid, (running, ended)) = (command.spawn()?.id(), mpsc::channel::<()>());
-    let sampler = std::thread::spawn(move || {
-        let mut most_bytes = 0;
-        while ended.recv_timeout(SAMPLE_PERIOD) == Err(RecvTimeoutError::Timeout) {
-            most_bytes = most_bytes.max(host::mapped_bytes(pid).unwrap_or(0));
-        }
-        most_bytes
-    });
-    let (status, peak_bytes) = wait(pid.cast_signed())?;
-    drop(running);
-    Ok((status, peak_bytes, sampler.join().expect("sampling does not panic")))
 }
 
 /// Returns the status and the peak resident size, which only `wait4` reports for one child.

@@ -1,0 +1,86 @@
+//! A rehearsal's private cluster.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+
+use super::take::Take;
+use crate::values::{self, show_size};
+use crate::{host, variables};
+
+const LENDERS: u64 = 4;
+/// So much of the heap, on each of them, is room for two copies and for repair.
+const CAPACITY_PERCENT: u64 = 72;
+/// Arenas reserve memory ahead of need, which matters for a small job.
+const EXTRA_HEAP_BYTES: u64 = 96 << 20;
+
+#[derive(clap::Args)]
+pub struct Lenders {
+    /// The memory of each of the four lenders [default: three quarters of the most that the local run had mapped]
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    capacity: Option<u64>,
+    /// Added to each round trip
+    #[arg(long, value_name = "TIME", default_value = "20us", value_parser = values::time)]
+    latency: Duration,
+    /// Limit the job's link to the lenders, each way: 10Gbit/s, 500MiB/s
+    // It shows whether a job's own link would set its pace: at 25 Gbit/s `rollup` took 5.1 s, against 4.5 s with no
+    // limit. Off by default because it only slows the job, and no rate suits every site. Turn it on, with the real
+    // link's rate, to foresee a job's time. See journal/scale-sixteen-threads.md and journal/store-packed-replies.md.
+    #[arg(long, value_name = "RATE", value_parser = values::rate)]
+    job_bandwidth: Option<u64>,
+}
+
+/// Each lender's memory. Mappings that the job never touched are given room only within half of the machine's free memory.
+fn capacity_for(local: &Take) -> u64 {
+    let share_of = |heap_bytes| (heap_bytes + EXTRA_HEAP_BYTES) / 100 * CAPACITY_PERCENT;
+    let affordable_bytes = host::available_bytes().unwrap_or(u64::MAX) / 2 / LENDERS;
+    share_of(local.sizes.mapped_bytes).min(affordable_bytes).max(share_of(local.needs().data_bytes))
+}
+
+/// A playground that lasts until its input is closed, so that it also ends if this process is killed.
+pub struct PrivateCluster {
+    playground: Child,
+    settings: Vec<String>,
+}
+
+impl PrivateCluster {
+    const VARIABLES: [&str; 2] = [variables::CLUSTER, variables::SECRET_FILE];
+
+    pub fn start(options: &Lenders, local: &Take) -> Result<Self> {
+        let capacity_bytes = options.capacity.unwrap_or_else(|| capacity_for(local));
+        eprintln!(
+            "farside: starting lenders, which take {} of this machine's memory",
+            show_size(LENDERS * capacity_bytes)
+        );
+        let mut command = crate::tools::ourselves();
+        command.args(["playground", &format!("--lenders={LENDERS}")]).arg(format!("--capacity={capacity_bytes}"));
+        command.arg(format!("--latency={}ns", options.latency.as_nanos()));
+        command.args(options.job_bandwidth.map(|rate| format!("--job-bandwidth={rate}")));
+        command.args(["--", "sh", "-c", r#"printenv "$@"; read -r _"#, "sh"]).args(Self::VARIABLES);
+        let mut playground = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let output = BufReader::new(playground.stdout.take().context("the playground has no output")?);
+        let cluster = Self { playground, settings: output.lines().map_while(Result::ok).take(2).collect() };
+        if cluster.settings.len() < Self::VARIABLES.len() {
+            bail!("the private cluster did not start. If memory is short, rehearse with a smaller input");
+        }
+        Ok(cluster)
+    }
+
+    pub fn farside(&self) -> Command {
+        let mut command = crate::tools::ourselves();
+        for name in [variables::ETCD_CA_FILE, variables::ETCD_CERT_FILE, variables::ETCD_KEY_FILE] {
+            command.env_remove(name);
+        }
+        command.envs(Self::VARIABLES.iter().zip(&self.settings));
+        command
+    }
+}
+
+impl Drop for PrivateCluster {
+    fn drop(&mut self) {
+        // Waiting closes its input first.
+        let _ = self.playground.wait();
+    }
+}
