@@ -30,3 +30,16 @@ It passed a script whose steps ran locally, chose budgets below the size of the 
 - **Two measured budgets bound the least one.** Between them there is often a cliff, which interpolating would hide.
 - **It measures the whole tree of processes from outside,** by proportional sizes, so that a forked child's shared pages count once.
 - Four lenders now have 2.9 times what is mapped, not 4: 4.5 GiB for a pandas job with a peak of 0.94.
+
+## A job as a tree of processes: not built yet
+
+What reading the code, and one measurement, have settled:
+
+- **A child must start as a job, and cannot become one when it has grown.** By then it has threads, handlers, protections and direct I/O that the runtime has not seen.
+- **A start takes 14 ms today,** against a mark of 10: a chain of 100 `env`s took 1.49 s as a job and 0.10 outside. It has 41 threads, most of them for faults, and connects to every lender at once. Both can wait for the first far allocation.
+  `cat` allocates 128 KiB, so a child's first megabytes must be local.
+- **One diversion of glibc's own `execve`** reaches `system`, `popen` and `posix_spawn` too. It runs in children of `vfork`, so `check_program` must stop allocating.
+- **The agent needs a named socket,** as Python closes a child's descriptors. It hands out the secret, so both ends must check the user.
+- **Holds and leases should go by a job's number, and slabs by a heap's number within it.** That would also delete the handing over of a reservation at an `exec`.
+- **The cache's capacity already follows a measure at every tick,** so a budget that moves is mostly one number there. The agent must lower one share, and see it met, before it raises another.
+- Workers that never `exec` need more: the child's far range is its snapshot, and the cache and the heap exist once in a process.
