@@ -250,6 +250,7 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         return examination.note("data", Skipped("no lender answers, so nothing is known of it, or of TLS".into()));
     }
     examination.note("TLS", encryption(reports.len(), &in_the_clear))?;
+    placement::rack_at_risk(&reports).into_iter().try_for_each(|text| examination.note("racks", Warning(text)))?;
     data_at_risk(cluster::risks(&reports, &secret))
         .into_iter()
         .try_for_each(|finding| examination.note("data", finding))

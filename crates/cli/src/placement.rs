@@ -1,6 +1,11 @@
 //! Whether the lenders in service are on enough hosts, in the words that `run`, `status` and `doctor` share.
 
-use farside_wire::can_repair_any_loss;
+use std::collections::{BTreeMap, HashMap};
+
+use farside_lender::Report;
+use farside_wire::{Member, can_repair_any_loss};
+
+use crate::values::show_size;
 
 /// Why lenders on these hosts can hold nothing, and the cure.
 pub fn obstacle(hosts: &[&str]) -> Option<String> {
@@ -30,4 +35,41 @@ pub fn weakness(hosts: &[&str]) -> Option<String> {
         ));
     }
     None
+}
+
+/// The host of several lenders whose loss the others would lack the memory to repair, and the cure.
+pub fn rack_at_risk(reports: &[(&Member, &Report)]) -> Option<String> {
+    let copies = reports.iter().flat_map(|(_, report)| &report.copies);
+    let slabs: HashMap<_, _> = copies.map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
+    let serving = reports.iter().filter(|(member, _)| !member.draining);
+    let sizes: Vec<_> = serving.map(|(member, _)| (member.host.as_str(), member.capacity_bytes)).collect();
+    let (heap_bytes, (most_bytes, host)) = (slabs.values().sum(), weakest_rack(&sizes)?);
+    (heap_bytes > most_bytes).then(|| {
+        let [heaps, most] = [heap_bytes, most_bytes].map(show_size);
+        format!("if all of {host} were lost, the other hosts could repair only {most} of heaps, and jobs have {heaps}. Add lenders elsewhere")
+    })
+}
+
+/// The least heap that the others hold twice after the loss of a host of several lenders, and that host. `None` on two hosts.
+fn weakest_rack<'a>(lenders: &[(&'a str, u64)]) -> Option<(u64, &'a str)> {
+    let mut hosts = BTreeMap::<&str, Vec<u64>>::new();
+    lenders.iter().for_each(|&(host, bytes)| hosts.entry(host).or_default().push(bytes));
+    let without = |lost: &'a str| {
+        let others = hosts.iter().filter(|&(&host, _)| host != lost).map(|(_, sizes)| sizes.iter().sum::<u64>());
+        let total_bytes: u64 = others.clone().sum();
+        ((total_bytes / 2).min(total_bytes - others.max().unwrap_or(0)), lost)
+    };
+    hosts.iter().filter(|(_, sizes)| hosts.len() > 2 && sizes.len() > 1).map(|(&host, _)| without(host)).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_rack_decides_what_could_be_repaired() {
+        let judge = |hosts: &'static str| weakest_rack(&Vec::from_iter(hosts.split(' ').map(|host| (host, 100))));
+        assert_eq!(["a b c d", "a a b b"].map(judge), [None; 2]);
+        assert_eq!(["a a b b b c c d", "a a a b b c"].map(judge), [Some((250, "b")), Some((100, "a"))]);
+    }
 }

@@ -71,6 +71,9 @@ struct Status {
     risks: Risks,
     /// Only a host that is lost while a copy moves within another makes it more than 0.
     same_host_bytes: u64,
+    /// Why a whole host's loss could not be repaired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rack_warning: Option<String>,
     lenders: Vec<LenderStatus>,
     jobs: Vec<JobStatus>,
 }
@@ -132,7 +135,8 @@ impl Status {
         }
         let answered = roster.iter().zip(&answers).filter_map(|(it, answer)| Some((&it.member, answer.as_ref().ok()?)));
         let same_host_bytes = Report::same_host_bytes(answered.clone().map(|(it, report)| (it.host.as_str(), report)));
-        let risks = cluster::risks(&answered.collect::<Vec<_>>(), secret);
+        let answered: Vec<_> = answered.collect();
+        let (risks, rack_warning) = (cluster::risks(&answered, secret), placement::rack_at_risk(&answered));
         let lenders = roster
             .into_iter()
             .zip(&answers)
@@ -141,7 +145,7 @@ impl Status {
         let reports: Vec<_> = answers.into_iter().flatten().collect();
         let silent = lapsed.into_iter().map(|job| JobStatus { state: "silent", ..JobStatus::new(job, &reports) });
         let jobs = leased.into_iter().map(|job| JobStatus::new(job, &reports)).chain(silent).collect();
-        Ok(Self { risks, same_host_bytes, lenders, jobs })
+        Ok(Self { risks, same_host_bytes, rack_warning, lenders, jobs })
     }
 }
 
@@ -252,7 +256,7 @@ impl fmt::Display for Status {
         if let Some(obstacle) = placement::obstacle(&serving.map(|lender| lender.host.as_str()).collect::<Vec<_>>()) {
             writeln!(f, "Warning: {obstacle}.")?;
         }
-        for warning in self.lenders.iter().flat_map(|lender| &lender.warning) {
+        for warning in self.lenders.iter().flat_map(|lender| &lender.warning).chain(&self.rack_warning) {
             writeln!(f, "Warning: {warning}.")?;
         }
         for lender in self.lenders.iter().filter(|lender| lender.counters.excess_bytes > 0) {

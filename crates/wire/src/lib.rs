@@ -17,6 +17,7 @@ mod fields;
 pub mod handshake;
 mod ids;
 pub mod packing;
+mod partners;
 mod risks;
 mod secret;
 
@@ -24,6 +25,7 @@ pub use capacity::{are_two_hosts, can_repair_any_loss, most_heap_bytes};
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Member, SlabId};
+pub use partners::partners;
 pub use risks::Risks;
 pub use secret::{Secret, random_bytes};
 

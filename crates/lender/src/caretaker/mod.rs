@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use errands::{Condition, Errand, Held, Stock, Task};
-use farside_wire::{JobId, LenderId, Member, SlabId};
+use farside_wire::{JobId, LenderId, Member, SlabId, partners};
 use slab::{Planner, Sighting, Site};
 
 /// A job that has sent a lender no command for this long is silent there. A running job sends each one every second.
@@ -42,6 +42,8 @@ pub struct Caretaker {
     id: LenderId,
     /// The last that were listed. They hold while the directory is away.
     members: Vec<Member>,
+    /// This lender's, among those.
+    partners: BTreeSet<LenderId>,
     jobs: Vec<JobId>,
     was_leaving: bool,
     /// When the next round is due, and how soon it may be if anything changes.
@@ -55,14 +57,26 @@ pub struct Caretaker {
 impl Caretaker {
     /// It does nothing until it has been told of the members.
     pub fn new(id: LenderId) -> Self {
-        let (members, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
-        Self { id, members, jobs, was_leaving, due_at, soonest_at, tried, rng: fastrand::Rng::with_seed(id.0) }
+        let (members, partners, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
+        Self {
+            id,
+            members,
+            partners,
+            jobs,
+            was_leaving,
+            due_at,
+            soonest_at,
+            tried,
+            rng: fastrand::Rng::with_seed(id.0),
+        }
     }
 
     /// The cluster's lenders. A list that leaves out this one is ignored.
     pub fn handle_members(&mut self, members: &[Member]) {
         if self.members != members && members.iter().any(|member| member.id == self.id) {
             (self.members, self.due_at) = (members.to_vec(), self.soonest_at);
+            let pairs = partners(&Vec::from_iter(members)).into_iter().map(|pair| pair.map(|place| members[place].id));
+            self.partners = pairs.filter(|pair| pair.contains(&self.id)).flatten().collect();
         }
     }
 
@@ -82,8 +96,10 @@ impl Caretaker {
         let own = stocks.iter().find(|(member, _)| member.id == self.id).and_then(|(_, stocks)| stocks.first());
         let mut owed_bytes = own.and_then(|stock| stock.owed_bytes).unwrap_or(0);
         for (index, &job) in self.jobs.iter().enumerate() {
-            let sites: Vec<Site<'_>> =
-                stocks.iter().map(|(member, stocks)| Site::new(member, &stocks[index])).collect();
+            let sites: Vec<Site<'_>> = stocks
+                .iter()
+                .map(|(member, stocks)| Site::new(member, &stocks[index], self.partners.contains(&member.id)))
+                .collect();
             let Some(own) = sites.iter().position(|site| site.member.id == self.id) else { continue };
             if sites.iter().any(|site| site.stock.is_heard) {
                 continue;

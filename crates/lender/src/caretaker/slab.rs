@@ -24,11 +24,13 @@ pub(super) struct Site<'a> {
     pub stock: &'a Stock,
     /// Less what this round has asked it for.
     room: Room,
+    /// Of the caretaker's own lender.
+    is_partner: bool,
 }
 
 impl<'a> Site<'a> {
-    pub fn new(member: &'a Member, stock: &'a Stock) -> Self {
-        Self { member, stock, room: stock.room }
+    pub fn new(member: &'a Member, stock: &'a Stock, is_partner: bool) -> Self {
+        Self { member, stock, room: stock.room, is_partner }
     }
 
     fn is_leaving(&self) -> bool {
@@ -245,7 +247,8 @@ impl<'a> Planner<'a> {
         let offers = self.candidates(bytes, seen).filter(is_eligible).filter_map(|site| Some((site, offer(site)?)));
         let offers: Vec<_> = offers.collect();
         let best = offers.into_iter().min_by_key(|&(site, (rank, _))| {
-            (self.sites[site].is_leaving(), rank, Reverse(self.sites[site].room.bytes), self.rng.u32(..))
+            let site = &self.sites[site];
+            (site.is_leaving(), rank, !site.is_partner, Reverse(site.room.bytes), self.rng.u32(..))
         });
         best.map(|(site, (_, claim))| (site, claim))
     }
@@ -291,7 +294,7 @@ impl<'a> Planner<'a> {
     /// The sites that could be asked for a copy or a promise.
     fn candidates(&self, bytes: u64, seen: &Sighting) -> impl Iterator<Item = usize> {
         (0..self.sites.len()).filter(move |&site| {
-            let Site { member, stock, room } = self.sites[site];
+            let Site { member, stock, room, .. } = self.sites[site];
             !stock.was_reclaimed
                 && room.free_bytes >= bytes
                 && seen.copy_at(site).is_none()

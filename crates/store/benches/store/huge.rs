@@ -16,11 +16,8 @@ const SLABS: usize = 8;
 pub fn run(is_chosen: &dyn Fn(&str) -> bool) {
     if is_chosen("huge") {
         println!("\n| huge: slabs of | copies lost | longest stall |\n|---|---|---|");
-        // Only slabs of over 128 MiB leave their pairs.
-        for slab_mib in [128, 130] {
-            let (lost_bytes, stall) = fail(slab_mib << 20);
-            println!("| {slab_mib} MiB | {} MiB | {stall:.2?} |", lost_bytes >> 20);
-        }
+        let (lost_bytes, stall) = fail(128 << 20);
+        println!("| 128 MiB | {} MiB | {stall:.2?} |", lost_bytes >> 20);
     }
     if is_chosen("largest") {
         println!("\n| largest: each run | longest stall | restored after | written meanwhile |\n|---|---|---|---|");

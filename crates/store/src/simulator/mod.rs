@@ -109,7 +109,8 @@ fn repairs_and_drains_end_although_lenders_never_reach_each_other_again() {
 
 #[test]
 fn a_job_that_is_suspended_at_any_moment_outlives_any_number_of_restarts() {
-    let tally = run_each(0..300, |seed| World::new(seed).run_suspended());
+    let mut tally = run_each(0..300, |seed| World::new(seed).run_suspended());
+    add(&mut tally, run_each(0..100, |seed| World::new(seed).run_suspended_while_carrying()));
     let rare_events = [
         "clone ordered",
         "copy dropped by its lender",
@@ -142,22 +143,18 @@ fn a_cluster_that_is_sized_by_the_rule_grants_all_ends_every_drain_and_regains_i
     run_in_clusters(0..200, capacity::run_sized);
 }
 
-/// Seeds 2 and 33, and 2635 of those that once failed, show the open bug below.
+/// Seed 2635 of those that once failed shows the open bug below.
 #[test]
 fn so_does_one_whose_shared_hosts_lack_the_further_lender() {
-    run_in_clusters(0..200, |seed| {
-        if ![2, 33].contains(&seed) {
-            capacity::run_tight(seed);
-        }
-    });
+    run_in_clusters(0..200, capacity::run_tight);
     [2111, 2571, 4464, 9766, 10547, 23636, 43123, 83669].into_iter().for_each(capacity::run_tight);
 }
 
 /// An open bug: see tests/bugs/README.md.
 #[test]
 #[should_panic = "never safe again"]
-fn the_room_for_repair_returns_on_three_shared_hosts_that_are_nearly_full() {
-    capacity::run_tight(33);
+fn five_lenders_on_three_hosts_regain_their_room_without_the_further_lender() {
+    capacity::run_tight(2635);
 }
 
 #[test]
@@ -251,6 +248,7 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_and_full()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_with_rounds()));
+    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_while_carrying()));
     for play in [
         capacity::run,
         capacity::run_sized,

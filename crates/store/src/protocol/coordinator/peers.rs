@@ -4,12 +4,12 @@
 //! through, or when the lender takes no data. The time allowed follows the slowest answers that any lender has lately given. A suspect is asked again and
 //! again, and is trusted as soon as it answers: a lender is *gone* only when that has been proved to the job.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use farside_wire::control::{Answer, Command, Outcome, Padding, Room};
-use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts};
+use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners};
 
 use super::detours::Detours;
 use crate::protocol::config::{Config, LEAST_PATIENCE};
@@ -68,6 +68,8 @@ pub(super) struct Lender {
     listed_capacity_bytes: u64,
     is_listed_as_draining: bool,
     pub is_listed: bool,
+    /// Among those that are listed.
+    pub partners: BTreeSet<Peer>,
     /// It is draining, and the others were found to lack room for all that the job needs. So the job's promises there do not hold it up.
     pub is_given_up: bool,
     /// It was given up once more: even with it standing by, its copies have no room elsewhere.
@@ -126,6 +128,7 @@ impl Lender {
             is_listed_as_draining: member.draining,
             member,
             is_listed,
+            partners: BTreeSet::new(),
             is_given_up: false,
             is_given_up_again: false,
             is_recalled: false,
@@ -373,6 +376,7 @@ impl Peers {
                 None => self.lenders.push(Lender::new(member, true, self.now)),
             }
         }
+        self.find_partners();
         self.publish();
         for peer in (0..).map(Peer).take(self.lenders.len()) {
             // The job keeps a session with every lender: only one that has answered is the job's to lose, and one that holds
@@ -380,6 +384,17 @@ impl Peers {
             if !self[peer].has_session || (were_listed.get(peer.index()) == Some(&true) && !self[peer].is_listed) {
                 self.probe(peer);
             }
+        }
+    }
+
+    fn find_partners(&mut self) {
+        let listed = self.iter().filter(|(_, lender)| lender.is_listed);
+        let (listed, members): (Vec<Peer>, Vec<&Member>) = listed.map(|(peer, lender)| (peer, &lender.member)).unzip();
+        let pairs = partners(&members);
+        self.lenders.iter_mut().for_each(|lender| lender.partners.clear());
+        for [one, other] in pairs.into_iter().map(|pair| pair.map(|place| listed[place])) {
+            self[one].partners.insert(other);
+            self[other].partners.insert(one);
         }
     }
 

@@ -8,11 +8,12 @@
 //!
 //! Then the job *gives up* on the lenders that are draining. One that keeps its memory may stand by from then on, and may stop all the same.
 //! One that must give its memory back is left as its crash would be: into the room that was promised for that, and without new standbys.
-//! So is one that is stopping, if its copies still have no room and it shares its host: it cannot stand by for a copy whose partner is on that host.
+//! So is one that is stopping, if its copies still have no room.
 //! Last, after a loss, an allocation may do [without standbys](super::shortfall). What would still be refused, be it an
 //! allocation or a copy, takes the memory of an abandoned job, if that could help.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::time::Duration;
 
 use farside_wire::control::{Claim, Command, Help};
@@ -49,6 +50,8 @@ const DRAIN_STANDSTILL: Duration = Duration::from_secs(10);
 const MEMORY: Duration = Duration::from_secs(5);
 /// After an effort for slabs has failed, the next waits for a second, and twice as long each time, up to 2 to this power.
 const MAX_REST_LOG_S: u32 = 5;
+/// So many of those failures in a row are followed by a round of [levelling](Coordinator::level).
+const LEVELLING_ROUNDS: u32 = 2;
 
 struct Effort {
     /// Of the reservation, unless it is for slabs that exist.
@@ -224,7 +227,12 @@ impl Coordinator {
         if !(was_moving || self.is_moving()) {
             self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
             if help != Help::DropSpares && !has_dropped && !Shortfall::is_impending(&self.peers) {
-                self.take_round(survey, self.rule(), &[], false);
+                let rule = match self.rule() {
+                    // The appeal may be for a repair, and slack that nobody is owed must not be in its way.
+                    Rule::CopiesOnly(None) => Rule::CopiesOnly(self.shortfall.lost(&self.peers)),
+                    rule => rule,
+                };
+                self.take_round(survey, rule, &[], identity);
             }
         }
     }
@@ -280,7 +288,9 @@ impl Coordinator {
         let layout = Layout::new(&survey.books, rule, |peer| reservation.is_barred(peer), &self.peers);
         if has_memory
             && (if is_waived { may_waive } else { is_repairable })
-            && let Some(spots) = layout.place(&sizes, &mut self.rng)
+            && let Some(spots) = layout
+                .stripe(&sizes, &mut reservation.placement, &mut self.rng)
+                .or_else(|| layout.place(&sizes, &mut self.rng))
         {
             let lost = if let Rule::CopiesOnly(lost) = rule { lost } else { None };
             reservation.take(&spots, lost, &mut self.peers);
@@ -355,6 +365,21 @@ impl Coordinator {
             this.rests_until = self.peers.now + Duration::from_secs(1 << this.failures_for_slabs.min(MAX_REST_LOG_S));
             (this.are_slabs_waiting, this.failures_for_slabs) = (false, this.failures_for_slabs + 1);
             self.give_up_on_draining_lenders(survey);
+            if could_fit && rule == Rule::Standbys {
+                self.level(survey);
+            }
+        }
+    }
+
+    /// A lost lender's replacement may have promised all its memory before enough copies have moved there. Then none can, and the
+    /// others have no room to take those promises over. So copies move all the same, and the promises make way.
+    fn level(&mut self, survey: &Survey) {
+        let peers = &self.peers;
+        let is_in_vain = self.rearranging.failures_for_slabs > LEVELLING_ROUNDS
+            || survey.heap_bytes(peers) > Shortfall::present_bytes(peers)
+            || survey.books.keys().any(|&peer| !peers[peer].takes_copies());
+        if let (lost @ Some(_), false) = (self.shortfall.lost(peers), is_in_vain) {
+            self.take_round(survey, Rule::CopiesOnly(lost), &[], Layout::levelling);
         }
     }
 
@@ -384,9 +409,8 @@ impl Coordinator {
         let members = survey.books.keys().map(|&peer| &self.peers[peer].member);
         let sizes: Vec<_> = members.map(|member| (member.host.as_str(), member.capacity_bytes)).collect();
         let could_fit = survey.heap_bytes(&self.peers) <= most_heap_bytes(&sizes);
-        let is_stuck = |&(peer, lender): &(Peer, &Lender)| {
-            let shares_host = self.peers.hosts(Lender::takes_copies).any(|host| host == self.peers.host(peer));
-            lender.is_last_standby() && lender.member.capacity_bytes == 0 && lender.has_copies() && shares_host
+        let is_stuck = |&(_, lender): &(Peer, &Lender)| {
+            lender.is_last_standby() && lender.has_copies() && lender.member.capacity_bytes == 0
         };
         let stuck = self.peers.iter().find(is_stuck).map(|(peer, _)| peer);
         // The room that was promised serves one of them at a time.
@@ -445,8 +469,8 @@ impl Coordinator {
         if effort.fruitless_rounds >= FRUITLESS_ROUNDS {
             return false;
         }
-        let is_stuck = effort.fruitless_rounds >= FRUITLESS_ROUNDS / 2;
-        let Round { trouble_bytes, overflow_bytes, wanted_bytes, .. } = self.take_round(survey, rule, sizes, is_stuck);
+        let manner = if effort.fruitless_rounds >= FRUITLESS_ROUNDS / 2 { Layout::out_of_a_dead_end } else { identity };
+        let Round { trouble_bytes, overflow_bytes, wanted_bytes, .. } = self.take_round(survey, rule, sizes, manner);
         if overflow_bytes > 0 {
             let uses_draining_lenders = self.peers.iter().any(|(_, lender)| lender.is_last_standby());
             self.appeal(|peer| Help::Rearrange { uses_draining_lenders, bytes: wanted_bytes[&peer] }, survey);
@@ -463,12 +487,11 @@ impl Coordinator {
         survey.books.keys().for_each(|&peer| self.peers.send(peer, Command::Appeal(help(peer))));
     }
 
-    fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64], is_stuck: bool) -> Round {
+    fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64], manner: fn(Layout) -> Layout) -> Round {
         let movable =
             self.slabs.iter().flatten().filter_map(|it| Some((Slab::of(it.id), (it.bytes, it.spot(&self.peers)?))));
         let (handles, slabs): (Vec<_>, Vec<_>) = movable.unzip();
-        let layout = Layout::new(&survey.books, rule, |_| false, &self.peers);
-        let layout = if is_stuck { layout.out_of_a_dead_end() } else { layout };
+        let layout = manner(Layout::new(&survey.books, rule, |_| false, &self.peers));
         let others_bytes = |peer: Peer| match self.peers[peer].room.appeal {
             Some(Help::Rearrange { bytes, .. }) => bytes,
             Some(Help::DropSpares) | None => 0,

@@ -598,11 +598,11 @@ impl Replicas {
         else {
             return Search::Busy;
         };
-        let partners = if purpose == Purpose::Repair { kept } else { staying };
+        let others = if purpose == Purpose::Repair { kept } else { staying };
         let candidates = peers.iter().filter(|&(peer, _)| {
             !self.copies.contains(&peer)
                 && kept.len() < MAX_COPIES
-                && !partners.iter().any(|&it| peers.share_a_host(it, peer))
+                && !others.iter().any(|&it| peers.share_a_host(it, peer))
         });
         let candidates =
             candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
@@ -611,7 +611,8 @@ impl Replicas {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
             let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining);
-            (is_shunned(lender), is_last_resort, lender.pulls_in, Reverse(emptiness), rng.u32(..))
+            let is_stranger = purpose != Purpose::Speed && !others.iter().any(|it| lender.partners.contains(it));
+            (is_shunned(lender), is_last_resort, is_stranger, lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
         match target {
             None => Search::NoRoom,

@@ -3,7 +3,7 @@
 //! All lenders are asked at once. Each is the authority on its own room, and answers at once, so jobs that compete for
 //! the last of it are each granted or refused, and none waits for another.
 //!
-//! The first try goes by the object's [stripe](super::placement), and by hints. If that finds no room, all is given back, and
+//! The first try goes by the object's stripe, and by hints in place of the lenders' books. If that finds no room, all is given back, and
 //! the reservation waits for a [rearrangement](super::rearranging) to name its lenders.
 //!
 //! No lender knows the sum of all heaps, which has a bound too. So such a reservation takes its slabs first, and then counts
@@ -16,9 +16,9 @@ use arrayvec::ArrayVec;
 use farside_wire::control::Command;
 use farside_wire::{LenderId, SlabId};
 
-use super::layout::Spot;
+use super::layout::{Layout, Rule, Spot};
 use super::peers::{Lender, Peers};
-use super::placement::Placement;
+use super::placement::{Placement, is_crowded};
 use super::shortfall::{LONGEST_ABSENCE, Shortfall};
 use super::standby::Standbys;
 use crate::protocol::view::{Peer, Slab};
@@ -26,8 +26,6 @@ use crate::protocol::view::{Peer, Slab};
 /// A lender whose books show room may be short of something else. After so many refusals it is not asked again.
 /// A few prove nothing, since jobs that race for the last room read the same books.
 const MOST_SURPRISES: u32 = 32;
-/// A lender with less than one part in this many left is a sign that the cluster may be full.
-const CROWDED_DIVISOR: u64 = 16;
 /// Room is made for at least this long, however short the unreachable timeout.
 const LEAST_EFFORT: Duration = Duration::from_secs(60);
 
@@ -35,8 +33,6 @@ const LEAST_EFFORT: Duration = Duration::from_secs(60);
 pub(super) struct Part {
     pub id: SlabId,
     pub bytes: u64,
-    /// Among its object's slabs.
-    number: usize,
     /// The lenders that were asked, and whether each has granted its copy.
     pub holders: ArrayVec<(Peer, bool), 2>,
     pub standbys: Standbys,
@@ -52,8 +48,8 @@ pub(super) struct Reservation {
     pub ticket: u64,
     pub placement: Placement,
     pub parts: Vec<Part>,
-    /// The smallest size that each lender has refused.
-    refusals: BTreeMap<Peer, u64>,
+    /// The lenders that have refused something in this try.
+    refusals: BTreeSet<Peer>,
     /// How often each lender has refused what its books had room for.
     surprises: BTreeMap<Peer, u32>,
     pub began: Duration,
@@ -74,23 +70,17 @@ impl Reservation {
     pub fn new(
         ticket: u64,
         slabs: impl Iterator<Item = (SlabId, u64)>,
-        mut placement: Placement,
+        placement: Placement,
         is_spare: bool,
         timeout: Duration,
         peers: &Peers,
     ) -> Self {
-        let part = |(id, bytes)| Part {
-            id,
-            bytes,
-            number: placement.next_slab(peers),
-            holders: ArrayVec::new(),
-            standbys: Standbys::new(id, bytes),
-        };
+        let part = |(id, bytes)| Part { id, bytes, holders: ArrayVec::new(), standbys: Standbys::new(id, bytes) };
         Self {
             ticket,
             parts: slabs.map(part).collect(),
             placement,
-            refusals: BTreeMap::new(),
+            refusals: BTreeSet::new(),
             surprises: BTreeMap::new(),
             began: peers.now,
             timeout,
@@ -111,8 +101,7 @@ impl Reservation {
             part.holders.remove(place);
             part.standbys.release(peers);
             peers.forget(peer);
-            let smallest = self.refusals.entry(peer).or_insert(part.bytes);
-            *smallest = part.bytes.min(*smallest);
+            self.refusals.insert(peer);
         }
     }
 
@@ -147,10 +136,7 @@ impl Reservation {
     /// Asks for each part at its spot. For want of a `lost` lender, the copies may take slack.
     pub fn take(&mut self, spots: &[Spot], lost: Option<Peer>, peers: &mut Peers) {
         let replaces = lost.map(|lost| peers[lost].member.id);
-        for (part, spot) in self.parts.iter_mut().zip(spots) {
-            spot.copies.into_iter().for_each(|peer| part.ask(peer, replaces, peers));
-            part.standbys.ask_at(*spot, peers);
-        }
+        self.parts.iter_mut().zip(spots).for_each(|(part, &spot)| part.ask_at(spot, replaces, peers));
         (self.planned, self.is_waiting_for_room) = (Some(spots.iter().any(|spot| spot.standbys[0].is_some())), false);
         self.refusals.clear();
     }
@@ -191,7 +177,7 @@ impl Reservation {
             |part: &Part| !part.standbys.is_asking() && part.holders.iter().all(|&(_, has_granted)| has_granted);
         // The heaps were judged by hints, which may be a heartbeat old. So the last room is granted only after a survey.
         let is_crowded =
-            |&(peer, _): &(Peer, bool)| peers[peer].room.bytes < peers[peer].member.capacity_bytes / CROWDED_DIVISOR;
+            |&(peer, _): &(Peer, bool)| is_crowded(peers[peer].room.bytes, peers[peer].member.capacity_bytes);
         let is_doubtful = || {
             let mut holders = self.parts.iter().flat_map(|part| &part.holders);
             holders.any(is_crowded) || !Shortfall::is_repairable(peers.heap_bytes(), peers)
@@ -216,12 +202,11 @@ impl Reservation {
 
     /// `None` if nothing has been refused.
     fn follow_plan(&mut self, has_standbys: bool) -> Option<Progress> {
-        let is_asked = |part: &Part| part.holders.is_full() && (!has_standbys || part.standbys.are_asked_for());
-        if self.parts.iter().all(is_asked) {
+        if self.parts.iter().all(|part| part.is_asked_for(has_standbys)) {
             return None;
         }
         let declines = self.parts.iter().flat_map(|part| part.standbys.declined());
-        for peer in self.refusals.keys().chain(declines).collect::<BTreeSet<_>>() {
+        for peer in self.refusals.iter().chain(declines).collect::<BTreeSet<_>>() {
             *self.surprises.entry(*peer).or_default() += 1;
         }
         Some(Progress::NoRoom)
@@ -229,25 +214,28 @@ impl Reservation {
 
     /// `None` if all has been asked for.
     fn follow_stripe(&mut self, needs_standbys: bool, peers: &mut Peers, rng: &mut fastrand::Rng) -> Option<Progress> {
-        for part in &mut self.parts {
-            while !part.holders.is_full() {
-                let partner = part.holders.first().map(|&(peer, _)| peer);
-                let has_refused = |peer| self.refusals.get(&peer).is_some_and(|&smallest| smallest <= part.bytes);
-                let Some(peer) = self.placement.choose(part.number, part.bytes, partner, has_refused, peers, rng)
-                else {
-                    return Some(Progress::NoRoom);
-                };
-                part.ask(peer, None, peers);
-            }
-            if !part.standbys.ask_anyone([part.holders[0].0, part.holders[1].0], peers, rng) && needs_standbys {
-                return Some(Progress::NoRoom);
-            }
+        let mut parts: Vec<_> = self.parts.iter_mut().filter(|part| !part.is_asked_for(needs_standbys)).collect();
+        if parts.is_empty() {
+            return None;
         }
+        for part in parts.iter_mut().filter(|part| !part.holders.is_empty()) {
+            self.refusals.extend(part.standbys.declined());
+            part.withdraw(peers);
+        }
+        let rule = if needs_standbys { Rule::Standbys } else { Rule::CopiesOnly(None) };
+        let layout = Layout::from_hints(rule, |peer| self.refusals.contains(&peer), peers);
+        let sizes: Vec<u64> = parts.iter().map(|part| part.bytes).collect();
+        let Some(spots) = layout.stripe(&sizes, &mut self.placement, rng) else { return Some(Progress::NoRoom) };
+        parts.into_iter().zip(spots).for_each(|(part, spot)| part.ask_at(spot, None, peers));
         None
     }
 }
 
 impl Part {
+    fn is_asked_for(&self, with_standbys: bool) -> bool {
+        self.holders.is_full() && (!with_standbys || self.standbys.are_asked_for())
+    }
+
     /// Starts again under a new id. A copy that is given back may linger, in the first epoch, and must not pass for a good one.
     fn withdraw(&mut self, peers: &mut Peers) {
         for (peer, _) in self.holders.drain(..) {
@@ -260,9 +248,12 @@ impl Part {
         self.standbys = Standbys::new(self.id, self.bytes);
     }
 
-    fn ask(&mut self, peer: Peer, replaces: Option<LenderId>, peers: &mut Peers) {
-        self.holders.push((peer, false));
-        peers.charge(peer, self.bytes);
-        peers.send(peer, Command::Reserve { slab: self.id, bytes: self.bytes, replaces });
+    fn ask_at(&mut self, spot: Spot, replaces: Option<LenderId>, peers: &mut Peers) {
+        for peer in spot.copies {
+            self.holders.push((peer, false));
+            peers.charge(peer, self.bytes);
+            peers.send(peer, Command::Reserve { slab: self.id, bytes: self.bytes, replaces });
+        }
+        self.standbys.ask_at(spot, peers);
     }
 }

@@ -98,18 +98,6 @@ impl Standbys {
         }
     }
 
-    /// Asks for a new slab's standbys. What lenders have said of their room is only a hint, so it is false only when
-    /// every one of them has declined.
-    pub fn ask_anyone(&mut self, pair: [Peer; 2], peers: &mut Peers, rng: &mut fastrand::Rng) -> bool {
-        for standby in self.of(pair, peers) {
-            if standby.made.is_none() && standby.asked.is_none() && standby.is_possible(peers) {
-                let is_eligible = |peer, lender: &Lender| lender.takes_copies() && !standby.declined.contains(&peer);
-                standby.choose(is_eligible, peers, rng).into_iter().for_each(|lender| standby.ask(lender, peers));
-            }
-        }
-        self.are_asked_for()
-    }
-
     /// Asks for a new slab's standbys at its spot.
     pub fn ask_at(&mut self, spot: Spot, peers: &mut Peers) {
         for standby in self.of(spot.copies, peers) {
@@ -301,7 +289,7 @@ impl Standby {
         self.promised_with_this(lender).saturating_sub(lender.promised.values().copied().max().unwrap_or(0))
     }
 
-    /// Prefers a third host, and then a lender whose slack is there already for the loss of other lenders.
+    /// Prefers a third host, then a partner of the other copy's lender, and then a lender whose slack is there already for the loss of other lenders.
     fn choose(
         &self,
         is_eligible: impl Fn(Peer, &Lender) -> bool,
@@ -313,7 +301,8 @@ impl Standby {
         let best = candidates.min_by_key(|&(peer, lender)| {
             let shares_host = peers.share_a_host(peer, self.against);
             let is_doubtful = (lender.member.draining, !self.may_fit(lender));
-            (is_doubtful, shares_host, self.added_slack(lender), Reverse(lender.room.bytes), rng.u32(..))
+            let is_stranger = !lender.partners.contains(&self.partner);
+            (is_doubtful, shares_host, self.added_slack(lender), is_stranger, Reverse(lender.room.bytes), rng.u32(..))
         });
         best.map(|(peer, _)| peer)
     }

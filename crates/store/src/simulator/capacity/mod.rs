@@ -9,6 +9,7 @@ mod losses;
 mod restarts;
 mod shrinking;
 mod sizing;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

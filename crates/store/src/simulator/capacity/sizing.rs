@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
 
-use super::{Cluster, host_count};
+use super::{Cluster, MAX_STEPS, host_count};
 use crate::protocol::slab_limits;
 
 /// Whether a cluster has the further lender that docs/sizing.md asks for where hosts are shared.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sizing {
     Full,
-    /// A lender then drains only because it stops, as `farside drain` may refuse.
+    /// A drain may then have to wait until its lender stops, as it must not cost any slab its standby.
     Tight,
 }
 
@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     /// Whether a job is granted an array, which it cuts into slabs as the cache does.
-    fn take_array(&mut self, job: usize, units: u64) -> bool {
+    pub(super) fn take_array(&mut self, job: usize, units: u64) -> bool {
         let members = self.living().map(|(index, _)| self.lenders[index].member.clone());
         slab_limits(&members.collect::<Vec<_>>()).into_iter().any(|most_bytes| {
             let count = units.div_ceil(most_bytes / SLAB_UNIT_BYTES);
@@ -47,7 +47,27 @@ impl Cluster {
         self.run_until("safe", Self::has_room_for_any_loss);
     }
 
-    fn replace(&mut self, index: usize) {
+    /// A drain keeps the room for every repair, for as long as it takes. If it has not ended by then, the lender stops, and it must.
+    fn drain_or_stop(&mut self, index: usize) {
+        // What was still moving after the last loss is not the drain's doing.
+        self.run_until("at rest", |it| {
+            it.jobs.iter().all(|job| job.coordinator.is_at_leisure()) && it.has_room_for_any_loss()
+        });
+        self.lenders[index].member.draining = true;
+        self.announce();
+        let has_ended = (0..MAX_STEPS).any(|_| {
+            self.step();
+            assert!(self.has_room_for_any_loss(), "a drain took the room for a repair: {:?}", self.books());
+            self.lenders[index].ledger.as_ref().unwrap().needed_bytes() == 0
+        });
+        if !has_ended {
+            let capacity_bytes = std::mem::take(&mut self.lenders[index].member.capacity_bytes);
+            self.drain(index);
+            self.lenders[index].member.capacity_bytes = capacity_bytes;
+        }
+    }
+
+    pub(super) fn replace(&mut self, index: usize) {
         self.lose(index);
         let member = self.lenders[index].member.clone();
         self.join(member.host, member.capacity_bytes / SLAB_UNIT_BYTES);
@@ -88,16 +108,10 @@ fn play(seed: u64, sizing: Sizing) {
     for _ in 0..3 {
         let living: Vec<_> = cluster.living().map(|(index, _)| index).collect();
         let index = *rng.choice(&living).unwrap();
-        let capacity_bytes = cluster.lenders[index].member.capacity_bytes;
         if rng.bool() {
-            if sizing == Sizing::Tight {
-                cluster.lenders[index].member.capacity_bytes = 0;
-            }
-            cluster.drain(index);
+            if sizing == Sizing::Full { cluster.drain(index) } else { cluster.drain_or_stop(index) }
         }
-        cluster.lose(index);
-        cluster.join(cluster.lenders[index].member.host.clone(), capacity_bytes / SLAB_UNIT_BYTES);
-        cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+        cluster.replace(index);
     }
 }
 

@@ -13,6 +13,7 @@ use super::{RECOVERY_LIMIT, World};
 use crate::protocol::Loss;
 use crate::simulator::Tally;
 use crate::simulator::caretaker::Rounds;
+use crate::simulator::lender::Lender;
 use crate::simulator::model::CELLS;
 use crate::simulator::network::JOB;
 
@@ -90,6 +91,28 @@ impl World {
         self.wait_until("a repair", Self::seems_repaired);
         self.wait_for_standbys();
         self.suspend(self.network.now);
+        self.settle();
+        self.network.tally
+    }
+
+    /// The job is suspended while it carries a copy between lenders that cannot reach each other. Then they can again.
+    pub fn run_suspended_while_carrying(mut self) -> Tally {
+        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
+        (self.is_reckless, self.may_crash) = (false, false);
+        while self.network.now < FILLING_TIME {
+            self.allocate();
+            self.step(true);
+        }
+        let machines = 0..self.network.outages.len();
+        self.network.severed = machines.flat_map(|one| (0..one).map(move |other| [one, other])).collect();
+        self.begin_to_stop();
+        let is_filling =
+            |it: &Lender| it.ledger.used_bytes() > it.ledger.complete_copies().map(|(.., copy)| copy.bytes()).sum();
+        while self.network.now < RESTLESS_TIME && !(self.lenders.iter().any(is_filling) && self.network.one_in(100)) {
+            self.step(true);
+        }
+        self.network.severed.clear();
+        self.restart_all_in_its_absence();
         self.settle();
         self.network.tally
     }

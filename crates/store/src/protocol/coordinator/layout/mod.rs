@@ -1,5 +1,7 @@
 //! Where copies and promises should lie, given what the lenders' books say. This is pure arithmetic.
 //!
+//! While there is room to choose, new slabs follow their object's [stripe](stripes). The rest is for when room is short.
+//!
 //! A lender has one constraint for each other lender: its free memory must cover what it has promised against that one's loss.
 //! Each constraint has a *weight*, which grows exponentially as it gets tighter. A copy adds to all constraints of its lender,
 //! and a promise to one. So a slab's pair and standbys are chosen together, as those that add the least weight. That is the
@@ -10,17 +12,19 @@
 //! What does not fit yet is a *wish*. It is put where it overflows least, which makes those lenders heavy, so that the job's
 //! other slabs move off them. Only steps that fit as things really are get taken.
 
+mod shelf;
+mod stripes;
+
 use std::collections::BTreeMap;
 
 use farside_wire::control::Books;
+use shelf::{MAX_EXPONENT, Shelf};
 
 use super::peers::Peers;
 use crate::protocol::view::Peer;
 
 /// A weight grows by a factor of e for one part in so many of the largest lender. Taking turns gets out of dead ends.
 const STEEPNESSES: [i64; 3] = [32, 128, 512];
-/// Keeps sums of weights finite.
-const MAX_EXPONENT: f64 = 300.0;
 /// Only so many of the lightest lenders are tried for each copy.
 const CANDIDATES: usize = 5;
 /// Wishes are placed again, each given all the others, in up to so many passes and about so many placements.
@@ -66,21 +70,6 @@ pub(super) enum Rule {
     CopiesOnly(Option<Peer>),
 }
 
-/// One lender's books.
-#[derive(Clone)]
-struct Shelf {
-    peer: Peer,
-    host: usize,
-    takes_copies: bool,
-    takes_promises: bool,
-    free_bytes: i64,
-    /// By shelf, what is kept against its loss.
-    kept_bytes: Vec<i64>,
-    most_kept_bytes: i64,
-    weights: Vec<f64>,
-    weight: f64,
-}
-
 /// A slab of the job's, by its place in the caller's list.
 #[derive(Clone, Copy)]
 struct Item {
@@ -96,6 +85,8 @@ pub(super) struct Layout {
     needs_standbys: bool,
     /// See [`Self::out_of_a_dead_end`].
     wishes_for_free_memory: bool,
+    /// See [`Self::levelling`].
+    levels: bool,
     largest_bytes: i64,
     scale_bytes: f64,
 }
@@ -116,30 +107,13 @@ impl Layout {
     /// `is_barred` names the lenders that are to get nothing, whatever their books say.
     pub fn new(books: &BTreeMap<Peer, Books>, rule: Rule, is_barred: impl Fn(Peer) -> bool, peers: &Peers) -> Self {
         let places: BTreeMap<_, _> = books.keys().map(|&peer| peers[peer].member.id).zip(0..).collect();
-        let hosts: BTreeMap<_, _> = books.keys().map(|&peer| &peers[peer].member.host).zip(0..).collect();
-        let empty = Shelf {
-            peer: Peer(u32::MAX),
-            host: usize::MAX,
-            takes_copies: false,
-            takes_promises: false,
-            free_bytes: 0,
-            kept_bytes: vec![0; books.len() + 1],
-            most_kept_bytes: 0,
-            weights: Vec::new(),
-            weight: 0.0,
-        };
-        let shelf = |(&peer, own): (&Peer, &Books)| {
-            let mut shelf = Shelf {
-                peer,
-                host: hosts[&peers[peer].member.host],
-                takes_copies: peers[peer].takes_copies() && !is_barred(peer),
-                takes_promises: peers[peer].takes_promises() && !is_barred(peer),
-                free_bytes: signed(own.free_bytes),
-                ..empty.clone()
-            };
+        let mut layout = Self::empty(&Vec::from_iter(books.keys().copied()), rule, is_barred, peers);
+        for (shelf, own) in layout.shelves.iter_mut().zip(books.values()) {
+            (shelf.free_bytes, shelf.held_bytes) = (signed(own.free_bytes), signed(own.own_held_bytes));
             for &(against, bytes) in &own.kept {
                 if rule == Rule::Standbys {
-                    let kept_bytes = &mut shelf.kept_bytes[places.get(&against).copied().unwrap_or(books.len())];
+                    let kept_bytes =
+                        shelf.kept.entry(places.get(&against).copied().unwrap_or(books.len())).or_default();
                     *kept_bytes = signed(bytes).max(*kept_bytes);
                 } else if !places.contains_key(&against)
                     || matches!(rule, Rule::CopiesOnly(Some(lost)) if peers[lost].member.id == against)
@@ -147,18 +121,60 @@ impl Layout {
                     shelf.free_bytes -= signed(bytes);
                 }
             }
-            shelf
+        }
+        layout.largest_bytes =
+            books.values().map(|it| signed(it.used_bytes) + signed(it.free_bytes)).max().unwrap_or(0);
+        layout
+    }
+
+    /// Without a survey: by what each lender last said of its room, and by the job's own promises.
+    pub fn from_hints(rule: Rule, is_barred: impl Fn(Peer) -> bool, peers: &Peers) -> Self {
+        let lenders = peers.iter().filter(|(_, lender)| lender.takes_copies()).map(|(peer, _)| peer);
+        let mut layout = Self::empty(&Vec::from_iter(lenders), rule, is_barred, peers);
+        for index in 0..layout.shelves.len() - 1 {
+            let lender = &peers[layout.shelves[index].peer];
+            let kept = lender.promised.iter().map(|(&against, &bytes)| (layout.shelf_of(against), signed(bytes)));
+            let kept: BTreeMap<usize, i64> = kept.collect();
+            let shelf = &mut layout.shelves[index];
+            shelf.free_bytes = signed(lender.room.bytes) + kept.values().max().unwrap_or(&0);
+            (shelf.held_bytes, shelf.kept) = (signed(lender.room.held_bytes.unwrap_or(0)), kept);
+        }
+        layout
+    }
+
+    /// These lenders, in their order, with no memory free.
+    fn empty(lenders: &[Peer], rule: Rule, is_barred: impl Fn(Peer) -> bool, peers: &Peers) -> Self {
+        let hosts: BTreeMap<_, _> = lenders.iter().map(|&peer| peers.host(peer)).zip(0..).collect();
+        let shelf = |&peer: &Peer| Shelf {
+            peer,
+            host: hosts[peers.host(peer)],
+            partners: peers[peer].partners.iter().filter_map(|partner| lenders.binary_search(partner).ok()).collect(),
+            takes_copies: peers[peer].takes_copies() && !is_barred(peer),
+            takes_promises: peers[peer].takes_promises() && !is_barred(peer),
+            capacity_bytes: signed(peers[peer].member.capacity_bytes),
+            ..Shelf::unknown()
         };
-        let shelves: Vec<Shelf> = books.iter().map(shelf).chain([empty.clone()]).collect();
-        let largest_bytes = books.values().map(|it| signed(it.used_bytes) + signed(it.free_bytes)).max().unwrap_or(0);
+        let shelves = lenders.iter().map(shelf).chain([Shelf::unknown()]).collect();
         let needs_standbys = rule == Rule::Standbys;
-        Self { shelves, needs_standbys, wishes_for_free_memory: false, largest_bytes, scale_bytes: 1.0 }
+        Self {
+            shelves,
+            needs_standbys,
+            wishes_for_free_memory: false,
+            levels: false,
+            largest_bytes: 0,
+            scale_bytes: 1.0,
+        }
     }
 
     /// A lender that is full of copies may overflow least, and yet never have room, as none of those fits elsewhere.
-    /// So now a wish goes where only promises are in its way, which need no free memory to move.
+    /// So now a wish goes where only promises are in its way, which need no free memory to move. And any two lenders may pair.
     pub fn out_of_a_dead_end(self) -> Self {
         Self { wishes_for_free_memory: true, ..self }
+    }
+
+    /// Takes every step that sheds weight, although nothing overflows.
+    pub fn levelling(self) -> Self {
+        Self { levels: true, ..self }
     }
 
     /// Spots for new slabs of these sizes, if they all fit as things are.
@@ -217,13 +233,13 @@ impl Layout {
         let wanted_bytes = before.shelves.iter().zip(&wished.shelves).map(wanted).collect();
         for shelf in wished.shelves.iter_mut().filter(|shelf| shelf.takes_promises) {
             shelf.free_bytes -= signed(others_bytes(shelf.peer));
-            shelf.weigh(wished.scale_bytes);
+            shelf.weigh(wished.scale_bytes, self.shelves.len());
         }
         let trouble_bytes = wished.overflow_bytes() + misplaced_bytes;
 
         sound.truncate(SLABS_PER_ROUND);
         let mut improve = |item: Item, kept: usize, real: &mut Self, wished: &mut Self, rng: &mut fastrand::Rng| {
-            let is_wanted = wished.overflow_bytes() > 0;
+            let is_wanted = self.levels || wished.overflow_bytes() > 0;
             let Some((_, goal)) = is_wanted.then(|| wished.best_step(item, kept, real, rng)).flatten() else {
                 return false;
             };
@@ -255,7 +271,7 @@ impl Layout {
 
     fn weighed(&self, steepness: i64) -> Self {
         let mut layout = Self { scale_bytes: (self.largest_bytes / steepness).max(1) as f64, ..self.clone() };
-        layout.shelves.iter_mut().for_each(|shelf| shelf.weigh(layout.scale_bytes));
+        layout.shelves.iter_mut().for_each(|shelf| shelf.weigh(layout.scale_bytes, self.shelves.len()));
         layout
     }
 
@@ -268,6 +284,10 @@ impl Layout {
         self.shelves[one].host == self.shelves[other].host
     }
 
+    fn are_partners(&self, [one, other]: [usize; 2]) -> bool {
+        self.wishes_for_free_memory || self.shelves[one].partners.contains(&other)
+    }
+
     fn is_sound_pair(&self, [one, other]: [usize; 2]) -> bool {
         self.shelves[one].takes_copies && self.shelves[other].takes_copies && !self.share_a_host(one, other)
     }
@@ -275,7 +295,7 @@ impl Layout {
     /// Whether the standby could not keep all its promises against that loss.
     fn is_overpromised(&self, (standby, against): (usize, usize)) -> bool {
         let shelf = &self.shelves[standby];
-        shelf.takes_promises && shelf.kept_bytes[against] > shelf.free_bytes
+        shelf.takes_promises && shelf.kept_bytes(against) > shelf.free_bytes
     }
 
     fn is_sound(&self, spot: Spot<usize>) -> bool {
@@ -287,16 +307,22 @@ impl Layout {
     fn add(&mut self, spot: Spot<usize>, bytes: i64) {
         for copy in spot.copies {
             self.shelves[copy].free_bytes -= bytes;
-            self.shelves[copy].weigh(self.scale_bytes);
+            self.shelves[copy].held_bytes -= bytes;
+            self.weigh(copy);
         }
         self.add_promise(spot, bytes);
     }
 
     fn add_promise(&mut self, spot: Spot<usize>, bytes: i64) {
         for (standby, against) in spot.promises() {
-            self.shelves[standby].kept_bytes[against] += bytes;
-            self.shelves[standby].weigh(self.scale_bytes);
+            *self.shelves[standby].kept.entry(against).or_default() += bytes;
+            self.weigh(standby);
         }
+    }
+
+    fn weigh(&mut self, lender: usize) {
+        let shelves = self.shelves.len();
+        self.shelves[lender].weigh(self.scale_bytes, shelves);
     }
 
     /// The best lenders for a copy, beside one on `partner` if there is one.
@@ -307,8 +333,9 @@ impl Layout {
         rng.shuffle(&mut usable);
         usable.sort_by_key(|&lender| {
             let shelf = &self.shelves[lender];
+            let is_stranger = partner.is_some_and(|partner| !self.are_partners([partner, lender]));
             // The bits of positive numbers are ordered as the numbers are.
-            (shelf.room_bytes() < bytes, self.is_dead_end(lender, bytes), shelf.weight.to_bits())
+            (shelf.room_bytes() < bytes, self.is_dead_end(lender, bytes), is_stranger, shelf.weight.to_bits())
         });
         usable.truncate(CANDIDATES);
         usable
@@ -316,11 +343,18 @@ impl Layout {
 
     /// The pair with its cheapest standbys, among those that `is_welcome` with their copy if there are any. `None` if there are too few lenders.
     fn spot(&self, copies: [usize; 2], is_welcome: impl Fn(usize, usize) -> bool) -> Option<Spot<usize>> {
+        self.spot_by(copies, |standby, [against, _]| {
+            (!is_welcome(standby, against), self.shelves[standby].weight_of(against, self.scale_bytes).to_bits())
+        })
+    }
+
+    /// The pair with the standbys that `rank` least. That is told the copy which one would replace, and then the other.
+    fn spot_by<R: Ord>(&self, copies: [usize; 2], rank: impl Fn(usize, [usize; 2]) -> R) -> Option<Spot<usize>> {
         let [one, other] = copies;
         let standby = |[against, partner]: [usize; 2]| {
             let thirds = (0..self.shelves.len())
                 .filter(|it| self.shelves[*it].takes_promises && *it != against && !self.share_a_host(*it, partner));
-            thirds.min_by_key(|&it| (!is_welcome(it, against), self.shelves[it].weights[against].to_bits()))
+            thirds.min_by_key(|&it| rank(it, [against, partner]))
         };
         let standbys =
             if self.needs_standbys { [Some(standby(copies)?), Some(standby([other, one])?)] } else { [None; 2] };
@@ -329,7 +363,8 @@ impl Layout {
 
     /// The weight that a slab would add, but for a factor that depends on its size alone. Its copies on `kept` are left out.
     fn cost(&self, spot: Spot<usize>, kept: &[usize]) -> f64 {
-        let promises = spot.promises().map(|(standby, against)| self.shelves[standby].weights[against]);
+        let promises =
+            spot.promises().map(|(standby, against)| self.shelves[standby].weight_of(against, self.scale_bytes));
         let copies = spot.copies.iter().filter(|copy| !kept.contains(copy));
         copies.map(|&copy| self.shelves[copy].weight).chain(promises).sum()
     }
@@ -343,13 +378,14 @@ impl Layout {
             && spot.promises().all(|(standby, against)| self.shelves[standby].can_promise(against, bytes))
     }
 
-    /// The best spot on any of the `pairs`: one that fits if possible, and then one on the `usual` pair.
+    /// The best spot on any of the `pairs`: one that fits if possible, and then one on the `usual` pair, or else on partners.
     fn cheapest(&self, pairs: &[[usize; 2]], bytes: i64, usual: Option<[usize; 2]>) -> Option<Spot<usize>> {
         let spot = |&pair| self.spot(pair, |standby, against| self.shelves[standby].can_promise(against, bytes));
         pairs.iter().filter_map(spot).min_by_key(|&spot| {
             let fits = self.fits(spot, bytes);
             let is_dead_end = spot.copies.iter().any(|&copy| self.is_dead_end(copy, bytes));
-            (!fits, is_dead_end, fits && Some(spot.copies) != usual, self.cost(spot, &[]).to_bits())
+            let is_unusual = fits.then(|| (Some(spot.copies) != usual, !self.are_partners(spot.copies)));
+            (!fits, is_dead_end, is_unusual, self.cost(spot, &[]).to_bits())
         })
     }
 
@@ -461,27 +497,6 @@ impl Layout {
             self.add(Spot { standbys, ..goal }, item.bytes);
         }
         is_allowed
-    }
-}
-
-impl Shelf {
-    /// For copies. It is negative if the lender overflows.
-    fn room_bytes(&self) -> i64 {
-        self.free_bytes - self.most_kept_bytes
-    }
-
-    fn can_promise(&self, against: usize, bytes: i64) -> bool {
-        self.room_bytes() >= 0 && self.kept_bytes[against] + bytes <= self.free_bytes
-    }
-
-    fn weigh(&mut self, scale_bytes: f64) {
-        let weight = |&kept_bytes: &i64| {
-            ((kept_bytes - self.free_bytes) as f64 / scale_bytes).clamp(-2.0 * MAX_EXPONENT, MAX_EXPONENT).exp()
-        };
-        self.weights.clear();
-        self.weights.extend(self.kept_bytes.iter().map(weight));
-        self.weight = self.weights.iter().sum();
-        self.most_kept_bytes = self.kept_bytes.iter().copied().max().unwrap_or(0);
     }
 }
 

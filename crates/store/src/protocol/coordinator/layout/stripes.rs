@@ -1,0 +1,193 @@
+//! Where new slabs go while there is room to choose, so that their object is quick to read and write.
+//!
+//! An object's slabs are placed a *band* at a time: one on each of a few pairs of [partners](farside_wire::partners). No lender
+//! is in two of those pairs if that can be helped, so threads that write side by side wait for different lenders.
+//! The next band has the same pairs, as a round of gathers then needs only one lender of each, and a batch of writes one send for each.
+//!
+//! An object moves on from lenders that have far less room than the median. So at least half of the lenders are always in
+//! the draw, and one that is empty counts for no more than the others of that half.
+
+use std::cmp::Reverse;
+
+use super::{Layout, Spot, signed};
+use crate::protocol::coordinator::placement::{Placement, is_crowded};
+
+/// A pair gets about this much of one object. What a lender loses of it must all come from the other.
+const PAIR_BYTES: i64 = 2 << 30;
+/// A band is drawn up to this many times, until it has no lender twice and no more new ones than it must.
+const DRAWS: usize = 8;
+
+/// How much a lender is wanted for one object's next slabs. The best comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    /// It has at least the median's room.
+    Roomy,
+    /// At least three quarters of that.
+    Ordinary,
+    /// At least half.
+    Filling,
+    Full,
+}
+
+/// One lender, while a band is drawn.
+#[derive(Clone, Copy)]
+struct Seat {
+    is_open: bool,
+    /// Other jobs cannot use what is held for this one, so it takes that before what they could.
+    is_held: bool,
+    standing: Standing,
+    /// It has nothing of the object yet.
+    is_new: bool,
+    /// How many of its partners have, and how many of the band's pairs it is in.
+    neighbours: i32,
+    uses: usize,
+}
+
+impl Layout {
+    /// Spots for an object's next slabs. `None` if they do not fit its stripe, or if most lenders are crowded.
+    pub fn stripe(&self, sizes: &[u64], placement: &mut Placement, rng: &mut fastrand::Rng) -> Option<Vec<Spot>> {
+        let (mut layout, mut advanced) = (self.weighed(1), placement.clone());
+        let spots = sizes.iter().map(|&bytes| layout.add_to_stripe(signed(bytes), &mut advanced, rng));
+        let spots = spots.collect::<Option<_>>()?;
+        *placement = advanced;
+        Some(spots)
+    }
+
+    fn add_to_stripe(&mut self, bytes: i64, placement: &mut Placement, rng: &mut fastrand::Rng) -> Option<Spot> {
+        let is_any_held = self.shelves.iter().any(|shelf| shelf.held_bytes >= bytes);
+        let is_fit =
+            |lender: usize| self.is_open(lender, bytes) && (self.shelves[lender].held_bytes >= bytes) == is_any_held;
+        if !placement.next_pair().is_some_and(|pair| pair.iter().all(|&peer| is_fit(self.shelf_of(peer)))) {
+            let band = self.next_band(bytes, placement, rng)?;
+            placement.begin_band(band.into_iter().map(|pair| pair.map(|lender| self.shelves[lender].peer)).collect());
+        }
+        let copies = placement.take_pair(bytes.unsigned_abs())?.map(|peer| self.shelf_of(peer));
+        let spot = self.spot_by(copies, |standby, [against, partner]| {
+            let shelf = &self.shelves[standby];
+            // One that shares the host would be lost in the same accident, and one that is no partner would make a new pair.
+            let (shares_host, is_stranger) =
+                (self.share_a_host(standby, against), !self.are_partners([standby, partner]));
+            let added_bytes = shelf.added_slack_bytes(against, bytes);
+            (!shelf.can_promise(against, bytes), shares_host, added_bytes, is_stranger, Reverse(shelf.room_bytes()))
+        });
+        let spot = spot.filter(|&spot| self.fits(spot, bytes))?;
+        self.add(spot, bytes);
+        Some(self.peers_of(spot))
+    }
+
+    fn is_open(&self, lender: usize, bytes: i64) -> bool {
+        let shelf = &self.shelves[lender];
+        let left_bytes = u64::try_from(shelf.room_bytes() - bytes);
+        shelf.takes_copies && left_bytes.is_ok_and(|left| !is_crowded(left, shelf.capacity_bytes.unsigned_abs()))
+    }
+
+    fn next_band(&self, bytes: i64, placement: &Placement, rng: &mut fastrand::Rng) -> Option<Vec<[usize; 2]>> {
+        let mut seats = self.seats(bytes, placement)?;
+        let lenders = self.shelves.iter().filter(|shelf| shelf.takes_copies).count();
+        if 2 * seats.iter().filter(|seat| seat.is_open).count() <= lenders {
+            return None;
+        }
+        let lasts = |&pair: &[usize; 2]| {
+            // Neither can stand by for the other, so a pair that shared ever more would leave too much to be set aside.
+            let shared_bytes = signed(placement.shared_bytes(pair.map(|lender| self.shelves[lender].peer)));
+            let is_any_held = seats.iter().any(|seat| seat.is_held);
+            shared_bytes < PAIR_BYTES
+                && pair.iter().all(|&lender| {
+                    let Seat { is_open, is_held, standing, .. } = seats[lender];
+                    let has_room = standing != Standing::Full && self.shelves[lender].room_bytes() > shared_bytes;
+                    is_open && is_held == is_any_held && has_room
+                })
+        };
+        let kept: Vec<_> = placement.band().iter().map(|pair| pair.map(|it| self.shelf_of(it))).filter(lasts).collect();
+        kept.as_flattened().iter().for_each(|&lender| self.seat(lender, &mut seats));
+        let pairs = placement.pairs(lenders);
+        let (mut best, mut least_flaws) = (None, (usize::MAX, usize::MAX));
+        let old_lenders = seats.iter().filter(|seat| !seat.is_new && seat.standing != Standing::Full).count();
+        for _ in 0..DRAWS {
+            let (mut band, mut taken) = (kept.clone(), seats.clone());
+            while band.len() < pairs {
+                band.push(self.draw_pair(&mut taken, placement, rng)?);
+            }
+            let repeats = taken.iter().map(|seat| seat.uses * seat.uses.saturating_sub(1)).sum();
+            let flaws = (repeats, seats.iter().zip(&taken).filter(|(then, now)| then.is_new && !now.is_new).count());
+            if flaws < least_flaws {
+                (best, least_flaws) = (Some(band), flaws);
+            }
+            if flaws <= (0, (2 * pairs).saturating_sub(old_lenders)) {
+                break;
+            }
+        }
+        best
+    }
+
+    /// By shelf. `None` if no lender takes copies.
+    fn seats(&self, bytes: i64, placement: &Placement) -> Option<Vec<Seat>> {
+        let mut emptiness: Vec<f64> =
+            self.shelves.iter().filter(|it| it.takes_copies).map(|it| it.emptiness()).collect();
+        emptiness.sort_unstable_by(f64::total_cmp);
+        let median = *emptiness.get(emptiness.len() / 2)?;
+        let seat = |lender: usize| {
+            let shelf = &self.shelves[lender];
+            let standing = match shelf.emptiness() / median {
+                ..0.5 => Standing::Full,
+                0.5..0.75 => Standing::Filling,
+                0.75..1.0 => Standing::Ordinary,
+                _ => Standing::Roomy,
+            };
+            let (is_open, is_held) = (self.is_open(lender, bytes), shelf.held_bytes >= bytes);
+            Seat { is_open, is_held, standing, is_new: true, neighbours: 0, uses: 0 }
+        };
+        let mut seats: Vec<Seat> = (0..self.shelves.len()).map(seat).collect();
+        placement.lenders().for_each(|peer| self.seat(self.shelf_of(peer), &mut seats));
+        seats.iter_mut().for_each(|seat| seat.uses = 0);
+        Some(seats)
+    }
+
+    fn seat(&self, lender: usize, seats: &mut [Seat]) {
+        seats[lender].uses += 1;
+        if std::mem::take(&mut seats[lender].is_new) {
+            self.shelves[lender].partners.iter().for_each(|&partner| seats[partner].neighbours += 1);
+        }
+    }
+
+    fn draw_pair(&self, seats: &mut [Seat], placement: &Placement, rng: &mut fastrand::Rng) -> Option<[usize; 2]> {
+        let first = (0..seats.len()).filter(|&lender| seats[lender].is_open).min_by_key(|&lender| {
+            let seat = seats[lender];
+            // Of the object's own lenders, the one with the least choice chooses first.
+            (
+                !seat.is_held,
+                seat.rank(),
+                (!seat.is_new).then_some(seat.neighbours),
+                seat.is_new.then_some(seat.standing),
+                rng.u32(..),
+            )
+        })?;
+        self.seat(first, seats);
+        let others = (0..seats.len()).filter(|&lender| seats[lender].is_open && !self.share_a_host(first, lender));
+        // Among many lenders, an empty one would be the favourite of all its partners.
+        let evens_out = 2 * self.shelves[first].partners.len() >= seats.len();
+        let second = others.min_by_key(|&lender| {
+            let (seat, pair) = (seats[lender], [first, lender]);
+            let shared_bytes = signed(placement.shared_bytes(pair.map(|it| self.shelves[it].peer)));
+            let is_unfit = (!seat.is_held, !self.are_partners(pair), seat.standing == Standing::Full);
+            (
+                is_unfit,
+                shared_bytes / PAIR_BYTES,
+                seat.rank(),
+                shared_bytes,
+                evens_out.then_some(seat.standing),
+                rng.u32(..),
+            )
+        })?;
+        self.seat(second, seats);
+        Some([first, second])
+    }
+}
+
+impl Seat {
+    /// The object's own lenders come before new ones, and then those beside them, which can be paired with them in more ways.
+    fn rank(self) -> impl Ord {
+        let as_new = (self.standing.max(Standing::Ordinary), Reverse(self.neighbours));
+        (self.standing == Standing::Full, self.uses, self.is_new.then_some(as_new))
+    }
+}

@@ -1,0 +1,99 @@
+//! How a fleet's slabs are spread: which lenders share any, what an empty one draws, and what a rack's loss leaves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use farside_wire::SLAB_UNIT_BYTES;
+
+use super::Cluster;
+use crate::protocol::Placement;
+
+const LENDER_UNITS: u64 = 256;
+
+impl Cluster {
+    /// Equal lenders, so many to a host, on which the jobs take `heap_units` in turns.
+    fn fleet(seed: u64, lenders: usize, per_host: usize, jobs: u64, heap_units: u64) -> Self {
+        let lenders = Vec::from_iter((0..lenders).map(|index| (index / per_host, LENDER_UNITS)));
+        let mut cluster = Self::new(seed, &lenders, jobs, 1);
+        let mut turns = (0..cluster.jobs.len()).cycle();
+        while let left @ 1.. = heap_units - cluster.granted_units() {
+            let units = cluster.rng.u64(1..=LENDER_UNITS).min(left);
+            assert!(cluster.take_array(turns.next().unwrap(), units), "{:?}", cluster.books());
+        }
+        cluster
+    }
+
+    /// What each two lenders share, if anything.
+    fn shared_bytes(&self) -> BTreeMap<BTreeSet<usize>, u64> {
+        let mut shared = BTreeMap::new();
+        self.slabs().into_iter().for_each(|it| *shared.entry(BTreeSet::from_iter(it.holders)).or_default() += it.bytes);
+        shared
+    }
+
+    /// Returns the lenders of each slab.
+    fn take_object(&mut self, slabs: usize, width: usize) -> Vec<Vec<usize>> {
+        self.jobs[0].coordinator.handle_reserve(0, &vec![SLAB_UNIT_BYTES; slabs], Placement::new(width));
+        self.jobs[0].is_reserving = true;
+        self.run_until("answered", |it| !it.jobs[0].is_reserving);
+        let (job, tables) = (&self.jobs[0], self.jobs[0].view.read());
+        let routes = job.slabs[job.slabs.len() - slabs..].iter().flat_map(|slab| &tables.routes[slab.index()]);
+        routes.map(|route| route.copies.iter().map(|peer| peer.index()).collect()).collect()
+    }
+}
+
+#[test]
+fn under_forty_jobs_at_most_a_tenth_of_all_pairs_share_data_also_after_repairs() {
+    for percent in [50, 80, 94] {
+        let mut cluster = Cluster::fleet(1, 120, 1, 40, 120 * LENDER_UNITS * percent / 200);
+        for losses in [0, 3] {
+            (0..losses).for_each(|index| cluster.replace(index));
+            let shared = cluster.shared_bytes();
+            // A repair lasts as long as the partner with the most to send takes.
+            let most_from_one = |lost| shared.iter().filter(|it| it.0.contains(&lost)).map(|it| *it.1).max();
+            let slowest: u64 = cluster.living().filter_map(|(lost, _)| most_from_one(lost)).sum();
+            let part = slowest as f64 / (2 * shared.values().sum::<u64>()) as f64;
+            println!(
+                "{percent}% full, {losses} replaced: {} pairs, one source sends {part:.2} of a loss",
+                shared.len()
+            );
+            assert!(shared.len() <= 120 * 119 / 2 / 10);
+        }
+    }
+}
+
+#[test]
+fn an_empty_lender_draws_at_most_three_times_its_share() {
+    for (lenders, percent) in [(16, 66), (16, 80), (120, 66), (120, 80)] {
+        for (slabs, width) in [(1, 0), (24, 0), (4, 1)] {
+            let mut cluster = Cluster::fleet(1, lenders, 1, 2, lenders as u64 * LENDER_UNITS * percent / 200);
+            cluster.join("new".into(), LENDER_UNITS);
+            let objects = (0..6 * lenders / slabs).flat_map(|_| cluster.take_object(slabs, width));
+            let copies: Vec<usize> = objects.flatten().collect();
+            let drawn = copies.iter().filter(|&&lender| lender == lenders).count();
+            let share = (drawn * (lenders + 1)) as f64 / copies.len() as f64;
+            println!("{lenders} lenders, {percent}% full, {slabs} slabs of width {width}: {share:.1} times its share");
+            assert!(share <= 3.0);
+        }
+    }
+}
+
+#[test]
+fn an_object_lies_on_few_pairs_that_have_no_lender_in_common() {
+    for (seed, lenders) in (0..40).zip([16, 17, 30, 120].into_iter().cycle()) {
+        let mut cluster = Cluster::fleet(seed, lenders, 1, 1, 0);
+        for (width, pairs) in [(4, 4), (0, 8)] {
+            let object = cluster.take_object(40, width);
+            assert_eq!(BTreeSet::from_iter(&object).len(), pairs);
+            assert_eq!(BTreeSet::from_iter(object.iter().flatten()).len(), 2 * pairs, "{object:?}");
+        }
+    }
+}
+
+#[test]
+fn a_fleet_that_is_sized_for_the_loss_of_a_rack_repairs_it() {
+    for (seed, (lenders, per_host)) in (0..12).zip([(16, 4), (24, 4), (40, 10), (12, 4)].into_iter().cycle()) {
+        let heap_units = (lenders - per_host) as u64 * LENDER_UNITS * 10 / 21;
+        let mut cluster = Cluster::fleet(seed, lenders, per_host, 3, heap_units);
+        cluster.lenders[..per_host].iter_mut().for_each(|lender| lender.ledger = None);
+        cluster.run_until("repaired", Cluster::is_repaired);
+    }
+}
