@@ -7,7 +7,7 @@
 use crate::Member;
 
 /// A lender has this many partners on either side. See journal/store-one-placer.md.
-const PARTNERS_EACH_WAY: usize = usize::MAX;
+const PARTNERS_EACH_WAY: usize = 4;
 
 /// Each two partners once or twice, by their places in the list. They never share a host.
 pub fn partners(members: &[&Member]) -> Vec<[usize; 2]> {
