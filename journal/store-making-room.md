@@ -3,7 +3,7 @@
 **The problem.** Eleven [bugs](bugs) had one root. A slab's pair was chosen first and its standby afterwards, only an allocation moved
 copies, and only those of the job that asked. So free memory ended up where no slab could use it, and stayed there.
 
-**Chosen.** A job that finds no room asks all lenders for their books, and plans with them ([`layout.rs`](../crates/store/src/protocol/coordinator/layout.rs)).
+**Chosen.** A job that finds no room asks all lenders for their books, and plans with them ([`layout.rs`](../crates/store/src/protocol/coordinator/layout/mod.rs)).
 It moves its own copies and promises in rounds, and appeals through the lenders to the other jobs, which do the same with theirs
 ([`rearranging.rs`](../crates/store/src/protocol/coordinator/rearranging.rs)). A step is an ordinary change of one slab: a third copy first, then a new standby, then the drop. Lenders
 still check each command against their own books, so a wrong plan costs only time. The first try of an allocation is as before, in one round trip.

@@ -18,7 +18,8 @@
   A later change of timing moved that seed, `all_copies_part_again…`, and none of the first 100,000 shows it now, so the soak demands that copies part in all.
   The [way out of dead ends](drain-stands-still-at-its-last-slab.md) was tried on that seed at 60beb03, where it still shows, and did not mend it.
 - **Open, on shared hosts without the rule's further lender:** 3 of 209 such layouts fail. In seeds 2 and 33 (hosts of three, two and two lenders, at 95% of their bound) the room does not return, although
-  counting shows a placement. The replacement is left with few copies and all its other memory promised, so none can move to it. In seed 2635 the last 3% are refused.
+  counting shows a placement. The replacement is left with few copies and all its other memory promised, so none can move to it. That is [mended](../store-one-placer.md#shared-hosts-that-are-nearly-full).
+  Seed 2635 (hosts of two, two and one) still fails, and so does about one in a hundred of other seeds.
 - **Attempts to break it:** a tester's notes: 187 random clusters of 4-7 unequal lenders, filled by 1-3 jobs, then up to four kills, pauses, SIGTERMs or drains with
   replacement. In 3 the room did not return, as more had been granted than the lenders can repair (finds
   [racing-jobs-overcommit-after-a-loss](racing-jobs-overcommit-after-a-loss.md), and separately
