@@ -96,6 +96,8 @@ Comparators that look at addresses, or read the array, were not tried on the sta
   and libstdc++ one more for its final insertion sort. Rust's partition has two cursors that go the same way, so a level writes 1.5 sweeps. Better hints could only make a sweep cheaper.
   Two designs would cut the sweeps, and both need the comparator by itself. One sorts stably into a buffer, and keeps the result if all equal neighbours have equal bytes. The other
   only reads at each level, keeps a bit for each element, and makes all the swaps at the end.
+  Hints make no difference: 1 GiB of 64-byte rows in 96 MiB took `std::sort` 4.6-6.5 s tuned and 4.6 untuned, against 1.0 locally, or about half a second a sweep (single runs, on a busy machine).
+  With 8 bytes it took 1.7x. Rust's took 5.1x and 5.7x with 8 and 64 bytes, and rayon's 2.3x and 8.5x.
 - **rayon's stable sort is not served.** Nothing in its IR says that an element holds no cell, and one thread would do all the transfers.
 - Only libstdc++ 12 was tried. Version 13 has another `__stable_sort_adaptive`, which is left alone.
 - A thread's transfers do not overlap its own sorting.
