@@ -61,7 +61,7 @@ that of unseen programs; it spans the commits of that work. All are single runs 
 
 The aim of 3x for loops in this tier is **not met**. In `volcano`, `search_terms`, `hooking` and GAP's `bc`, twins take 55-70% of a thread's time, and fetching 10-25%.
 A twin takes two to seven steps for each real one: a pass for each level of dependent loads, and a third more for windows that are cut short. Each step costs 20-70 ns,
-much of it for misses in the processor's cache. Only suspending an iteration at its miss, as planned slices do, would remove the repeated passes. That was not built.
+much of it for misses in the processor's cache. Only suspending an iteration at its miss, as planned slices do, would remove the repeated passes. [Strands](strands.md) now do that.
 
 - `arg_sort` runs 3 to 11 steps for each real one, with 200 sectors in a round: each guessed comparison moves its cursors astray.
 - `depot_reach` touches short pieces of about a hundred rows of a grid, one after another, in each search. It takes a miss for each.

@@ -13,9 +13,12 @@
 //! | `farside_run_ahead(*Pace, twin, entry, values, bytes, stack_pointer)` | A step is due. |
 //! | `farside_twin_load(*Episode, address, bytes) -> Answer` | A twin's load missed its [`View`]. The answer is where to read. |
 //! | `farside_twin_store(*Episode, address, bytes, is_unknown) -> pointer` | The same for a store. |
-//! | `farside_twin_refuel(*Episode) -> bool` | [`Episode::fuel`] has run out. False means that the twin must return. |
+//! | `farside_twin_refuel(*Episode) -> bool` | [`Episode::fuel`] has run out. False means that the twin must leave its loop, or return. |
+//! | `farside_twin_cross(*Episode, level)` | A twin is at the header of a loop that is not within the [`Episode::boundary`]. |
 //! | `farside_twin_find(*Episode, function, instruction_set) -> twin` | A call through a pointer, or into another module. Null skips it. |
 //! | `farside_twin_library(*Episode, Library, a, b, c) -> Answer` | A call to a function of the C or C++ library. |
+//!
+//! The runtime may copy a twin's stack during any of its calls, and return from that call any number of times.
 
 /// The iterations for which an original version waits for its outermost loop, before it asks from an inner one.
 pub const OVERSTAY: usize = 1024;
@@ -76,6 +79,9 @@ pub struct Episode {
     pub views: [View; VIEWS],
     /// What each branch has lately done.
     pub histories: [u16; HISTORIES],
+    /// A loop's *level* is its stack pointer less its depth in its function, so inner loops have lower ones. This is the lowest
+    /// level whose headers call `farside_twin_cross`.
+    pub boundary: usize,
 }
 
 /// One sector, as speculation sees it.

@@ -2,7 +2,7 @@
 
 %farside.Pace = type { i64, i64, i8, ptr }
 %farside.View = type { i64, i64, i64, i64 }
-%farside.Episode = type { i64, i64, i64, [$VALUES_BYTES x i8], [$SECTOR_BYTES x i8], [$VIEWS x %farside.View], [$HISTORIES x i16] }
+%farside.Episode = type { i64, i64, i64, [$VALUES_BYTES x i8], [$SECTOR_BYTES x i8], [$VIEWS x %farside.View], [$HISTORIES x i16], i64 }
 
 @farside_pace = weak_odr thread_local(initialexec) global %farside.Pace zeroinitializer, align 8
 
@@ -14,6 +14,7 @@ declare void @farside_run_ahead(ptr, ptr, i32, ptr, i64, ptr) nounwind nonlazybi
 declare { ptr, i64 } @farside_twin_load(ptr, i64, i64) nounwind nonlazybind
 declare ptr @farside_twin_store(ptr, i64, i64, i1 zeroext) nounwind nonlazybind
 declare zeroext i1 @farside_twin_refuel(ptr) nounwind nonlazybind
+declare void @farside_twin_cross(ptr, i64) nounwind nonlazybind
 declare ptr @farside_twin_find(ptr, ptr, i64) nounwind nonlazybind
 declare { i64, i64 } @farside_twin_library(ptr, i32, i64, i64, i64) nounwind nonlazybind
 
@@ -164,6 +165,22 @@ refuel:
   ret i1 %goes_on
 go:
   ret i1 true
+}
+
+; At the header of a loop that lies in %depth loops of its function, itself included.
+define linkonce_odr hidden void @farside.twin.header(ptr %episode, i64 %depth) alwaysinline nounwind {
+  %field = getelementptr %farside.Episode, ptr %episode, i64 0, i32 7
+  %boundary = load i64, ptr %field
+  %stack = call ptr @llvm.stacksave.p0()
+  %frame = ptrtoint ptr %stack to i64
+  %level = sub i64 %frame, %depth
+  %inner = icmp ult i64 %level, %boundary
+  br i1 %inner, label %done, label %cross
+cross:
+  call void @farside_twin_cross(ptr %episode, i64 %level)
+  br label %done
+done:
+  ret void
 }
 
 ; Where to read at most 64 bytes, and whether any of them is unknown. %bits has a bit for each.

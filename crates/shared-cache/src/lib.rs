@@ -19,7 +19,7 @@
 //! | `sector` | The state of one sector, which `tests::model` checks against two copies and a reordering network |
 //! | `ring`, `index`, `predictor` | The *ways* that hold sectors; the set-associative index of those; each thread's guesses |
 //! | `table` | Those three together: look-up and replacement |
-//! | `memory`, `owner` | The sizes of those parts, and the interface above |
+//! | `memory`, `fetch`, `owner` | The sizes of those parts, a round of sectors, and the interface above |
 //! | `traffic` | Fetches, write-backs and flushes |
 //! | `misses`, `runahead`, `access` | What programs and their runahead slices call |
 //!
@@ -33,6 +33,7 @@
 //! - An access in place is always right: if its line is shared, it faults, and the fault recalls the line.
 
 mod access;
+mod fetch;
 mod index;
 mod memory;
 mod misses;
@@ -47,6 +48,7 @@ mod table;
 mod tests;
 mod traffic;
 
+pub use fetch::Fetch;
 pub use memory::Layout;
 pub use misses::{BlockAround, own_sector_misses};
 pub use owner::{Lenders, Lines, Transfer};

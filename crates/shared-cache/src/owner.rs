@@ -2,6 +2,7 @@
 
 use farside_critical::{Critical, SpinWait};
 
+use crate::fetch::Fetch;
 use crate::ring::{AHEAD_SECTORS, Ring, SectorRef};
 use crate::sector::Sector;
 
@@ -26,9 +27,9 @@ pub trait Lenders: Copy {
     /// The number of the slab that holds an address, and its offset there. A shared line keeps its place.
     fn place(self, address: usize) -> Option<(u32, u32)>;
 
-    /// Starts to gather a sector from each offset into `bytes`, which has the capacity. [`Transfer::fetched`] is to be
-    /// called before the ticket is done. Unless the program needs them now, the fetch may fail and do nothing.
-    fn fetch(self, transfers: Vec<Transfer>, is_needed: bool, tickets: &mut Vec<Self::Ticket>);
+    /// Starts a round. [`Fetch::end`] is to be called, with signals blocked, before the ticket is done. Unless the program needs the
+    /// sectors now, the round may fail.
+    fn fetch(self, fetch: Fetch, is_needed: bool) -> Self::Ticket;
 
     /// Starts to scatter a masked part to each offset. [`Transfer::written`] is to be called once both copies have them,
     /// or else [`Transfer::not_written`].
@@ -50,13 +51,13 @@ pub trait Lenders: Copy {
     fn count_miss(self, serve: impl FnOnce() -> usize);
 }
 
-/// One request for sectors of one slab, with its memory.
+/// One write-back of sectors of one slab, with its memory.
 pub struct Transfer {
     /// The slab's number.
     pub slab: u32,
-    /// One for each sector that is fetched, or for each [part](crate::PART_BYTES) that is written back.
+    /// One for each [part](crate::PART_BYTES).
     pub offsets: Vec<u32>,
-    /// Those sectors or parts, in order.
+    /// Those parts, in order.
     pub bytes: Vec<u8>,
     /// For each part, a bit for each byte that is to be written.
     pub masks: Vec<u16>,
@@ -65,16 +66,6 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Fills the sectors from `bytes`, which holds the reply.
-    pub fn fetched(self) {
-        let critical = Critical::begin();
-        for (sector, reply) in self.prefetched_sectors().zip(self.bytes.as_chunks().0) {
-            if let Some(mut locked) = self.ring.way(sector.way).lock_if(&critical, |tag| tag.address() != 0) {
-                locked.fill(sector.id, reply);
-            }
-        }
-    }
-
     /// Lets the sectors be written back again, or replaced.
     pub fn written(self) {
         self.end_write(|sector| sector.end_write_back());

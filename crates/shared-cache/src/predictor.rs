@@ -66,8 +66,10 @@ impl Predictors {
 
     #[inline(always)]
     fn locate(&self, predictor: Predictor, address: usize) -> (&Quad, u32) {
-        let hash = hash(address / SECTOR_BYTES);
-        (&self.buckets[predictor.0 + (hash as usize >> 4 & self.mask)], hash & MARK_MASK)
+        // Neighbouring sectors, such as a record's, have their buckets in one line of the processor's cache.
+        let (number, neighbours) = (address / SECTOR_BYTES, 64 / size_of::<Quad>());
+        let hash = hash(number / neighbours);
+        (&self.buckets[predictor.0 + (((hash as usize >> 4) ^ (number % neighbours)) & self.mask)], hash & MARK_MASK)
     }
 
     #[inline]

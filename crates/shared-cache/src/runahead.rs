@@ -9,7 +9,6 @@ use crate::owner::{Lenders, Lines};
 use crate::predictor::Predictor;
 use crate::ring::AHEAD_SECTORS;
 use crate::sector::SectorBytes;
-use crate::traffic::BySlab;
 
 /// A round of up to this many sectors costs little more than its trip.
 const FEW_SECTORS: usize = 16;
@@ -102,6 +101,19 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         })
     }
 
+    /// Has the processor prefetch what this thread predicts for an address.
+    #[inline]
+    pub fn prefetch_prediction(&self, context: PeekContext, address: usize) {
+        self.sectors.table.predictors.prefetch(context.predictor, address);
+    }
+
+    /// Has the processor prefetch the way that this thread predicts for an address.
+    #[inline]
+    pub fn prefetch_predicted(&self, context: PeekContext, address: usize) {
+        let table = &self.sectors.table;
+        table.predictors.find(context.predictor, address).inspect(|prediction| table.ring.prefetch(prediction.way()));
+    }
+
     /// Peeks through the index, which costs a miss in the processor's cache.
     pub fn peek(&self, context: PeekContext, address: usize) -> Option<&'static SectorBytes> {
         let table = &self.sectors.table;
@@ -125,8 +137,8 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     /// as referenced. Adds the tickets to wait for, and returns how many sectors it has requested. A fetch that fails leaves
     /// its sectors empty, unless the wants insist, as all or none of them do.
     pub fn fetch_sectors(&self, wants: &[Want], tickets: &mut Vec<B::Ticket>) -> usize {
-        let (sectors, table, mut missing) = (&self.sectors, &self.sectors.table, BySlab::default());
-        let _signals = sectors.lenders.block_signals();
+        let (sectors, table, _signals) = (&self.sectors, &self.sectors.table, self.sectors.lenders.block_signals());
+        let mut missing = sectors.spares.take(table.ring);
         let PeekContext { predictor, hand } = self.peek_context();
         let mut first = None;
         for (index, &want) in wants.iter().enumerate() {
@@ -145,15 +157,18 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             let Some(sector) = sectors.find_or_add(&self.lines, address) else { continue };
             let is_needed = want.fetches() && !table.ring.way(sector.way).is_whole();
             table.predictors.record(predictor, address, sector.way, is_needed);
-            if is_needed {
-                missing.add(sectors, sector);
+            if is_needed && let Some(place) = sectors.lenders.place(address) {
+                missing.add(sector, place);
                 first = first.or(Some(address));
             }
         }
         sectors.note_use();
         let insists = wants.first().is_some_and(|want| want.insists());
-        let fetched = sectors.fetch(missing, insists, tickets);
-        if fetched > 0 {
+        let fetched = missing.sort();
+        if fetched == 0 {
+            missing.end(false);
+        } else {
+            tickets.push(sectors.lenders.fetch(missing, insists));
             SMALL_TRIP.set(first.filter(|_| insists || fetched <= FEW_SECTORS));
         }
         fetched

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_abi::SECTOR_BYTES;
 use farside_critical::{Critical, SpinWait};
 
+use crate::fetch::Spares;
 use crate::index::Set;
 use crate::memory::Layout;
 use crate::owner::{Lenders, Lines, Transfer};
@@ -53,7 +53,7 @@ pub(crate) fn own_predictor() -> Predictor {
 
 /// Sectors, sorted by slab.
 #[derive(Default)]
-pub(crate) struct BySlab {
+struct BySlab {
     /// By slab: one more than the position of its transfer, or zero.
     positions: Vec<usize>,
     transfers: Vec<Transfer>,
@@ -88,6 +88,7 @@ impl BySlab {
 pub struct Sectors<B> {
     pub(crate) table: Table,
     pub(crate) lenders: B,
+    pub(crate) spares: &'static Spares,
     was_used: &'static AtomicBool,
 }
 
@@ -99,7 +100,8 @@ impl<B: Lenders> Sectors<B> {
     /// handle is used, and nothing else uses them.
     pub unsafe fn new(layout: Layout, index: usize, data: usize, lenders: B) -> Self {
         // SAFETY: passed on to the caller.
-        Self { table: unsafe { layout.table(index, data) }, lenders, was_used: Box::leak(Box::default()) }
+        let table = unsafe { layout.table(index, data) };
+        Self { table, lenders, spares: Box::leak(Box::default()), was_used: Box::leak(Box::default()) }
     }
 
     /// Notes that sectors are in use.
@@ -123,6 +125,9 @@ impl<B: Lenders> Sectors<B> {
 
     /// Removes all sectors, when no line is shared. False if it has given up, as that `is_due` no longer.
     pub fn flush_all(&self, is_due: impl Fn() -> bool) -> bool {
+        let signals = self.lenders.block_signals();
+        self.spares.free();
+        drop(signals);
         self.table.index.0.iter().for_each(Set::wait_unlocked);
         self.flush((0..).take(self.table.ring.len()).collect(), |_| true, is_due)
     }
@@ -201,17 +206,6 @@ impl<B: Lenders> Sectors<B> {
             let first = count + (ring.blocks() * CLEANING_EIGHTHS / 8) as u64;
             self.write_back((first..first + batch).flat_map(|count| ring.block(count)));
         }
-    }
-
-    /// Starts to fetch sectors, and returns how many they are.
-    pub(crate) fn fetch(&self, mut missing: BySlab, is_needed: bool, tickets: &mut Vec<B::Ticket>) -> usize {
-        let mut count = 0;
-        for transfer in &mut missing.transfers {
-            transfer.bytes.reserve_exact(transfer.sectors.len() * SECTOR_BYTES);
-            count += transfer.sectors.len();
-        }
-        self.lenders.fetch(missing.transfers, is_needed, tickets);
-        count
     }
 
     /// Sends the dirty sectors among those in some ways, once this thread's earlier writes have completed.

@@ -33,3 +33,17 @@ fn the_lines_of_a_chain_that_keeps_to_a_few_are_mapped() {
     let waits: u64 = stats.sections.iter().map(|section| section.misses).sum();
     assert!(waits < HOPS / 16, "{:#?}", stats.sections);
 }
+
+#[test]
+fn independent_chains_are_followed_side_by_side_however_long() {
+    const HOPS: u64 = 80 * 20_000;
+    let (program, folder) = (Program::compile("speculation/walks.c", &[]), scratch());
+    let (tuned, stats) = (program.tune(&["32", "20000"]), folder.path().join("stats.json"));
+    let (cluster, arguments) = (Cluster::start(4, "320MiB"), ["256", "20000"]);
+    let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", stats.to_str().unwrap()];
+    let output = cluster.run(&options, &tuned).args(arguments).finish().success_within(48);
+    assert_eq!(output, program.stock_output(&arguments));
+
+    let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(stats.faults + stats.fetch_rounds < HOPS / 16, "{} faults, {} rounds", stats.faults, stats.fetch_rounds);
+}

@@ -5,7 +5,7 @@ use std::ptr::slice_from_raw_parts;
 use farside_abi::SECTOR_BYTES;
 use farside_critical::SpinWait;
 use farside_sampler::Cost;
-use farside_shared_cache::{Lenders, PART_BYTES, Transfer};
+use farside_shared_cache::{Fetch, Lenders, PART_BYTES, Transfer};
 use farside_store::{Class, Gather, Op, Slab};
 
 use crate::address::narrow;
@@ -32,25 +32,14 @@ impl Lenders for SectorLanes {
         self.table.place(address).map(|(slab, offset)| (slab.0, offset))
     }
 
-    fn fetch(self, mut transfers: Vec<Transfer>, is_needed: bool, tickets: &mut Vec<Ticket>) {
-        let gather = |transfer: &mut Transfer| {
-            let into = &raw mut transfer.bytes.spare_capacity_mut()[..transfer.offsets.len() * SECTOR_BYTES];
-            Gather { slab: Slab(transfer.slab), offsets: &raw const transfer.offsets[..], into: into as *mut [u8] }
-        };
-        let gathers: Vec<_> = transfers.iter_mut().map(gather).collect();
-        let fill = move |has_come: bool| {
-            for mut transfer in transfers.into_iter().filter(|_| has_come) {
-                // SAFETY: the reply has filled that much of the vector's capacity.
-                unsafe { transfer.bytes.set_len(transfer.offsets.len() * SECTOR_BYTES) };
-                transfer.fetched();
-            }
-        };
+    fn fetch(self, mut fetch: Fetch, is_needed: bool) -> Ticket {
+        let gathers: Vec<_> =
+            fetch.gathers().map(|(slab, offsets, into)| Gather { slab: Slab(slab), offsets, into }).collect();
         let mut lane = self.lanes.own().lock();
-        if !gathers.is_empty() {
-            // SAFETY: the round owns the transfers, whose vectors' elements stay where they are.
-            tickets.push(unsafe { lane.gather(narrow(SECTOR_BYTES), &gathers, is_needed, fill) });
-        }
+        // SAFETY: the round owns the fetch, whose memory stays where it is.
+        let ticket = unsafe { lane.gather(narrow(SECTOR_BYTES), &gathers, is_needed, |has_come| fetch.end(has_come)) };
         lane.flush();
+        ticket
     }
 
     fn write_back(self, transfers: Vec<Transfer>) {

@@ -1,5 +1,6 @@
 //! Sets of far addresses, with a hash that takes one multiplication.
 
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::collections::HashSet;
 use std::hash::{BuildHasherDefault, Hasher};
 
@@ -30,4 +31,11 @@ impl Hasher for Multiply {
 /// Whether a word may be a pointer to a far node.
 pub(super) fn is_node(word: usize) -> bool {
     FAR_RANGE.contains(&word) && word.is_multiple_of(WORD)
+}
+
+/// Starts to bring memory into the processor's cache. The address need not be valid.
+#[inline(always)]
+pub(super) fn prefetch(address: usize) {
+    // SAFETY: a prefetch accesses nothing.
+    unsafe { _mm_prefetch(address as *const i8, _MM_HINT_T0) }
 }

@@ -9,8 +9,9 @@ use farside_abi::general::{Answer, Episode, Library, Pace, Twin, TwinOf};
 use farside_critical::Critical;
 use farside_sampler::Cost;
 
-use super::episode::{self, Launch, Speculation};
-use super::{library, registry};
+use super::pass::{Launch, Pass};
+use super::stacks::{SUSPEND, suspendable};
+use super::{episode, library, registry};
 use crate::errno::Call;
 use crate::job::Job;
 use crate::{nests, stack, thread};
@@ -79,15 +80,37 @@ unsafe extern "C" fn farside_run_ahead(
 ///
 /// The caller is a twin, which passes the episode that it was given. Nothing borrows that while a twin runs.
 #[inline(always)]
-unsafe fn speculation<'a>(episode: *mut Episode) -> &'a mut Speculation {
-    // SAFETY: the caller's, and an episode is the first field of its speculation.
+unsafe fn pass<'a>(episode: *mut Episode) -> &'a mut Pass {
+    // SAFETY: the caller's, and an episode is the first field of its pass.
     unsafe { &mut *episode.cast() }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn farside_twin_load(episode: *mut Episode, address: usize, bytes: usize) -> Answer {
+suspendable!(farside_twin_load, load, fork);
+suspendable!(farside_twin_library, imitate, fork);
+
+unsafe extern "C" fn fork(episode: *mut Episode, stack_pointer: usize, call: usize) {
     // SAFETY: the caller's.
-    unsafe { speculation(episode) }.memory.load(address, bytes)
+    unsafe { pass(episode).fork(stack_pointer, call) }
+}
+
+unsafe extern "C" fn load(episode: *mut Episode, address: usize, bytes: usize) -> Answer {
+    // SAFETY: the caller's.
+    let pass = unsafe { pass(episode) };
+    let (lacked, answer) = (pass.memory.far.lacked, pass.memory.load(address, bytes));
+    if pass.memory.far.lacked != lacked && pass.may_fork() { Answer { is_unknown: SUSPEND, ..answer } } else { answer }
+}
+
+unsafe extern "C" fn imitate(episode: *mut Episode, function: Library, a: usize, b: usize, c: usize) -> Answer {
+    // SAFETY: the caller's.
+    let pass = unsafe { pass(episode) };
+    let (lacked, may_fork) = (pass.memory.far.lacked, pass.may_fork());
+    // A move must not be made twice, so it waits for its source before it begins.
+    if function == Library::Copy && may_fork && !pass.memory.only_shifts(a, b) && pass.memory.lacks(b, c) {
+        return Answer { value: 0, is_unknown: SUSPEND };
+    }
+    let result = library::imitate(&mut pass.memory, function, [a, b, c]);
+    let suspends = may_fork && pass.memory.far.lacked != lacked && library::only_reads(function);
+    Answer { value: result.unwrap_or(0), is_unknown: if suspends { SUSPEND } else { result.is_none().into() } }
 }
 
 #[unsafe(no_mangle)]
@@ -98,30 +121,23 @@ unsafe extern "C" fn farside_twin_store(
     is_unknown: bool,
 ) -> usize {
     // SAFETY: the caller's.
-    unsafe { speculation(episode) }.memory.store(address, bytes, is_unknown)
+    unsafe { pass(episode) }.memory.store(address, bytes, is_unknown)
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_twin_refuel(episode: *mut Episode) -> bool {
     // SAFETY: the caller's.
-    unsafe { speculation(episode) }.refuel()
+    unsafe { pass(episode) }.refuel()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_twin_cross(episode: *mut Episode, level: usize) {
+    // SAFETY: the caller's.
+    unsafe { pass(episode) }.cross(level);
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_twin_find(episode: *mut Episode, function: usize, instruction_set: u64) -> Option<Twin> {
     // SAFETY: the caller's.
-    unsafe { speculation(episode) }.twins.find(function, instruction_set)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn farside_twin_library(
-    episode: *mut Episode,
-    function: Library,
-    a: usize,
-    b: usize,
-    c: usize,
-) -> Answer {
-    // SAFETY: the caller's.
-    let result = library::imitate(&mut unsafe { speculation(episode) }.memory, function, [a, b, c]);
-    Answer { value: result.unwrap_or(0), is_unknown: result.is_none().into() }
+    unsafe { pass(episode) }.twins.find(function, instruction_set)
 }

@@ -1,10 +1,11 @@
 //! Far memory as a twin finds it, and the fetches that it causes. This is the general tier's only use of the cache.
 
-use farside_abi::{INDEX_FACTOR, LINE_BYTES, SECTOR_BYTES};
+use farside_abi::{FAR_RANGE, INDEX_FACTOR, LINE_BYTES, SECTOR_BYTES};
 use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
+use super::addresses::prefetch;
 use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::Sweeps;
 use crate::job::Job;
@@ -12,14 +13,8 @@ use crate::job::Job;
 /// What a sector that was never written holds.
 pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 
-/// Wants are sent in parts of this size, so that lenders work on one while the twin finds the next.
-const PART_SECTORS: usize = 1024;
-/// A pass touches one sector for every this many cycles that a miss takes. Its round trip is then a small part of its time, and
-/// a longer one would only push its sectors out of the processor's cache.
-const MISS_CYCLES_PER_SECTOR: u64 = 64;
-/// A pass that takes as long as this many misses may guess one sector for every this many further cycles, a fifth of its time.
-const DEAR_PASS_MISSES: u64 = 2;
-const PASS_CYCLES_PER_GUESS: u64 = 2048;
+/// Fewer sectors are not worth a message to each lender, only so that the twin need not wait for them.
+const FEWEST_EARLY_SECTORS: usize = 256;
 /// This many sweeps are followed at once.
 const MOST_SWEEPS: usize = 8;
 /// A miss may fetch its whole neighbourhood, so it takes this many sectors near earlier ones to save a miss.
@@ -31,8 +26,9 @@ pub(super) struct Far {
     job: &'static Job,
     cache: &'static Cache,
     peek_context: PeekContext,
-    /// How many more sectors of the shared cache this pass may touch. Any more might push out its first ones.
-    room: usize,
+    /// How many sectors this pass has wanted, and how many it is meant to. Twice that many might push out its first ones.
+    pub wanted: usize,
+    pub room: usize,
     wants: Vec<Want>,
     /// How many this pass has wanted for loads, and how many of them it has had to fetch.
     pub lacked: usize,
@@ -44,7 +40,11 @@ pub(super) struct Far {
     guessed: usize,
     uses_index: bool,
     found_by_index: usize,
+    /// The sector that it has lacked last.
+    last_lacked: usize,
+    /// One for each *part* of its wants that it has sent; and how many of those have come.
     tickets: Vec<Ticket>,
+    received: usize,
     /// Lines that this pass has found mapped and unrestricted. One that is evicted meanwhile only faults.
     mapped: [usize; MAPPED_LINES],
     sweeps: Sweeps,
@@ -63,7 +63,10 @@ impl Far {
             job,
             cache,
             peek_context,
+            wanted: 0,
             room: 0,
+            last_lacked: 0,
+            received: 0,
             wants,
             lacked: 0,
             fetched: 0,
@@ -81,7 +84,7 @@ impl Far {
         }
     }
 
-    pub fn begin_pass(&mut self, miss_cycles: u64) {
+    pub fn begin_pass(&mut self) {
         // The index costs a miss in the processor's cache, but it knows the sectors that this thread has forgotten.
         if self.lacked + self.found_by_index > 0 {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
@@ -89,13 +92,13 @@ impl Far {
         self.pointers.begin_pass();
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
-        let enough = usize::try_from(miss_cycles / MISS_CYCLES_PER_SECTOR).unwrap_or(usize::MAX).max(PART_SECTORS);
-        self.room = self.most_sectors().clamp(1, enough);
+        self.tickets.clear();
+        (self.wanted, self.room, self.received) = (0, self.most_sectors(), 0);
     }
 
     /// How many sectors the thread can count on keeping until it uses them.
     pub fn most_sectors(&self) -> usize {
-        self.cache.shared.sectors_per_batch(self.job.readable.thread_count())
+        self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).max(1)
     }
 
     /// The aligned word at a far address, between passes. If it is missing, it is wanted.
@@ -103,9 +106,7 @@ impl Far {
         if self.wants.last() == Some(&Want::fetch(address)) {
             return None;
         }
-        let (within, room) = (address % SECTOR_BYTES, std::mem::replace(&mut self.room, 1));
-        let place = self.find(address, true);
-        self.room = room;
+        let (within, place) = (address % SECTOR_BYTES, self.find(address, true));
         // SAFETY: what was found can be read.
         place.map(|place| unsafe { ((place + within) as *const usize).read_volatile() })
     }
@@ -116,8 +117,54 @@ impl Far {
         (self.fetched - self.fetched * needless / self.lacked.max(1) + self.guessed.div_ceil(EARNED_CREDIT)) as u64
     }
 
-    pub fn is_full(&self) -> bool {
-        self.room == 0
+    pub fn fullness(&self) -> f64 {
+        self.wanted as f64 / self.room as f64
+    }
+
+    /// How many of so many strands may go on: all until the room is used, and none once it has been used twice.
+    #[inline]
+    pub fn affordable(&self, strands: usize) -> usize {
+        if self.wanted <= self.room { strands } else { strands * (2 * self.room - self.wanted) / self.room }
+    }
+
+    /// The sector that has just been lacked, and the part in which it will be sent.
+    #[inline]
+    pub fn last_lack(&self) -> (usize, usize) {
+        (self.last_lacked, self.tickets.len())
+    }
+
+    /// Has the processor prefetch a sector that is about to be found.
+    #[inline]
+    pub fn prefetch(&self, sector: usize) {
+        self.cache.shared.prefetch_predicted(self.peek_context, sector);
+    }
+
+    #[inline]
+    pub fn prefetch_prediction(&self, sector: usize) {
+        self.cache.shared.prefetch_prediction(self.peek_context, sector);
+    }
+
+    /// Wants the old block of a `realloc`, if that is in sectors, and says whether it is.
+    pub fn want_block(&mut self, start: usize, bytes: usize) -> bool {
+        let Some(block) = (self.job.config.block_around)(start, 0).filter(|_| self.cache.shared.wants_sector(start))
+        else {
+            return false;
+        };
+        self.want_range(start, bytes.min(block.end - start), true);
+        true
+    }
+
+    /// Wants whatever is missing of a few bytes in or near far memory.
+    pub fn want_range(&mut self, start: usize, bytes: usize, reads: bool) {
+        let sectors = (start - start % SECTOR_BYTES..start + bytes).step_by(SECTOR_BYTES);
+        sectors
+            .filter(|sector| bytes > 0 && FAR_RANGE.contains(sector))
+            .for_each(|sector| _ = self.find(sector, reads));
+    }
+
+    #[inline]
+    pub fn is_shared(&self, address: usize) -> bool {
+        self.cache.shared.is_shared(address)
     }
 
     /// Where the bytes of an address's sector can be read. If they are missing, they are wanted: whole if the twin `reads`, else only a way.
@@ -127,13 +174,16 @@ impl Far {
         if reads && let Some(next) = self.sweeps.touch(sector) {
             self.follow_sweep(sector, next);
         }
-        if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES {
+        if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES
+            && !self.cache.shared.wants_sector(sector)
+        {
+            // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
+            prefetch(sector + 8 * SECTOR_BYTES);
             return Some(sector);
         }
         if !self.cache.shared.is_shared(sector) && !self.is_for_sectors(sector) {
             return self.find_in_place(sector);
         }
-        self.room = self.room.checked_sub(1)?;
         let mut place = self.cache.shared.peek_predicted(self.peek_context, sector);
         if place.is_none() && self.uses_index {
             place = self.cache.shared.peek(self.peek_context, sector);
@@ -141,8 +191,10 @@ impl Far {
         }
         if place.is_some() {
             self.pointers.note_hit(sector);
-        } else {
+        } else if self.wanted < 2 * self.room {
+            self.wanted += 1;
             if reads {
+                self.last_lacked = sector;
                 self.pointers.note_miss(address);
                 let number = sector / NEIGHBOURHOOD_BYTES;
                 let recent = &mut self.neighbourhoods
@@ -211,42 +263,60 @@ impl Far {
         self.map(sector);
     }
 
-    /// Sends what is wanted, if that is enough for a part.
+    /// Sends what is wanted, if that is worth a round. The lenders then work while the twin runs.
     #[inline]
-    pub fn send_part(&mut self) {
-        if self.wants.len() >= PART_SECTORS {
+    pub fn send_early(&mut self) {
+        if self.wants.len() >= FEWEST_EARLY_SECTORS {
             self.send();
         }
     }
 
     /// False if nothing is wanted.
     pub fn send(&mut self) -> bool {
-        let is_wanted = !self.wants.is_empty();
+        let (is_wanted, parts) = (!self.wants.is_empty(), self.tickets.len() + 1);
         if is_wanted {
             self.fetched += self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets);
             self.wants.clear();
         }
+        self.tickets.resize(parts, Ticket::DONE);
         is_wanted
     }
 
     /// Fetches what a pass has wanted, and what seems likely to follow.
-    pub fn end_pass(&mut self, pass_cycles: u64, miss_cycles: u64) {
+    pub fn end_pass(&mut self) {
         self.send();
-        let spare_cycles = pass_cycles.saturating_sub(DEAR_PASS_MISSES * miss_cycles);
-        let cheap_sectors = usize::try_from(spare_cycles / PASS_CYCLES_PER_GUESS).unwrap_or(0);
-        self.pointers.end_pass(self.job, self.most_sectors() / 2, cheap_sectors);
+        self.pointers.end_pass(self.job, self.most_sectors() / 2);
         while let Some(wants) = self.pointers.guess(self.job) {
-            let guesses = self.cache.shared.fetch_sectors(&wants, &mut self.tickets);
-            self.guessed += guesses;
+            self.guessed += self.cache.shared.fetch_sectors(&wants, &mut self.tickets);
             self.receive();
             self.pointers.scan(self.job);
         }
         self.receive();
     }
 
+    /// Waits for a part, which is sent first if need be.
+    #[inline]
+    pub fn receive_part(&mut self, part: usize) {
+        if part >= self.received {
+            if part == self.tickets.len() {
+                self.send();
+            }
+            self.receive_parts(part + 1);
+        }
+    }
+
     /// Waits for all that has been sent.
     pub fn receive(&mut self) {
-        self.tickets.drain(..).for_each(Ticket::wait);
+        self.receive_parts(self.tickets.len());
+    }
+
+    fn receive_parts(&mut self, count: usize) {
+        self.tickets[self.received..count].iter().copied().for_each(Ticket::wait);
+        self.received = count;
+        // The last strands of a large pass make small rounds, whichever lines they are in.
+        if self.fetched > FEWEST_EARLY_SECTORS / 8 * count {
+            farside_cache::take_small_trip();
+        }
         crate::shared::trips::charge(self.cache);
     }
 }

@@ -17,12 +17,24 @@ pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize;
     imitate_any(memory, function, [a, b, c])
 }
 
+/// Whether a function may be imitated again, once the sectors that it has lacked have come.
+pub(super) fn only_reads(function: Library) -> bool {
+    use Library::*;
+    matches!(
+        function,
+        Compare | CompareStrings | Find | FindCharacter | Hash | Length | ReadStrings | WalkList | MayRehash
+    )
+}
+
 #[inline(never)]
 fn imitate_any(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
     match function {
         Library::Allocate => {
             let block = memory.allocate();
-            memory.copy(block, a, b);
+            // What a vector has moved is seldom read again soon, and it would take up the overlay.
+            if !memory.far.want_block(a, b) {
+                memory.copy(block, a, b);
+            }
             Some(block)
         }
         Library::Copy => imitate(memory, function, [a, b, c]),

@@ -6,21 +6,17 @@
 
 use std::ops::Range;
 
-use farside_abi::general::{Answer, Episode, HISTORIES, VALUES_BYTES, VIEWS, View};
+use farside_abi::general::{Answer, View};
 use farside_abi::{FAR_RANGE, PAGE_BYTES, SECTOR_BYTES};
 
 use super::far::{Far, ZEROS};
+use super::overlay::{Overlay, Sector, view_number};
 use super::tables::Tables;
 use crate::job::Job;
 use crate::readable::Snapshot;
 
-type Sector = [u8; SECTOR_BYTES];
-
 /// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
 pub(super) const MOST_BYTES: usize = 2048;
-/// The sectors that one pass may store to. Their index has four times as many places.
-const COPIES: usize = 2048;
-const INDEX_BITS: u32 = (4 * COPIES).ilog2();
 /// Addresses that exist only in the overlay: a twin's local variables, and then the blocks that it allocates.
 const PRIVATE: Range<usize> = FAR_RANGE.end..FAR_RANGE.end + (1 << 40);
 const FIRST_BLOCK: usize = PRIVATE.start + (1 << 32);
@@ -29,46 +25,33 @@ const BLOCK_BYTES: usize = (1 << 20) + 3 * SECTOR_BYTES;
 /// The pages of unknown local memory that one episode may have the kernel copy.
 const SNAPSHOTS: usize = 16;
 
-#[derive(Clone, Copy)]
-#[repr(C)]
-struct Private {
-    bytes: Sector,
-    /// As [`View::unknown`]. While a view shows this copy, the view's bits are the newer ones.
-    unknown: u64,
-    address: usize,
-}
-
 #[repr(C)]
 pub(super) struct Memory {
     /// It comes first, as twins pass its address for the whole.
-    pub episode: Episode,
+    pub overlay: Overlay,
     pub far: Far,
     pub tables: Tables,
     /// The twin has come to the end of the input that is buffered.
     pub is_blocked: bool,
-    job: &'static Job,
-    copies: Vec<Private>,
-    /// An open-addressed table of one more than each copy's position.
-    index: Vec<u16>,
+    local: Local,
     next_block: usize,
-    /// Local ranges that may be read in place during this episode, and pages that have been copied, each with its copy if any.
+    /// Where the two halves of a load that straddles sectors are put together.
+    joined: Sector,
+}
+
+/// The program's local memory.
+struct Local {
+    job: &'static Job,
+    /// Ranges that may be read in place during this episode, and pages that have been copied, each with its copy if any.
     in_place: Vec<Range<usize>>,
     pages: Vec<(usize, Option<usize>)>,
     snapshots: Vec<Snapshot>,
-    /// Where the two halves of a load that straddles sectors are put together.
-    joined: Sector,
 }
 
 /// One bit for each byte of a length, from 1 to 64.
 #[inline]
 fn bits(bytes: usize) -> u64 {
     u64::MAX >> (SECTOR_BYTES - bytes)
-}
-
-/// An address that does not belong to this view, so that no access matches it.
-#[inline]
-fn foreign(view: usize) -> usize {
-    (view ^ 1) * SECTOR_BYTES
 }
 
 /// `memmove` for at most a sector, without a call.
@@ -102,55 +85,34 @@ unsafe fn move_bytes(from: *const u8, to: *mut u8, bytes: usize) {
 
 impl Memory {
     pub fn new(job: &'static Job) -> Self {
-        let episode = Episode {
-            fuel: 0,
-            variables: 0,
-            stack_limit: 0,
-            values: [0; VALUES_BYTES],
-            sink: ZEROS,
-            views: [View { readable: 0, writable: 0, shift: 0, unknown: 0 }; VIEWS],
-            histories: [0; HISTORIES],
-        };
-        let (in_place, pages, snapshots) = Default::default();
-        let (copies, index) = (Vec::with_capacity(COPIES), vec![0; 1 << INDEX_BITS]);
         Self {
-            episode,
+            overlay: Overlay::new(),
             far: Far::new(job),
             tables: Tables::default(),
             is_blocked: false,
-            job,
-            copies,
-            index,
+            local: Local { job, in_place: Vec::new(), pages: Vec::new(), snapshots: Vec::new() },
             next_block: 0,
-            in_place,
-            pages,
-            snapshots,
             joined: ZEROS,
         }
     }
 
     /// Forgets which local memory was readable.
     pub fn begin_episode(&mut self) {
-        self.in_place.clear();
-        self.pages.clear();
+        self.local.in_place.clear();
+        self.local.pages.clear();
         self.tables.begin_episode();
     }
 
     /// Forgets the last pass's stores, and all that it has seen.
     pub fn begin_pass(&mut self) {
-        for (number, view) in self.episode.views.iter_mut().enumerate() {
-            (view.readable, view.writable) = (foreign(number), foreign(number));
-        }
-        if !self.copies.is_empty() {
-            self.copies.clear();
-            self.index.fill(0);
-        }
-        (self.episode.variables, self.next_block, self.is_blocked) = (PRIVATE.start, FIRST_BLOCK, false);
+        self.overlay.begin_spine();
+        self.far.begin_pass();
+        (self.overlay.episode.variables, self.next_block, self.is_blocked) = (PRIVATE.start, FIRST_BLOCK, false);
     }
 
-    /// Whether the pass has used up the overlay, or its share of the shared cache.
-    pub fn is_full(&self) -> bool {
-        self.copies.len() == COPIES || self.far.is_full() || self.tables.are_enough(&self.far)
+    /// How much the pass has used of the overlay, or of its share of the shared cache.
+    pub fn fullness(&self) -> f64 {
+        self.overlay.fullness(self.far.room).max(self.far.fullness()).max(self.tables.are_enough(&self.far).into())
     }
 
     /// The address of a new block of zeros.
@@ -221,7 +183,7 @@ impl Memory {
         if first < bytes {
             self.place_of_store(address.wrapping_add(first), bytes - first, u64::MAX);
         }
-        place.filter(|_| first == bytes).unwrap_or(self.episode.sink.as_mut_ptr() as usize)
+        place.filter(|_| first == bytes).unwrap_or(self.overlay.episode.sink.as_mut_ptr() as usize)
     }
 
     /// Stores bytes that lie in one sector.
@@ -233,9 +195,29 @@ impl Memory {
         }
     }
 
+    /// Looks for the sectors of a range, and says whether it has newly lacked any.
+    #[inline]
+    pub fn lacks(&mut self, start: usize, bytes: usize) -> bool {
+        let (lacked, first) = (self.far.lacked, start - start % SECTOR_BYTES);
+        if FAR_RANGE.contains(&start) && bytes > 0 {
+            (first..start + bytes.min(MOST_BYTES)).step_by(SECTOR_BYTES).for_each(|at| _ = self.readable_view(at));
+        }
+        self.far.lacked != lacked
+    }
+
+    /// Whether a move shifts records along a far node or vector. It is not made: they are seldom read again soon, and would take up the overlay.
+    #[inline]
+    pub fn only_shifts(&self, to: usize, from: usize) -> bool {
+        to.abs_diff(from) <= SECTOR_BYTES && self.far.is_shared(to)
+    }
+
     /// `memmove`.
     #[inline]
     pub fn copy(&mut self, to: usize, from: usize, bytes: usize) {
+        if self.only_shifts(to, from) {
+            self.far.want_range(from, bytes.min(MOST_BYTES), true);
+            return self.far.want_range(to + bytes.min(MOST_BYTES).saturating_sub(1), bytes.min(1), false);
+        }
         if to.wrapping_sub(from) < bytes {
             return self.copy_backwards(to, from, bytes);
         }
@@ -271,95 +253,39 @@ impl Memory {
     /// `None` drops the store: its sector is missing, so all of that reads as unknown anyway.
     #[inline(always)]
     fn place_of_store(&mut self, address: usize, bytes: usize, unknown: u64) -> Option<usize> {
-        let (within, number) = (address % SECTOR_BYTES, address / SECTOR_BYTES % VIEWS);
-        if self.episode.views[number].writable != address - within {
-            self.open_for_stores(address - within, number)?;
+        let (within, number) = (address % SECTOR_BYTES, view_number(address));
+        if self.overlay.episode.views[number].writable != address - within {
+            self.open_for_stores(address - within)?;
         }
-        let view = &mut self.episode.views[number];
+        let view = &mut self.overlay.episode.views[number];
         view.unknown = view.unknown & !(bits(bytes) << within) | (unknown & bits(bytes)) << within;
         Some(address.wrapping_add(view.shift))
     }
 
     #[inline(never)]
-    fn open_for_stores(&mut self, sector: usize, number: usize) -> Option<()> {
-        let view = self.episode.views[number];
-        if view.readable == sector && view.unknown == u64::MAX {
-            return None;
-        }
-        let copy = match self.find_copy(sector) {
-            Ok(copy) => copy,
-            Err(_) if self.copies.len() == COPIES => return None,
-            Err(vacancy) => {
-                let is_shown = view.readable == sector;
-                let source = if is_shown { sector.wrapping_add(view.shift) } else { self.find(sector, false)? };
-                // SAFETY: what was found can be read.
-                let bytes = unsafe { (source as *const Sector).read_unaligned() };
-                self.copies.push(Private { bytes, unknown: 0, address: sector });
-                self.index[vacancy] = self.copies.len().try_into().ok()?;
-                self.copies.len() - 1
-            }
-        };
-        self.show_copy(copy, number);
-        Some(())
+    fn open_for_stores(&mut self, sector: usize) -> Option<()> {
+        self.overlay.open_for_stores(sector, || find(&mut self.far, &mut self.local, sector, false))
     }
 
     #[inline(always)]
     fn readable_view(&mut self, address: usize) -> &View {
-        let (sector, number) = (address - address % SECTOR_BYTES, address / SECTOR_BYTES % VIEWS);
-        if self.episode.views[number].readable != sector {
-            match self.find_copy(sector) {
-                Ok(copy) => self.show_copy(copy, number),
-                Err(_) => {
-                    let (place, unknown) =
-                        self.find(address, true).map_or((ZEROS.as_ptr() as usize, u64::MAX), |at| (at, 0));
-                    let shift = place.wrapping_sub(sector);
-                    self.replace_view(number, View { readable: sector, writable: foreign(number), shift, unknown });
-                }
-            }
+        let (sector, number) = (address - address % SECTOR_BYTES, view_number(address));
+        if self.overlay.episode.views[number].readable != sector {
+            self.overlay.open_for_loads(sector, || find(&mut self.far, &mut self.local, address, true));
         }
-        &self.episode.views[number]
+        &self.overlay.episode.views[number]
     }
+}
 
-    /// The position of a sector's copy, or else the place in the index where that would go.
-    #[inline(always)]
-    fn find_copy(&self, sector: usize) -> Result<usize, usize> {
-        let mut place = sector.wrapping_mul(farside_abi::INDEX_FACTOR) >> (usize::BITS - INDEX_BITS);
-        while let Some(copy) = usize::from(self.index[place]).checked_sub(1) {
-            if self.copies[copy].address == sector {
-                return Ok(copy);
-            }
-            place = (place + 1) % (1 << INDEX_BITS);
-        }
-        Err(place)
-    }
+/// Where the program's own bytes of an address's sector can be read. If they are far and missing, they are wanted.
+#[inline(always)]
+fn find(far: &mut Far, local: &mut Local, address: usize, reads: bool) -> Option<usize> {
+    if FAR_RANGE.contains(&address) { far.find(address, reads) } else { local.find(address - address % SECTOR_BYTES) }
+}
 
-    #[inline]
-    fn show_copy(&mut self, copy: usize, number: usize) {
-        let Private { unknown, address, .. } = self.copies[copy];
-        let shift = (self.copies.as_mut_ptr().wrapping_add(copy) as usize).wrapping_sub(address);
-        self.replace_view(number, View { readable: address, writable: address, shift, unknown });
-    }
-
-    #[inline(always)]
-    fn replace_view(&mut self, number: usize, view: View) {
-        let old = std::mem::replace(&mut self.episode.views[number], view);
-        if old.writable != foreign(number) {
-            // SAFETY: a writable view shows a copy, and copies never move.
-            unsafe { (*(old.writable.wrapping_add(old.shift) as *mut Private)).unknown = old.unknown };
-        }
-    }
-
-    /// Where the program's own bytes of an address's sector can be read. If they are far and missing, they are wanted.
-    #[inline(always)]
-    fn find(&mut self, address: usize, reads: bool) -> Option<usize> {
-        match FAR_RANGE.contains(&address) {
-            true => self.far.find(address, reads),
-            false => self.find_local(address - address % SECTOR_BYTES),
-        }
-    }
-
+impl Local {
     #[inline(never)]
-    fn find_local(&mut self, sector: usize) -> Option<usize> {
+    fn find(&mut self, sector: usize) -> Option<usize> {
         if PRIVATE.contains(&sector) {
             return Some(ZEROS.as_ptr() as usize);
         }

@@ -2,20 +2,26 @@
 //!
 //! General code sends every access through the shared cache. Now and then it hands its live values to an [`episode`],
 //! which runs the speculative twin of that code a few thousand steps ahead. The twin sees [`memory`] through a private
-//! overlay, and notes the sectors that it lacks. They are fetched together, so the real run finds them.
+//! [`overlay`]. Each iteration that lacks a sector is [suspended](pass) until a round has fetched that, so the real run finds them all.
 //!
 //! **Invariant:** an episode writes only its own memory, and reads only what a runahead slice may read.
 
 mod addresses;
+mod barren;
+mod boundaries;
 mod calls;
 mod episode;
 mod far;
 mod input;
 mod library;
 mod memory;
+mod overlay;
+mod pass;
 mod pointers;
 mod registry;
+mod stacks;
 mod sweeps;
 mod tables;
+mod windows;
 
 pub(crate) use episode::note_miss;

@@ -1,12 +1,9 @@
 //! Content-directed prefetching: fetches what the blocks that a twin has lacked point to, without another pass.
 //!
-//! No type is known: a pointer is a word that leads to a small heap block. It is used in two cases.
-//!
-//! - **A walk.** The twin gets only a few loads further in each pass, as along a tree's iterator. Pointers are followed from its
-//!   first miss, depth first and hundreds at a time. From a tree's node that gives its subtree in order, with the keys and
-//!   lists that hang there; then come the later subtrees of its ancestors. These guesses are paid for by those that twins use.
-//! - **A dear pass.** The twin computes much for each miss, as when it parses or hashes strings. A few levels of pointers are
-//!   followed from all its misses, for a fraction of what the next pass would cost.
+//! No type is known: a pointer is a word that leads to a small heap block. A *walk* begins when the twin gets only a few loads further in each pass,
+//! as along a tree's iterator. Pointers are followed from its first miss, depth first and hundreds at a time. From a tree's node that
+//! gives its subtree in order, with the keys and lists that hang there; then come the later subtrees of its ancestors. These guesses
+//! are paid for by those that twins use.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -32,21 +29,21 @@ const ROUND_CREDIT: usize = 16;
 pub(super) const EARNED_CREDIT: usize = 8;
 /// No balanced tree is deeper.
 const MOST_ANCESTORS: usize = 48;
-/// A bucket, the node before, the node, and its key.
-const WIDE_ROUNDS: usize = 4;
 /// A walk starts afresh when it has looked into this many blocks.
 const MOST_SCANNED: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Pointers {
-    /// The addresses that this pass has lacked.
-    misses: Vec<usize>,
+    /// The first address that this pass has lacked; how many it has lacked, and how many its spine has.
+    first_miss: Option<usize>,
+    misses: usize,
+    spine_misses: usize,
     /// Blocks that are pointed to, the most urgent first; and those that are being fetched.
     pending: VecDeque<Block>,
     requested: Vec<Block>,
-    /// How many more sectors and rounds may follow this pass.
+    /// How many more sectors may follow this pass, if any may.
     credit: usize,
-    rounds: usize,
+    may_guess: bool,
     walk: Option<Walk>,
     backoff: Backoff,
 }
@@ -67,12 +64,16 @@ struct Walk {
 
 impl Pointers {
     pub fn begin_pass(&mut self) {
-        self.misses.clear();
+        (self.first_miss, self.misses) = (None, 0);
+    }
+
+    pub fn end_spine(&mut self) {
+        self.spine_misses = self.misses;
     }
 
     #[inline]
     pub fn note_miss(&mut self, address: usize) {
-        self.misses.push(address);
+        (self.first_miss, self.misses) = (self.first_miss.or(Some(address)), self.misses + 1);
     }
 
     #[inline]
@@ -82,18 +83,13 @@ impl Pointers {
         }
     }
 
-    /// Ends a pass. It may guess up to `most_sectors`, of which `cheap_sectors` cost little beside the pass itself.
-    pub fn end_pass(&mut self, job: &Job, most_sectors: usize, cheap_sectors: usize) {
-        self.rounds = 0;
-        if self.misses.len() >= BUSY_SECTORS {
+    /// Ends a pass. It may guess up to `most_sectors`.
+    pub fn end_pass(&mut self, job: &Job, most_sectors: usize) {
+        self.may_guess = false;
+        if self.spine_misses >= BUSY_SECTORS {
             self.pending.clear();
             (self.credit, self.walk) = (0, None);
-            if self.misses.len() < cheap_sectors {
-                let field = |miss: usize| miss - miss % WORD - WORD..miss - miss % WORD + 2 * WORD;
-                self.pending.extend(self.misses.iter().map(|&miss| small_block(job, miss).unwrap_or(field(miss))));
-                (self.credit, self.rounds) = (self.misses.len() + cheap_sectors.min(most_sectors), WIDE_ROUNDS);
-            }
-        } else if let Some(&seed) = self.misses.first() {
+        } else if let Some(seed) = self.first_miss {
             self.walk_from(job, seed, most_sectors);
         }
     }
@@ -115,13 +111,13 @@ impl Pointers {
         self.credit = (self.credit + EARNED_CREDIT * used + FREE_CREDIT).min(most_sectors);
         if let Some(block) = small_block(job, seed).filter(|_| self.backoff.take_chance()) {
             self.pending.push_front(block);
-            (walk.seed, self.rounds) = (seed, usize::MAX);
+            (walk.seed, self.may_guess) = (seed, true);
         }
     }
 
     /// Whether a walk has made guesses since the last pass.
     pub fn has_walked(&self) -> bool {
-        self.rounds > 0 && self.walk.as_ref().is_some_and(|walk| walk.rounds > 1)
+        self.may_guess && self.walk.as_ref().is_some_and(|walk| walk.rounds > 1)
     }
 
     /// Whether a walk has lately saved more round trips than it has taken.
@@ -131,11 +127,11 @@ impl Pointers {
 
     /// What to fetch in another round, if one is worth its time.
     pub fn guess(&mut self, job: &Job) -> Option<Vec<Want>> {
-        if self.rounds == 0 || self.credit < ROUND_CREDIT {
+        if !self.may_guess || self.credit < ROUND_CREDIT {
             return None;
         }
-        let (mut wants, most) = (Vec::new(), if self.walk.is_some() { ROUND_SECTORS } else { usize::MAX });
-        while wants.len() < most.min(self.credit)
+        let mut wants = Vec::new();
+        while wants.len() < ROUND_SECTORS.min(self.credit)
             && let Some(block) = self.pending.pop_front()
         {
             if is_missing(job, block.start) || is_missing(job, block.end - WORD) || self.is_seed(&block) {
@@ -147,7 +143,7 @@ impl Pointers {
                 self.follow(job, block);
             }
         }
-        (self.credit, self.rounds) = (self.credit.saturating_sub(wants.len() + ROUND_CREDIT), self.rounds - 1);
+        self.credit = self.credit.saturating_sub(wants.len() + ROUND_CREDIT);
         if let Some(walk) = self.walk.as_mut().filter(|_| !wants.is_empty()) {
             let guesses = wants.iter().filter(|&&want| want != Want::fetch(walk.seed));
             walk.guessed.extend(guesses.map(|want| want.address()));
@@ -180,10 +176,7 @@ impl Pointers {
         if let Some(walk) = &mut self.walk {
             walk.scanned.insert(block.start);
         }
-        let is_new = |target: &Block| match &self.walk {
-            Some(walk) => !walk.scanned.contains(&target.start),
-            None => is_missing(job, target.start),
-        };
+        let is_new = |target: &Block| self.walk.as_ref().is_some_and(|walk| !walk.scanned.contains(&target.start));
         targets(job, block).filter(is_new).rev().for_each(|target| self.pending.push_front(target));
     }
 }

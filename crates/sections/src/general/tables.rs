@@ -43,6 +43,11 @@ impl Tables {
         }
     }
 
+    #[inline]
+    pub fn walkers(&self) -> usize {
+        self.walkers.len()
+    }
+
     /// Whether they have as many nodes as a pass may touch.
     pub fn are_enough(&self, far: &Far) -> bool {
         !self.walkers.is_empty() && self.nodes >= far.most_sectors() / 2

@@ -18,6 +18,7 @@
 use super::flow::{self, Flow};
 use super::guesses::{Guesses, Policy};
 use super::{Callee, Twins, instruction_set, library};
+use crate::analysis::loops::Loop;
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Unit, Value};
 use crate::rewrite::fast_paths::call;
 use farside_abi::SECTOR_BYTES;
@@ -192,7 +193,9 @@ impl Twin<'_> {
     fn translate(&mut self, block: Block) {
         self.builder.move_to_end(self.blocks[&block]);
         self.current.clear();
-        if self.flow.steps.contains(&block) || block == self.flow.blocks[0] {
+        if let Some(found) = self.flow.loops.headed_by(block).filter(|_| self.flow.steps.contains(&block)) {
+            self.begin_iteration(found);
+        } else if self.flow.steps.contains(&block) || block == self.flow.blocks[0] {
             self.require(self.helper("farside.twin.step", &[]));
         }
         for instruction in block.instructions() {
@@ -210,6 +213,33 @@ impl Twin<'_> {
             }
         }
         self.leave(block);
+    }
+
+    /// Tells the runtime of a loop's header. If that refuses the step, the twin leaves the loop, with nothing known of its results.
+    fn begin_iteration(&mut self, found: &Loop) {
+        let depth = |block| self.flow.loops.around(block).count();
+        self.helper("farside.twin.header", &[self.unit.i64(depth(found.header) as u64)]);
+        // Its loops would seem to be as shallow as its caller's.
+        self.function.add_attribute("noinline");
+        let goes_on = self.helper("farside.twin.step", &[]);
+        let kept = found.blocks.iter().filter(|block| self.blocks.contains_key(block));
+        let edges = kept.flat_map(|&from| flow::successors(from).into_iter().map(move |to| (from, to)));
+        let exit = edges.filter(|&(_, to)| !found.contains(to)).max_by_key(|&(_, to)| depth(to));
+        let Some((from, to)) = exit.filter(|_| self.is_hot) else { return self.require(goes_on) };
+        let [rest, escape] = ["on", "escape"].map(|name| self.builder.block().add_after(name));
+        self.builder.branch(goes_on, rest, escape);
+        self.builder.move_to_end(escape);
+        let is_result = |value: &Value| value.users().into_iter().any(|user| !found.defines(user));
+        for result in found.instructions().into_iter().filter(is_result) {
+            let slots = self.slots_of(result);
+            self.save(self.unknown(result.ty()), slots);
+        }
+        for phi in to.phis() {
+            let (guess, slots) = (self.get(phi.incoming_from(from).expect("an edge")), self.incoming_of(phi));
+            self.save(guess, slots);
+        }
+        self.builder.jump(self.blocks[&to]);
+        self.builder.move_to_end(rest);
     }
 
     /// `None` if there is no result, or it is never known.

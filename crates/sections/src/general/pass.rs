@@ -1,0 +1,396 @@
+//! One pass of a twin over a window of steps, in which each iteration is suspended at its misses.
+//!
+//! The *spine* goes through the window without waiting. At the first miss of each iteration it *forks*: it leaves a *strand*
+//! behind, which is a copy of its stack and of its stores, and guesses its way to the next iteration. The strands then take turns. Each
+//! runs until it misses again, and goes to the back of the queue, or until its iteration ends. So a round has a sector for every
+//! strand, and no step is taken twice, however long the chains of dependent loads are. Half of the strands run while the sectors of the
+//! other half are on their way.
+//!
+//! What is run on guesses after a fork is a *tail*. Strands have tails too when they are too few to fill a round.
+
+use std::collections::VecDeque;
+
+use farside_abi::general::Twin;
+use farside_shelter::floats::QuietX87;
+
+use super::barren::Barren;
+use super::boundaries::Boundaries;
+use super::library::note_table;
+use super::memory::Memory;
+use super::overlay::Private;
+use super::registry::Recent;
+use super::{addresses, stacks};
+use crate::faults;
+use crate::governing::meter::Stopwatch;
+use crate::job::Job;
+
+/// The spine calls the runtime after so many steps.
+const FUEL_STEPS: i64 = 64;
+pub(super) const FEWEST_STEPS: i64 = 256;
+/// About what a twin's step takes.
+const STEP_CYCLES: u64 = 64;
+/// Signals wait for a pass, so long chains are cut off.
+const MOST_ROUNDS: usize = 256;
+/// The strands of a thread may take this much memory for each sector that it may fetch.
+const STRAND_BYTES_PER_SECTOR: usize = 256;
+
+/// A place in general code, and the values that are live there.
+pub(super) struct Launch<'a> {
+    pub twin: Twin,
+    pub entry: u32,
+    pub values: &'a [u8],
+    pub stack_pointer: usize,
+    /// See [`Pace::list`](farside_abi::general::Pace::list).
+    pub list: usize,
+}
+
+/// Why a spine has ended.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(super) enum End {
+    /// It has taken as many steps as it was asked to.
+    Window,
+    /// It has no room for more sectors, stores or strands.
+    Full,
+    /// It has gone for as long as a few misses take, and has lacked nothing.
+    Idle,
+    /// A tail has found neither a miss nor the next iteration.
+    Lost,
+    /// It has read all the input that is buffered.
+    Blocked,
+}
+
+/// How far a pass has got.
+#[derive(Clone, Copy, Default, Debug)]
+pub(super) struct Reach {
+    /// `None` if it has not ended, or if the twin has returned by itself.
+    pub end: Option<End>,
+    /// The spine's steps; and those that the real run will take over the same iterations.
+    pub spine_steps: i64,
+    pub real_steps: i64,
+    /// How much of its room it has used, for whatever is scarcest.
+    pub fullness: f64,
+    /// The next pass will make strands of a loop further out.
+    pub has_widened: bool,
+}
+
+#[derive(Default)]
+struct Strand {
+    stack: Vec<u8>,
+    /// The call that is made again, where it returns to, and the sector that it has lacked.
+    call: usize,
+    site: usize,
+    lacked: usize,
+    /// Its own stores, and how many of the spine's it sees.
+    copies: Vec<Private>,
+    visible: usize,
+    variables: usize,
+}
+
+impl Strand {
+    fn bytes(&self) -> usize {
+        self.stack.capacity() + self.copies.capacity() * size_of::<Private>()
+    }
+}
+
+#[repr(C)]
+pub(super) struct Pass {
+    /// It comes first, as twins pass its address for the whole.
+    pub memory: Memory,
+    pub twins: Recent,
+    /// Where twins' stacks start.
+    pub base: usize,
+    boundaries: Boundaries,
+    barren: Barren,
+    reach: Reach,
+    window_steps: i64,
+    /// When the spine last lacked a sector, how many it had lacked then, and how long it may go without.
+    progress: (Stopwatch, usize),
+    idle_cycles: u64,
+    /// The steps that take as long as a miss.
+    miss_steps: i64,
+    /// The most that a strand may take without a miss. Each that runs out halves them, as the others may be lost in the same way.
+    turn_steps: i64,
+    /// The steps that all have been given fuel for; and how many had been taken when the twin last began to know its way.
+    fuelled_steps: i64,
+    /// `None` in a tail.
+    sure_since: Option<i64>,
+    /// How far the spine's tail has gone since it last lacked a sector.
+    fruitless_steps: i64,
+    /// Their memory is used again by later passes. This one has used the first `forks`.
+    strands: Vec<Strand>,
+    forks: usize,
+    /// The memory of those that this pass has used, and the most that it may be.
+    strand_bytes: usize,
+    most_strand_bytes: usize,
+    /// Positions in `strands`. `None` runs the spine.
+    running: Option<usize>,
+    /// Each with the part of the fetches that it waits for.
+    waiting: VecDeque<(usize, usize)>,
+}
+
+impl Pass {
+    pub fn new(job: &'static Job) -> Self {
+        Self {
+            memory: Memory::new(job),
+            twins: Recent::new(),
+            base: 0,
+            boundaries: Boundaries::default(),
+            barren: Barren::new(),
+            reach: Reach::default(),
+            window_steps: 0,
+            progress: (Stopwatch::start(), 0),
+            idle_cycles: 0,
+            miss_steps: 0,
+            turn_steps: 0,
+            fruitless_steps: 0,
+            fuelled_steps: 0,
+            sure_since: None,
+            strands: Vec::new(),
+            forks: 0,
+            strand_bytes: 0,
+            most_strand_bytes: 0,
+            running: None,
+            waiting: VecDeque::new(),
+        }
+    }
+
+    /// Runs the spine and its strands, and waits for all that they have lacked.
+    ///
+    /// # Safety
+    /// The twin must be one that the pass has built, and [`Self::base`] fit for [`stacks::start`].
+    pub unsafe fn run(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64, miss_cycles: u64) -> Reach {
+        self.memory.begin_pass();
+        (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
+        (self.progress, self.fuelled_steps, self.sure_since) = ((Stopwatch::start(), 0), 0, Some(0));
+        (self.forks, self.strand_bytes, self.running) = (0, 0, None);
+        self.miss_steps = (miss_cycles / STEP_CYCLES).cast_signed().clamp(FEWEST_STEPS, FEWEST_STEPS * FUEL_STEPS);
+        (self.turn_steps, self.fruitless_steps) = (2 * self.miss_steps, 0);
+        self.most_strand_bytes = self.memory.far.most_sectors() * STRAND_BYTES_PER_SECTOR;
+        note_table(&mut self.memory, launch.list);
+        let (boundary, episode) = (self.boundaries.begin(launch.twin as usize), &mut self.memory.overlay.episode);
+        (episode.fuel, episode.boundary) = (0, boundary);
+        episode.values[..launch.values.len()].copy_from_slice(launch.values);
+        let (_floats, base) = (QuietX87::begin(), self.base);
+        assert!(faults::stack_pointer() > base + farside_abi::PAGE_BYTES);
+        // SAFETY: a twin may be given any values. It reaches this pass only through the pointer.
+        unsafe { stacks::start(std::ptr::from_mut(self).cast(), 0, launch.entry, launch.twin, base) };
+        self.begin_tail();
+        self.reach.end = self.reach.end.or(self.memory.is_blocked.then_some(End::Blocked));
+        self.reach.end = self.reach.end.or((self.fruitless_steps >= FEWEST_STEPS).then_some(End::Lost));
+        self.reach.spine_steps = self.steps();
+        self.reach.has_widened = self.boundaries.end(launch.twin as usize) > boundary;
+        self.memory.overlay.close_views();
+        self.memory.far.pointers.end_spine();
+        // SAFETY: passed on to the caller.
+        unsafe { self.run_strands() };
+        if self.forks < 2 && self.reach.end != Some(End::Lost) {
+            self.reach.real_steps = self.reach.spine_steps;
+        }
+        self.reach.fullness = self.fullness();
+        self.strands.truncate(2 * self.forks.max(self.strands.len() * 7 / 16));
+        self.memory.far.end_pass();
+        self.memory.tables.fetch(&mut self.memory.far);
+        self.reach
+    }
+
+    unsafe fn run_strands(&mut self) {
+        let (mut kept, mut sent) = (self.forks, 0);
+        // One alone would take a round trip for each miss, as the real run does.
+        while self.waiting.len() >= 2
+            && sent < MOST_ROUNDS
+            && let Some((position, part)) = self.waiting.pop_front()
+        {
+            let Memory { far, tables, overlay, .. } = &mut self.memory;
+            // If the window turns out too long, its start is finished at the cost of its end.
+            kept = kept.min(far.affordable(self.forks));
+            if position >= kept {
+                continue;
+            }
+            if tables.walkers() > self.waiting.len() {
+                tables.fetch(far);
+            }
+            if self.waiting[self.waiting.len() / 2].1 == far.last_lack().1 {
+                far.send_early();
+            }
+            let later = |turns: usize| self.waiting.get(turns).map(|&(position, _)| &self.strands[position]);
+            later(6).inspect(|&strand| prefetch(std::slice::from_ref(strand)));
+            later(4).inspect(|strand| far.prefetch_prediction(strand.lacked));
+            if let Some(strand) = later(2) {
+                prefetch(&strand.stack);
+                prefetch(&strand.copies);
+                far.prefetch(strand.lacked);
+            }
+            let strand = &self.strands[position];
+            far.receive_part(part);
+            // A fetch may have shared a line that was in place, and a fault on it would undo that.
+            if std::mem::replace(&mut sent, far.last_lack().1) != sent {
+                overlay.close_views();
+            }
+            overlay.resume(&strand.copies, strand.visible);
+            overlay.episode.variables = strand.variables;
+            let (stack, bytes, call, base) = (strand.stack.as_ptr(), strand.stack.len(), strand.call, self.base);
+            let (site, wanted, began) = (strand.site, far.wanted, self.steps());
+            (self.running, self.sure_since) = (Some(position), Some(began));
+            self.give_fuel(self.turn_steps);
+            // SAFETY: `fork` has saved that stack in this pass.
+            unsafe { stacks::resume(std::ptr::from_mut(self).cast(), stack, bytes, call, base) };
+            self.begin_tail();
+            self.barren.note(site, (self.memory.far.wanted == wanted).then(|| self.steps() - began));
+        }
+        self.waiting.clear();
+        if kept < self.forks {
+            self.reach.real_steps = self.reach.real_steps * signed(kept) / signed(self.forks);
+        }
+    }
+
+    fn fullness(&self) -> f64 {
+        self.memory.fullness().max(self.strand_bytes as f64 / self.most_strand_bytes as f64)
+    }
+
+    /// All that have been taken in this pass.
+    #[inline]
+    fn steps(&self) -> i64 {
+        self.fuelled_steps - self.memory.overlay.episode.fuel
+    }
+
+    #[inline]
+    fn give_fuel(&mut self, steps: i64) {
+        (self.fuelled_steps, self.memory.overlay.episode.fuel) = (self.steps() + steps, steps);
+    }
+
+    #[inline]
+    fn begin_tail(&mut self) {
+        self.reach.real_steps += self.sure_since.take().map_or(0, |since| self.steps() - since);
+    }
+
+    /// Whether a miss is to leave a strand behind.
+    #[inline]
+    pub fn may_fork(&self) -> bool {
+        self.sure_since.is_some()
+    }
+
+    /// Saves the twin as a strand. It returns only if the twin is to go on with a tail.
+    ///
+    /// # Safety
+    /// The caller is [`stacks::suspendable`], under a twin of this pass.
+    #[inline]
+    pub unsafe fn fork(&mut self, stack_pointer: usize, call: usize) {
+        self.begin_tail();
+        // SAFETY: the caller's.
+        let site = unsafe { stacks::site(stack_pointer) };
+        let steps_left = self.barren.steps_left(site);
+        if steps_left.is_some() || self.strand_bytes > 2 * self.most_strand_bytes {
+            self.reach.real_steps += steps_left.unwrap_or(0);
+            return self.running.map_or((), |_| self.end_turn());
+        }
+        let (lacked, part) = self.memory.far.last_lack();
+        let position = match self.running {
+            // Its fetch has failed, or its line could not be shared.
+            Some(position) if self.strands[position].lacked == lacked => self.end_turn(),
+            Some(position) => position,
+            None => {
+                self.forks += 1;
+                self.strands.resize_with(self.strands.len().max(self.forks), Strand::default);
+                self.strand_bytes += size_of::<Strand>() + self.strands[self.forks - 1].bytes();
+                self.strands.get(self.forks + 4..self.forks + 5).inspect(|later| prefetch(later));
+                self.strands.get(self.forks + 1).inspect(|later| prefetch(&later.stack));
+                self.forks - 1
+            }
+        };
+        let (strand, overlay) = (&mut self.strands[position], &mut self.memory.overlay);
+        // SAFETY: that is this thread's stack, from the caller's frame up.
+        let stack = unsafe { std::slice::from_raw_parts(stack_pointer as *const u8, self.base - stack_pointer) };
+        self.strand_bytes -= strand.bytes();
+        strand.stack.clear();
+        strand.stack.reserve_exact(stack.len());
+        strand.stack.extend_from_slice(stack);
+        (strand.visible, strand.variables) = (overlay.fork(&mut strand.copies), overlay.episode.variables);
+        (strand.call, strand.site, strand.lacked) = (call, site, lacked);
+        self.strand_bytes += strand.bytes();
+        self.waiting.push_back((position, part));
+        if self.running.is_some() {
+            self.fuel_tail();
+        }
+    }
+
+    /// The tails of a round may together go without a miss for as long as its trip takes.
+    #[inline]
+    fn fuel_tail(&mut self) {
+        if signed(self.waiting.len()) * FUEL_STEPS / 2 > self.miss_steps {
+            self.end_turn();
+        }
+        self.progress.1 = self.memory.far.lacked;
+        self.give_fuel(FUEL_STEPS / 2);
+    }
+
+    #[inline]
+    fn end_turn(&self) -> ! {
+        // SAFETY: only twins' calls come here, whose frames have nothing to drop.
+        unsafe { stacks::abandon(self.base) }
+    }
+
+    /// A twin has come to the end of an iteration.
+    #[inline]
+    pub fn cross(&mut self, level: usize) {
+        if self.running.is_some() {
+            self.end_turn();
+        }
+        self.boundaries.cross(level);
+        if self.sure_since.is_none() {
+            (self.sure_since, self.fruitless_steps) = (Some(self.steps()), 0);
+            self.memory.overlay.close_passing_views();
+        }
+    }
+
+    /// Gives the twin more fuel, or ends its turn. False if it is to leave its loop.
+    pub fn refuel(&mut self) -> bool {
+        let (has_lacked, is_tail) = (self.memory.far.lacked > self.progress.1, self.sure_since.is_none());
+        match self.running {
+            Some(_) if has_lacked && is_tail => {
+                self.fuel_tail();
+                return true;
+            }
+            Some(_) => {
+                if self.sure_since.take().is_some() {
+                    self.turn_steps = (self.turn_steps / 2).max(FUEL_STEPS);
+                }
+                self.end_turn()
+            }
+            None if has_lacked => {
+                (self.progress, self.fruitless_steps) = ((Stopwatch::start(), self.memory.far.lacked), 0)
+            }
+            None => self.fruitless_steps += if is_tail { FUEL_STEPS } else { 0 },
+        }
+        self.reach.end = match () {
+            _ if self.memory.is_blocked => Some(End::Blocked),
+            _ if self.fruitless_steps > 4 * FEWEST_STEPS => Some(End::Lost),
+            _ if self.fullness() >= 1.0 => Some(End::Full),
+            _ if self.steps() > self.window_steps => Some(End::Window),
+            _ if self.steps() > FEWEST_STEPS && self.progress.0.cycles() > self.idle_cycles => Some(End::Idle),
+            _ => None,
+        };
+        if self.reach.end.is_some() {
+            self.end_turn();
+        }
+        self.give_fuel(FUEL_STEPS);
+        if (self.steps()..self.fuelled_steps + 1).contains(&(self.window_steps / 2)) {
+            self.memory.far.send_early();
+            self.memory.overlay.close_views();
+        }
+        // Its guesses may have led it into a loop that never ends.
+        self.fruitless_steps < FEWEST_STEPS
+    }
+}
+
+#[inline]
+fn prefetch<T>(items: &[T]) {
+    let (mut at, end) = (items.as_ptr().addr() & !63, items.as_ptr_range().end.addr());
+    while at < end {
+        addresses::prefetch(at);
+        at += 64;
+    }
+}
+
+fn signed(count: usize) -> i64 {
+    (count as u64).cast_signed()
+}

@@ -1,0 +1,50 @@
+//! How long a twin's next window is, and how many passes go over it.
+
+use super::pass::FEWEST_STEPS;
+
+pub(super) const MOST_STEPS: i64 = 1 << 20;
+pub(super) const MOST_PASSES: u32 = 32;
+/// After so many windows that were not cut short, one pass fewer is tried.
+const STEADY_WINDOWS: u32 = 4;
+
+pub(super) struct Window {
+    /// Of its first spine.
+    pub steps: i64,
+    pub passes: u32,
+    /// How many windows the real run has got through since it was last cut short.
+    steady: u32,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { steps: FEWEST_STEPS, passes: 1, steady: 0 }
+    }
+}
+
+impl Window {
+    /// The real run has taken so many of the steps that the last episode had `granted`.
+    pub fn review(&mut self, real_steps: i64, granted: i64) {
+        if real_steps < granted / 2 {
+            // Misses have cut it short, so its passes did not get deep enough, or went astray.
+            (self.passes, self.steady) = ((self.passes + 1).min(MOST_PASSES), 0);
+            if real_steps < granted / 8 {
+                self.steps = (self.steps / 2).max(FEWEST_STEPS);
+            }
+        } else if self.passes > 1 {
+            // What a later pass fetches may be of no use, which shows only when it is left out.
+            self.steady += 1;
+            self.passes -= u32::from(self.steady.is_multiple_of(STEADY_WINDOWS));
+        }
+    }
+
+    /// The last of so many passes was not worth its time.
+    pub fn note_waste(&mut self, passes: u32) {
+        self.passes -= u32::from(self.passes >= passes.max(2));
+    }
+
+    /// A window of so many steps has used this much of its room.
+    #[expect(clippy::cast_possible_truncation, reason = "it is an estimate")]
+    pub fn fit(&mut self, steps: i64, fullness: f64) {
+        self.steps = ((steps as f64 / fullness.max(0.5)) as i64).clamp(FEWEST_STEPS, MOST_STEPS);
+    }
+}

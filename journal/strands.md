@@ -1,0 +1,57 @@
+# Strands: suspend a twin's iteration at its miss
+
+## The problem
+
+The [general tier](general-tier.md) ran a twin over its window once for each level of dependent loads, and a window could touch only 1,024 to 2,000 sectors.
+In the join of `claims_adjudication`, a twin took 7 to 9 steps for each real one, a round brought 120 to 250 sectors, and a sector cost about 2 µs of a thread's time. The mark is 0.4 µs.
+
+**The mark is missed.** A sector now costs 0.53 to 1.4 µs on a crowded machine. Deep chains gain most, and shallow loops over mapped tables gain nothing.
+
+Unless another setting is named, figures are **single runs** with 3 threads, and 4 lenders on 2 cores, on a machine whose other cores were busy. A miss took 65 to 150 µs there.
+
+## The design
+
+[`pass.rs`](../crates/sections/src/general/pass.rs) describes it. A *spine* goes through the window without waiting, and leaves a *strand* at the first miss of each iteration.
+
+| Question | Choice | Why |
+|---|---|---|
+| How is an iteration suspended? | Its native stack is copied | It works through calls and library imitations, and needs one more hook in the pass. Stacks measured 0.3 to 3 KB. Slices' contexts cannot cross a call, so the two were not merged |
+| What does a strand see? | Its own stores, and the spine's until its fork | Locals live in the overlay, and the spine overwrites them in the next iteration |
+| Which loop's iterations? | The outermost with 8 in a window, found at run time | A strand then follows inner loops whatever they carry |
+| How are twins pruned? | At run time: a miss after which 512 turns in a row wanted nothing is no longer followed | A profile at a tenth of the size cannot say which loads will miss. Not timed by itself |
+| Private buffers for what is only read? | Not built | The ring's upkeep and hits are 160 of 1,030 ns, and a private buffer needs an index too |
+
+It replaced the guessing of pointers after a dear pass, and the limit of a window by the cost of a miss.
+
+## What each change gained
+
+| Change | Program | Before | After |
+|---|---|---|---|
+| Strands, with windows of about 6,000 fetched sectors | The join of `claims_adjudication`, 1 GiB in 92 MiB; 0.9 s all local | 18.5 s, 184,000 rounds (governed, another profile) | 8.8 s, 104,000 rounds (held in the tier); 1.2 steps for each real one |
+| The same | `tests/programs/speculation/walks.c`, chains of 80 | A quarter done after 5 s and 56,000 rounds | 3.6 s, 31,000 rounds |
+| One reused buffer for a round, not three for each slab; a ring twice as large, which was not kept | That join, for each sector | 980-1,210 ns | 780-840 ns |
+| A pass is dropped when windows are not cut short, not when it fetches nothing | `volcano`, 400 MiB in 72; 6.8 s before strands | 7.2 s | 4.9 s |
+| All of them | `settle` of `roaming_settlement`, 1 GiB | 9.6, 9.6 s | **10.8, 10.9 s** |
+
+## The roofline
+
+For one sector of that join, in ns of processor time, before the reused buffer:
+
+| | Measured | Floor, by estimate |
+|---|---|---|
+| Twin, overlay and turns | 440 | 120: one more run of the program, two copies of a stack, five mispredicted jumps |
+| Kernel, transport and the runtime's heap | 340 | 40, in rounds of 2,000 |
+| Index and ring | 110 | 40 |
+| The program and its hits | 110 | 100 |
+
+The twin's time is mostly misses in the processor's caches: on the predictor, on the way, and on mapped lines. A pass takes about 17 rounds, of which half serve its last few strands.
+
+## What failed, and wrong guesses
+
+- **Windows twice as long again** halved the rounds and gained about 7%, and the job's peak came within 1 MiB of its cap. Strands then leave the second-level cache.
+- **Every strand rehashed the table** that was full at the window's start: 38 million steps for 0.8 million real ones. A strand that runs out of fuel now halves the others'.
+- **A spine got lost in loops that it had entered on a guess,** for 36 million steps against 0.2 million real ones in `referral_network`. It now leaves such a loop. That phase took 7.8 s when the spine only
+  returned, and 9.0 s with the exit, though its sectors fell from over 7 µs to under 3. It has few strands, of a hundred turns each; inner loops would have to fork too.
+- **A second pass always seemed to pay,** because it ran a little beyond the first one's end.
+- **Twins undid the sharing of lines.** A view outlived the fetch that shared its line, and the fault recalled it. Views are now closed after each send. The governor's trials of the general version
+  still meet lines that refuse to be shared for up to 160 ms, and may wrongly keep a plan: that join took over 12.6 s by its plan.
