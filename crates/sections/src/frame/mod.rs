@@ -321,6 +321,11 @@ impl Frame {
                 self.runaheads.slices.iter_mut().for_each(SliceState::hear_of_miss);
                 Some(pointer)
             }
+            // Only this store straddles two lines. With a view of the object, all later ones would run in place too.
+            Served::Refused if self.sections[section].spec.kind == Kind::Scatter => {
+                self.make_way(&(address..address + handle.width()), true, None);
+                Some(address)
+            }
             Served::Refused => None,
         }
     }
