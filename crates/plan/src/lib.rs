@@ -31,7 +31,7 @@ pub use kept::{Code, KeptPlan, Misfit, with_new_lines};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
 pub use plan::{AccessPlan, CallPlan, FunctionPlan, GeneralPlan, LoopPlan, Pattern, Plan, SitePlan};
-pub use planner::plan;
+pub use planner::{layered, plan};
 pub use profile::{
     AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,
 };

@@ -112,6 +112,9 @@ pub struct AccessOutline {
     pub kind: AccessKind,
     /// How many bytes it touches, if that is constant.
     pub width: Option<u32>,
+    /// It is half of a copy that is too long for one access, or may be, but has one length all through its loop.
+    #[serde(default)]
+    pub is_row: bool,
     /// Its innermost loop.
     pub within: Option<usize>,
     /// The loads in that loop from which its address is computed.

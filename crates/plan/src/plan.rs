@@ -72,6 +72,13 @@ pub struct FunctionPlan {
     pub shares: bool,
 }
 
+impl FunctionPlan {
+    /// The first [group](AccessPlan::group) after all that are in use.
+    pub(crate) fn next_group(&self) -> u32 {
+        self.accesses.values().map(|access| access.group.max(access.source_group) + 1).max().unwrap_or(0)
+    }
+}
+
 /// A load, store, atomic or memory intrinsic that touches a site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AccessPlan {
@@ -95,6 +102,18 @@ pub struct AccessPlan {
     pub obstacle: Option<Obstacle>,
     /// Where it is.
     pub location: Location,
+}
+
+impl AccessPlan {
+    /// Its pattern, and that of its source if it has one.
+    pub(crate) fn patterns(&self) -> impl Iterator<Item = Pattern> + use<> {
+        self.source_pattern.into_iter().chain([self.pattern])
+    }
+
+    /// A copy whose groups are counted from `first_group`.
+    pub(crate) fn regrouped(&self, first_group: u32) -> Self {
+        Self { group: first_group + self.group, source_group: first_group + self.source_group, ..self.clone() }
+    }
 }
 
 /// How an access moves through memory, and so which kind of section serves it.
@@ -156,6 +175,11 @@ impl Pattern {
             Self::Scatter => SectionKind::Scatter,
             Self::Shared => SectionKind::Shared,
         }
+    }
+
+    /// Whether its addresses jump about.
+    pub fn is_random(self) -> bool {
+        matches!(self, Self::Gather { .. } | Self::Scatter | Self::Shared | Self::Tile { random: true, .. })
     }
 
     fn is_valid(self) -> bool {
@@ -222,8 +246,7 @@ impl Document for Plan {
             for access in function.accesses.values() {
                 require(exists(access.site), "an access touches an unknown site")?;
                 require(is_density(access.density), "an access's density is out of range")?;
-                let mut patterns = access.source_pattern.into_iter().chain([access.pattern]);
-                require(patterns.all(Pattern::is_valid), "a pattern's parameter is out of range")?;
+                require(access.patterns().all(Pattern::is_valid), "a pattern's parameter is out of range")?;
             }
             let mut tags = function.calls.values().filter_map(|call| call.site);
             require(tags.all(exists), "a call is tagged with an unknown site")?;

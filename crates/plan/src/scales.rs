@@ -17,6 +17,8 @@ pub const FEWEST_SAMPLES: u32 = 256;
 pub const NEGLIGIBLE_RATIO: u32 = 4096;
 /// A loop with more copies or callers than this is a generic that has many unrelated uses.
 pub const MOST_COPIES: usize = 16;
+/// But the program's own loop may have this many *siblings*: one for each type of number, and each type of index.
+pub const MOST_SIBLINGS: usize = 64;
 
 /// Each gathered record has a fixed cost, about that of fetching this many bytes. So a gap of this size is fetched along.
 pub const SMALL_RECORD_BYTES: u32 = 64;

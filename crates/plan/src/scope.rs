@@ -1,6 +1,6 @@
 //! Chooses the part of a large program that is worth tuning, from a run that only counted calls and iterations.
 
-use crate::scales::{MOST_COPIES, NEGLIGIBLE_RATIO};
+use crate::scales::{MOST_COPIES, MOST_SIBLINGS, NEGLIGIBLE_RATIO};
 use crate::{FunctionId, Profile};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
@@ -51,11 +51,18 @@ impl Scope {
         for hot in sketches.iter().filter(|one| work(&one.id) > least) {
             busy.extend(hot.callees.intersection(&small));
             if iterations(&hot.id) > least {
-                let groups = hot.loops.iter().map(|found| &copies[found]).chain(callers.get(&hot.id));
-                busy.extend(groups.filter(|group| group.len() <= MOST_COPIES).flatten());
+                let groups = hot.loops.iter().map(|found| &copies[found]);
+                busy.extend(groups.filter(|group| group.len() <= MOST_SIBLINGS).flatten());
+                busy.extend(callers.get(&hot.id).into_iter().filter(|group| group.len() <= MOST_COPIES).flatten());
             }
         }
         Self { idle: &idle - &busy, busy }
+    }
+
+    /// What either has.
+    pub fn union(self, other: Self) -> Self {
+        let busy = &self.busy | &other.busy;
+        Self { idle: &(&self.idle | &other.idle) - &busy, busy }
     }
 
     /// Whether it has the function of this name.

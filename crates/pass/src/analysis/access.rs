@@ -1,7 +1,8 @@
 //! Which bytes an instruction reads and writes.
 
 use super::{address::may_be_far, known::Known};
-use crate::ir::{Opcode, Ordering, Value};
+use super::{induction, loops::Loops};
+use crate::ir::{Function, Opcode, Ordering, Value};
 
 /// What an access does to its bytes.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -63,6 +64,18 @@ impl Access {
     /// Whether it has a constant length that a buffer can serve.
     pub fn is_narrow(&self) -> bool {
         self.bytes().is_some_and(|bytes| (1..=farside_abi::MAX_WIDTH as u64).contains(&bytes))
+    }
+
+    /// Whether it is half of a plain copy that is not narrow, and has one length all through its loop.
+    pub fn is_row(&self, loops: &Loops) -> bool {
+        let call = self.instruction;
+        let is_copy =
+            call.callee().is_some_and(Function::is_intrinsic) && Known::imported_by(call) == Some(Known::Copy);
+        let around = || call.block().and_then(|block| loops.innermost(block));
+        is_copy
+            && call.operand(3).is_zero()
+            && !self.is_narrow()
+            && around().is_some_and(|around| induction::is_invariant(around, self.length))
     }
 
     /// Whether it reads.

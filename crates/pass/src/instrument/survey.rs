@@ -78,6 +78,7 @@ impl Survey {
                         ordinal,
                         kind,
                         width,
+                        is_row: access.is_row(&loops),
                         within,
                         feeders: Vec::new(),
                         location,

@@ -71,9 +71,22 @@ impl Advice {
 
     /// Hands an access's plan to the instruction that replaces it.
     pub fn transfer(&mut self, from: &Access, to: Value) {
-        if let Some(planned) = self.planned.remove(&(from.instruction, from.operand)) {
-            self.planned.insert((to, Access::of(to)[0].operand), planned);
-        }
+        self.withdraw(from).into_iter().for_each(|planned| self.assign(to, planned));
+    }
+
+    /// Takes an access's plan away from it.
+    pub fn withdraw(&mut self, from: &Access) -> Option<PlannedAccess> {
+        self.planned.remove(&(from.instruction, from.operand))
+    }
+
+    /// Gives a plan to a load or a store that a rewrite has added.
+    pub fn assign(&mut self, to: Value, planned: PlannedAccess) {
+        self.planned.insert((to, Access::of(to)[0].operand), planned);
+    }
+
+    /// Says how much a loop would have run that a rewrite has made of the instruction `ordinal`.
+    pub fn add_loop(&mut self, header: Block, ordinal: Ordinal, runs: LoopPlan) {
+        self.loops.insert(header, (ordinal, runs));
     }
 
     /// How often a call ran.

@@ -230,9 +230,10 @@ impl<'a> Choice<'a> {
 
 const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
 
-/// A short copy of a constant length counts, for the pass can turn it into a load and a store.
+/// A short copy of a constant length counts, for the pass can turn it into a load and a store. It can also cut a random row into such.
 fn can_buffer(access: &FarAccess) -> bool {
-    !access.outline.kind.is_atomic() && access.outline.width.is_some_and(|width| width <= MAX_LINE_BYTES)
+    access.outline.is_row && matches!(access.shape, Shape::Random { .. })
+        || !access.outline.kind.is_atomic() && access.outline.width.is_some_and(|width| width <= MAX_LINE_BYTES)
 }
 
 /// A table that threads have filled with atomics is often only read in a later phase.
@@ -245,7 +246,7 @@ fn is_short_range(access: &FarAccess) -> bool {
     access.outline.kind.is_bulk() && access.width() <= f64::from(MAX_LINE_BYTES / 4)
 }
 
-fn line_bytes(used_bytes: f64) -> u32 {
+pub fn line_bytes(used_bytes: f64) -> u32 {
     whole(used_bytes).min(MAX_LINE_BYTES).next_power_of_two()
 }
 

@@ -4,11 +4,15 @@
 //! work-stealing scheduler, on luck. A copy without a plan would fault on every access, so a loop that did not run
 //! takes the plan of a nest that has much the same accesses, from the same lines of source. So does a call that
 //! allocates.
+//!
+//! A template has a loop for each type, and the types may depend on the input too. Such *siblings* differ in the widths of
+//! their accesses. They take only a plan that has random accesses, since page faults serve a sweep tolerably.
 
-use crate::scales::{FEWEST_SAMPLES, MOST_COPIES};
+use super::choice::line_bytes;
+use crate::scales::{FEWEST_SAMPLES, MOST_COPIES, MOST_SIBLINGS};
 use crate::{
-    AccessKind, AccessPlan, CallPlan, FunctionId, FunctionOutline, FunctionPlan, Location, LoopPlan, Outline, Plan,
-    Profile, SourceLine,
+    AccessKind, AccessPlan, CallPlan, FunctionId, FunctionOutline, FunctionPlan, Location, LoopPlan, Outline, Pattern,
+    Plan, Profile, SourceLine,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -18,7 +22,7 @@ const LIKENESS: f64 = 0.7;
 const LIBRARY_FRAMES: usize = 4;
 
 /// What all copies of an access have in common; the last is a count of those before it that have the same rest.
-type Likeness<'a> = (&'a [SourceLine], AccessKind, Option<u32>, usize);
+type Likeness<'a> = (&'a [SourceLine], AccessKind, usize);
 
 /// A loop, with all that is inside it, as positions in its function's outline.
 struct Body<'a> {
@@ -33,17 +37,36 @@ impl<'a> Body<'a> {
         let mut accesses = HashMap::new();
         let mut seen = HashMap::new();
         for (index, access) in function.accesses.iter().enumerate().filter(|(_, access)| inside(access.within)) {
-            let (lines, kind, width) = (origin(&access.location), access.kind, access.width);
-            let earlier = seen.entry((lines, kind, width)).and_modify(|earlier| *earlier += 1).or_insert(0);
-            accesses.insert((lines, kind, width, *earlier), index);
+            let (lines, kind) = (origin(&access.location), access.kind);
+            let earlier = seen.entry((lines, kind)).and_modify(|earlier| *earlier += 1).or_insert(0);
+            accesses.insert((lines, kind, *earlier), index);
         }
         Self { function, loops: (outer..function.loops.len()).filter(|&inner| inside(Some(inner))).collect(), accesses }
     }
 
-    fn likeness(&self, other: &Self) -> f64 {
-        let shared = self.accesses.keys().filter(|key| !key.0.is_empty() && other.accesses.contains_key(*key)).count();
-        shared as f64 / self.accesses.len().max(other.accesses.len()).max(1) as f64
+    /// The share of their accesses that both have, and the share that also have the same width.
+    fn likeness(&self, other: &Self) -> [f64; 2] {
+        let shared = self.accesses.iter().filter(|(key, _)| !key.0.is_empty()).filter_map(|(key, &index)| {
+            Some(self.function.accesses[index].width == other.function.accesses[*other.accesses.get(key)?].width)
+        });
+        let all = self.accesses.len().max(other.accesses.len()).max(1);
+        [shared.clone().count(), shared.filter(|&is_as_wide| is_as_wide).count()].map(|count| count as f64 / all as f64)
     }
+
+    /// Whether it jumps about in the program's own code. A library's generic loop has many unrelated uses.
+    fn serves_siblings(&self, planned: &FunctionPlan) -> bool {
+        self.accesses.values().map(|&index| &self.function.accesses[index]).any(|access| {
+            access.location.0.first().is_some_and(SourceLine::is_users)
+                && planned.accesses.get(&access.ordinal).is_some_and(|it| it.patterns().any(Pattern::is_random))
+        })
+    }
+}
+
+/// A planned nest, and the loops that are to take its plan.
+struct Donor<'a> {
+    body: Body<'a>,
+    serves_siblings: bool,
+    copies: Vec<Body<'a>>,
 }
 
 /// The frames of an inlining chain that do not depend on where its code was inlined.
@@ -76,13 +99,14 @@ fn adopt_nests(
     functions: &[&FunctionOutline],
 ) {
     // By the number of their loops, which copies must share so that they can be paired.
-    let mut donors = BTreeMap::<usize, Vec<(Body, Vec<Body>)>>::new();
+    let mut donors = BTreeMap::<usize, Vec<Donor>>::new();
     for &function in functions {
         let Some(planned) = original.get(&function.id()) else { continue };
         let is_nest =
             |&index: &usize| planned.loops.get(&function.loops[index].ordinal).is_some_and(|found| found.nest);
         for body in (0..function.loops.len()).filter(is_nest).map(|index| Body::new(function, index)) {
-            donors.entry(body.loops.len()).or_default().push((body, Vec::new()));
+            let serves_siblings = body.serves_siblings(planned);
+            donors.entry(body.loops.len()).or_default().push(Donor { body, serves_siblings, copies: Vec::new() });
         }
     }
     for &function in functions {
@@ -94,9 +118,11 @@ fn adopt_nests(
             }
             let body = Body::new(function, outer);
             let candidates = donors.get_mut(&body.loops.len()).into_iter().flatten();
-            let alike = candidates
-                .map(|(donor, copies)| (donor.likeness(&body), copies))
-                .filter(|(likeness, _)| *likeness >= LIKENESS);
+            let alike = candidates.filter_map(|donor| {
+                let [as_sibling, as_copy] = donor.body.likeness(&body);
+                let likeness = if donor.serves_siblings { as_sibling } else { as_copy };
+                (likeness >= LIKENESS).then_some((likeness + as_copy, &mut donor.copies))
+            });
             if body.loops.iter().all(|inner| iterations(inner) < u64::from(FEWEST_SAMPLES))
                 && let Some((_, copies)) = alike.max_by(|a, b| a.0.total_cmp(&b.0))
             {
@@ -105,7 +131,8 @@ fn adopt_nests(
             }
         }
     }
-    for (donor, copies) in donors.values().flatten().filter(|(_, copies)| copies.len() <= MOST_COPIES) {
+    let is_specific = |it: &&Donor| it.copies.len() <= if it.serves_siblings { MOST_SIBLINGS } else { MOST_COPIES };
+    for Donor { body: donor, copies, .. } in donors.values().flatten().filter(is_specific) {
         for copy in copies {
             copy_nest(donor, &original[&donor.function.id()], copy, entry(plan, copy.function));
         }
@@ -113,7 +140,7 @@ fn adopt_nests(
 }
 
 fn copy_nest(donor: &Body, from: &FunctionPlan, copy: &Body, to: &mut FunctionPlan) {
-    let first_group = to.accesses.values().map(|access| access.group.max(access.source_group) + 1).max().unwrap_or(0);
+    let first_group = to.next_group();
     for (likeness, &index) in &copy.accesses {
         let ordinal = |&model: &usize| donor.function.accesses[model].ordinal;
         if donor.accesses.get(likeness).is_some_and(|model| from.local_accesses.contains(&ordinal(model))) {
@@ -122,14 +149,15 @@ fn copy_nest(donor: &Body, from: &FunctionPlan, copy: &Body, to: &mut FunctionPl
         let model = donor.accesses.get(likeness).and_then(|model| from.accesses.get(&ordinal(model)));
         if let Some(model) = model {
             let access = &copy.function.accesses[index];
-            let [group, source_group] = [model.group, model.source_group].map(|group| first_group + group);
+            let widths = donor.function.accesses[donor.accesses[likeness]].width.zip(access.width);
+            let scale = |pattern| widths.map_or(pattern, |(from, to)| scaled(pattern, from, to));
             let location = access.location.clone();
             to.accesses.entry(access.ordinal).or_insert(AccessPlan {
-                group,
-                source_group,
+                pattern: scale(model.pattern),
+                source_pattern: model.source_pattern.map(scale),
                 location,
                 inferred: true,
-                ..model.clone()
+                ..model.regrouped(first_group)
             });
         }
     }
@@ -151,6 +179,19 @@ fn copy_nest(donor: &Body, from: &FunctionPlan, copy: &Body, to: &mut FunctionPl
         if let Some(model) = model.and_then(|model| from.calls.get(&model.ordinal)) {
             to.calls.insert(call.ordinal, CallPlan { count: model.count, shares: model.shares, ..CallPlan::default() });
         }
+    }
+}
+
+/// The pattern of an access that is `to` bytes wide, whose sibling is `from` bytes wide.
+fn scaled(pattern: Pattern, from: u32, to: u32) -> Pattern {
+    match pattern {
+        _ if from == to => pattern,
+        Pattern::Gather { writes, line_bytes: bytes } => {
+            Pattern::Gather { writes, line_bytes: line_bytes(f64::from(bytes) * f64::from(to) / f64::from(from)) }
+        }
+        // Its records have another size.
+        Pattern::Fields { .. } => Pattern::SWEEP,
+        _ => pattern,
     }
 }
 

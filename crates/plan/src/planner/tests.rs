@@ -82,6 +82,7 @@ impl Case {
         let ordinal = 10 + u32::try_from(index).unwrap();
         let location = at("/job/main.c", ordinal);
         self.outline.accesses.push(AccessOutline {
+            is_row: false,
             ordinal,
             kind,
             width: Some(8),

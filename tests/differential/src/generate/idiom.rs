@@ -1,6 +1,6 @@
 //! Whole loops that the pass has a rewrite of its own for, and that random statements hardly ever add up to.
 
-use super::layout::Role;
+use super::layout::{Role, View};
 use super::phase::Phase;
 
 /// Each trip may cost a fault.
@@ -35,7 +35,29 @@ impl Phase<'_> {
             phase.line(format!("{end} = {at} + 1;"));
             phase.fill(&view, &phase.record_at(&view, &at));
         });
+        self.rows(&view, cursors);
         Some(())
+    }
+
+    /// Moves rows of one length, which the compiler does not know, between random places. Some overlap themselves.
+    fn rows(&mut self, view: &View, longest: u64) {
+        // The rest of the program does not depend on this part.
+        let (rng, bytes) = (self.rng.clone(), view.extent * self.arrays[view.array].record_bytes());
+        let Some(room) = bytes.checked_sub(2 * longest).filter(|&room| room > 0) else { return };
+        let start = self.dialect.address(&self.record_at(view, "0"), 0);
+        let start = self.bind("start", &self.dialect.cast(&start, 64));
+        let seed = self.rng.u16(..);
+        let length = self.bind("length", &format!("mix(salt + round + {seed}) % {longest}"));
+        self.counted(MOST_TRIPS / 16 / self.threads, |phase| {
+            let from = phase.bind("from", &format!("mix({} + salt) % {room}", phase.innermost()));
+            let to = if phase.one_in(3) {
+                format!("{from} + mix({from}) % {longest}")
+            } else {
+                format!("mix({from}) % {room}")
+            };
+            phase.line(format!("copy(pointer({start} + {to}), pointer({start} + {from}), {length});"));
+        });
+        self.rng.seed(rng.get_seed());
     }
 
     /// A sweep that stores to a field of every record, but mostly what was there. It may allocate as it goes.

@@ -3,14 +3,17 @@
 //! The value is a vector of bytes, because a vector keeps undefined padding apart from the bytes next to it. The
 //! whole source is read before anything is written, so overlapping moves stay right.
 
+mod rows;
+
 use super::advice::Advice;
 use crate::analysis::access::Access;
 use crate::ir::{Builder, Function, Value};
 use farside_abi::MAX_WIDTH;
 use farside_plan::Pattern;
 
-/// Lowers each small copy or fill of which the plan wants a side buffered.
+/// Lowers each small copy or fill of which the plan wants a side buffered, and each copy of such [`rows`].
 pub fn lower(function: Function, advice: &mut Advice) {
+    rows::cut(function, advice);
     for call in function.instructions() {
         let accesses = Access::of(call);
         let wants_buffer = |access| {
