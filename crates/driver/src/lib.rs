@@ -14,6 +14,8 @@
 pub mod cargo;
 pub mod compiler;
 pub mod link;
+mod packages;
+mod progress;
 mod scratch;
 mod seal;
 mod section;

@@ -29,7 +29,7 @@ pub use interface::Interface;
 use line::Product;
 pub(crate) use member::{FULL_LTO_FLAG, INTEL_FLAG, UNOPTIMISED_FLAG, hide_bitcode};
 pub use relink::{ORDINARY_IMPORT_INSTRUCTIONS, Relink};
-pub use unit::{Unit, in_parallel};
+pub use unit::{Unit, in_parallel, side_by_side};
 
 use crate::{seal, section, toolchain};
 

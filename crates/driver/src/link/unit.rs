@@ -1,6 +1,7 @@
 //! A program's modules, and work on all of them at once.
 
 use std::cmp::Reverse;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -24,8 +25,10 @@ impl Unit {
 }
 
 /// Threads on which LLVM can work.
-pub fn pool() -> Result<rayon::ThreadPool> {
-    Ok(rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build()?)
+pub fn pool() -> Result<&'static rayon::ThreadPool> {
+    static POOL: LazyLock<Result<rayon::ThreadPool, rayon::ThreadPoolBuildError>> =
+        LazyLock::new(|| rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build());
+    Ok(POOL.as_ref()?)
 }
 
 /// Gives each unit new contents, and gathers what else `work` returns. Both are in the order of `units`.
@@ -43,4 +46,16 @@ pub fn in_parallel<T: Send>(
     let mut done = pool()?.install(|| queue.into_iter().par_bridge().map(work_on).collect::<Result<Vec<_>>>())?;
     done.sort_by_key(|&(index, _)| index);
     Ok(done.into_iter().map(|(_, pair)| pair).unzip())
+}
+
+/// Gives each item a thread, for work that mostly waits: for other programs, or for [`in_parallel`].
+pub fn side_by_side<Item: Send, T: Send>(
+    items: impl IntoIterator<Item = Item>,
+    work: impl Fn(Item) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    std::thread::scope(|scope| {
+        let start = |item| std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || work(item));
+        let threads = items.into_iter().map(start).collect::<Result<Vec<_>, _>>()?;
+        threads.into_iter().map(|thread| thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it))).collect()
+    })
 }

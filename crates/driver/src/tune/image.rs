@@ -13,8 +13,8 @@ use rayon::prelude::*;
 
 use super::net::Again;
 use super::program::Program;
-use super::progress::Progress;
 use crate::link::{Bundle, ORDINARY_IMPORT_INSTRUCTIONS, Relink, Unit, in_parallel};
+use crate::progress::Progress;
 
 /// A module of a large image is compiled in one piece for each such fraction of the image that it holds.
 const PIECES_PER_IMAGE: usize = 32;
@@ -34,6 +34,8 @@ const STACK_GROWER: &str = r#"
 
 /// The functions of a module, each with whether it is local.
 type Functions = Vec<(Code, bool)>;
+/// The object of each cold part of a module, and the names of its functions.
+type ColdParts = Vec<(Vec<u8>, Vec<String>)>;
 
 /// An executable or a shared library, unpacked.
 pub struct Image<'a> {
@@ -98,30 +100,37 @@ impl<'a> Image<'a> {
 
     /// Builds the image that only counts calls and iterations. Returns its path, and what its functions are like.
     pub fn cover(&self, progress: &Progress) -> Result<(PathBuf, Vec<Sketch>)> {
+        progress.expect(self.units.len());
         let (objects, sketches) = in_parallel(&self.units, |unit| {
             let module = Module::parse(&unit.contents)?;
             module.run_passes("elim-avail-extern,default<O0>")?;
             let sketches = farside_pass::cover(&module);
             module.strip_debug_information();
             let object = module.into_unoptimised_object()?;
-            progress.advance(self.units.len());
+            progress.advance();
             Ok((object, sketches))
         })?;
         Ok((self.link_instrumented(&objects)?, sketches.into_iter().flatten().collect()))
     }
 
-    /// Canonicalises the functions in `scope`, compiles the others, and adds both to the `contents` of the earlier images.
-    pub fn canonicalise(&mut self, scope: Option<&Scope>, contents: &mut Contents, progress: &Progress) -> Result<()> {
+    /// Canonicalises the functions in `scope`, and compiles the others. The result is for [`Self::enrol`].
+    pub fn canonicalise(&mut self, scope: Option<&Scope>, progress: &Progress) -> Result<Vec<(Functions, ColdParts)>> {
+        progress.expect(self.units.len());
         let scope = scope.filter(|_| self.is_large);
         let calls_of = |unit: &Unit| Ok((Vec::new(), Cycles::calls_of(&Module::parse(&unit.contents)?)));
         let cycles = Cycles::new(&in_parallel(&self.units, calls_of)?.1);
         let (units, results): (_, Vec<_>) = in_parallel(&self.units, |unit| {
             let (hot, cold) = rayon::join(|| self.hot_part(unit, scope, &cycles), || self.cold_parts(unit, scope));
             let (bitcode, code) = hot?;
-            progress.advance(self.units.len());
+            progress.advance();
             Ok((bitcode, (code, cold?)))
         })?;
         self.units = units;
+        Ok(results)
+    }
+
+    /// Adds the image's functions to the `contents` of the earlier images.
+    pub fn enrol(&mut self, results: Vec<(Functions, ColdParts)>, contents: &mut Contents) -> Result<()> {
         contents.defined.extend(self.relink.redefined().into_iter().chain(self.allocators.clone()));
         // Any module's place will do, as this constructor has a priority.
         if let Some(unit) = self.units.first() {
@@ -168,8 +177,7 @@ impl<'a> Image<'a> {
         Ok((module.to_bitcode(), module.code()))
     }
 
-    /// The object of each, and the names of its functions.
-    fn cold_parts(&self, unit: &Unit, scope: Option<&Scope>) -> Result<Vec<(Vec<u8>, Vec<String>)>> {
+    fn cold_parts(&self, unit: &Unit, scope: Option<&Scope>) -> Result<ColdParts> {
         let Some(scope) = scope else { return Ok(Vec::new()) };
         let compile = |part| {
             let module = Module::parse(&unit.contents)?;
@@ -215,12 +223,13 @@ impl<'a> Image<'a> {
         progress: &Progress,
         change: impl Fn(&Module) -> Result<T> + Sync,
     ) -> Result<(Vec<Unit>, Vec<T>)> {
+        progress.expect(self.units.len());
         let (_, results) = in_parallel(&self.units, |unit| {
             let (module, result) = self.change(unit, &change)?;
             self.snapshot(unit, if stage == Stage::Rewritten { "2-rewritten" } else { "2-instrumented" }, &module)?;
             module.verify()?;
             let objects = self.generate(unit, stage, module)?;
-            progress.advance(self.units.len());
+            progress.advance();
             let objects: Vec<_> =
                 objects.into_iter().map(|contents| Unit { name: unit.name.clone(), contents }).collect();
             Ok((Vec::new(), (objects, result)))

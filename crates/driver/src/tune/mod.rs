@@ -14,9 +14,9 @@ mod allocators;
 mod image;
 mod net;
 mod program;
-mod progress;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::io::Write;
@@ -29,11 +29,12 @@ use clap::Parser;
 use farside_pass::Module;
 use farside_plan::{Document, KeptPlan, Outline, Plan, Profile, Report, Scope};
 
-use crate::link::{Bundle, replace};
+use crate::link::{Bundle, replace, side_by_side};
+use crate::packages::{self, Overlay, Packages};
+use crate::progress::Progress;
 use image::{Contents, Image, Stage};
 use net::Net;
 use program::Program;
-use progress::Progress;
 use workload::{Failed, Instrumented, Output, Workload};
 
 #[derive(Parser)]
@@ -41,7 +42,8 @@ use workload::{Failed, Instrumented, Output, Workload};
 enum Subcommand {
     /// Profiles a program on a small input, plans its far memory, and links it again. Needs no cluster.
     #[command(after_help = "Examples:\n  farside tune -o job.tuned -- ./job SMALL-INPUT\n  \
-                            farside tune --library packages -- python3 job.py SMALL-INPUT")]
+                            farside tune --library libjob.so -- ./job SMALL-INPUT\n  \
+                            farside tune --packages tuned -- python3 job.py SMALL-INPUT")]
     Tune(Tune),
     /// Shows a tuned program's sections and loops, and why any loop was left alone.
     #[command(after_help = "Example:\n  farside explain job.tuned")]
@@ -59,6 +61,9 @@ struct Tune {
     /// Tune this shared library, or all in this folder that were built with Farside, and replace it (may be repeated)
     #[arg(short, long = "library", value_name = "PATH")]
     libraries: Vec<PathBuf>,
+    /// Rebuild and tune the Python extensions that the command needs, into this folder for PYTHONPATH
+    #[arg(long, value_name = "FOLDER", conflicts_with = "output")]
+    packages: Option<PathBuf>,
     /// Run the program with these arguments too, split as a shell would, and merge the profiles (may be repeated)
     #[arg(long, value_name = "ARGUMENTS", allow_hyphen_values = true)]
     also: Vec<String>,
@@ -82,7 +87,7 @@ struct Tune {
     // only in tests. See journal/differential-fuzzer.md.
     #[arg(long, value_name = "SEED", conflicts_with = "plan", help_heading = DEVELOPERS)]
     random_plan: Option<u64>,
-    /// A program built with farside-cc, farside-c++ or `cargo farside`; with --library, any program
+    /// A program built with farside-cc, farside-c++ or `cargo farside`; with --library or --packages, any program
     program: OsString,
     /// Arguments for a run that is small, but like the real one
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -128,37 +133,42 @@ impl Tune {
     fn run(&self) -> Result<String> {
         let program = Program::open(&self.program)?;
         let output = self.output.clone().unwrap_or_else(|| program.path.with_added_extension("tuned"));
-        let tunes_program = self.libraries.is_empty() || self.output.is_some() || program.bundle().is_ok();
         self.check_folders(&output)?;
+        match &self.packages {
+            Some(folder) => self.tune_packages(folder),
+            None => self.tune_files(&program, output),
+        }
+    }
+
+    fn tune_packages(&self, folder: &Path) -> Result<String> {
+        let (overlay, progress) = (Overlay::open(folder)?, Progress::start(true));
+        let (workload, mut files) =
+            (self.workload()?.with_packages(overlay.stock_path()?, Vec::new()), BTreeMap::new());
+        progress.step("finding the extensions that would wait for far memory");
+        workload.each_run(None, Output::Dropped, |command| packages::survey(command, &mut files))?;
+        let packages = Packages::build(&files, &overlay, &progress)?;
+
+        let libraries = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
+        let workload = workload.with_packages(overlay.draft_path()?, packages.trainings());
+        self.tune(&Vec::from_iter(libraries.iter().map(|library| (library, &*library.path))), &workload, &progress)?;
+        progress.step("comparing their answers with the installed packages'");
+        let example = overlay.published(&packages.libraries[0]);
+        let names = packages.publish()?.join(", ");
+        progress.step("done");
+        let (folder, example, program) = (folder.display(), example.display(), self.program.display());
+        Ok(format!(
+            "Tuned {names} into {folder}\n\nNext:\n  farside explain {example}\n  \
+             PYTHONPATH={folder} farside run --local-memory SIZE -- {program} ...\n"
+        ))
+    }
+
+    fn tune_files(&self, program: &Program, output: PathBuf) -> Result<String> {
+        let tunes_program = self.libraries.is_empty() || self.output.is_some() || program.bundle().is_ok();
         let libraries = Program::find_libraries(&self.libraries)?;
-        let (kept, workload) = (self.plan.as_deref().map(read_plan).transpose()?, self.workload()?);
-
-        let mut progress = Progress::start(self.keep.is_some());
-        let mut images = Vec::new();
-        for (index, file) in tunes_program.then_some(&program).into_iter().chain(&libraries).enumerate() {
-            images.push(self.unpack(file, index, kept.as_ref(), &mut progress)?);
-        }
-        let (scope, coverage) = match &kept {
-            Some(kept) => (kept.scope.clone(), None),
-            None => choose_scope(&images, &workload, &progress)?.unzip(),
-        };
-        let mut contents = Contents::default();
-        for image in &mut images {
-            progress.step(&format!("preparing {}", image.program.name()));
-            image.canonicalise(scope.as_ref(), &mut contents, &progress)?;
-        }
-
-        let outlines = || images.iter().map(|image| image.inspect(instrument)).collect::<Result<Vec<_>>>();
-        let plan = match (kept.zip(self.plan.as_ref()), self.random_plan) {
-            (Some((kept, path)), _) => {
-                let plan = kept.fit(&contents.code).with_context(|| format!("cannot follow {}", path.display()))?;
-                farside_plan::with_new_lines(plan, &outlines()?.concat())
-            }
-            (None, Some(seed)) => farside_plan::random_plan(&outlines()?.concat(), seed),
-            (None, None) => self.profile_and_plan(&images, &workload, coverage.as_ref(), &progress)?,
-        };
-        self.keep("plan.json", || KeptPlan::new(plan.clone(), scope, &contents.code).to_bytes())?;
-        let report = self.write(&images, plan, &contents, &output, &progress)?;
+        let in_place = libraries.iter().map(|library| (library, &*library.path));
+        let files: Vec<_> = tunes_program.then_some((program, &*output)).into_iter().chain(in_place).collect();
+        let progress = Progress::start(self.keep.is_some());
+        let report = self.tune(&files, &self.workload()?, &progress)?;
         progress.step("done");
 
         // Without a slash, a shell would look for the program on its path.
@@ -172,6 +182,34 @@ impl Tune {
             files.join(", "),
             files[0]
         ))
+    }
+
+    /// Tunes the `files` side by side, and writes each to the path that is given with it.
+    fn tune(&self, files: &[(&Program, &Path)], workload: &Workload, progress: &Progress) -> Result<Report> {
+        let kept = self.plan.as_deref().map(read_plan).transpose()?;
+        progress.step("unpacking the code");
+        let unpack = |(index, &(file, _))| self.unpack(file, index, kept.as_ref(), progress);
+        let mut images = side_by_side(files.iter().enumerate(), unpack)?;
+        let (scope, coverage) = match &kept {
+            Some(kept) => (kept.scope.clone(), None),
+            None => choose_scope(&images, workload, progress)?.unzip(),
+        };
+        progress.step("preparing the code");
+        let parts = side_by_side(&mut images, |image| image.canonicalise(scope.as_ref(), progress))?;
+        let mut contents = Contents::default();
+        images.iter_mut().zip(parts).try_for_each(|(image, parts)| image.enrol(parts, &mut contents))?;
+
+        let outlines = || images.iter().map(|image| image.inspect(instrument)).collect::<Result<Vec<_>>>();
+        let plan = match (kept.zip(self.plan.as_ref()), self.random_plan) {
+            (Some((kept, path)), _) => {
+                let plan = kept.fit(&contents.code).with_context(|| format!("cannot follow {}", path.display()))?;
+                farside_plan::with_new_lines(plan, &outlines()?.concat())
+            }
+            (None, Some(seed)) => farside_plan::random_plan(&outlines()?.concat(), seed),
+            (None, None) => self.profile_and_plan(&images, workload, coverage.as_ref(), progress)?,
+        };
+        self.keep("plan.json", || KeptPlan::new(plan.clone(), scope, &contents.code).to_bytes())?;
+        self.write(&images, plan, &contents, files.iter().map(|&(_, path)| path), progress)
     }
 
     /// Finds a mistyped path before the work is done, not after.
@@ -198,7 +236,7 @@ impl Tune {
         file: &'a Program,
         index: usize,
         kept: Option<&KeptPlan>,
-        progress: &mut Progress,
+        progress: &Progress,
     ) -> Result<Image<'a>> {
         let mut bundle =
             Bundle::from_bytes(file.bundle()?).with_context(|| format!("cannot tune {}", file.path.display()))?;
@@ -213,7 +251,6 @@ impl Tune {
         }
         // Only now, as the standard library does not make a program large.
         bundle.opens_rust_library = true;
-        progress.step(&format!("unpacking {}", file.name()));
         let keep = self.keep.as_ref().map(|keep| if index == 0 { keep.clone() } else { keep.join(index.to_string()) });
         Image::unpack(file, bundle, is_large, keep)
     }
@@ -226,14 +263,18 @@ impl Tune {
         progress: &Progress,
     ) -> Result<Plan> {
         let (mut instrumented, mut outlines) = (Instrumented::default(), Vec::new());
-        for image in images {
-            progress.step(&format!("building {} to be profiled", image.program.name()));
-            let (objects, more) = image.compile(Stage::Instrumented, progress, instrument)?;
-            instrumented.add(image.program, image.link_instrumented(&objects)?);
+        progress.step("building the code to be profiled");
+        let built = side_by_side(images, |image| {
+            let (objects, outlines) = image.compile(Stage::Instrumented, progress, instrument)?;
+            Ok((image.program, image.link_instrumented(&objects)?, outlines))
+        })?;
+        for (program, path, more) in built {
+            instrumented.add(program, path);
             outlines.extend(more);
         }
         progress.step("profiling");
-        let profile = workload.profile(&instrumented, Output::Shown)?;
+        let profiles = workload.profile(&instrumented, Output::Shown)?;
+        let profile = profiles.last().expect("the user's runs have one");
         self.keep("profile.json", || profile.to_bytes())?;
         ensure!(
             self.libraries.is_empty() || !profile.functions.is_empty(),
@@ -247,38 +288,38 @@ impl Tune {
             self.program.display()
         );
         progress.step("planning");
-        Ok(farside_plan::plan(&profile, &outlines))
+        let mut plans = side_by_side(&profiles, |profile| Ok(farside_plan::plan(profile, &outlines)))?;
+        let own = plans.pop().unwrap_or_default();
+        Ok(farside_plan::layered(plans, own, &outlines))
     }
 
-    /// Writes the tuned program to `output`, and each tuned library over its original. Returns the report of them all.
-    fn write(
+    /// Writes each tuned image to its path in `outputs`. Returns the report of them all.
+    fn write<'a>(
         &self,
         images: &[Image],
         plan: Plan,
         all: &Contents,
-        output: &Path,
+        outputs: impl Iterator<Item = &'a Path>,
         progress: &Progress,
     ) -> Result<Report> {
-        let (mut report, mut objects) = (Report { plan, remarks: Vec::new() }, Vec::new());
-        for image in images {
-            progress.step(&format!("rewriting the loops of {}", image.program.name()));
+        progress.step("rewriting the loops");
+        let rewritten = side_by_side(images, |image| {
             let (net, defines) = (Net::new(), allocators::reaches(&all.defined, image.program.is_library));
             let (mut more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
-                net.rewrite(module, &report.plan, &defines, image.program.is_library)
+                net.rewrite(module, &plan, &defines, image.program.is_library)
             })?;
             more.extend(image.note_of_trust(&defines)?);
-            objects.push(more);
-            report.remarks.extend(remarks.concat().into_iter().chain(image.remarks()).chain(net.remarks()));
-        }
+            Ok((more, [remarks.concat(), image.remarks().collect(), net.remarks()].concat()))
+        })?;
+        let (objects, remarks): (Vec<_>, Vec<_>) = rewritten.into_iter().unzip();
+        let report = Report { plan, remarks: remarks.concat() };
         let stored = report.to_bytes();
         self.keep("report.json", || stored.clone())?;
-        let mut linked = Vec::new();
-        for (image, objects) in images.iter().zip(objects) {
+        let linked = side_by_side(images.iter().zip(objects), |(image, objects)| {
             let sections = [(Bundle::SECTION, image.program.bundle()?), (Report::ELF_SECTION, &stored)];
-            let path = if image.program.is_library { &image.program.path } else { output };
-            linked.push((path, image.link_tuned(&objects, &sections)?));
-        }
-        for (path, tuned) in linked {
+            image.link_tuned(&objects, &sections)
+        })?;
+        for (path, tuned) in outputs.zip(linked) {
             replace(path, &tuned).with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(report)
@@ -300,14 +341,14 @@ fn choose_scope(images: &[Image], workload: &Workload, progress: &Progress) -> R
         return Ok(None);
     }
     let (mut instrumented, mut sketches) = (Instrumented::default(), Vec::new());
-    for image in images.iter().filter(|image| image.is_large) {
-        progress.step(&format!("building {} with counters", image.program.name()));
-        let (path, more) = image.cover(progress)?;
-        instrumented.add(image.program, path);
+    progress.step("building the code with counters");
+    let large = images.iter().filter(|image| image.is_large);
+    for (program, (path, more)) in side_by_side(large, |image| Ok((image.program, image.cover(progress)?)))? {
+        instrumented.add(program, path);
         sketches.extend(more);
     }
     progress.step("finding the code that runs");
-    let coverage = match workload.profile(&instrumented, Output::Dropped) {
+    let mut coverages = match workload.profile(&instrumented, Output::Dropped) {
         // Unoptimised code needs more stack, which a small thread may not have.
         Err(error) if error.downcast_ref::<Failed>().is_some_and(|run| run.status.signal() == Some(libc::SIGSEGV)) => {
             progress.step("that run crashed, so all the code will be profiled");
@@ -315,7 +356,9 @@ fn choose_scope(images: &[Image], workload: &Workload, progress: &Progress) -> R
         }
         outcome => outcome?,
     };
-    let scope = Scope::choose(&coverage, &sketches);
+    let scope =
+        coverages.iter().map(|coverage| Scope::choose(coverage, &sketches)).fold(Scope::default(), Scope::union);
+    let coverage = coverages.pop().expect("the user's runs have one");
     progress.step(&format!(
         "{} of {} functions ran; tuning {}",
         coverage.functions.len(),

@@ -12,7 +12,8 @@ use anyhow::{Context, Result, ensure};
 use farside_plan::{Document, PROFILE_VARIABLE, Profile};
 
 use super::program::{Program, original, restore};
-use crate::link::replace;
+use crate::link::{replace, side_by_side};
+use crate::packages::Training;
 use crate::toolchain;
 
 const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
@@ -25,6 +26,8 @@ pub struct Workload {
     runs: Vec<Vec<OsString>>,
     /// Our standard input and its first position, if it is a file that can be read again.
     input: Option<(fs::File, u64)>,
+    python_path: Option<OsString>,
+    trainings: Vec<Training>,
 }
 
 /// A run that did not succeed.
@@ -69,12 +72,17 @@ impl Workload {
     /// One run of the program `name` for each list of arguments.
     pub fn new(name: OsString, runs: Vec<Vec<OsString>>) -> Self {
         let file = std::io::stdin().as_fd().try_clone_to_owned().ok().map(fs::File::from);
-        Self { name, runs, input: file.and_then(|mut file| file.stream_position().ok().map(|start| (file, start))) }
+        let input = file.and_then(|mut file| file.stream_position().ok().map(|start| (file, start)));
+        Self { name, runs, input, python_path: None, trainings: Vec::new() }
     }
 
-    /// Makes all the runs, and merges what they recorded.
-    pub fn profile(&self, instrumented: &Instrumented, output: Output) -> Result<Profile> {
-        let folder = crate::scratch::folder()?;
+    /// Has every run load its Python packages by `path`, and adds the `trainings`.
+    pub fn with_packages(self, path: OsString, trainings: Vec<Training>) -> Self {
+        Self { python_path: Some(path), trainings, ..self }
+    }
+
+    /// Makes all the runs. Returns the profile of each training, and last the merged one of the user's runs.
+    pub fn profile(&self, instrumented: &Instrumented, output: Output) -> Result<Vec<Profile>> {
         // Ctrl-C reaches the command too. We outlive it, so as to put the libraries back and remove the program.
         let _held = toolchain::HeldInterrupts::begin();
         let program = instrumented.program.as_ref();
@@ -82,27 +90,44 @@ impl Workload {
         let program = neighbour.as_deref().or(program.map(|(_, stand_in)| stand_in.as_path()));
         let stand_ins = instrumented.libraries.iter().map(|(library, stand_in)| StandIn::put(library, stand_in));
         let stand_ins = stand_ins.collect::<Result<Vec<_>>>()?;
-        for arguments in &self.runs {
-            let mut command = Command::new(program.unwrap_or(Path::new(&self.name)));
-            command.arg0(&self.name).args(arguments).env(PROFILE_VARIABLE, folder.path());
+        side_by_side(self.trainings.iter().map(Some).chain([None]), |training| {
+            let folder = crate::scratch::folder()?;
+            let mut variables = vec![(PROFILE_VARIABLE, OsString::from(folder.path()))];
             if !stand_ins.is_empty() {
                 // A runtime that only a library brings in comes too late to see `malloc`.
                 let mut preload = std::env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
                 preload.push(":");
                 preload.push(toolchain::runtime_folder()?.join(farside_abi::RUNTIME_LIBRARY));
-                command.env(PRELOAD_VARIABLE, preload);
+                variables.push((PRELOAD_VARIABLE, preload));
             }
+            match training.zip(self.python_path.as_ref()) {
+                Some((training, path)) => drop(toolchain::capture(training.command(path).envs(variables))?),
+                None => self.each_run(program, output, |command| toolchain::run(command.envs(variables.clone())))?,
+            }
+            self.gather(folder.path())
+        })
+    }
+
+    /// Has `run` make each of the user's runs, with `program` in the place of the one that the user named.
+    pub fn each_run(
+        &self,
+        program: Option<&Path>,
+        output: Output,
+        mut run: impl FnMut(&mut Command) -> Result<ExitStatus>,
+    ) -> Result<()> {
+        for arguments in &self.runs {
+            let mut command = Command::new(program.unwrap_or(Path::new(&self.name)));
+            command.arg0(&self.name).args(arguments).envs(self.python_path.iter().map(|path| ("PYTHONPATH", path)));
             if output == Output::Dropped {
                 command.stdout(Stdio::null());
             }
             if let Some((mut file, start)) = self.input.as_ref().map(|(file, start)| (file, *start)) {
                 file.seek(std::io::SeekFrom::Start(start))?;
             }
-            let status = toolchain::run(&mut command)?;
+            let status = run(&mut command)?;
             ensure!(status.success(), Failed { name: self.name.clone(), status });
         }
-        drop(stand_ins);
-        self.gather(folder.path())
+        Ok(())
     }
 
     fn gather(&self, folder: &Path) -> Result<Profile> {

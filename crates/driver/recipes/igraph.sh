@@ -1,0 +1,40 @@
+# Every graph is indexed by a radix sort whose buckets are linked lists. A hub's list is one long chain of dependent loads,
+# each a round trip. Two counting sorts give the same order, in the same memory: by both keys, and then the last edge first.
+vector=vendor/source/igraph/src/core/vector.c
+if grep -q '^Version: 1\.0\.' PKG-INFO; then
+    sed -i 's/^igraph_error_t igraph_vector_int_pair_order(/static igraph_error_t order_by_lists(/' $vector
+    cat >> $vector <<'END'
+
+static inline __attribute__((always_inline)) void order_by_counts(
+        const igraph_int_t *keys, const igraph_int_t *from, igraph_int_t *to, igraph_int_t edges, igraph_int_t *ends, igraph_int_t nodes) {
+    for (igraph_int_t key = 0; key <= nodes + 1; key++) ends[key] = 0;
+    for (igraph_int_t edge = 0; edge < edges; edge++) ends[keys[edge] + 1]++;
+    for (igraph_int_t key = 0; key < nodes; key++) ends[key + 1] += ends[key];
+    if (from) {
+        for (igraph_int_t at = 0; at < edges; at++) to[ends[keys[from[at]]]++] = from[at];
+    } else {
+        for (igraph_int_t edge = edges - 1; edge >= 0; edge--) to[ends[keys[edge]]++] = edge;
+    }
+}
+
+igraph_error_t igraph_vector_int_pair_order(
+        const igraph_vector_int_t *first, const igraph_vector_int_t *second, igraph_vector_int_t *order, igraph_int_t nodes) {
+    igraph_int_t edges = igraph_vector_int_size(first);
+    igraph_vector_int_t ends, by_second;
+    IGRAPH_VECTOR_INT_INIT_FINALLY(&ends, nodes + 2);
+    IGRAPH_VECTOR_INT_INIT_FINALLY(&by_second, edges);
+    IGRAPH_CHECK(igraph_vector_int_resize(order, edges));
+    order_by_counts(VECTOR(*second), NULL, VECTOR(by_second), edges, VECTOR(ends), nodes);
+    order_by_counts(VECTOR(*first), VECTOR(by_second), VECTOR(*order), edges, VECTOR(ends), nodes);
+    igraph_vector_int_destroy(&ends);
+    igraph_vector_int_destroy(&by_second);
+    IGRAPH_FINALLY_CLEAN(2);
+    return IGRAPH_SUCCESS;
+}
+END
+fi
+
+# Tuning inlines across files by itself. Without these features, the build would lack what the wheel has.
+export IGRAPH_CMAKE_EXTRA_ARGS="-DIGRAPH_ENABLE_LTO=OFF -DIGRAPH_GRAPHML_SUPPORT=ON -DIGRAPH_OPENMP_SUPPORT=ON"
+LDFLAGS=-fopenmp python -m pip install --no-deps --no-cache-dir --target installed .
+cd installed && cp --parents "$@" "$OUT"

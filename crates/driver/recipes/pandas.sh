@@ -1,0 +1,4 @@
+# With these lines in place of the generated ones, the loops for all types are siblings.
+meson setup build -Dcython_args=--line-directives -Db_ndebug=true --wrap-mode=nodownload
+ninja -C build "$@"
+cd build && cp --parents "$@" "$OUT"

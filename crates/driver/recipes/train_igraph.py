@@ -1,0 +1,30 @@
+# mypy: disable-error-code="import-not-found, import-untyped"
+"""Drives igraph's construction, scores and searches, and prints a digest of each answer."""
+
+import random
+import tempfile
+import zlib
+
+import igraph
+
+VERTICES = 1 << 17
+random.seed(1)
+
+
+def show(name: str, answer: object) -> None:
+    print(name, zlib.crc32(repr(answer).encode()))
+
+
+with tempfile.NamedTemporaryFile("w") as file:
+    file.writelines(f"{random.randrange(VERTICES)} {random.randrange(VERTICES)}\n" for _ in range(4 * VERTICES))
+    file.flush()
+    for directed in True, False:
+        graph = igraph.Graph.Read_Edgelist(file.name, directed)
+        show("pagerank", graph.pagerank())
+        show("degrees", [graph.degree(), graph.strength(weights=range(graph.ecount()))])
+        show("components", [graph.connected_components(mode).membership for mode in ("weak", "strong")])
+        show("searches", [graph.bfs(0), graph.distances(0)])
+        show("cores", graph.coreness())
+        show("triangles", graph.transitivity_undirected())
+        show("simplify", graph.simplify().ecount())
+show("order of parallel edges", igraph.Graph([(random.randrange(9), random.randrange(9)) for _ in range(200)]).get_inclist())

@@ -1,0 +1,77 @@
+# mypy: disable-error-code="import-not-found, import-untyped"
+"""Drives numpy's random passes over the common types, and prints a digest of each answer."""
+
+import os
+import zlib
+from typing import Any
+
+import numpy as np
+
+COUNT = 1 << 19
+rng = np.random.default_rng(1)
+at = rng.integers(0, COUNT, COUNT)
+
+
+def show(name: str, answer: Any) -> None:
+    print(name, zlib.crc32(np.asarray(answer).tobytes()))
+
+
+def copies(kind: str) -> None:
+    table = at.astype(kind)
+    show(f"index {kind}", table[at])
+    show(f"index by a matrix {kind}", table[at.reshape(2, -1)[:, 1:]])
+    show(f"two indices {kind}", table.reshape(-1, 4)[at >> 2, at & 3])
+    show(f"take {kind}", table.take(at))
+    table[at] = table.copy()
+    table.reshape(-1, 4)[at >> 2, at & 3] = table.copy()
+    table.put(at, table.copy())
+    show(f"assign {kind}", table)
+
+
+def rows(width: int) -> None:
+    table = np.resize(at, (COUNT // 8, width)).astype("f4")
+    order = rng.permutation(len(table))
+    show(f"take rows of {width}", table.take(order, axis=0))
+    show(f"index rows of {width}", table[order])
+    table[order] = table.copy()
+    show(f"assign rows of {width}", table)
+
+
+def updates(kind: str) -> None:
+    table, values = np.zeros(COUNT, kind), at.astype(kind)
+    for operation in np.add, np.subtract, np.minimum, np.maximum:
+        operation.at(table, at, values)
+        show(f"{operation.__name__}.at {kind}", table)
+
+
+def orders(kind: str) -> None:
+    keys = rng.permutation(COUNT).astype(kind)
+    show(f"argsort {kind}", np.argsort(keys))
+    show(f"stable argsort {kind}", np.argsort(keys, kind="stable"))
+    show(f"searchsorted {kind}", [np.arange(COUNT, dtype=kind).searchsorted(keys[: COUNT // 4], side) for side in ("left", "right")])
+
+
+def rounding(kind: str) -> None:
+    """Too short to train anything. It shows whether the build rounds as the installed one does."""
+    left, right = (rng.normal(size=(2, 4096)) + (1j if "c" in kind else 0) * rng.normal(size=(2, 4096))).astype(kind)
+    for name, function in sorted(vars(np).items()):
+        is_elementwise = isinstance(function, np.ufunc) and not function.signature
+        if is_elementwise and any(types.startswith(left.dtype.char * function.nin) for types in function.types):
+            show(f"{name} {kind}", np.nan_to_num(function(*[left, right][: function.nin])))
+    square = left.reshape(64, 64)
+    show(f"reductions {kind}", [left.sum(), left.std(), left[:40].prod(), left @ right, np.einsum("i,i", left, right)])
+    show(f"products {kind}", [square @ square, np.einsum("ij,jk", square, square), square.cumsum(0)])
+
+
+for kind in "i1", "i2", "i4", "i8", "c16", "U3", "U8":
+    copies(kind)
+for width in 3, 80:
+    rows(width)
+for kind in "i4", "i8", "f4", "f8":
+    updates(kind)
+    orders(kind)
+show("bincount", [np.bincount(at), np.bincount(at, at / 7)])
+if "FARSIDE_PROFILE" not in os.environ:
+    with np.errstate(all="ignore"):
+        for kind in "f2", "f4", "f8", "c8", "c16":
+            rounding(kind)

@@ -1,0 +1,50 @@
+# mypy: disable-error-code="import-not-found, import-untyped"
+"""Drives pandas' merges, groups and selections over the common types, and prints a digest of each answer."""
+
+import zlib
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+COUNT = 1 << 19
+rng = np.random.default_rng(1)
+
+
+def show(name: str, answer: Any) -> None:
+    print(name, zlib.crc32(b"".join(column.to_numpy().tobytes() for _, column in pd.DataFrame(answer).items())))
+
+
+def merges(kind: str) -> None:
+    keys = (rng.permutation(COUNT) * 4001).astype(kind)
+    left = pd.DataFrame({"key": rng.choice(keys, COUNT), "amount": rng.random(COUNT)})
+    right = pd.DataFrame({"key": keys, "number": np.arange(COUNT)})
+    show(f"merge {kind}", left.merge(right, on="key"))
+    for how in ("inner", "left", "outer") if kind == "i8" else ():
+        show(f"{how} merge of repeated keys", left.merge(left[::-1], how, on="key"))
+    key = left["key"]
+    show(f"lookups {kind}", {"isin": key.isin(keys[::2]), "map": key.map(right.set_index("key")["number"]), "again": key.duplicated()})
+    show(f"distinct {kind}", {"unique": key.unique(), "counts": key.value_counts(sort=False).to_numpy()})
+
+
+def groups() -> None:
+    frame = pd.DataFrame({"key": rng.integers(0, COUNT // 2, COUNT) * 4001, "amount": rng.random(COUNT), "number": np.arange(COUNT)})
+    grouped = frame.groupby("key")
+    for operation in "sum", "mean", "count", "size", "min", "max", "first", "last", "std", "cumsum", "shift", "nunique":
+        show(f"group {operation}", getattr(grouped, operation)())
+    show("groups of two keys", frame.groupby([frame["key"] % 509, frame["key"] % 521]).sum())
+    show("group transform", grouped.transform("sum"))
+
+
+def selections(kind: str) -> None:
+    order = rng.permutation(COUNT)
+    frame = pd.DataFrame({"one": order.astype(kind), "two": order.astype(kind)})
+    show(f"take {kind}", frame.take(order))
+    show(f"reindex {kind}", frame["one"].reindex(order))
+
+
+for kind in "i8", "i4", "u8", "f8":
+    merges(kind)
+groups()
+for kind in "?", "i1", "i2", "i4", "i8", "f4", "f8":
+    selections(kind)

@@ -1,0 +1,35 @@
+# mypy: disable-error-code="import-not-found, import-untyped"
+"""Drives scipy's sparse matrices and graph searches, and prints a digest of each answer."""
+
+import zlib
+from typing import Any
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse import csgraph
+
+VERTICES = 1 << 18
+rng = np.random.default_rng(1)
+
+
+def show(name: str, *answers: Any) -> None:
+    arrays = [array for it in answers for array in ([it.data, it.indices] if sparse.issparse(it) else [np.asarray(it)])]
+    print(name, zlib.crc32(b"".join(array.tobytes() for array in arrays)))
+
+
+# The loops for other types of values and indices take their plans from these.
+ends = rng.integers(0, VERTICES, (2, 8 * VERTICES), np.int32)
+edges = sparse.coo_matrix((rng.random(ends.shape[1]), tuple(ends)), shape=(VERTICES, VERTICES))
+rows, vector, order = edges.tocsr(), rng.random(VERTICES), rng.permutation(VERTICES)
+columns = rows.tocsc()
+show("conversions", rows, columns)
+show("products with a vector", rows @ vector, columns @ vector, edges @ vector)
+vectors = rng.random((VERTICES, 4))
+show("products with vectors", rows @ vectors, columns @ vectors)
+show("selections", rows[order], rows[:, order], rows[order, order[::-1]])
+show("sum", rows + columns.T)
+show("product", rows[: VERTICES // 8] @ rows)
+show("components", *(csgraph.connected_components(rows, connection=kind)[1] for kind in ("weak", "strong")))
+show("searches", *(csgraph.breadth_first_order(rows, 0, directed)[0] for directed in (True, False)))
+show("shortest paths", csgraph.dijkstra(rows, indices=0))
+show("spanning tree", csgraph.minimum_spanning_tree(rows))

@@ -1,0 +1,76 @@
+//! The installed distributions to which a run's libraries belong.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use super::survey::Use;
+
+/// An installed distribution of which the run has loaded some library.
+pub struct Installed {
+    /// In lower case, with underscores.
+    pub name: String,
+    pub version: String,
+    /// The folder that it is installed in.
+    pub site: PathBuf,
+    /// Its `.dist-info` folder there.
+    pub info: String,
+    /// The lines of its `RECORD` that name a library, each with a hash. They tell one build from another.
+    pub records: Vec<String>,
+    /// The share of each library that was loaded, by its path in `site`.
+    pub loaded: BTreeMap<String, f64>,
+    /// The interpreter that loaded them.
+    pub python: PathBuf,
+}
+
+impl Installed {
+    pub fn owning(files: &BTreeMap<PathBuf, Use>) -> Vec<Self> {
+        let folders: BTreeSet<_> = files.keys().flat_map(|file| file.ancestors().skip(1)).collect();
+        let entries = folders.into_iter().flat_map(fs::read_dir).flatten().flatten();
+        let mut all: Vec<_> = entries.filter_map(|entry| Self::read(&entry.path(), files)).collect();
+        all.sort_by(|a, b| a.name.cmp(&b.name));
+        all.dedup_by(|a, b| a.name == b.name);
+        all
+    }
+
+    fn read(folder: &Path, files: &BTreeMap<PathBuf, Use>) -> Option<Self> {
+        let (site, info) = (folder.parent()?, folder.file_name()?.to_str()?);
+        let (name, version) = info.strip_suffix(".dist-info")?.split_once('-')?;
+        let record = fs::read_to_string(folder.join("RECORD")).ok()?;
+        let records: Vec<_> = record.lines().filter(|line| is_library(path_in(line))).map(String::from).collect();
+        let used = || records.iter().map(|line| path_in(line)).filter_map(|it| Some((it, files.get(&site.join(it))?)));
+        Some(Self {
+            name: name.to_lowercase().replace('.', "_"),
+            version: version.into(),
+            site: site.into(),
+            info: info.into(),
+            loaded: used().map(|(path, used)| (path.into(), used.share)).collect(),
+            python: used().next()?.1.program.clone(),
+            records: records.clone(),
+        })
+    }
+
+    /// The paths in `site` of all its libraries.
+    pub fn libraries(&self) -> impl Iterator<Item = &str> {
+        self.records.iter().map(|line| path_in(line))
+    }
+
+    /// Whether it came from a file, a folder or a repository. An index may then have something else of its name and version.
+    pub fn is_direct(&self) -> bool {
+        self.site.join(&self.info).join("direct_url.json").exists()
+    }
+}
+
+impl std::fmt::Display for Installed {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} {}", self.name, self.version)
+    }
+}
+
+fn path_in(record: &str) -> &str {
+    record.rsplitn(3, ',').last().unwrap_or_default()
+}
+
+fn is_library(path: &str) -> bool {
+    path.ends_with(".so") || path.contains(".so.")
+}

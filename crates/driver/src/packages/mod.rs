@@ -1,0 +1,122 @@
+//! `farside tune --packages`: gets the Python extensions that a command needs into a form that can be tuned.
+//!
+//! ```text
+//! survey ─ installed ─ recipes ─ build ─ overlay ─ (tune) ─ compare with the stock packages ─ publish
+//! ```
+//!
+//! **Invariant:** nothing is written but the named folder and the cache.
+
+mod build;
+mod installed;
+mod overlay;
+mod recipes;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+
+use crate::link::side_by_side;
+use crate::progress::Progress;
+use crate::toolchain;
+use build::Build;
+use installed::Installed;
+pub use overlay::Overlay;
+pub use survey::survey;
+
+/// Packages that have been built with Farside's compilers, and lie in an overlay's draft.
+pub struct Packages<'a> {
+    overlay: &'a Overlay,
+    builds: Vec<Build>,
+    /// The files to tune.
+    pub libraries: Vec<PathBuf>,
+}
+
+impl<'a> Packages<'a> {
+    /// Builds the packages that matter among the `files` of a [`survey()`]. One that cannot be built is left as it is.
+    pub fn build(files: &BTreeMap<PathBuf, survey::Use>, overlay: &'a Overlay, progress: &Progress) -> Result<Self> {
+        let mut builds = Vec::new();
+        for package in Installed::owning(files) {
+            match recipes::choose(&package) {
+                Ok(Some((recipe, libraries))) => builds.push(Build::new(package, recipe, libraries)?),
+                Ok(None) => {}
+                Err(why) => leave(&package, &why),
+            }
+        }
+        let missing: BTreeMap<_, _> = side_by_side(&builds, Build::missing)?.into_iter().flatten().collect();
+        let (things, debian): (Vec<_>, Vec<_>) = missing.into_iter().unzip();
+        ensure!(
+            things.is_empty(),
+            "building these packages needs {}; on Debian or Ubuntu, run `apt-get install {}`",
+            things.join(", "),
+            debian.join(" ")
+        );
+        let builds = keep_if(builds, |build| build.run(progress))?;
+        let libraries = builds.iter().map(|build| overlay.add(build)).collect::<Result<Vec<_>>>()?.concat();
+        overlay.redirect(&builds)?;
+        Ok(Self { overlay, builds, libraries })
+    }
+
+    /// The recipes' training runs. Each package's comes before those of the packages that use it.
+    pub fn trainings(&self) -> Vec<Training> {
+        self.builds.iter().filter_map(Training::of).collect()
+    }
+
+    /// Publishes the packages whose training has the same answers as with the stock ones, and returns their names.
+    pub fn publish(self) -> Result<Vec<String>> {
+        let paths = [self.overlay.stock_path()?, self.overlay.draft_path()?];
+        let builds = keep_if(self.builds, |build| {
+            let Some(training) = Training::of(build) else { return Ok(()) };
+            let answers = side_by_side(&paths, |path| toolchain::capture(&mut training.command(path)))?;
+            let other = answers[0].lines().zip(answers[1].lines()).filter(|(stock, tuned)| stock != tuned);
+            let names: Vec<_> = other.filter_map(|(line, _)| Some(line.rsplit_once(' ')?.0)).collect();
+            ensure!(
+                answers[0] == answers[1],
+                "its build has other answers than the installed one: {}",
+                names.join(", ")
+            );
+            Ok(())
+        })?;
+        self.overlay.redirect(&builds)?;
+        self.overlay.publish()?;
+        Ok(builds.iter().map(|build| build.package.to_string()).collect())
+    }
+}
+
+/// A recipe's training script, and the interpreter for it.
+pub struct Training {
+    python: PathBuf,
+    site: PathBuf,
+    script: &'static str,
+}
+
+impl Training {
+    fn of(Build { package, recipe, .. }: &Build) -> Option<Self> {
+        Some(Self { python: package.python.clone(), site: package.site.clone(), script: recipe.training? })
+    }
+
+    /// The command that runs it, away from the user's own modules.
+    pub fn command(&self, python_path: &OsStr) -> Command {
+        let mut command = Command::new(&self.python);
+        // The user's script may have put the site on its path by itself.
+        let start = "import sys; sys.path.append(sys.argv[1]); exec(sys.argv[2])";
+        command.args(["-B", "-c", start]).arg(&self.site).arg(self.script).current_dir(Path::new("/"));
+        command.env("PYTHONPATH", python_path).envs([("OMP_NUM_THREADS", "1"), ("OPENBLAS_NUM_THREADS", "1")]);
+        command
+    }
+}
+
+/// The builds for which `step` succeeds. It is an error if there is none.
+fn keep_if(builds: Vec<Build>, step: impl Fn(&Build) -> Result<()> + Sync) -> Result<Vec<Build>> {
+    let try_one = |build: Build| Ok(step(&build).inspect_err(|why| leave(&build.package, why)).ok().map(|()| build));
+    let kept: Vec<_> = side_by_side(builds, try_one)?.into_iter().flatten().collect();
+    ensure!(!kept.is_empty(), "the command works in no installed extension that can be tuned, so run it as it is");
+    Ok(kept)
+}
+
+fn leave(package: &Installed, why: &anyhow::Error) {
+    eprintln!("farside tune: warning: {package} is left as it is: {why:#}");
+}

@@ -1,0 +1,103 @@
+//! Finds the files whose code would wait for far memory, by sampling a local run of stock code.
+//!
+//! Far memory is paid for by the page. So each sample counts for the pages that its process has touched since the last one:
+//! a random pass weighs most, then a sweep, and a computation on little data next to nothing.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use anyhow::Result;
+use procfs::process::{ClearRefs, MMPermissions, MMapPath, Process, Task};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::toolchain;
+
+const PERIOD: Duration = Duration::from_millis(5);
+
+/// A file of code that the run has loaded.
+#[derive(Default)]
+pub struct Use {
+    /// Its share of all samples, by their weights.
+    pub share: f64,
+    /// The program that loaded it, as that was named: a virtual environment's Python is a link.
+    pub program: PathBuf,
+}
+
+/// Runs `command` to its end, and samples it and all that it starts. Adds to the `files` of earlier runs.
+pub fn survey(command: &mut Command, files: &mut BTreeMap<PathBuf, Use>) -> Result<ExitStatus> {
+    // If we ended first, a process might stay stopped.
+    let _held = toolchain::HeldInterrupts::begin();
+    let mut samples = Samples::default();
+    let status = std::thread::scope(|scope| {
+        let run = scope.spawn(|| toolchain::run(command));
+        while !run.is_finished() {
+            std::thread::sleep(PERIOD);
+            samples.take_below(&Process::myself()?);
+        }
+        run.join().expect("waiting does not panic")
+    })?;
+    for (path, Use { share, program }) in samples.files {
+        files.entry(path).or_insert(Use { share: 0.0, program }).share += share / samples.total_bytes.max(1.0);
+    }
+    Ok(status)
+}
+
+#[derive(Default)]
+struct Samples {
+    /// With bytes for shares.
+    files: BTreeMap<PathBuf, Use>,
+    total_bytes: f64,
+}
+
+impl Samples {
+    /// A process may end at any moment, and then yields no sample.
+    fn take_below(&mut self, parent: &Process) {
+        let tasks = parent.tasks().into_iter().flatten().flatten();
+        for child in tasks.flat_map(|task| task.children().unwrap_or_default()).map(u32::cast_signed) {
+            let (Ok(process), Some(pid)) = (Process::new(child), Pid::from_raw(child)) else { continue };
+            let tasks = process.tasks().into_iter().flatten().flatten();
+            let is_running = |task: &Task| task.stat().is_ok_and(|stat| stat.state == 'R');
+            let running: Vec<_> = tasks.filter(is_running).collect();
+            // The kernel shows where a thread is only while it stands still.
+            if !running.is_empty() && kill_process(pid, Signal::STOP).is_ok() {
+                while running.iter().any(is_running) && kill_process(pid, Signal::STOP).is_ok() {
+                    std::thread::yield_now();
+                }
+                let places = running.iter().filter_map(program_counter);
+                let _ = self.take(&process, &places.collect::<Vec<_>>());
+                let _ = kill_process(pid, Signal::CONT);
+            }
+            self.take_below(&process);
+        }
+    }
+
+    fn take(&mut self, process: &Process, places: &[u64]) -> Result<()> {
+        let rollup = process.smaps_rollup()?.memory_map_rollup;
+        let touched_bytes = rollup.iter().filter_map(|map| map.extension.map.get("Referenced")).sum::<u64>() as f64;
+        process.clear_refs(ClearRefs::PGReferencedAll)?;
+        self.total_bytes += touched_bytes;
+        for map in process.maps()?.into_iter().filter(|map| map.perms.contains(MMPermissions::EXECUTE)) {
+            let MMapPath::Path(path) = map.pathname else { continue };
+            if !self.files.contains_key(&path) {
+                self.files.insert(path.clone(), Use { share: 0.0, program: program_of(process)? });
+            }
+            let hits = places.iter().filter(|place| (map.address.0..map.address.1).contains(place)).count();
+            self.files.entry(path).or_default().share += touched_bytes * hits as f64 / places.len().max(1) as f64;
+        }
+        Ok(())
+    }
+}
+
+/// `Task::syscall` cannot read the short form that a thread has outside system calls.
+fn program_counter(task: &Task) -> Option<u64> {
+    let registers = std::fs::read_to_string(format!("/proc/{}/task/{}/syscall", task.pid, task.tid)).ok()?;
+    u64::from_str_radix(registers.trim_end().rsplit_once(" 0x")?.1, 16).ok()
+}
+
+fn program_of(process: &Process) -> Result<PathBuf> {
+    let (name, real) = (process.cmdline()?.into_iter().next().unwrap_or_default(), process.exe()?);
+    let named = which::which_in(name, process.environ()?.get(std::ffi::OsStr::new("PATH")), process.cwd()?);
+    Ok(named.ok().filter(|named| named.canonicalize().is_ok_and(|it| it == real)).unwrap_or(real))
+}

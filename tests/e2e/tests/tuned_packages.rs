@@ -1,0 +1,81 @@
+//! `farside tune --packages`, on a small package of our own. `tests/numpy/check --tuned` has the real ones.
+
+use std::process::Command;
+
+use farside_e2e::{Cluster, Run, command, root, scratch};
+
+const TUNE: &str = "farside tune --packages 'our packages' -- python3 source/job.py 2000000 20";
+const BIG_RUN: &str = "python3 source/job.py 12000000 1";
+
+/// `release N` publishes the source of that version in a local index, and installs a stock build of it.
+const PRELUDE: &str = r#"
+    export PIP_NO_INDEX=1 PIP_FIND_LINKS=$PWD/index XDG_CACHE_HOME=$PWD/cache PATH=$PWD/environment/bin:$PATH
+    release() {
+        echo $1 > source/VERSION
+        tar czf index/farside_test_lookup-$1.tar.gz source
+        pip install --quiet farside-test-lookup==$1
+    }
+"#;
+
+/// A folder with a virtual environment, in which version 1 is installed.
+struct User(tempfile::TempDir);
+
+impl User {
+    fn new() -> Self {
+        let (user, source) = (Self(scratch()), root().join("tests/programs/python/lookup"));
+        user.shell("cp -r \"$0\" source; mkdir index; python3 -m venv environment; release 1").arg(source).success();
+        user
+    }
+
+    fn shell(&self, script: &str) -> Command {
+        self.script(command("sh"), script)
+    }
+
+    fn script(&self, mut shell: Command, script: &str) -> Command {
+        shell.args(["-ec", &format!("{PRELUDE}{script}")]).current_dir(&self.0);
+        shell
+    }
+}
+
+#[test]
+fn the_busy_extension_is_tuned_and_used_until_its_package_changes() {
+    let (user, cluster) = (User::new(), Cluster::start(4, "192MiB"));
+    let installed = || user.shell("find environment -type f | sort | xargs -d'\n' cksum").success();
+    let (expected, before) = (user.shell(BIG_RUN).success(), installed());
+    assert!(user.shell(TUNE).success().contains("Tuned farside_test_lookup 1 into our packages"));
+    assert_eq!(installed(), before);
+    user.shell("farside explain our*/tuned/lookup/idle.so").finish().failure(1, &["is not tuned"]);
+
+    // The second tuning has only the cache, and is not misled by the first one's folder.
+    user.shell(&format!("rm index/*; PYTHONPATH='our packages' {TUNE}")).success();
+    let far = format!(
+        "PYTHONPATH='our packages' farside run --local-memory=64MiB --without=governor --stats=stats.json -- {BIG_RUN}"
+    );
+    assert_eq!(user.script(cluster.command("sh"), &far).success(), expected);
+    let stats: farside_launch::Stats = serde_json::from_str(&user.shell("cat stats.json").success()).unwrap();
+    assert!(stats.sections.iter().any(|section| section.kind == "gather" && section.fetched_bytes > 0));
+
+    let hidden = "mkdir own; echo 'print(7)' > own/sitecustomize.py; PYTHONPATH='our packages:own' python3 -c ''";
+    assert_eq!(user.shell(hidden).success(), "7\n");
+
+    let upgraded = user.shell(&format!("release 2; PYTHONPATH='our packages' {BIG_RUN}")).finish();
+    assert!(upgraded.stderr.contains("was tuned for farside_test_lookup 1"), "{}", upgraded.stderr);
+    assert_eq!(upgraded.success().trim().parse::<u64>().unwrap(), expected.trim().parse::<u64>().unwrap() + 1);
+}
+
+#[test]
+fn what_stands_in_the_way_is_named_and_nothing_is_written() {
+    let user = User::new();
+    let tune = |first: &str| user.shell(&format!("{first} {TUNE}")).finish();
+    tune("PATH=$PWD/environment/bin:$(dirname $(command -v farside))").failure(1, &["apt-get install clang-22 lld-22"]);
+    tune("echo '#error broken' > source/lookup.c; tar czf index/*.gz source;")
+        .failure(1, &["its build failed", ".log"]);
+    user.shell("grep broken cache/farside/packages/*.log").success();
+    tune("rm index/*;").failure(1, &["farside_test_lookup 1 is left as it is", "no source distribution"]);
+    user.shell("farside tune --packages 'our packages' -- false").finish().failure(1, &["false failed"]);
+    assert_eq!(user.shell("ls -A our*").success(), "");
+    tune("echo pass > 'our packages/sitecustomize.py';").failure(1, &["a folder of its own"]);
+    user.shell("farside tune --packages environment/lib/*/site-packages -- true")
+        .finish()
+        .failure(1, &["installed packages"]);
+}
