@@ -5,18 +5,18 @@
 
 mod runs;
 
+use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
-use farside_governor::paging::fetch::{self, Direction, Habits};
+use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES};
 use farside_transport::Spinner;
 
-use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 use crate::budget::Budget;
 use crate::budget::queue::Need;
 use crate::config::Config;
@@ -48,6 +48,7 @@ pub(crate) struct Faults {
     lone_faults: AtomicU64,
     habits: [Habits; THREAD_SLOTS],
     cores: usize,
+    handlers: usize,
     config: &'static Config,
     counters: &'static Counters,
     table: Table,
@@ -69,6 +70,7 @@ impl Faults {
             lone_faults: AtomicU64::new(0),
             habits: std::array::from_fn(|_| Habits::default()),
             cores,
+            handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
             counters,
             table,
@@ -83,6 +85,11 @@ impl Faults {
         }
     }
 
+    /// The most that a handler asks for at once. All their buffers together take little of the budget.
+    fn buffer_pages(&self) -> usize {
+        MAX_RUN_PAGES * (self.budget.capacity_bytes() / self.handlers / (8 * LINE_BYTES)).clamp(1, 4)
+    }
+
     fn progress(&self) -> Progress {
         let fetched_bytes = self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes);
         Progress { fetched_bytes, capacity_bytes: self.budget.capacity_bytes() as u64 }
@@ -90,11 +97,11 @@ impl Faults {
 }
 
 pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
-    let handlers = (2 * faults.cores).min(faults.config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS);
-    for _ in 0..handlers {
+    for _ in 0..faults.handlers {
         let listener = faults.userfault.listener()?;
         sys::spawn("farside-fault", move || {
-            let mut handler = Handler { faults, pages: Vec::new(), ahead: None };
+            let mut handler =
+                Handler { faults, buffer: Vec::new(), pieces: VecDeque::new(), to_wake: PageSet::default() };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
@@ -114,9 +121,11 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
 struct Handler {
     faults: &'static Faults,
     /// Where fetched pages land before they are copied into place.
-    pages: Vec<u8>,
-    /// The rest of the extent of the latest fault, as far as it is worth fetching before it is needed.
-    ahead: Option<Range<usize>>,
+    buffer: Vec<u8>,
+    /// What it has asked for and not mapped yet, oldest first.
+    pieces: VecDeque<runs::Piece>,
+    /// The pages whose threads it has yet to wake.
+    to_wake: PageSet,
 }
 
 /// A fault, and what its neighbourhood says about it.
@@ -173,11 +182,14 @@ impl Handler {
 
         drop((stall, sampled));
         // A thread that is woken in vain faults again, and a second handler fetches its page too.
-        faults.userfault.wake(&if is_whole { line.range() } else { page_range(line.start(), &(page..page + 1)) });
+        if is_whole {
+            self.to_wake = PageSet::ALL;
+        }
+        self.wake_for_pieces(&access);
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             self.read_ahead(&access, direction);
         }
-        self.fetch_ahead(&access);
+        self.map_pieces_ahead(&access);
         faults.evictor.clean_ahead();
         // What is left of a write-back is sent only while somebody pumps.
         let mut wait = SpinWait::default();
@@ -191,6 +203,7 @@ impl Handler {
         let faults = self.faults;
         let (mut waiter, mut wait, mut may_go_whole) = (None, SpinWait::default(), true);
         loop {
+            self.to_wake.insert(access.page..access.page + 1);
             let Some(mut line) = faults.lines.line_at(access.line.start()) else {
                 faults.space.map_stray(access.line, access.page);
                 return false;
@@ -203,9 +216,9 @@ impl Handler {
                 return Self::allow(&mut line, access);
             }
             if line.incoming.contains(access.page) {
-                drop(line);
-                wait.pause();
-                continue;
+                // The handler that maps it wakes this thread too.
+                self.to_wake = PageSet::default();
+                return false;
             }
             if self.splits(&line, access) {
                 if line.state() == State::WritingLine {
@@ -217,11 +230,15 @@ impl Handler {
             }
             let machine = line.machine();
             if waiter.is_none() && may_go_whole && matches!(machine.state, State::WritingLine | State::Staged) {
-                line.second_chances.note_fault();
+                line.heat = faults.evictor.ghosts.heat(access.line.index(), access.page);
+                // A few busy pages would keep it for ever, so now and then it must prove itself again.
+                line.policy.is_table &= !line.heat.is_highest();
             }
             if may_go_whole && self.goes_whole(&mut line, access) {
+                let is_table = line.policy.is_table;
                 drop(line);
                 if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
+                    faults.lines.line(access.line).policy.is_table = is_table;
                     return true;
                 }
                 may_go_whole = false;
@@ -232,6 +249,7 @@ impl Handler {
                 if self.fetch_pages(line, access) {
                     return false;
                 }
+                self.map_pieces_ahead(access);
             } else if machine.has_sectors() {
                 drop(line);
                 faults.sharing.recall(access.line);
@@ -269,8 +287,11 @@ impl Handler {
     fn splits(&self, line: &LineGuard, access: &Access) -> bool {
         let is_spare =
             line.state() == State::Staged && line.machine().backing == Backing::Stored && !line.is_prefetched;
-        let is_wanted_whole =
-            line.is_hinted || line.holds + line.waiters > 0 || line.is_pinned() || access.stream(0).is_some();
+        let is_wanted_whole = line.is_hinted
+            || line.policy.is_table
+            || line.holds + line.waiters > 0
+            || line.is_pinned()
+            || access.stream(0).is_some();
         (is_spare || line.state() == State::WritingLine) && !is_wanted_whole && !self.faults.budget.fits_locally()
     }
 
@@ -285,7 +306,8 @@ impl Handler {
         }
         let job = faults.progress();
         let is_stream = access.stream(0).is_some() && !line.has_spare();
-        let is_wanted = is_stream || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
+        let is_wanted =
+            is_stream || line.policy.is_table || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
         let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);
         if is_wanted && is_due && !is_stream {
             line.policy.note_whole_fetch(job);
