@@ -225,6 +225,11 @@ impl Cache {
         self.budget.capacity_bytes()
     }
 
+    /// Moves the bound on the whole process, to at most [`Config::budget_bytes`]. Eviction begins within milliseconds.
+    pub fn set_total_budget_bytes(&self, bytes: usize) {
+        self.budget.set_total_bytes(bytes);
+    }
+
     /// Whether compiled loops should run their original code, because all that is allocated fits locally.
     #[inline]
     pub fn is_roomy(&self) -> bool {

@@ -36,4 +36,11 @@ fn a_grant_takes_the_room_of_idle_lines_and_lapses_with_its_reason() {
     }
     drop(kept);
     assert_eq!((room.used_bytes(), cache.usage().buffer_bytes), (0, 0));
+
+    cache.set_total_budget_bytes(BUDGET_BYTES / 2);
+    while cache.budget_bytes() > BUDGET_BYTES / 2 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    pages().for_each(|(word, value)| assert_eq!(word.load(Relaxed), value));
+    assert!(cache.usage().mapped_bytes + cache.usage().fallback_bytes <= BUDGET_BYTES / 2);
 }

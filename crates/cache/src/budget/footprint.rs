@@ -154,7 +154,14 @@ pub(crate) struct Footprint {
 
 impl Footprint {
     /// Records a measure, and returns what it leaves of the budget for lines and buffers.
-    pub fn record(&self, budget_bytes: usize, measure: &Measure, other_bytes: usize, socket_bytes: usize) -> usize {
+    /// That may be less than the `most_bytes` that the user has allowed.
+    pub fn record(
+        &self,
+        [budget_bytes, most_bytes]: [usize; 2],
+        measure: &Measure,
+        other_bytes: usize,
+        socket_bytes: usize,
+    ) -> usize {
         let size = measure.size;
         let total_bytes = (size.resident_bytes + size.page_table_bytes + measure.socket_bytes).max(size.peak_bytes);
         self.other.set(other_bytes);
@@ -162,14 +169,14 @@ impl Footprint {
         self.sockets.set(measure.socket_bytes);
         self.total.set(total_bytes);
 
-        if total_bytes > budget_bytes && !self.has_said_excess.swap(true, Relaxed) {
+        if total_bytes > most_bytes && !self.has_said_excess.swap(true, Relaxed) {
             let mib = |bytes: usize| bytes.div_ceil(1 << 20);
             sys::post(format_args!(
                 "this job has exceeded its --local-memory of {} MiB, and goes on with {} MiB. These cannot be evicted: \
                  {} MiB of stacks, global variables, code, mapped files and metadata, {} MiB of page tables, {} MiB of \
                  socket buffers, and {} MiB for far memory to pass through. Raise --local-memory, or move large arrays \
                  to the heap",
-                mib(budget_bytes),
+                mib(most_bytes),
                 mib(total_bytes),
                 mib(other_bytes),
                 mib(size.page_table_bytes),

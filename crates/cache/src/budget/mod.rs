@@ -5,7 +5,6 @@
 
 pub mod footprint;
 pub mod grants;
-pub mod queue;
 
 use std::io;
 use std::ops::Range;
@@ -13,16 +12,15 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use farside_abi::LINE_BYTES;
+use farside_governor::paging::victims::{Need, QueueEntry, Queues, Rank, Victim};
 
 use crate::address::{FAR_BYTES, LineId};
 use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure, Replies};
 use crate::budget::grants::Grants;
-use crate::budget::queue::{Need, QueueEntry, Queues, Rank, Victim};
 use crate::config::Config;
 use crate::stats::{Peaks, Usage};
 use crate::sys::{self, Lock, Region};
 
-const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
 /// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
 pub(crate) const SPARSE_SLOTS: usize = 8192;
 
@@ -69,7 +67,7 @@ struct Ledger {
     slots: Vec<Frame>,
     /// How many frames of the region have been handed out so far.
     slots_made: usize,
-    queues: Queues,
+    queues: Queues<LineId>,
 }
 
 impl Ledger {
@@ -83,6 +81,8 @@ impl Ledger {
 pub(crate) struct Budget {
     /// Boxed, so that its writes stay off the memory that every loop reads as it starts.
     ledger: Box<Lock<Ledger>>,
+    /// The bound on the whole process.
+    total_bytes: AtomicUsize,
     /// The most that may be charged.
     capacity_bytes: AtomicUsize,
     is_recycling: AtomicBool,
@@ -109,6 +109,7 @@ impl Budget {
         let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
         Ok(Self {
             ledger: Box::default(),
+            total_bytes: AtomicUsize::new(config.budget_bytes),
             capacity_bytes: AtomicUsize::new(0),
             is_recycling: AtomicBool::new(true),
             region,
@@ -123,6 +124,19 @@ impl Budget {
     /// The addresses of all frames.
     pub fn frames(&self) -> Range<usize> {
         self.region.range()
+    }
+
+    pub fn total_bytes(&self) -> usize {
+        self.total_bytes.load(Relaxed)
+    }
+
+    /// The frames' addresses and the sockets were sized for the first total, so that is the most.
+    pub fn set_total_bytes(&self, bytes: usize) {
+        self.total_bytes.store(bytes.min(self.config.budget_bytes), Relaxed);
+    }
+
+    pub fn has_room_ahead(&self, reservations: usize) -> bool {
+        self.ledger.lock().queues.has_room_ahead(self.capacity_bytes(), reservations)
     }
 
     #[inline]
@@ -169,7 +183,12 @@ impl Budget {
     /// Gives lines and buffers what a measure leaves of the budget. `other_bytes` and `socket_bytes` are the highest of
     /// the recent measures: the first is often measured too low, and the second comes in bursts.
     pub fn apply_measure(&self, measure: &Measure, other_bytes: usize, socket_bytes: usize) {
-        self.set_capacity(self.footprint.record(self.config.budget_bytes, measure, other_bytes, socket_bytes));
+        self.set_capacity(self.footprint.record(
+            [self.total_bytes(), self.config.budget_bytes],
+            measure,
+            other_bytes,
+            socket_bytes,
+        ));
     }
 
     pub fn replies(&self) -> &Replies {
@@ -315,12 +334,12 @@ impl Budget {
         self.ledger.lock().queues.update(line, old, new);
     }
 
-    pub fn victim(&self, need: Need) -> Option<Victim> {
+    pub fn victim(&self, need: Need) -> Option<Victim<LineId>> {
         self.ledger.lock().queues.victim(need, self.capacity_bytes(), sys::now_ns())
     }
 
     /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
-    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim> {
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim<LineId>> {
         self.ledger.lock().queues.surplus_split_line(most_lines)
     }
 
@@ -347,14 +366,11 @@ impl Budget {
     ///
     /// Only taking memory earns such cleaning. Mapping a spare again also lowers the reserve, but if that unmapped
     /// another line, a working set that just fits would be unmapped and mapped for ever.
-    pub fn victim_ahead(&self) -> Option<Victim> {
+    pub fn victim_ahead(&self) -> Option<Victim<LineId>> {
         let (mut ledger, capacity_bytes) = (self.ledger.lock(), self.capacity_bytes());
-        let bytes = |rank| ledger.queues.bytes(rank);
-        let idle_bytes = ledger.pool.len() * LINE_BYTES + bytes(Rank::Spare) + bytes(Rank::Writing);
-        let reserve_bytes = (capacity_bytes + idle_bytes).saturating_sub(ledger.charged_bytes);
-        let unhinted_bytes = reserve_bytes + bytes(Rank::Ordinary) + bytes(Rank::Split);
-        let goal_bytes = (capacity_bytes / 16).min(unhinted_bytes / 4).clamp(LINE_BYTES, MAX_RESERVE_BYTES);
-        if reserve_bytes >= goal_bytes || ledger.cleaning_credit_bytes <= 0 {
+        let free_bytes = (capacity_bytes + ledger.pool.len() * LINE_BYTES).wrapping_sub(ledger.charged_bytes);
+        if !ledger.queues.is_reserve_low(capacity_bytes, free_bytes.cast_signed()) || ledger.cleaning_credit_bytes <= 0
+        {
             return None;
         }
         let victim = ledger.queues.victim(Need::Cleaning, capacity_bytes, sys::now_ns())?;

@@ -18,11 +18,11 @@ use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::ghosts::Ghosts;
+use farside_governor::paging::victims::{LASTING_NS, Need, Part, Rank, Victim, reserve_bytes};
 use farside_store::{Class, Op, Unreachable};
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::footprint::most_split_lines;
-use crate::budget::queue::{Need, Part, Rank, Victim};
 use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
 use crate::config::Config;
 use crate::eviction::failures::Failures;
@@ -42,9 +42,6 @@ const METADATA_STEP_BYTES: usize = 128 << 10;
 const PREFETCH_WAIT_NS: u64 = 2_000_000;
 /// How long a demand finds nothing to evict, with no write in flight, before it gives up.
 const STUCK_NS: u64 = 10_000_000_000;
-/// Stuck lines must have been in the way for this long before the job is [cramped](Evictor::is_cramped). Most are let go
-/// sooner, when a read from a disk completes.
-const CRAMPED_NS: u64 = 500_000_000;
 /// What a cramped job's faults may take beyond the capacity. One system call may pin `UIO_MAXIOV` scattered pages before it
 /// lets go of any, and each needs a page table too.
 const OVERDRAFT_BYTES: usize = 2 * libc::UIO_MAXIOV as usize * PAGE_BYTES + LINE_BYTES;
@@ -123,7 +120,7 @@ impl Evictor {
             return false;
         }
         let now_ns = sys::now_ns();
-        now_ns.saturating_sub(self.cramped_since_ns.fetch_min(now_ns, Relaxed)) >= CRAMPED_NS
+        now_ns.saturating_sub(self.cramped_since_ns.fetch_min(now_ns, Relaxed)) >= LASTING_NS
     }
 
     /// Charges memory that the caller is about to touch, evicting lines until it fits.
@@ -147,7 +144,7 @@ impl Evictor {
     /// holds it, the fault goes ahead all the same, and the next one tries another line.
     pub(crate) fn make_room_to_split(&'static self) {
         let mut wait = SpinWait::default();
-        while let Some(victim) = self.budget.surplus_split_line(most_split_lines(self.config.budget_bytes)) {
+        while let Some(victim) = self.budget.surplus_split_line(most_split_lines(self.budget.total_bytes())) {
             let is_dirty = self.lines.line(victim.line).state() == State::DirtyPages;
             if is_dirty && self.is_window_full() {
                 self.lanes.help_writes(&mut wait);
@@ -222,7 +219,7 @@ impl Evictor {
         }
     }
 
-    fn is_dirty(&self, victim: Victim) -> bool {
+    fn is_dirty(&self, victim: Victim<LineId>) -> bool {
         let line = self.lines.line(victim.line);
         !line.pages().dirty.within(&leaving_pages(&line, victim.part)).is_empty()
     }
@@ -230,9 +227,9 @@ impl Evictor {
     /// Whether this thread has as much write-back in flight as it may.
     pub(crate) fn is_window_full(&self) -> bool {
         let lane = self.lanes.own();
-        let window_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_WINDOW_BYTES);
+        let window_bytes = reserve_bytes(self.budget.capacity_bytes()).min(MAX_WINDOW_BYTES);
         // A split line's write-back needs a page table too, in its slot.
-        let most_split_writes = (most_split_lines(self.config.budget_bytes) / 4).min(SPARSE_SLOTS / 2);
+        let most_split_writes = (most_split_lines(self.budget.total_bytes()) / 4).min(SPARSE_SLOTS / 2);
         let is_full = || {
             lane.write_back_bytes() >= window_bytes
                 || lane.has_sent_enough()
@@ -245,7 +242,7 @@ impl Evictor {
     }
 
     /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
-    fn evict_victim(&'static self, victim: Victim) -> bool {
+    fn evict_victim(&'static self, victim: Victim<LineId>) -> bool {
         let is_unchanged =
             |line: &LineGuard| line.queue_entry().is_some_and(|now| now.victims(line.id).any(|it| it == victim));
         let mut line = self.lines.line(victim.line);

@@ -22,10 +22,10 @@ use farside_abi::LINE_BYTES;
 use farside_governor::line::LinePolicy;
 use farside_governor::paging::ages::{Heat, Run, Runs};
 use farside_governor::paging::extents::Extents;
+use farside_governor::paging::victims::{QueueEntry, Rank};
 use farside_store::Unreachable;
 
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, page_range};
-use crate::budget::queue::{QueueEntry, Rank};
 use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;

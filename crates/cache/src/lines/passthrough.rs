@@ -9,13 +9,12 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::LINE_BYTES;
+use farside_governor::paging::victims::reserve_bytes;
 
 use crate::address::{FAR_LINES, LineId, PageSet, addresses};
 use crate::lines::{Layout, Lines};
 use crate::protocol::Event;
 use crate::sys;
-
-const MAX_MARGIN_BYTES: usize = 64 << 20;
 
 impl Lines {
     pub(crate) fn is_intercepting(&self) -> bool {
@@ -29,7 +28,7 @@ impl Lines {
             return false;
         }
         // Untouched lines hide what the rest of the process uses from our measure, so that needs a wider margin here.
-        let margin_bytes = (self.budget.capacity_bytes() / 16).min(MAX_MARGIN_BYTES);
+        let margin_bytes = reserve_bytes(self.budget.capacity_bytes());
         if self.budget.attempts().charge(bytes + margin_bytes) {
             self.budget.refund(margin_bytes);
             return true;

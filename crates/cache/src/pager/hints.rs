@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
+use farside_governor::paging::victims::Rank;
 
 use crate::address::LineId;
-use crate::budget::queue::Rank;
 use crate::lanes::Lane;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::{Cause, Pager, Prefetch};

@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
+use farside_governor::paging::victims::Need;
 use farside_store::{Class, Op};
 
 use crate::address::LineId;
-use crate::budget::queue::{Need, Rank};
 use crate::budget::{Budget, Frame};
 use crate::config::Config;
 use crate::eviction::Evictor;
@@ -22,9 +22,6 @@ use crate::protocol::{Backing, Event, HomeKind, Intent, State};
 use crate::sharing::Sharing;
 use crate::stats::{Counter, Counters};
 use crate::table::Table;
-
-/// The line that a thread is waiting for, and the next.
-const FEW_RESERVATIONS: usize = 2;
 
 /// Who asked for a fetch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -150,19 +147,11 @@ impl Pager {
             return Prefetch::Needless;
         }
         // A pinned object's lines will stay anyway, so they may come all at once.
-        if !is_pinned && !self.has_room_ahead() {
+        if !is_pinned && !self.budget.has_room_ahead(self.lanes.own().reservations.load(Relaxed)) {
             return Prefetch::Declined;
         }
         let Some(frame) = self.evictor.take_frame(Need::Prefetch) else { return Prefetch::Declined };
         if self.fetch(id, frame, Class::Prefetch, intent, cause) { Prefetch::Started } else { Prefetch::Needless }
-    }
-
-    /// A third of the budget may be on its way. A thread that has a few lines of that gets more only while as many are left
-    /// for the others: their lines would become demands, which go before the prefetches of every job.
-    fn has_room_ahead(&self) -> bool {
-        let ahead_bytes = self.budget.bytes_in(&[Rank::Prefetched, Rank::Reserved, Rank::Fetching]);
-        let left_lines = (self.budget.capacity_bytes() / 3).saturating_sub(ahead_bytes).div_ceil(LINE_BYTES);
-        left_lines > 0 && self.lanes.own().reservations.load(Relaxed) <= left_lines.max(FEW_RESERVATIONS)
     }
 
     /// Requests a line into `frame`, unless it has gone another way since the caller looked.

@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use farside_abi::{FAR_RANGE, LINE_BYTES};
 use farside_critical::SpinWait;
+use farside_governor::paging::victims::Rank;
 use farside_store::{Class, Op};
 
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, narrow, page_range};
-use crate::budget::queue::Rank;
 use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::{FORK_READERS, Lanes};
@@ -63,7 +63,7 @@ impl Forks {
         let is_due = |line: &LineGuard| line.state() == State::DirtyPages && !line.is_stuck;
         let mut lines = self.lines.budget.lines(&[Rank::Split]);
         lines.retain(|&id| is_due(&self.lines.line(id)));
-        lines.truncate(lines.len().saturating_sub(self.config.budget_bytes / SPLIT_LINES_DIVISOR / LINE_BYTES));
+        lines.truncate(lines.len().saturating_sub(self.lines.budget.total_bytes() / SPLIT_LINES_DIVISOR / LINE_BYTES));
         for id in lines {
             let mut wait = SpinWait::default();
             while is_due(&self.lines.line(id)) && (self.evictor.is_window_full() || !self.evictor.evict(id, is_due)) {

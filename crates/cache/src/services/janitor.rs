@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use farside_abi::PAGE_BYTES;
 use farside_governor::paging::files::MappedFiles;
+use farside_governor::paging::victims::Need;
 
 use crate::budget::Budget;
 use crate::budget::footprint::Measure;
-use crate::budget::queue::Need;
 use crate::eviction::Evictor;
 use crate::lanes::Lanes;
 use crate::lines::Lines;
@@ -129,7 +129,7 @@ impl Janitor {
 
     fn page_out_files_if_due(&mut self, file_bytes: usize) {
         let evicted_bytes = self.evictor.ghosts.evicted_pages() * PAGE_BYTES;
-        if self.files.are_due(file_bytes, evicted_bytes, self.evictor.config.budget_bytes) {
+        if self.files.are_due(file_bytes, evicted_bytes, self.budget.total_bytes()) {
             let mapped_bytes = sys::page_out_data_files();
             let left_bytes = self.size().file_bytes;
             let gone_bytes = file_bytes.saturating_sub(left_bytes);

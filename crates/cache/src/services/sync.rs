@@ -10,10 +10,10 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
+use farside_governor::paging::victims::Need;
 use farside_store::{Class, Op, Refused, Unreachable};
 
 use crate::address::{LineId, PageSet, narrow, page_range};
-use crate::budget::queue::Need;
 use crate::budget::{Budget, Frame};
 use crate::eviction::Evictor;
 use crate::lanes::{LaneGuard, Lanes, Purpose, Ticket};

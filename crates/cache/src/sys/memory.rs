@@ -13,6 +13,7 @@ use farside_abi::LINE_BYTES;
 use linux_raw_sys::general::{
     PAGE_IS_HUGE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, page_region, pm_scan_arg,
 };
+use linux_raw_sys::mempolicy::{MPOL_LOCAL, MPOL_MF_MOVE, MPOL_MF_STRICT};
 
 use super::core_dump::unless_dying;
 use super::huge_pages::with_huge_pages;
@@ -177,13 +178,10 @@ pub(crate) fn await_remote_copies() {
 /// kernel does only to pages that nobody else refers to. That copies them, and takes the best part of a millisecond.
 pub(crate) fn resists_migration(range: &Range<usize>) -> io::Result<bool> {
     // This policy names no node, so every page counts as misplaced.
-    const MPOL_LOCAL: usize = 4;
-    const MPOL_MF_STRICT: usize = 1;
-    const MPOL_MF_MOVE: usize = 2;
-    let flags = MPOL_MF_STRICT | MPOL_MF_MOVE;
+    let (policy, flags) = (MPOL_LOCAL as usize, (MPOL_MF_STRICT | MPOL_MF_MOVE) as usize);
     // SAFETY: migration changes no byte.
     let migrate =
-        || unsafe { libc::syscall(libc::SYS_mbind, range.start, range.len(), MPOL_LOCAL, 0_usize, 0_usize, flags) };
+        || unsafe { libc::syscall(libc::SYS_mbind, range.start, range.len(), policy, 0_usize, 0_usize, flags) };
     match unless_dying(|| checked(migrate())) {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(true),
         result => result.map(|_| false),

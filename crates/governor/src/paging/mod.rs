@@ -8,6 +8,7 @@
 //! | [`extents`] | where extents end | a sample of each page that is written back |
 //! | [`ghosts`] | how hot a run is | how soon after its eviction it was wanted back |
 //! | [`ages`] | which runs leave | their ages, weighed by their heat |
+//! | [`victims`] | which line gives up memory, and how much is kept free or fetched ahead | what each line is used for, and since when |
 //! | [`files`] | when mapped files give way | their size, and the heap's evictions |
 //!
 //! journal/paging-by-the-run.md has the measurements.
@@ -18,5 +19,6 @@ pub mod fetch;
 pub mod files;
 pub mod ghosts;
 mod page_set;
+pub mod victims;
 
 pub use page_set::{LINE_PAGES, PageSet};

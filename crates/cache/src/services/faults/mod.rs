@@ -14,11 +14,11 @@ use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
 use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES};
+use farside_governor::paging::victims::Need;
 use farside_transport::Spinner;
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 use crate::budget::Budget;
-use crate::budget::queue::Need;
 use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::{Lanes, MAX_HANDLERS};

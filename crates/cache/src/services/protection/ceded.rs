@@ -9,6 +9,7 @@ use std::sync::Once;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
+use farside_governor::paging::victims::LASTING_NS;
 
 use super::{Change, Protection};
 use crate::address::{LineId, PageSet, lines_inside, lines_touched};
@@ -21,8 +22,6 @@ use crate::table::Home;
 
 /// Ceding must leave this fraction of the budget to the cache.
 const KEPT_DIVISOR: usize = 4;
-/// How long a split line may refuse to leave before ceding it fails. Most causes pass sooner, such as a read in flight.
-const STUCK_NS: u64 = 500_000_000;
 
 impl Protection {
     /// Cedes every line that `range` touches, unless their bytes would take too much of the budget.
@@ -35,7 +34,7 @@ impl Protection {
                 && !dead_lines.contains(&id.index())
                 && self.lines.line_at(id.start()).is_some_and(|line| !line.is_ceded())
         };
-        let room_bytes = self.budget.capacity_bytes().saturating_sub(self.config.budget_bytes / KEPT_DIVISOR);
+        let room_bytes = self.budget.capacity_bytes().saturating_sub(self.budget.total_bytes() / KEPT_DIVISOR);
         if lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
             static ONCE: Once = Once::new();
             ONCE.call_once(|| {
@@ -82,7 +81,7 @@ impl Protection {
             if machine.drains > 0 {
                 self.lanes.help_writes(&mut wait);
             } else if !self.pager.map_whole(id, Intent::Write, Cause::Fault) {
-                if wait.waited_ns() > STUCK_NS {
+                if wait.waited_ns() > LASTING_NS {
                     sys::post(
                         "refused an mlock, mprotect or mmap of far memory. The 2 MiB around it would have to be made \
                          local, which cannot be done while a page there is pinned for I/O or holds a locked robust or \

@@ -14,7 +14,6 @@ use libc::{PROT_READ, PROT_WRITE};
 
 use crate::address::{LineId, PAGE_BYTES, PageSet, lines_touched, overlap, pages_of};
 use crate::budget::Budget;
-use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::Lanes;
 use crate::lines::{LineGuard, Lines};
@@ -94,7 +93,6 @@ impl Change<'_> {
 
 /// Carries out the program's `mprotect`, `mlock` and fixed mappings.
 pub struct Protection {
-    config: &'static Config,
     table: Table,
     budget: &'static Budget,
     restrictions: &'static Restrictions,
@@ -108,9 +106,9 @@ pub struct Protection {
 
 impl Protection {
     pub(crate) fn new(pager: &'static Pager) -> Self {
-        let &Pager { config, table, budget, lanes, lines, evictor, sharing, .. } = pager;
+        let &Pager { table, budget, lanes, lines, evictor, sharing, .. } = pager;
         let &Lines { restrictions, userfault, .. } = lines;
-        Self { config, table, budget, restrictions, userfault, lanes, lines, evictor, sharing, pager }
+        Self { table, budget, restrictions, userfault, lanes, lines, evictor, sharing, pager }
     }
 
     /// Changes the attributes of whole far pages. As with the kernel's calls, a failure may leave a part changed.

@@ -4,33 +4,31 @@
 //! ordinary line is unmapped, cleaned if need be, and then waits as a *spare*. If it is touched there, it is mapped
 //! again without a fetch and starts afresh; if not, its frame is taken.
 //!
-//! A split line's pages have [ages of their own](farside_governor::paging::ages). It is queued once for each heat, by its oldest
+//! A split line's pages have [ages of their own](super::ages). It is queued once for each heat, by its oldest
 //! run of that heat. An ordinary line counts as one run.
 
 use std::collections::BTreeSet;
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
-use farside_governor::paging::ages::{HEATS, Heat, Run};
 
-use crate::address::LineId;
+use super::ages::{HEATS, Heat, Run};
 
 /// A line that was just mapped stays this long, so that an instruction that needs several lines gets them all.
 const GRACE_NS: u64 = 500_000;
-/// A prefetched line that is still unused after this long was abandoned, unless it is reserved.
-const ABANDONED_NS: u64 = 500_000_000;
-/// A tile keeps its lines between its loop's batches, and so also after the last. A hold this old yields to a pinned object.
-const LAPSED_NS: u64 = 100_000_000;
-/// The newest ordinary lines are spared for this long at the cost of all others: faults must have some room,
-/// however greedy the hints are.
-const FLOOR_NS: u64 = 50_000_000;
-/// Nothing announces that a device has let go of a page. A stuck line is tried again this often, and sooner when there is
-/// no other.
-const RETRY_NS: u64 = 1_000_000_000;
+/// A line counts as being in use for this long. Faults keep a few such lines, however greedy the hints are. An older hold yields to
+/// a pinned object: a tile keeps its lines between its loop's batches, and so also after the last.
+const IN_USE_NS: u64 = 50_000_000;
+/// What was to pass soon is taken to last after this long. A prefetched line is then abandoned, unless it is reserved. A stuck
+/// one is not just being read from a disk, and as nothing announces that a device has let go, it is tried again this often.
+pub const LASTING_NS: u64 = 500_000_000;
+const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
+/// The line that a thread is waiting for, and the next.
+const FEW_RESERVATIONS: usize = 2;
 const MAX_FLOOR_BYTES: usize = 8 * LINE_BYTES;
 
 /// What a line's memory is being used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Rank {
+pub enum Rank {
     /// Clean and unmapped: free for the taking.
     Spare,
     /// Mapped whole.
@@ -56,6 +54,7 @@ pub(crate) enum Rank {
 }
 
 impl Rank {
+    /// Every rank.
     pub const ALL: [Self; 11] = [
         Self::Spare,
         Self::Ordinary,
@@ -75,7 +74,7 @@ const RANKS: usize = Rank::ALL.len();
 
 /// Why memory is wanted, which decides what may be evicted for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Need {
+pub enum Need {
     /// A thread cannot go on without it: anything.
     Demand,
     /// A prefetch: nothing that is pinned, in use, or not used yet.
@@ -86,12 +85,16 @@ pub(crate) enum Need {
 
 /// Where a line is in the eviction queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct QueueEntry {
+pub struct QueueEntry {
+    /// What its memory is used for.
     pub rank: Rank,
+    /// Since when it has had that rank, or was last known to be used.
     pub since_ns: u64,
-    /// What counts towards its rank. The memory below counts as being written back, and as spare.
+    /// What counts towards its rank.
     pub bytes: usize,
+    /// What counts as being written back.
     pub writing_bytes: usize,
+    /// Since when it has had a spare, beside its pages.
     pub spare_since_ns: Option<u64>,
     /// The oldest run of each heat, if runs may leave now.
     pub runs: [Option<Run>; HEATS],
@@ -99,7 +102,7 @@ pub(crate) struct QueueEntry {
 
 impl QueueEntry {
     /// Each of its places in the queues.
-    pub fn victims(self, line: LineId) -> impl Iterator<Item = Victim> {
+    pub fn victims<L: Copy>(self, line: L) -> impl Iterator<Item = Victim<L>> {
         let victim = move |part, since_ns, bytes| Victim { since_ns, line, bytes, part };
         let run = move |(run, heat): (Option<Run>, _)| {
             Some(victim(Part::Runs(heat), run?.since, run?.pages().len() * PAGE_BYTES))
@@ -112,33 +115,70 @@ impl QueueEntry {
 
 /// What a line is to give up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Part {
+pub enum Part {
+    /// Everything.
     All,
     /// The oldest run of this heat, and those that go with it.
     Runs(Heat),
+    /// The spare from which its runs are being copied.
     Spare,
 }
 
 /// A line that was chosen, as it stood then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Victim {
+pub struct Victim<L> {
+    /// Since when the part has been as it is.
     pub since_ns: u64,
-    pub line: LineId,
+    /// The caller's name for the line.
+    pub line: L,
+    /// The size of the part.
     pub bytes: usize,
+    /// What is to leave.
     pub part: Part,
 }
 
 /// Every line that uses memory, by rank and then by age.
-#[derive(Default)]
-pub(crate) struct Queues {
-    lines: [BTreeSet<Victim>; RANKS],
-    runs: [BTreeSet<Victim>; HEATS],
+pub struct Queues<L> {
+    lines: [BTreeSet<Victim<L>>; RANKS],
+    runs: [BTreeSet<Victim<L>>; HEATS],
     bytes: [usize; RANKS],
     split_writes: usize,
 }
 
-impl Queues {
-    pub fn update(&mut self, line: LineId, old: Option<QueueEntry>, new: Option<QueueEntry>) {
+impl<L> Default for Queues<L> {
+    fn default() -> Self {
+        let (lines, runs, bytes, split_writes) = Default::default();
+        Self { lines, runs, bytes, split_writes }
+    }
+}
+
+/// How much is kept free or spare, where all else is whole lines. It is also the most that a thread has on its way out.
+pub fn reserve_bytes(capacity_bytes: usize) -> usize {
+    (capacity_bytes / 16).clamp(LINE_BYTES, MAX_RESERVE_BYTES)
+}
+
+impl<L: Copy + Ord> Queues<L> {
+    /// Whether to evict ahead of need, if `free_bytes` are used by nothing. That may be less than none.
+    pub fn is_reserve_low(&self, capacity_bytes: usize, free_bytes: isize) -> bool {
+        let idle_bytes = (self.bytes(Rank::Spare) + self.bytes(Rank::Writing)).saturating_add_signed(free_bytes);
+        let unhinted_bytes = idle_bytes + self.bytes(Rank::Ordinary) + self.bytes(Rank::Split);
+        // Runs leave no spare that could be taken back, so room that is made ahead for them lies unused.
+        let whole_bytes = capacity_bytes.saturating_sub(self.bytes(Rank::Split) / 3 * 2);
+        idle_bytes < reserve_bytes(whole_bytes.min(4 * unhinted_bytes))
+    }
+
+    /// Whether a thread that has so many `reservations` may prefetch another line.
+    ///
+    /// A third of the budget may be on its way. A thread that has a few lines of that gets more only while as many are left
+    /// for the others: their lines would become demands, which go before the prefetches of every job.
+    pub fn has_room_ahead(&self, capacity_bytes: usize, reservations: usize) -> bool {
+        let ahead_bytes = [Rank::Prefetched, Rank::Reserved, Rank::Fetching].map(|rank| self.bytes(rank)).iter().sum();
+        let left_lines = (capacity_bytes / 3).saturating_sub(ahead_bytes).div_ceil(LINE_BYTES);
+        left_lines > 0 && reservations <= left_lines.max(FEW_RESERVATIONS)
+    }
+
+    /// Moves a line from its `old` places to its `new` ones.
+    pub fn update(&mut self, line: L, old: Option<QueueEntry>, new: Option<QueueEntry>) {
         for (entry, sign) in [(old, -1), (new, 1)].into_iter().filter_map(|(entry, sign)| Some((entry?, sign))) {
             let count =
                 |total: &mut usize, amount: usize| *total = total.strict_add_signed(sign * amount.cast_signed());
@@ -157,29 +197,33 @@ impl Queues {
         }
     }
 
+    /// The memory of a rank.
     pub fn bytes(&self, rank: Rank) -> usize {
         self.bytes[rank as usize]
     }
 
+    /// How many write-backs of parts of lines are in flight.
     pub fn split_writes(&self) -> usize {
         self.split_writes
     }
 
-    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim> {
+    /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim<L>> {
         let lines = &self.lines[Rank::Split as usize];
         lines.first().copied().filter(|_| lines.len() >= most_lines)
     }
 
     /// The lines of some ranks, each oldest first.
-    pub fn lines(&self, ranks: &[Rank]) -> Vec<LineId> {
+    pub fn lines(&self, ranks: &[Rank]) -> Vec<L> {
         let victims = ranks.iter().flat_map(|&rank| &self.lines[rank as usize]);
         victims.filter(|victim| victim.part == Part::All).map(|victim| victim.line).collect()
     }
 
     /// The line to evict for `need`. `None` means that waiting is better, or all that is allowed.
-    pub fn victim(&self, need: Need, capacity_bytes: usize, now_ns: u64) -> Option<Victim> {
-        let age_of = |victim: &Victim| now_ns.saturating_sub(victim.since_ns);
-        let first = |queue: &BTreeSet<Victim>, age_ns| queue.first().copied().filter(|victim| age_of(victim) >= age_ns);
+    pub fn victim(&self, need: Need, capacity_bytes: usize, now_ns: u64) -> Option<Victim<L>> {
+        let age_of = |victim: &Victim<L>| now_ns.saturating_sub(victim.since_ns);
+        let first =
+            |queue: &BTreeSet<Victim<L>>, age_ns| queue.first().copied().filter(|victim| age_of(victim) >= age_ns);
         let oldest = |rank: Rank, age_ns: u64| first(&self.lines[rank as usize], age_ns);
         let ordinary = |age_ns| {
             let turn = |(queue, heat): (_, Heat)| first(queue, age_ns).map(|it| (heat.weigh(age_of(&it)), it));
@@ -189,16 +233,16 @@ impl Queues {
             self.bytes(Rank::Ordinary) + self.bytes(Rank::Split) > (capacity_bytes / 4).min(MAX_FLOOR_BYTES);
 
         let cheap = (oldest(Rank::Spare, 0).filter(|_| need != Need::Cleaning))
-            .or_else(|| oldest(Rank::Prefetched, ABANDONED_NS))
-            .or_else(|| oldest(Rank::Stuck, RETRY_NS))
-            .or_else(|| ordinary(if above_floor { GRACE_NS } else { FLOOR_NS }));
+            .or_else(|| oldest(Rank::Prefetched, LASTING_NS))
+            .or_else(|| oldest(Rank::Stuck, LASTING_NS))
+            .or_else(|| ordinary(if above_floor { GRACE_NS } else { IN_USE_NS }));
         // A write-back in flight, or the end of a grace, will soon give room at less cost than any of the rest.
         if cheap.is_some() || need != Need::Demand || above_floor || self.bytes(Rank::Writing) > 0 {
             return cheap;
         }
         (oldest(Rank::Prefetched, GRACE_NS))
             .or_else(|| oldest(Rank::Reserved, GRACE_NS))
-            .or_else(|| oldest(Rank::Held, LAPSED_NS))
+            .or_else(|| oldest(Rank::Held, IN_USE_NS))
             .or_else(|| oldest(Rank::Pinned, GRACE_NS))
             .or_else(|| ordinary(GRACE_NS))
             .or_else(|| oldest(Rank::Held, GRACE_NS))
@@ -208,15 +252,14 @@ impl Queues {
 
 #[cfg(test)]
 mod tests {
-    use farside_governor::paging::ages::Runs;
-
     use super::*;
+    use crate::paging::ages::Runs;
 
     const CAPACITY_BYTES: usize = 16 * LINE_BYTES;
     const SOON_NS: u64 = 2 * GRACE_NS;
 
     /// Line `i` has the `i`th rank, and all are equally old.
-    fn queues(ranks: &[Rank]) -> Queues {
+    fn queues(ranks: &[Rank]) -> Queues<usize> {
         let mut queues = Queues::default();
         for (index, &rank) in ranks.iter().enumerate() {
             let mut runs = Runs::default();
@@ -225,33 +268,33 @@ mod tests {
             }
             let (bytes, runs) = (LINE_BYTES, runs.oldest());
             let entry = QueueEntry { rank, since_ns: 0, bytes, writing_bytes: 0, spare_since_ns: None, runs };
-            queues.update(LineId::new(index), None, Some(entry));
+            queues.update(index, None, Some(entry));
         }
         queues
     }
 
     fn victim(ranks: &[Rank], need: Need, now_ns: u64) -> Option<Rank> {
-        queues(ranks).victim(need, CAPACITY_BYTES, now_ns).map(|victim| ranks[victim.line.index()])
+        queues(ranks).victim(need, CAPACITY_BYTES, now_ns).map(|victim| ranks[victim.line])
     }
 
     #[test]
     fn spares_go_first_but_cleaning_makes_more() {
         let ranks = [Rank::Ordinary, Rank::Spare];
-        assert_eq!(victim(&ranks, Need::Demand, FLOOR_NS), Some(Rank::Spare));
-        assert_eq!(victim(&ranks, Need::Cleaning, FLOOR_NS), Some(Rank::Ordinary));
+        assert_eq!(victim(&ranks, Need::Demand, IN_USE_NS), Some(Rank::Spare));
+        assert_eq!(victim(&ranks, Need::Cleaning, IN_USE_NS), Some(Rank::Ordinary));
     }
 
     #[test]
     fn a_prefetch_takes_nothing_in_use_or_not_yet_used() {
         let ranks = [Rank::Held, Rank::Pinned, Rank::Prefetched, Rank::Fetching];
         assert_eq!(victim(&ranks, Need::Prefetch, SOON_NS), None);
-        assert_eq!(victim(&ranks, Need::Prefetch, ABANDONED_NS), Some(Rank::Prefetched));
+        assert_eq!(victim(&ranks, Need::Prefetch, LASTING_NS), Some(Rank::Prefetched));
     }
 
     #[test]
     fn a_reserved_line_is_never_taken_for_abandoned() {
-        assert_eq!(victim(&[Rank::Reserved], Need::Prefetch, 100 * ABANDONED_NS), None);
-        assert_eq!(victim(&[Rank::Reserved, Rank::Ordinary], Need::Demand, ABANDONED_NS), Some(Rank::Ordinary));
+        assert_eq!(victim(&[Rank::Reserved], Need::Prefetch, 100 * LASTING_NS), None);
+        assert_eq!(victim(&[Rank::Reserved, Rank::Ordinary], Need::Demand, LASTING_NS), Some(Rank::Ordinary));
         assert_eq!(victim(&[Rank::Reserved, Rank::Held], Need::Demand, SOON_NS), Some(Rank::Reserved));
     }
 
@@ -265,14 +308,14 @@ mod tests {
 
     #[test]
     fn an_old_hold_yields_to_a_pinned_object() {
-        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Demand, LAPSED_NS), Some(Rank::Held));
-        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Prefetch, LAPSED_NS), None);
+        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Demand, IN_USE_NS), Some(Rank::Held));
+        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Prefetch, IN_USE_NS), None);
     }
 
     #[test]
     fn faults_keep_a_little_room_from_pinned_lines_while_they_use_it() {
         let ranks = [Rank::Pinned, Rank::Split];
         assert_eq!(victim(&ranks, Need::Demand, SOON_NS), Some(Rank::Pinned));
-        assert_eq!(victim(&ranks, Need::Demand, FLOOR_NS), Some(Rank::Split));
+        assert_eq!(victim(&ranks, Need::Demand, IN_USE_NS), Some(Rank::Split));
     }
 }
