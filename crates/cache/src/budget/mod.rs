@@ -78,9 +78,19 @@ impl Ledger {
     }
 }
 
+/// What every fault asks of the queues, to be read without their lock.
+#[derive(Default)]
+#[repr(align(128))]
+struct Counts {
+    stuck_bytes: AtomicUsize,
+    split_lines: AtomicUsize,
+    split_writes: AtomicUsize,
+}
+
 pub(crate) struct Budget {
     /// Boxed, so that its writes stay off the memory that every loop reads as it starts.
     ledger: Box<Lock<Ledger>>,
+    counts: Box<Counts>,
     /// The bound on the whole process.
     total_bytes: AtomicUsize,
     /// The most that may be charged.
@@ -109,6 +119,7 @@ impl Budget {
         let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
         Ok(Self {
             ledger: Box::default(),
+            counts: Box::default(),
             total_bytes: AtomicUsize::new(config.budget_bytes),
             capacity_bytes: AtomicUsize::new(0),
             is_recycling: AtomicBool::new(true),
@@ -231,9 +242,8 @@ impl Budget {
 
     /// Whether a frame would not fit even if every line that is not stuck were gone.
     pub fn is_full_of_stuck_lines(&self) -> bool {
-        let ledger = self.ledger.lock();
-        let stuck_bytes = ledger.queues.bytes(Rank::Stuck);
-        stuck_bytes > 0 && stuck_bytes + ledger.borrowed_bytes + LINE_BYTES > self.capacity_bytes()
+        let stuck_bytes = self.counts.stuck_bytes.load(Relaxed);
+        stuck_bytes > 0 && stuck_bytes + self.ledger.lock().borrowed_bytes + LINE_BYTES > self.capacity_bytes()
     }
 
     pub fn refund(&self, bytes: usize) {
@@ -331,7 +341,11 @@ impl Budget {
     }
 
     pub fn requeue(&self, line: LineId, old: Option<QueueEntry>, new: Option<QueueEntry>) {
-        self.ledger.lock().queues.update(line, old, new);
+        let queues = &mut self.ledger.lock().queues;
+        queues.update(line, old, new);
+        self.counts.stuck_bytes.store(queues.bytes(Rank::Stuck), Relaxed);
+        self.counts.split_lines.store(queues.split_lines(), Relaxed);
+        self.counts.split_writes.store(queues.split_writes(), Relaxed);
     }
 
     pub fn victim(&self, need: Need) -> Option<Victim<LineId>> {
@@ -340,12 +354,12 @@ impl Budget {
 
     /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
     pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim<LineId>> {
-        self.ledger.lock().queues.surplus_split_line(most_lines)
+        (self.counts.split_lines.load(Relaxed) >= most_lines).then(|| self.ledger.lock().queues.oldest_split_line())?
     }
 
     /// How many write-backs of parts of lines are in flight.
     pub fn split_writes(&self) -> usize {
-        self.ledger.lock().queues.split_writes()
+        self.counts.split_writes.load(Relaxed)
     }
 
     pub fn lines(&self, ranks: &[Rank]) -> Vec<LineId> {

@@ -9,6 +9,8 @@ use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+/// A lock is tried this often before its thread sleeps, over some ten microseconds.
+const SPIN_DOUBLINGS: u32 = 9;
 const THREAD_STACK_BYTES: usize = 512 << 10;
 /// The C library's own two signals (cancellation and `setuid`) stay open, as with `pthread_sigmask`.
 const ALL: u64 = !(0b11 << 31 | 1 << (libc::SIGSEGV - 1));
@@ -96,7 +98,11 @@ impl<T> Lock<T> {
 
     pub fn lock(&self) -> Guard<'_, T> {
         let mask = SignalMask::block();
-        Guard { value: self.0.lock().unwrap_or_else(PoisonError::into_inner), _mask: mask }
+        // The mutex stops spinning once anyone sleeps on it, and a wake-up takes far longer than most holds.
+        let spun = (0..SPIN_DOUBLINGS).find_map(|doublings| {
+            self.0.try_lock().inspect_err(|_| (0..1 << doublings).for_each(|_| std::hint::spin_loop())).ok()
+        });
+        Guard { value: spun.unwrap_or_else(|| self.0.lock().unwrap_or_else(PoisonError::into_inner)), _mask: mask }
     }
 
     pub fn try_lock(&self) -> Option<Guard<'_, T>> {

@@ -158,7 +158,9 @@ impl Miss {
         if !continues && (self.is_local || !starts && is_dense() && !is_scan) {
             let first = page / MAX_RUN_PAGES * MAX_RUN_PAGES;
             let run = first.max(page - available.run_before(page))..(first + MAX_RUN_PAGES).min(page + room);
-            return Fetch { is_table: !reads_on && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
+            // A thread that also reads extents is an engine's, whose lines hold a mixture.
+            let is_random = !habits.reads_on.is_above(2 * RECENT_FAULTS);
+            return Fetch { is_table: is_random && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
         }
         let least = if self.is_local {
             MAX_RUN_PAGES

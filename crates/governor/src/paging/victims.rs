@@ -179,14 +179,16 @@ impl<L: Copy + Ord> Queues<L> {
 
     /// Moves a line from its `old` places to its `new` ones.
     pub fn update(&mut self, line: L, old: Option<QueueEntry>, new: Option<QueueEntry>) {
-        for (entry, sign) in [(old, -1), (new, 1)].into_iter().filter_map(|(entry, sign)| Some((entry?, sign))) {
+        for (entry, other, sign) in [(old, new, -1), (new, old, 1)] {
+            let Some(entry) = entry else { continue };
+            let changes = |victim: &Victim<L>| other.is_none_or(|other| other.victims(line).all(|it| it != *victim));
             let count =
                 |total: &mut usize, amount: usize| *total = total.strict_add_signed(sign * amount.cast_signed());
             count(&mut self.bytes[entry.rank as usize], entry.bytes);
             count(&mut self.bytes[Rank::Writing as usize], entry.writing_bytes);
             count(&mut self.bytes[Rank::Spare as usize], entry.spare_since_ns.map_or(0, |_| LINE_BYTES));
             count(&mut self.split_writes, (1..LINE_BYTES).contains(&entry.writing_bytes).into());
-            for victim in entry.victims(line) {
+            for victim in entry.victims(line).filter(changes) {
                 let queue = match victim.part {
                     Part::All => &mut self.lines[entry.rank as usize],
                     Part::Spare => &mut self.lines[Rank::Spare as usize],
@@ -207,10 +209,14 @@ impl<L: Copy + Ord> Queues<L> {
         self.split_writes
     }
 
-    /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
-    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim<L>> {
-        let lines = &self.lines[Rank::Split as usize];
-        lines.first().copied().filter(|_| lines.len() >= most_lines)
+    /// How many lines are mapped in part.
+    pub fn split_lines(&self) -> usize {
+        self.lines[Rank::Split as usize].len()
+    }
+
+    /// The one of those that has gone longest without a fault.
+    pub fn oldest_split_line(&self) -> Option<Victim<L>> {
+        self.lines[Rank::Split as usize].first().copied()
     }
 
     /// The lines of some ranks, each oldest first.
