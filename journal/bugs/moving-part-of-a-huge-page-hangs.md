@@ -27,6 +27,7 @@
 - **Cost:** two `PAGEMAP_SCAN`s for each line that comes and two for each that goes, and a collapse for each whole line of small pages that goes. Those three passes took 0.81 s of system time for 0.78 s,
   and with huge pages switched off 1.08 s for 1.15 s (medians of three alternating runs, on a machine too busy for wall times). Where the machine's setting is `never`, each line pays the collapse; not measured.
   The first `mprotect` of part of a mapped line can take a collapse. The line is then marked `MADV_NOHUGEPAGE` until it leaves: without that, protecting a page and opening it again took 7.5 ms for 31 µs.
+  So is a split line, just before the last of its pages becomes writable. The kernel can then never have joined them, so none of the races below concerns it.
   A whole line of small pages now stays local while the kernel refers to one of them.
 - **What is left,** by reading:
   - In the table's fourth row, a reference that is there during the split, gone during the test, and back before the move. Without `mbind`, a line with several protections or gaps is not tested at all:

@@ -57,11 +57,10 @@ impl LineGuard<'_> {
         );
         split.mapped.insert(pages.clone());
         if intent == Intent::Write {
-            split.dirty.insert(pages.clone());
+            self.note_dirty(pages.clone().into());
         }
         self.runs.push(pages.clone(), heat, sys::now_ns());
         self.touch();
-        self.keep_small_if_all_dirty();
         let range = page_range(self.id.start(), pages);
         // SAFETY: the pages are this line's, and `bytes` is as long as they are.
         unsafe { self.lines.userfault.copy(bytes.as_ptr() as usize, &range, intent == Intent::Write) };

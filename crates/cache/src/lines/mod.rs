@@ -137,6 +137,8 @@ pub struct Lines {
     needs_reference_test: OnceLock<fn() -> bool>,
     /// Held while a collapse takes 2 MiB that are not charged. The budget's slack has room for one such at a time.
     growing_by_a_line: Box<Lock<()>>,
+    /// How many lines are [kept small](Record::is_kept_small).
+    kept_small: AtomicUsize,
     page_map: PageMap,
     /// No chunk from this one on has been made.
     end_chunk: AtomicUsize,
@@ -164,6 +166,7 @@ impl Lines {
             has_devices: AtomicBool::new(false),
             needs_reference_test: OnceLock::new(),
             growing_by_a_line: Box::new(Lock::new(())),
+            kept_small: AtomicUsize::new(0),
             page_map: PageMap::open()?,
             end_chunk: AtomicUsize::new(0),
             forks: ForkClock::default(),
@@ -351,10 +354,7 @@ impl LineGuard<'_> {
                 }
                 Effect::CopyIn(intent) => pages.runs().for_each(|run| self.copy_in(&run, bytes, intent, heat)),
                 Effect::Unprotect => {
-                    if let Some(split) = &mut self.record.pages {
-                        split.dirty = split.dirty.with(&pages);
-                    }
-                    self.keep_small_if_all_dirty();
+                    self.note_dirty(pages);
                     protect(false);
                 }
                 Effect::MoveOutDirty => {

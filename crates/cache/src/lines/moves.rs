@@ -9,10 +9,11 @@
 //! a `fork` or an `mprotect` of a part. `journal/bugs/moving-part-of-a-huge-page-hangs.md` has the races that this leaves.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::{LineGuard, Lines};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
-use crate::budget::Frame;
+use crate::budget::{Frame, SPARSE_SLOTS};
 use crate::protocol::{Event, State};
 use crate::restrictions::frozen::Frozen;
 use crate::sys;
@@ -180,21 +181,33 @@ impl LineGuard<'_> {
         }
         // A program may divide and join it again and again, and a collapse takes milliseconds.
         if self.is_small && matches!(self.state(), State::Clean | State::Dirty) {
-            self.is_kept_small = sys::allow_huge_pages(&self.id.range(), false).is_ok();
+            self.keep_small();
         }
     }
 
-    /// Call it before the last pages of a split line become writable. The kernel could join them from then on, and only a
+    /// Notes that pages of a split line are about to become writable. Once all are, the kernel could join them, and only a
     /// collapse would tell us that it had not.
-    pub(super) fn keep_small_if_all_dirty(&mut self) {
-        if self.record.pages.as_ref().is_some_and(|split| split.dirty == PageSet::ALL) && !self.is_kept_small {
-            self.is_kept_small = sys::allow_huge_pages(&self.id.range(), false).is_ok();
+    pub(super) fn note_dirty(&mut self, pages: PageSet) {
+        let Some(split) = &mut self.record.pages else { return };
+        let was_all_dirty = split.dirty == PageSet::ALL;
+        split.dirty = split.dirty.with(&pages);
+        // Each such line is a mapping of its own, as a slot may be, and the kernel limits their number.
+        if split.dirty == PageSet::ALL && !was_all_dirty && self.lines.kept_small.load(Relaxed) < SPARSE_SLOTS / 2 {
+            self.keep_small();
+        }
+    }
+
+    fn keep_small(&mut self) {
+        if !self.is_kept_small && sys::allow_huge_pages(&self.id.range(), false).is_ok() {
+            self.is_kept_small = true;
+            self.lines.kept_small.fetch_add(1, Relaxed);
         }
     }
 
     /// Call it when the line's memory has gone.
     pub(super) fn stop_keeping_small(&mut self) {
         if std::mem::take(&mut self.is_kept_small) {
+            self.lines.kept_small.fetch_sub(1, Relaxed);
             let _ = sys::allow_huge_pages(&self.id.range(), true);
         }
     }
