@@ -24,7 +24,7 @@ The policy is in [`governor::paging`](../crates/governor/src/paging/mod.rs), and
 - **Heat comes from ghosts.** A page that is wanted back within one budget's worth of evictions gains a degree, and each degree keeps it eight times as long.
 - **A line writes some pages and serves the others.** The state says what is mapped, and a flag says that a write-back is in flight. The model check covers both.
 - **A line that has just left is copied back by the run,** from its frame. That frame is valid while the line's epoch stands, as a fetch is, so the protocol does not know of it.
-- **A fetch ends where the pages stop looking alike.** A line keeps 64 bytes of boundaries. The handler fetches a second run after it has woken the thread.
+- **A fetch ends where the pages stop looking alike.** A line keeps a byte for each page. The handler asks for the extent at once, and wakes the thread after the first run.
 - **Whole lines remain** for fresh memory, for loops' hints, and for sweeps of over 4 MiB (less in a small budget).
 
 ## What each step gave
@@ -40,7 +40,7 @@ One run each, with lenders on the job's own cores, so only the counts mean anyth
 
 The steps within a row were not measured apart.
 
-## Where it stands
+## Where the first steps left it
 
 **The mark of 2.5 times is not met, and DuckDB still reads over 20 GB and writes over 14.** These are three runs of a34bfd64, with both engines and their all-local runs side by side
 on a 32-core machine, each on cores of its own. They are the sums of the phases, on one seed, against normal pages. The host held back 18 and 7 core-seconds in the first two. Every answer was right.
@@ -64,13 +64,69 @@ The core jobs' counts have not moved. The corpus was not run.
 - **A draft lost a hole** that was punched while other pages of its line were being written back, so freed pages read as their old bytes. The model has no such step, as it is in the cache's
   bookkeeping. We found it by reading, and `crates/cache/tests/runs.rs` fails on that draft.
 
+## Second steps
+
+We recorded the order of each engine's touches at 6 GiB, and replayed that in 400 MiB, at a second for each trial. That replay also had spares, sweeps and each option below, which the
+[committed one](../crates/governor/examples/replay_paging.rs) lacks. *Cost* is an estimate in seconds: 110 µs for a round trip, 40 for a local fault, 1.3 s for a GB read and 0.7 for one written or copied.
+Differences under 1 are chance.
+
+| Each by itself | DuckDB: cost; GB read, written | polars | Built |
+|---|---|---|---|
+| With known zeros, a look for each page, and freed pages dropped | 38.2; 11.9, 10.1 | 29.9; 10.8, 8.3 | |
+| Without known zeros | 44.1; 13.9, 11.6 | 30.7; 11.3, 8.7 | [Yes](../crates/cache/src/lines/zeros.rs) |
+| Freed pages that are mapped stay, as they do today | 39.9; 12.3, 10.1 | 30.0; 10.3, 8.4 | Dropping them is not |
+| Up to 256 pages of an extent at once, not 128 | 38.5; 12.0, 10.1 | 29.2; 10.9, 8.4 | Yes |
+| Dirty runs parked in 4% of the memory, and half the reserve | 37.9; 11.4, 9.2 | 28.8; 10.5, 7.8 | No |
+| The same in 8% | 39.3; 11.4, 8.9 | 28.6; 10.4, 7.7 | No |
+| Also fetching the line's extents that look like those in demand | 37.5; 11.9, 10.1 | 29.8; 11.0, 8.4 | No |
+
+- **A wrong guess:** we took parking for the reason why the throwaway pager wrote less. It saves 6 to 11% of the writes, and costs as much in faults. That pager also moved no zeros.
+- **Mapping every spare whole** costs DuckDB 64. So a line is mapped whole only once lone faults have filled half of it, and only for a thread that hardly ever reads on.
+  With the usual measure of "reads on", DuckDB wrote a tenth more; asking that the line be hot as well left the table below 1.2 times as slow as at e301a37.
+- **Half the reserve** gives 0.4 to 2 for DuckDB. Other heats, ghosts' ages and least runs gave nothing.
+- **More memory:** from 200 to 1,200 MiB in nine steps, DuckDB's cost falls each time, from 235 to 19. That of polars falls from 50 to 16, but rises by 3% between 450 and 500.
+- A split line whose pages were all dirty was collapsed before it left, as the kernel might have joined them. That took up to 1.6 s of DuckDB's handlers at 4 GiB. It is now marked so that the kernel cannot.
+
+On a quiet machine, one run each. The first two are by `bench/slowdown`; the others are sums of phases, and those with 16 threads ran under `perf`. They lack the last rule for tables and the spinning lock below.
+
+| | Slowdown | GB read, written |
+|---|---|---|
+| DuckDB, 8 GiB, 4 threads | 2.99 | 18.4, 16.6 |
+| polars | 3.30 | 17.3, 14.2 |
+| DuckDB, 16 GiB, 16 threads | 3.7 | 52, 42 |
+| polars | 7.1 | 50, 29 |
+| A join and groups in pandas; a many-to-many join; numpy's sort. 4 GiB, with making the input | 1.5; 3.0; 1.3 | |
+
+**The hot table** of the last section now takes 1.71, 1.61 and 1.39 s against 1.86, 1.53 and 1.53 at e301a37; 1.92, 1.69 and 1.95 against 2.09, 2.11 and 2.07; and 3.66, 3.67 and 3.52 against 4.57, 4.26 and 3.86.
+Those are alternate runs on a busy machine.
+
+### The cliff in joins with a large table
+
+Two scripts join orders with a tenth as many customers, at 2 GiB. These are thousands of round trips in the replay; 95 MiB stand for 8% local, and 440 for 25%.
+
+| | 95 MiB | 150 | 220 | 440 | GB read at 95 and 440 | The same by optimal pages |
+|---|---|---|---|---|---|---|
+| DuckDB | 420 | 39 | 21 | 13 | 20.6, 1.8 | 2.6, 0.3 |
+| polars | 1,445 | 639 | 194 | 8 | 38.2, 3.1 | 6.5, 0.6 |
+
+An oracle reads nine to eleven times as much in the smaller memory, and we read twelve times as much. So the cliff is a table that does not fit, and no eviction removes it.
+A trace has each page once in an epoch, so it understates both sides of a thrashing run.
+
+### What did not move the time
+
+Commit dda269f9 has these as switches. Four settings ran side by side at 5 GiB, one of them the default, on a host that was short of processors. None was over a tenth faster than its default, though in two of the six rounds DuckDB was stopped at 50 s:
+one handler for each core, pinned or not; handlers at idle or batch priority, or with short slices; polling for 0 or 3 ms; no packing; dropping clean runs while a reply is on its way; and asking in pieces of 16 or 32 pages.
+Asking for nothing ahead cost polars 13%.
+
+The profile is flat. Of DuckDB's 60 core-seconds at 4 GiB on three cores, the engine has 16, idling 12, polling about 9, copying, unmapping and TLB flushes 8, sockets 4, the codec 2, and huge pages that the kernel clears in vain 1.
+With 16 threads the cores idle for 55% of the time, and futexes take 2%. So locks now spin before they sleep, and a fault takes the budget's less often. That was not timed.
+
 ## What is left
 
-- **Dirty runs are written before they prove cold.** The throwaway pager parked them unwritten, which is presumably why it wrote a third less for DuckDB. A parked dirty page is neither in a forked child nor on
-  the lenders, so that needs the history that failed write-backs have.
-- **Freed pages that are mapped are zeroed in place,** and later written back. Dead memory is about 2.5 GB each way.
-- A fault on a whole line that is being written back waits for all of it, as its own page is part of that write.
-- Every fault still takes the budget's lock, and the budget is still divided by fixed shares. Nothing was measured with 16 threads.
+- **The marks in time.** A fault stalls its thread for 0.4 to 0.65 ms on average, of which copying is a tenth. We did not find where the rest goes with 16 threads; wake-ups of idle virtual processors are the suspect.
+- With 16 threads each has half as much memory, and three times the bytes move for twice the data.
+- **Freed pages that are mapped are zeroed in place,** and a freed line's zeros are written when it is used again. Pages that were only made writable are written too: a tenth of DuckDB's writes.
+- A fault on a line that is being written back waits for that, and every fault still takes the budget's lock.
 
 ## Mapped files
 
@@ -102,7 +158,7 @@ The runs that ended with 69 had forks or tuned loops. Presumably a copy for a ch
 By reading, a run's eviction cannot move part of a huge page. A split line can be one only when all of its pages are dirty, and it then goes through the same checked split as any other partial move.
 That case was not run, as it could hang the kernel. A fault's second run is read as a demand, so its failure ends the job although the program may never want those pages.
 
-**A hot table beside a scan has become slower, and that is not mended.** An untuned thread scans an array twice, and adds each word to a random place in a table that fits the budget.
+**A hot table beside a scan became slower, until [the second steps](#second-steps).** An untuned thread scans an array twice, and adds each word to a random place in a table that fits the budget.
 These are three alternate runs against e301a37, with the lenders on the job's five cores. The counts are from three other runs, and for the smallest table from one.
 
 | Table, array, budget (MiB) | Seconds | Seconds at e301a37 | Thousands of faults, now and then | MiB read, now and then |
@@ -112,4 +168,4 @@ These are three alternate runs against e301a37, with the lenders on the job's fi
 | 200, 800, 400 | 4.91, 4.85, 3.94 | 3.38, 3.55, 3.37 | 3.4-14.1; 1.9-2.0 | 1,763-1,968; 1,689-1,711 |
 
 It writes 8 to 25% less. On a far more crowded machine single runs took up to four times as long. The likely cause is that a table's line used to come back whole from its spare, by one fault and as a huge page.
-It now takes eight faults and stays in small pages, and its runs later leave with no spare to come back from. The next thing to try is to map a spare whole if all of its line was wanted back last time.
+It now takes eight faults and stays in small pages, and its runs later leave with no spare to come back from.
