@@ -112,3 +112,5 @@
 | The mock of the library in `sorting/merging.rs` leaves a merge's shorter part in the scratch, as libstdc++ does | The sort now reads that copy. Its seeds and assertions are the same. No second reader yet |
 | Four refusals in `a_cluster_that_cannot_serve…`, and that of one host in `repair.rs`, expect status 75 | The status has changed on purpose, and the words that they demand are the same. No second reader yet |
 | `it_prints_the_slowdown_and_a_remedy…` names its budget of 48 MiB, which was the default | The default is now a series, with a test of its own. No second reader yet |
+| `a_scan_takes_each_extent_and_no_more` and `an_extent_ends_where…` expect an extent to end a page later; `a_line_in_constant_use_is_unmapped_ever_less_often` is gone | [The policy](paging-by-the-run.md#second-steps) has changed on purpose, and second chances no longer exist. The queues' other tests moved to `governor`, with the merged time limits. No second reader yet |
+| The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. No second reader yet |
