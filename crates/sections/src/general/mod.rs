@@ -14,6 +14,7 @@ mod episode;
 mod far;
 mod input;
 mod library;
+mod links;
 mod memory;
 mod overlay;
 mod pass;
