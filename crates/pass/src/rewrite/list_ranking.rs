@@ -45,10 +45,7 @@ pub fn is_needed(loops: &Loops, advice: &Advice, blocks: &[Block]) -> bool {
             .and(around)
             .is_some_and(|around| advice.runs(around).trip_count() >= FEWEST_NEEDY_TRIPS)
     };
-    let random: Vec<_> =
-        advice.planned_in(blocks).into_iter().filter(|(_, planned)| is_random(planned.pattern)).collect();
-    let all: u64 = random.iter().map(|(_, planned)| planned.count).sum();
-    random.iter().any(|(access, planned)| is_long(access) && planned.count >= all / FEWEST_NEEDY_TRIPS.isqrt())
+    advice.planned_in(blocks).iter().any(|(access, planned)| is_random(planned.pattern) && is_long(access))
 }
 
 /// If an access takes a long loop from one node to the next, where in the node it is.

@@ -1,7 +1,7 @@
 //! Sets of far addresses, with a hash that takes one multiplication.
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::hash::{BuildHasherDefault, Hasher};
 
 use farside_abi::{FAR_RANGE, INDEX_FACTOR};
@@ -9,7 +9,6 @@ use farside_abi::{FAR_RANGE, INDEX_FACTOR};
 pub(super) const WORD: usize = size_of::<usize>();
 
 pub(super) type AddressSet = HashSet<usize, BuildHasherDefault<Multiply>>;
-pub(super) type AddressMap = HashMap<usize, usize, BuildHasherDefault<Multiply>>;
 
 #[derive(Default)]
 pub(super) struct Multiply(usize);

@@ -1,11 +1,8 @@
 //! Far memory as a twin finds it, and the fetches that it causes. This is the general tier's only use of the cache.
 
-use std::ops::Range;
-
 use farside_abi::{FAR_RANGE, INDEX_FACTOR, LINE_BYTES, SECTOR_BYTES};
 use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 
-use farside_governor::budget::Use;
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
 use super::addresses::prefetch;
@@ -43,7 +40,7 @@ pub(super) struct Far {
     guessed: usize,
     uses_index: bool,
     found_by_index: usize,
-    /// The address that it has lacked last.
+    /// The sector that it has lacked last.
     last_lacked: usize,
     /// One for each *part* of its wants that it has sent; and how many of those have come.
     tickets: Vec<Ticket>,
@@ -104,16 +101,6 @@ impl Far {
         self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).max(1)
     }
 
-    /// The memory that the thread may spend on what it has found ahead.
-    pub fn most_bytes(&self) -> usize {
-        self.job.most_bytes(Use::Runahead)
-    }
-
-    /// The small heap block that an address is in.
-    pub fn block_around(&self, address: usize) -> Option<Range<usize>> {
-        (self.job.config.block_around)(address, 0)
-    }
-
     /// The aligned word at a far address, between passes. If it is missing, it is wanted.
     pub fn word(&mut self, address: usize) -> Option<usize> {
         if self.wants.last() == Some(&Want::fetch(address)) {
@@ -140,7 +127,7 @@ impl Far {
         if self.wanted <= self.room { strands } else { strands * (2 * self.room - self.wanted) / self.room }
     }
 
-    /// The address that has just been lacked, and the part in which it will be sent.
+    /// The sector that has just been lacked, and the part in which it will be sent.
     #[inline]
     pub fn last_lack(&self) -> (usize, usize) {
         (self.last_lacked, self.tickets.len())
@@ -159,7 +146,8 @@ impl Far {
 
     /// Wants the old block of a `realloc`, if that is in sectors, and says whether it is.
     pub fn want_block(&mut self, start: usize, bytes: usize) -> bool {
-        let Some(block) = self.block_around(start).filter(|_| self.cache.shared.wants_sector(start)) else {
+        let Some(block) = (self.job.config.block_around)(start, 0).filter(|_| self.cache.shared.wants_sector(start))
+        else {
             return false;
         };
         self.want_range(start, bytes.min(block.end - start), true);
@@ -206,7 +194,7 @@ impl Far {
         } else if self.wanted < 2 * self.room {
             self.wanted += 1;
             if reads {
-                self.last_lacked = address;
+                self.last_lacked = sector;
                 self.pointers.note_miss(address);
                 let number = sector / NEIGHBOURHOOD_BYTES;
                 let recent = &mut self.neighbourhoods

@@ -14,7 +14,6 @@ mod episode;
 mod far;
 mod input;
 mod library;
-mod links;
 mod memory;
 mod overlay;
 mod pass;

@@ -76,7 +76,7 @@ pub(super) struct Reach {
 #[derive(Default)]
 struct Strand {
     stack: Vec<u8>,
-    /// The call that is made again, where it returns to, and the address that it has lacked.
+    /// The call that is made again, where it returns to, and the sector that it has lacked.
     call: usize,
     site: usize,
     lacked: usize,
@@ -190,7 +190,6 @@ impl Pass {
         self.strands.truncate(2 * self.forks.max(self.strands.len() * 7 / 16));
         self.memory.far.end_pass();
         self.memory.tables.fetch(&mut self.memory.far);
-        self.memory.tables.links.end_pass(&mut self.memory.far, self.forks);
         self.reach
     }
 
@@ -276,11 +275,6 @@ impl Pass {
     /// The caller is [`stacks::suspendable`], under a twin of this pass.
     #[inline]
     pub unsafe fn fork(&mut self, stack_pointer: usize, call: usize) {
-        let Memory { far, tables, overlay, .. } = &mut self.memory;
-        // The spine could not get past a node of a list.
-        if self.running.is_none() && tables.links.follow(far, far.last_lack().0) {
-            return overlay.close_views();
-        }
         self.begin_tail();
         // SAFETY: the caller's.
         let site = unsafe { stacks::site(stack_pointer) };

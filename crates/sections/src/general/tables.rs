@@ -7,7 +7,6 @@
 
 use super::addresses::{AddressSet, WORD, is_node};
 use super::far::Far;
-use super::links::{LINK_BYTES, Links, Table};
 
 /// A shorter list takes no more passes than the walkers take rounds.
 const FEWEST_NODES: usize = 3;
@@ -24,7 +23,6 @@ pub(super) struct Tables {
     /// The addresses of words that point to nodes, and have not been read yet.
     walkers: Vec<usize>,
     nodes: usize,
-    pub links: Links,
 }
 
 impl Tables {
@@ -35,14 +33,9 @@ impl Tables {
 
     /// Takes the three words around a list's head.
     pub fn note(&mut self, far: &Far, buckets: usize, count: usize, nodes: usize) {
-        let usual_counts = nodes / MOST_NODES_PER_BUCKET..=nodes.saturating_mul(MOST_BUCKETS_PER_NODE);
-        if !usual_counts.contains(&count) || !is_node(buckets) {
-            return;
-        }
-        if (far.most_sectors() / 16..=far.most_bytes() / LINK_BYTES).contains(&nodes) {
-            self.links.note(Table { buckets, count }, nodes);
-        }
-        if (FEWEST_NODES..=(far.most_sectors() / 2).saturating_sub(self.nodes / 2)).contains(&nodes)
+        if (FEWEST_NODES..=far.most_sectors().saturating_sub(self.nodes)).contains(&nodes)
+            && (nodes / MOST_NODES_PER_BUCKET..=MOST_BUCKETS_PER_NODE * nodes).contains(&count)
+            && is_node(buckets)
             && self.seen.insert(buckets)
         {
             self.nodes += nodes;
