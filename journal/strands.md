@@ -55,3 +55,15 @@ The twin's time is mostly misses in the processor's caches: on the predictor, on
 - **A second pass always seemed to pay,** because it ran a little beyond the first one's end.
 - **Twins undid the sharing of lines.** A view outlived the fetch that shared its line, and the fault recalled it. Views are now closed after each send. The governor's trials of the general version
   still meet lines that refuse to be shared for up to 160 ms, and may wrongly keep a plan: that join took over 12.6 s by its plan.
+- **Longer trials for a failing plan,** an eighth of the overhead so far, did not change that: 18.2 s against 20.1. The trials' time goes to faults, on lines that are held or have lately been recalled.
+- **A nest that walks a long list** is [still not mended](cliffs.md#not-mended-a-nest-that-walks-a-long-list). In the commit "Try strands on a nest that walks a hash table's long list", since reverted, the spine does get past the links.
+  But its tail then sorts unknown values, runs off the end of the vector, and fetches thousands of useless sectors. Next we would let such a tail skip its inner loops altogether.
+
+## Lines that flap
+
+In `ingest` of `card_velocity`, 98% of the refusals to share a line were for a recent recall. Two of our own accesses could cause those: `realloc` copied in place unless a line was shared already,
+and twins kept views of split lines' pages. Short copies now use sectors in a thread that has used them, and twins copy such sectors. Together, at 1 GiB in 92 MiB, that phase went from 16,000 faults to 9,000,
+and from 16.2 s to 11.8, though a build disturbed the first run. Before strands it took 27.9 s. The two were not measured apart.
+
+The governor once returned to a plan that cost 7.7 µs an iteration from a general version that cost 1.2, because a stall had just put the latter's usual cost at 66 µs. Such a return is now also
+judged against about the last second. We saw the flaw in a trace, and have not shown a gain in seconds.

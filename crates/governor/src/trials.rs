@@ -144,8 +144,8 @@ impl Period {
     }
 
     /// Adds a later period, and lets what was there fade.
-    fn follow(&mut self, later: &Period) {
-        let fade = |sum: &mut f64, more: f64| *sum = MEMORY * *sum + more;
+    fn follow(&mut self, later: &Period, memory: f64) {
+        let fade = |sum: &mut f64, more: f64| *sum = memory * *sum + more;
         fade(&mut self.time, later.time);
         fade(&mut self.work, later.work);
         fade(&mut self.own_time, later.own_time);
@@ -220,6 +220,8 @@ pub struct Governor {
     period: Period,
     /// The recent periods in the current modes, with the older ones fading. One long stall then blames nobody much.
     usual: Period,
+    /// The same, fading so slowly that it spans about a second.
+    lasting: Period,
     trial: Option<Trial>,
     /// The seconds that must pass before a mode further from the plan is tried.
     pause: f64,
@@ -240,6 +242,7 @@ impl Governor {
             age: 0.0,
             period: Period::default(),
             usual: Period::default(),
+            lasting: Period::default(),
             trial: None,
             pause: 0.0,
         }
@@ -293,7 +296,7 @@ impl Governor {
                 self.set(changed);
             }
             // The usual cost was that of the modes that it has left.
-            Some(_) => self.usual = Period::default(),
+            Some(_) => (self.usual, self.lasting) = Default::default(),
             None => {}
         }
         true
@@ -318,7 +321,8 @@ impl Governor {
 
     /// Ends a period outside any trial.
     fn observe(&mut self, period: &Period) {
-        self.usual.follow(period);
+        self.usual.follow(period, MEMORY);
+        self.lasting.follow(period, (-period.elapsed).exp());
         let (usual, usual_cost) = (&self.usual, self.usual.cost());
         (self.age, self.pause) = (self.age + period.elapsed, self.pause - period.elapsed);
 
@@ -381,7 +385,12 @@ impl Governor {
         }
 
         // One slow period, such as the one that pins an object, must not make any rival look good.
-        let baseline = if mode < current { usual_cost } else { usual_cost.min(period.cost()) };
+        let baseline = match self.choices[choice].curiosity {
+            _ if mode >= current => usual_cost.min(period.cost()),
+            // Nor must a few, if the way back here takes seconds.
+            Curiosity::Patient => usual_cost.min(self.lasting.cost()),
+            _ => usual_cost,
+        };
         let margin = match (mode < current, self.choices[choice].curiosity == Curiosity::Keen) {
             (_, true) => 0.0,
             (true, false) => -LEAST_MARGIN / 2.0,
@@ -433,7 +442,7 @@ impl Governor {
             }
         }
         if has_won {
-            self.usual = period.clone();
+            (self.usual, self.lasting) = (period.clone(), period.clone());
         } else {
             self.pause = self.pause.max(0.0) + PAUSE_FACTOR * trial.loss.max(0.0);
             self.set(trial.changed);

@@ -169,7 +169,10 @@ impl Backing for FarMemory {
     }
 
     fn copy(&self, from: Range<usize>, to: usize) {
-        if self.cache.shared.is_shared(from.start) || self.cache.shared.is_shared(to) {
+        // A fault here would split a line that tuned code is about to share, or recall one that it has shared meanwhile.
+        let uses_sectors = farside_cache::own_sector_misses() > 0 && self.cache.sharing.has_sectors();
+        let (shared, may_share) = (&self.cache.shared, uses_sectors && from.len() <= farside_abi::PAGE_BYTES);
+        if [from.start, to].into_iter().any(|at| shared.is_shared(at) || may_share && shared.wants_sector(at)) {
             // SAFETY: as below.
             return farside_sections::slowly(|| unsafe { self.cache.shared.copy(from.start, to, from.len()) });
         }

@@ -108,7 +108,7 @@ impl Sharing {
 
     /// Whether any line may be shared now.
     #[inline]
-    fn has_sectors(&self) -> bool {
+    pub fn has_sectors(&self) -> bool {
         self.is_open.load(Relaxed)
     }
 

@@ -6,6 +6,7 @@ use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
 use super::addresses::prefetch;
+use super::overlay::{Sector, view_number};
 use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::Sweeps;
 use crate::job::Job;
@@ -47,6 +48,8 @@ pub(super) struct Far {
     received: usize,
     /// Lines that this pass has found mapped and unrestricted. One that is evicted meanwhile only faults.
     mapped: [usize; MAPPED_LINES],
+    /// For each view, a copy of the last sector that it has shown of a split line.
+    split: Vec<Sector>,
     sweeps: Sweeps,
     pub pointers: Pointers,
     /// The lines that sweeps will come to next.
@@ -77,6 +80,7 @@ impl Far {
             found_by_index: 0,
             tickets,
             mapped: [0; MAPPED_LINES],
+            split: vec![ZEROS; farside_abi::general::VIEWS],
             sweeps,
             pointers: Pointers::default(),
             expected,
@@ -224,7 +228,13 @@ impl Far {
                 Some(sector)
             }
             // The real run uses this page in place, so its line will not be shared for it.
-            _ if self.cache.table.is_in_split_page(sector) => Some(sector),
+            // But it may be shared for another at any moment, and a view that then faulted would recall it.
+            _ if self.cache.table.is_in_split_page(sector) => {
+                let copy = &mut self.split[view_number(sector)];
+                // SAFETY: any far address that is not restricted may be read during an episode.
+                *copy = unsafe { (sector as *const Sector).read() };
+                Some(copy.as_ptr() as usize)
+            }
             Home::Zero => Some(ZEROS.as_ptr() as usize),
             // The real run would fault on it: its object is pinned, or a sweep has come to it.
             _ => self.map(sector),
