@@ -397,6 +397,9 @@ impl Frame {
         {
             return None;
         }
+        if !matches!(section.spec.kind, Kind::Combining | Kind::Partition) {
+            self.job.cache.admit_reader(object);
+        }
         // The shared cache is no private buffer, and a ranked list is only a prediction, so nothing can conflict with
         // either.
         match section.spec.kind {
