@@ -114,3 +114,4 @@
 | `it_prints_the_slowdown_and_a_remedy…` names its budget of 48 MiB, which was the default | The default is now a series, with a test of its own. No second reader yet |
 | `a_scan_takes_each_extent_and_no_more` and `an_extent_ends_where…` expect an extent to end a page later; `a_line_in_constant_use_is_unmapped_ever_less_often` is gone | [The policy](paging-by-the-run.md#second-steps) has changed on purpose, and second chances no longer exist. The queues' other tests moved to `governor`, with the merged time limits. No second reader yet |
 | The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. No second reader yet |
+| The packing tests' `records` zeroes whole words, not bytes; `every_kind_of_processor_has_the_same_format` compares two unpackers, not three, and also gives them bodies of wrong lengths | [The format](sections-held-blocks.md) has changed on purpose, and has one packer now. No second reader yet |

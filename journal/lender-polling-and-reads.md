@@ -60,4 +60,5 @@ In the other two rounds the rank loop took 4.7 and 4.0 s unchanged, and 4.65 and
 - **Sending from the slab** would save a lender's staging copy, 0.6 s of the 3.4 that are not polling. But the checksum must be that of the bytes sent while another worker may write them, and pages that are lent
   to a socket must not go to another job before the peer has read them. Not built.
 - **Holding what is swept again** was [tried before](sections-residents.md), and gained nothing on loopback. On a slow link it should, and it belongs to whatever divides the budget. Not built.
-- Lenders still poll after gathers and writes, and spin through an injected latency.
+- Lenders still poll after gathers and writes, and spin through an injected latency. Polling for 60 µs instead of 400 is the next thing to time properly. In one run with 16 threads at 16 GiB,
+  it cut lenders' time in `join` from 211 to 160 s, and the job's from 17.2 to 16.4 s. But with 30 µs `rollup` generated in 2.28 s against 2.08, and no job that lives on single round trips was timed. So it is unchanged.

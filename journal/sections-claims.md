@@ -22,7 +22,7 @@ arrays through OpenMP's captured pointers and rayon's closures, and reload them 
   gathered lines gets scratch memory, and the trace is parked until the next call has committed it.
 - A release waits for its acknowledgements. An asynchronous release needs an order between different threads' writes, and
   was left out. The price: pagerank writes 32 KiB of ranks between two calls of OpenMP's scheduler, so that cursor
-  becomes a tile, and its lines are fetched although they are overwritten (1.3 GB of 29 in the Baseline).
+  becomes a tile, and its lines are fetched although they are overwritten (1.3 GB of 29 in the Baseline). [Some releases no longer wait.](sections-releases.md)
 
 **Wrong guesses.**
 

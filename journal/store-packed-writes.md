@@ -1,7 +1,7 @@
 # Writes travel packed; a partition's large groups were taken back
 
 **The problem.** With 16 threads Farside wrote 6.4 GB/s, where bare sockets write 10.7 on the same machine. On a link of 25 Gbit/s the bytes alone set the pace.
-The marks were 1.3 s for `rollup`'s generating and 4 s for `pagerank`'s build. **Both are missed.**
+The marks were 1.3 s for `rollup`'s generating and 4 s for `pagerank`'s build. **Both are missed.** [The next steps](sections-held-blocks.md) came closer.
 
 All figures are for 16 GiB, 16 threads, 16 lenders and 8% local, on virtual machines of 32 EPYC cores without AVX-512, unless it says otherwise. *Core-seconds* are summed over 16 cores, by `perf`.
 
