@@ -10,6 +10,7 @@ mod addresses;
 mod barren;
 mod boundaries;
 mod calls;
+mod deltas;
 mod episode;
 mod far;
 mod input;
