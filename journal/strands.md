@@ -67,3 +67,25 @@ and from 16.2 s to 11.8, though a build disturbed the first run. Before strands 
 
 The governor once returned to a plan that cost 7.7 µs an iteration from a general version that cost 1.2, because a stall had just put the latter's usual cost at 66 µs. Such a return is now also
 judged against about the last second. We saw the flaw in a trace, and have not shown a gain in seconds.
+
+## Whole programs
+
+The times are **single runs** on the crowded machine. No run on a quiet machine or at 4 GiB was made, so nothing here shows that a mark for `bench/unseen` is met.
+
+| Program | Before | After |
+|---|---|---|
+| `card_velocity`, 1 GiB in 92 MiB | stopped at 7.5x, in its second phase | 6.5x |
+| `care_pathways`, 400 MiB in 80 | 10.1x; `ingest` 15.2 s | 8.8x; `ingest` 11.8 s |
+| `care_pathways`, 1 GiB in 92 MiB | `ingest` not done in 30 s | not done in 40 s |
+| `roaming_settlement`, 1 GiB in 92 MiB | 3.9x, 4.0x | about 4.5x |
+| `claims_adjudication`, 1 GiB in 92 MiB | stopped at 11.7x | stopped at 9.8x |
+
+`care_pathways` has strands of about 5 KB, so only some 280 fit in a thread's share, and its rounds are still of about 200 sectors. We tried keeping only the parts of a stack that differ from the first strand's
+(the commit "Keep a strand's stack as its differences from the first", reverted). Its `ingest` took 109,000 rounds, not 136,000, but 12.0 s against 11.8; `volcano` took 5.2 s against 5.6. That may pay on a slower link.
+
+## What comes next
+
+1. The governor often keeps a version that is worse than the general one, because a trial is spent taking lines over. It happened in the join of `claims_adjudication`, and seems to in the last phases of `card_velocity` and `care_pathways`, which run by faults.
+2. Strands' memory and the ring should ask the budget for room. Strands now take at most 512 bytes for each sector of a window from the runtime's own heap, and the ring is fixed.
+3. The last few strands of a pass should ride with the next pass's rounds.
+4. Write-backs still allocate for each slab, and wait for the thread's last batch. Updates that need no fetch were not built.

@@ -10,7 +10,6 @@ mod addresses;
 mod barren;
 mod boundaries;
 mod calls;
-mod deltas;
 mod episode;
 mod far;
 mod input;

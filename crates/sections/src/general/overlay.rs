@@ -144,7 +144,6 @@ impl Overlay {
     #[inline]
     pub fn fork(&mut self, copies: &mut Vec<Private>) -> usize {
         copies.clear();
-        copies.reserve_exact(self.own.len());
         copies.extend(self.own.iter().map(|copy| {
             let view = &self.episode.views[view_number(copy.address)];
             Private { unknown: if view.writable == copy.address { view.unknown } else { copy.unknown }, ..*copy }

@@ -15,7 +15,6 @@ use farside_shelter::floats::QuietX87;
 
 use super::barren::Barren;
 use super::boundaries::Boundaries;
-use super::deltas::{Chunk, Delta, Deltas};
 use super::library::note_table;
 use super::memory::Memory;
 use super::overlay::Private;
@@ -76,8 +75,7 @@ pub(super) struct Reach {
 
 #[derive(Default)]
 struct Strand {
-    stack: Delta,
-    stack_bytes: usize,
+    stack: Vec<u8>,
     /// The call that is made again, where it returns to, and the sector that it has lacked.
     call: usize,
     site: usize,
@@ -90,7 +88,7 @@ struct Strand {
 
 impl Strand {
     fn bytes(&self) -> usize {
-        self.stack.chunks.capacity() * size_of::<Chunk>() + self.copies.capacity() * size_of::<Private>()
+        self.stack.capacity() + self.copies.capacity() * size_of::<Private>()
     }
 }
 
@@ -121,7 +119,6 @@ pub(super) struct Pass {
     /// Their memory is used again by later passes. This one has used the first `forks`.
     strands: Vec<Strand>,
     forks: usize,
-    deltas: Deltas,
     /// The memory of those that this pass has used, and the most that it may be.
     strand_bytes: usize,
     most_strand_bytes: usize,
@@ -150,7 +147,6 @@ impl Pass {
             sure_since: None,
             strands: Vec::new(),
             forks: 0,
-            deltas: Deltas::default(),
             strand_bytes: 0,
             most_strand_bytes: 0,
             running: None,
@@ -164,7 +160,6 @@ impl Pass {
     /// The twin must be one that the pass has built, and [`Self::base`] fit for [`stacks::start`].
     pub unsafe fn run(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64, miss_cycles: u64) -> Reach {
         self.memory.begin_pass();
-        self.deltas.clear();
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
         (self.progress, self.fuelled_steps, self.sure_since) = ((Stopwatch::start(), 0), 0, Some(0));
         (self.forks, self.strand_bytes, self.running) = (0, 0, None);
@@ -221,7 +216,7 @@ impl Pass {
             later(6).inspect(|&strand| prefetch(std::slice::from_ref(strand)));
             later(4).inspect(|strand| far.prefetch_prediction(strand.lacked));
             if let Some(strand) = later(2) {
-                prefetch(&strand.stack.chunks);
+                prefetch(&strand.stack);
                 prefetch(&strand.copies);
                 far.prefetch(strand.lacked);
             }
@@ -233,8 +228,7 @@ impl Pass {
             }
             overlay.resume(&strand.copies, strand.visible);
             overlay.episode.variables = strand.variables;
-            let (bytes, call, base) = (strand.stack_bytes, strand.call, self.base);
-            let stack = self.deltas.restore(&strand.stack).as_ptr_range().end.cast::<u8>().wrapping_sub(bytes);
+            let (stack, bytes, call, base) = (strand.stack.as_ptr(), strand.stack.len(), strand.call, self.base);
             let (site, wanted, began) = (strand.site, far.wanted, self.steps());
             (self.running, self.sure_since) = (Some(position), Some(began));
             self.give_fuel(self.turn_steps);
@@ -299,17 +293,17 @@ impl Pass {
                 self.strands.resize_with(self.strands.len().max(self.forks), Strand::default);
                 self.strand_bytes += size_of::<Strand>() + self.strands[self.forks - 1].bytes();
                 self.strands.get(self.forks + 4..self.forks + 5).inspect(|later| prefetch(later));
-                self.strands.get(self.forks + 1).inspect(|later| prefetch(&later.stack.chunks));
+                self.strands.get(self.forks + 1).inspect(|later| prefetch(&later.stack));
                 self.forks - 1
             }
         };
         let (strand, overlay) = (&mut self.strands[position], &mut self.memory.overlay);
-        let count = (self.base - stack_pointer).div_ceil(size_of::<Chunk>());
-        // SAFETY: that is this thread's stack, from the caller's frame up, and at most two words that this call has pushed.
-        let stack = unsafe { std::slice::from_raw_parts((self.base as *const Chunk).sub(count), count) };
+        // SAFETY: that is this thread's stack, from the caller's frame up.
+        let stack = unsafe { std::slice::from_raw_parts(stack_pointer as *const u8, self.base - stack_pointer) };
         self.strand_bytes -= strand.bytes();
-        self.deltas.save(stack, &mut strand.stack);
-        strand.stack_bytes = self.base - stack_pointer;
+        strand.stack.clear();
+        strand.stack.reserve_exact(stack.len());
+        strand.stack.extend_from_slice(stack);
         (strand.visible, strand.variables) = (overlay.fork(&mut strand.copies), overlay.episode.variables);
         (strand.call, strand.site, strand.lacked) = (call, site, lacked);
         self.strand_bytes += strand.bytes();
