@@ -32,6 +32,8 @@ igraph_error_t igraph_vector_int_pair_order(
     return IGRAPH_SUCCESS;
 }
 END
+    # An edge is compared with the first one of the last vertex, which is found in the loop's own output. The edge before has that vertex too.
+    sed -i 's/EDGE(i) - EDGE(VECTOR(\*res)\[idx\])/EDGE(i) - EDGE(i - 1)/' vendor/source/igraph/src/graph/type_indexededgelist.c
 fi
 
 # Tuning inlines across files by itself. Without these features, the build would lack what the wheel has.

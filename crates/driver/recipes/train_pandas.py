@@ -24,6 +24,7 @@ def merges(kind: str) -> None:
         show(f"{how} merge of repeated keys", left.merge(left[::-1], how, on="key"))
     key = left["key"]
     show(f"lookups {kind}", {"isin": key.isin(keys[::2]), "map": key.map(right.set_index("key")["number"]), "again": key.duplicated()})
+    show(f"growing table {kind}", pd.factorize(keys, size_hint=COUNT // 8)[0])
     show(f"distinct {kind}", {"unique": key.unique(), "counts": key.value_counts(sort=False).to_numpy()})
 
 

@@ -94,6 +94,9 @@ pub struct Training {
 }
 
 impl Training {
+    /// The heap that a training stands for. Beside all that the interpreter holds, its tables would look small enough to stay local.
+    pub const HEAP_BYTES: u64 = 8 << 20;
+
     fn of(Build { package, recipe, .. }: &Build) -> Option<Self> {
         Some(Self { python: package.python.clone(), site: package.site.clone(), script: recipe.training? })
     }

@@ -104,7 +104,8 @@ impl Workload {
                 Some((training, path)) => drop(toolchain::capture(training.command(path).envs(variables))?),
                 None => self.each_run(program, output, |command| toolchain::run(command.envs(variables.clone())))?,
             }
-            self.gather(folder.path())
+            let profile = self.gather(folder.path())?;
+            Ok(Profile { peak_bytes: training.map_or(profile.peak_bytes, |_| Training::HEAP_BYTES), ..profile })
         })
     }
 

@@ -3,23 +3,25 @@
 //! The planner judges by shares of a run's heap and of its work, so in a merged profile the largest run would hide the others.
 //! Each run is planned alone instead. An outermost loop then takes its plan from the first of the runs that ask most of it.
 
+use crate::scales::PHASE_ITERATIONS;
 use crate::{FunctionOutline, FunctionPlan, Ordinal, Outline, Pattern, Plan, SiteId};
 use std::collections::BTreeSet;
 
 /// One plan for the program that `outlines` describe, from the plans of its `trainings` and that of the user's `own` runs.
 pub fn layered(trainings: Vec<Plan>, own: Plan, outlines: &[Outline]) -> Plan {
-    let plans = trainings.into_iter().map(|plan| without_sweeps(plan, outlines)).chain([own]);
+    let plans = trainings.into_iter().map(|plan| without_incidentals(plan, outlines)).chain([own]);
     plans.reduce(|upper, lower| lay_over(upper, lower, outlines)).unwrap_or_default()
 }
 
 /// A training sweeps only to make its input. The user may run those loops in place, or with other strides, and a wrong plan
-/// would then cost far more than the page faults that it is to save.
-fn without_sweeps(mut plan: Plan, outlines: &[Outline]) -> Plan {
+/// would then cost far more than the page faults that it is to save. Nor do the loops count that hardly ran, such as a library's dispatch.
+fn without_incidentals(mut plan: Plan, outlines: &[Outline]) -> Plan {
     for outline in outlines.iter().flat_map(|module| &module.functions) {
         let Some(function) = plan.functions.get_mut(&outline.id()) else { continue };
         for ordinals in outermost_loops(outline).map(|region| ordinals_in(outline, Some(region))) {
             let calls = || ordinals.iter().any(|ordinal| function.calls.contains_key(ordinal));
-            if need(function, &ordinals).0 == 0 && !calls() {
+            let mut loops = ordinals.iter().filter_map(|ordinal| function.loops.get(ordinal));
+            if loops.all(|runs| runs.iterations < PHASE_ITERATIONS) || need(function, &ordinals).0 == 0 && !calls() {
                 function.accesses.retain(|ordinal, _| !ordinals.contains(ordinal));
                 plan.general.entry(outline.id()).and_modify(|it| it.governed_loops = &it.governed_loops - &ordinals);
             }
