@@ -238,7 +238,9 @@ impl Handler {
                 let is_table = line.policy.is_table;
                 drop(line);
                 if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
-                    faults.lines.line(access.line).policy.is_table = is_table;
+                    // Its pages have left on the way, which ends a table.
+                    let mut line = faults.lines.line(access.line);
+                    line.policy.is_table |= is_table && matches!(line.state(), State::Clean | State::Dirty);
                     return true;
                 }
                 may_go_whole = false;
@@ -249,6 +251,7 @@ impl Handler {
                 if self.fetch_pages(line, access) {
                     return false;
                 }
+                self.to_wake = self.to_wake.without(&(access.page..access.page + 1).into());
                 self.map_pieces_ahead(access);
             } else if machine.has_sectors() {
                 drop(line);
