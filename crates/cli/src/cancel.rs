@@ -40,8 +40,7 @@ pub fn run(options: &Options) -> Result<()> {
     let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
     let (mut jobs, mut found) = (jobs::all(listed), BTreeSet::new());
     // During an `exec` a job has two entries.
-    let is_wanted =
-        |job: &JobRecord| job.name == wanted || [job.id, job.first_id()].iter().any(|id| id.to_string() == wanted);
+    let is_wanted = |job: &JobRecord| job.name == wanted || job.has_id(&wanted);
     jobs.retain(|job| is_wanted(job) && found.insert(job.first_id()));
     // A dead job stays listed until its room is needed, and must not get in the way of the next night's of that name.
     let is_meant = |job: &JobRecord| silent.contains(&job.id) == options.forget;

@@ -103,6 +103,11 @@ impl JobRecord {
     pub fn first_id(&self) -> JobId {
         self.id_before_exec.unwrap_or(self.id)
     }
+
+    /// Whether the text is its id, or its first.
+    pub fn has_id(&self, text: &str) -> bool {
+        [self.id, self.first_id()].iter().any(|id| id.to_string() == text)
+    }
 }
 
 /// What a job has done between the last two looks at it.

@@ -1,6 +1,21 @@
 //! How much a cluster can hold, given that a slab's two copies never share a host.
 
 use std::collections::BTreeMap;
+use std::fmt;
+
+/// The names of jobs that hold memory and are not heard from. It is shown as a sentence to follow a refusal, if there are any.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SilentJobs(pub Vec<String>);
+
+impl fmt::Display for SilentJobs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let cure = "If one is dead, `farside run --replaces` or `farside cancel --forget` frees its memory";
+        write!(f, ". Silent jobs hold some of the room: {}. {cure}", self.0.join(", "))
+    }
+}
 
 /// Whether lenders on these hosts could hold two copies.
 pub fn are_two_hosts<'a>(hosts: impl IntoIterator<Item = &'a str>) -> bool {

@@ -255,6 +255,8 @@ pub struct Books {
     pub abandoned: Vec<Abandoned>,
     /// All jobs for which it keeps anything.
     pub holders: Vec<JobId>,
+    /// Those of them that it has not heard from lately.
+    pub silent: Vec<JobId>,
 }
 
 /// What a lender keeps for a job that has been silent for its whole grace. The job has it until it is [forfeited](Command::Forfeit).

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, command, root, scratch, skip, tools, wait_until};
+use farside_e2e::{
+    Cluster, Ledger, Program, Run, Running, Signal, command, root, scratch, signal, skip, tools, wait_until,
+};
 
 fn states(cluster: &Cluster) -> String {
     let jobs: Vec<_> = cluster.status().jobs.iter().map(|job| format!("{} {}", job.name, job.state)).collect();
@@ -147,6 +149,28 @@ fn a_quota_bounds_its_owner_and_holds_up_nobody_else() {
 }
 
 const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
+
+#[test]
+fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wakes() {
+    let cluster = Cluster::start(2, "160MiB");
+    let options = ["--name=nightly", "--replaces=nightly", "--reserve=100MiB"];
+    let old = Ledger::filled(&cluster, &options);
+    let (processes, id) = ([cluster.agents()[0], old.process.pid()], cluster.status().jobs.remove(0).id);
+    processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    let _later = queued(&cluster, &["--name=later", "--reserve=100MiB"], "Silent jobs hold some of the room: nightly");
+    let mut stranger = Ledger::start(&cluster, &["--owner=stranger", "--replaces=nightly"]);
+    assert_ne!(stranger.ask("allocate 96"), "ok");
+    stranger.process.wait_for_output(&id);
+    stranger.finish().success();
+
+    let mut rerun = Ledger::filled(&cluster, &options);
+    wait_until("the others to leave", || states(&cluster) == "nightly running, later waiting");
+    processes.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
+    old.process.wait_for_output("replace");
+    wait_until("the old job's end", || !old.process.is_running());
+    rerun.run(&["churn", "check"]);
+    rerun.finish().success();
+}
 
 fn has_containers() -> bool {
     let has_them = command("unshare").args(CONTAINER).arg("true").finish().status == 0;

@@ -25,6 +25,7 @@ use super::cancellation;
 use super::cores::Cores;
 use super::detached::spawn_detached;
 use super::listing::Listing;
+use super::replacing;
 use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
 use crate::transient::{is_transient, transient};
@@ -52,6 +53,7 @@ pub struct Request {
     pub metrics: Option<SocketAddr>,
     pub reserve_timeout: Option<Duration>,
     pub max_thrashing: Option<Duration>,
+    pub replaces: Option<String>,
 }
 
 /// The agent's answers.
@@ -214,7 +216,14 @@ impl Agent {
 
         admission::check(&request.record, &directory)?;
 
+        let replaced = request.replaces.as_ref().map(|name| replacing::find(name, &mut request.record, &directory));
+        let replaced = replaced.transpose().map_err(cluster::with_cure)?.unwrap_or_default();
         let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
+        // Only now, or the next in the queue would get the memory.
+        for old in &replaced {
+            replacing::fence(old, &request.record, &directory).map_err(cluster::with_cure)?;
+            free_heap(old.id, &members, &request.settings.secret);
+        }
         let membership = Arc::new(Mutex::new(Membership { members, unlisted: Vec::new(), program: None }));
         let audience = Arc::clone(&membership);
         let cancelled =

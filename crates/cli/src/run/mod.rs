@@ -12,6 +12,7 @@ mod detached;
 pub mod gate;
 mod listing;
 pub mod program;
+mod replacing;
 mod watch;
 
 use std::convert::Infallible;
@@ -68,6 +69,9 @@ pub struct Options {
     /// What `farside status` and `farside cancel` call the job [default: the program's name]
     #[arg(long)]
     name: Option<String>,
+    /// End your job of this name or id, dead or alive, and take its memory and its place in the queue. There need be none
+    #[arg(long, value_name = "NAME")]
+    replaces: Option<String>,
     /// Whose job it is, and so whose quota it counts towards [default: the user]
     #[arg(long, value_name = "NAME")]
     owner: Option<String>,
@@ -185,8 +189,9 @@ pub fn run(options: Options) -> Result<Infallible> {
     };
     host::raise_descriptor_limit();
 
-    let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
-    let socket = agent::start(&agent::Request { cluster, settings, record, metrics, reserve_timeout, max_thrashing })?;
+    let Options { metrics, reserve_timeout, max_thrashing, replaces, .. } = options;
+    let socket =
+        agent::start(&agent::Request { cluster, settings, record, metrics, reserve_timeout, max_thrashing, replaces })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;

@@ -74,7 +74,7 @@ impl<M> Replica<M> {
 }
 
 impl<M> Account<M> {
-    fn is_silent(&self) -> bool {
+    pub(super) fn is_silent(&self) -> bool {
         self.absence.silent_at == Some(self.commands)
     }
 

@@ -597,6 +597,7 @@ impl<M> Ledger<M> {
             helpers: helpers.map(|(&other, account)| (other, account.commands)).collect(),
             abandoned: self.abandoned(),
             holders: self.holders().collect(),
+            silent: self.holders().filter(|job| self.accounts[job].is_silent()).collect(),
         }
     }
 

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::net::SocketAddr;
 
+use farside_wire::SilentJobs;
+
 /// The end of a request. Its memory is the caller's again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Completion {
@@ -56,6 +58,8 @@ pub struct Refused {
     pub answering_hosts: usize,
     /// Set if no lender was asked, because the job would have gone over this limit of its own.
     pub limit_bytes: Option<u64>,
+    /// By their ids.
+    pub silent_jobs: SilentJobs,
 }
 
 impl fmt::Display for Refused {
@@ -81,7 +85,7 @@ impl fmt::Display for Refused {
             0 => write!(f, "the lenders have no room")?,
             silent => write!(f, "no answer comes from {silent} of the lenders, and the others have no room")?,
         }
-        write!(f, " for two copies of {} more bytes and for their repair", self.bytes)
+        write!(f, " for two copies of {} more bytes and for their repair{}", self.bytes, self.silent_jobs)
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use farside_directory::{Directory, Error, JobRecord, LenderRecord};
 use farside_lender::Report;
-use farside_wire::{JobId, LenderId, Member, Secret, most_heap_bytes};
+use farside_wire::{JobId, LenderId, Member, Secret, SilentJobs, most_heap_bytes};
 
 use super::listing::Listing;
 use crate::cluster::{self, QUERY_TIMEOUT};
@@ -165,6 +165,7 @@ impl Waiter {
             return Ok(Turn::Wait("too few lenders are in service for that, so later jobs may pass it".to_owned()));
         }
         let has_silent_sibling = jobs.lapsed.iter().any(|it| it.owner == job.owner);
+        let silent = SilentJobs(jobs.lapsed.iter().map(|it| format!("{} ({})", it.name, it.id)).collect());
         let jobs = jobs::all(jobs);
         if let Some(reason) = queue::obstacle(job.id, &jobs, &quotas) {
             if has_silent_sibling {
@@ -174,7 +175,7 @@ impl Waiter {
         }
         Ok(match self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) {
             Some(holds) => Turn::Granted { holds, limit_bytes: quota.map(|_| job.reserved_bytes) },
-            None => Turn::Wait("it is next, but the lenders have no room yet".to_owned()),
+            None => Turn::Wait(format!("it is next, but the lenders have no room yet{silent}")),
         })
     }
 

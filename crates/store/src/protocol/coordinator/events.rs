@@ -29,6 +29,7 @@ pub(super) struct Events {
     carrying_told_at: Option<Duration>,
     repair: Option<Repair>,
     no_standby_reviews: u32,
+    has_told_of_reclaim: bool,
     pub lines: Vec<String>,
 }
 
@@ -49,6 +50,12 @@ impl Events {
                 member.address, member.host
             ));
         }
+    }
+
+    pub fn handle_reclaimed(&mut self) {
+        let line =
+            "a lender has taken this job's memory back: the job was replaced or forgotten, or was silent for too long";
+        self.lines.extend((!std::mem::replace(&mut self.has_told_of_reclaim, true)).then(|| line.into()));
     }
 
     pub fn handle_return(&mut self, peer: Peer, peers: &Peers) {

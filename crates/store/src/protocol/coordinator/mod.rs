@@ -25,7 +25,7 @@ use std::time::Duration;
 use backlog::Backlog;
 use events::Events;
 use farside_wire::control::{Answer, Command, Outcome};
-use farside_wire::{Member, Risks, SlabId};
+use farside_wire::{Member, Risks, SilentJobs, SlabId};
 use heat::Heat;
 pub(crate) use peers::{Action, Loss};
 use peers::{Lender, Peers};
@@ -293,6 +293,9 @@ impl Coordinator {
 
     /// The session with a lender has ended.
     pub fn handle_loss(&mut self, peer: Peer, loss: Loss) {
+        if loss == Loss::Gone && self.peers[peer].has_copies() {
+            self.events.handle_reclaimed();
+        }
         self.shortfall.observe(&self.peers);
         self.rearranging.survey.iter_mut().for_each(|survey| survey.handle_loss(peer));
         self.peers.handle_loss(peer, loss);
@@ -401,7 +404,7 @@ impl Coordinator {
     fn refusal(&self, bytes: u64) -> Refused {
         let silent_lenders = self.peers.iter().filter(|(_, lender)| lender.may_return()).count();
         let answering_hosts = self.peers.hosts(Lender::takes_copies).collect::<BTreeSet<_>>().len();
-        Refused { bytes, silent_lenders, answering_hosts, limit_bytes: None }
+        Refused { bytes, silent_lenders, answering_hosts, limit_bytes: None, silent_jobs: SilentJobs::default() }
     }
 
     fn review(&mut self) {
@@ -440,7 +443,9 @@ impl Coordinator {
         match reservation.advance(&self.shortfall, &mut self.peers, &mut self.rng) {
             Progress::Waiting => self.reservations.push(reservation),
             // After a loss the first try cannot succeed, or not for long.
-            Progress::NoRoom if reservation.is_spare && !self.is_a_lender_missed() => self.refuse(&reservation),
+            Progress::NoRoom if reservation.is_spare && !self.is_a_lender_missed() => {
+                self.refuse(&reservation, SilentJobs::default())
+            }
             Progress::NoRoom => {
                 reservation.is_waiting_for_room = true;
                 self.reservations.push(reservation);
@@ -471,10 +476,10 @@ impl Coordinator {
     }
 
     /// The reservation has nothing.
-    fn refuse(&mut self, reservation: &Reservation) {
+    fn refuse(&mut self, reservation: &Reservation, silent_jobs: SilentJobs) {
         self.has_waited_in_vain |= self.peers.now - reservation.began >= self.unreachable_timeout;
         self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
-        self.grants.push((reservation.ticket, Err(self.refusal(reservation.bytes()))));
+        self.grants.push((reservation.ticket, Err(Refused { silent_jobs, ..self.refusal(reservation.bytes()) })));
     }
 
     fn pursue_syncs(&mut self, single_bytes: u64) {

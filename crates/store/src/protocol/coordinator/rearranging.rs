@@ -205,7 +205,7 @@ impl Coordinator {
             {
                 self.reservations.insert(index, reservation);
             } else {
-                self.refuse(&reservation);
+                self.refuse(&reservation, survey.silent_jobs());
             }
         } else if waiting.is_none() && self.rearranging.are_slabs_waiting && may_begin_round {
             self.make_room_for_slabs(survey);

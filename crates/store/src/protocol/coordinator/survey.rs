@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use farside_wire::control::{Abandoned, Books, Command};
-use farside_wire::{JobId, most_heap_bytes};
+use farside_wire::{JobId, SilentJobs, most_heap_bytes};
 
 use super::peers::Peers;
 use crate::protocol::view::Peer;
@@ -86,6 +86,13 @@ impl Survey {
             }
         }
         Some((first, Self { awaited: BTreeSet::new(), books: all, ticket: None, recounts: Vec::new() }))
+    }
+
+    /// The jobs that hold memory, and are silent wherever they do.
+    pub fn silent_jobs(&self) -> SilentJobs {
+        let is_heard = |job| self.books.values().any(|it| it.holders.contains(job) && !it.silent.contains(job));
+        let silent: BTreeSet<_> = self.books.values().flat_map(|books| &books.silent).collect();
+        SilentJobs(silent.into_iter().filter(|job| !is_heard(job)).map(ToString::to_string).collect())
     }
 
     /// The lenders that take copies.
