@@ -194,7 +194,8 @@ impl Directory {
 
     /// Follows what operators ask of a lender.
     pub fn watch_orders(&self, lender: LenderId) -> OrderWatch {
-        let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), records::LENDERS);
+        let mirror =
+            mirror::start_range(self.runtime.handle(), self.connection.clone(), records::CAPACITIES, records::DRAINS);
         OrderWatch::new(self.runtime.handle(), self.connection.clone(), mirror, lender)
     }
 

@@ -4,7 +4,7 @@
 //! that loses its lease stays a member for another lease time, in which a live one registers again. Jobs lose nothing by
 //! the delay, for they notice a silent lender by themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use farside_wire::{LenderId, Member};
@@ -14,32 +14,54 @@ use crate::LEASE_TIME;
 use crate::mirror::{self, Mirror};
 use crate::records::Lenders;
 
+/// Every lender reads the whole list, so the time between two readings grows by this for each member.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(4);
+
 /// The membership, kept current. It must not outlive its directory.
 pub struct MemberWatch {
     runtime: Handle,
     mirror: Mirror,
+    /// The mirror as it was last parsed.
+    lenders: Option<Lenders>,
     view: View,
+    due_at: Instant,
 }
 
 impl MemberWatch {
     pub(crate) fn new(runtime: Handle, mirror: Mirror, members: Vec<Member>) -> Self {
-        Self { runtime, mirror, view: View { members, lapsed_since: BTreeMap::new() } }
+        Self {
+            runtime,
+            mirror,
+            lenders: None,
+            due_at: Instant::now(),
+            view: View { members, lapsed_since: BTreeMap::new() },
+        }
     }
 
-    /// The membership now. `None` while etcd is out of reach.
-    pub fn current(&mut self) -> Option<&[Member]> {
-        if self.mirror.has_changed().unwrap_or(true) || !self.view.lapsed_since.is_empty() {
-            let lenders = self.mirror.borrow_and_update().as_ref().map(Lenders::parse);
-            self.view.update(lenders, Instant::now());
+    /// The membership, if it may have changed since the last call. It is empty while etcd is out of reach.
+    pub fn news(&mut self) -> Option<&[Member]> {
+        let has_changed = self.mirror.has_changed().unwrap_or(true);
+        if Instant::now() < self.due_at || !(has_changed || self.view.has_overdue(Instant::now())) {
+            return None;
         }
-        self.mirror.borrow().is_some().then_some(&self.view.members)
+        self.update();
+        let count = self.lenders.as_ref().map_or(0, |lenders| lenders.roster.len());
+        self.due_at = Instant::now() + PAUSE_PER_MEMBER.mul_f64(count as f64);
+        Some(if self.lenders.is_some() { &self.view.members } else { &[] })
+    }
+
+    /// True if the members changed.
+    fn update(&mut self) -> bool {
+        if self.mirror.has_changed().unwrap_or(true) {
+            self.lenders = self.mirror.borrow_and_update().as_ref().map(Lenders::parse);
+        }
+        self.view.update(self.lenders.clone(), Instant::now())
     }
 
     /// Waits for the membership to change, and returns all of it. Changes that nobody waited for are merged.
     pub fn next_change(&mut self) -> Vec<Member> {
         loop {
-            let lenders = self.mirror.borrow_and_update().as_ref().map(Lenders::parse);
-            if self.view.update(lenders, Instant::now()) {
+            if self.update() {
                 return self.view.members.clone();
             }
             let patience = if self.view.lapsed_since.is_empty() { 3600 } else { 1 };
@@ -54,13 +76,18 @@ struct View {
 }
 
 impl View {
+    fn has_overdue(&self, now: Instant) -> bool {
+        self.lapsed_since.values().any(|&since| now - since >= LEASE_TIME)
+    }
+
     /// Takes in what the directory says, if anything, and tells whether the members changed.
     fn update(&mut self, lenders: Option<Lenders>, now: Instant) -> bool {
         let lapsed_before = std::mem::take(&mut self.lapsed_since);
         let Some(lenders) = lenders else { return false };
         // A lender that left in good order is gone from the roster. So is everyone, when etcd has lost its data.
         let mut members: Vec<_> = lenders.roster.into_iter().map(|record| record.member).collect();
-        let unlisted = self.members.iter().filter(|old| members.iter().all(|new| new.address != old.address));
+        let listed: BTreeSet<_> = members.iter().map(|member| member.address).collect();
+        let unlisted = self.members.iter().filter(|old| !listed.contains(&old.address));
         members.extend(unlisted.cloned().collect::<Vec<_>>());
         members.retain(|member| {
             lenders.alive.contains(&member.id) || {

@@ -21,12 +21,17 @@ pub(crate) type Mirror = watch::Receiver<Option<Entries>>;
 
 /// Mirrors `prefix` until the result is dropped.
 pub(crate) fn start(runtime: &Handle, connection: Connection, prefix: &str) -> Mirror {
-    let ((sender, receiver), prefix) = (watch::channel(None), prefix.to_owned());
+    start_range(runtime, connection, prefix, prefix)
+}
+
+/// Likewise for the keys under the `first` prefix, those under the `last`, and all between.
+pub(crate) fn start_range(runtime: &Handle, connection: Connection, first: &str, last: &str) -> Mirror {
+    let ((sender, receiver), first, last) = (watch::channel(None), first.to_owned(), last.to_owned());
     runtime.spawn(async move {
         loop {
             tokio::select! {
                 () = sender.closed() => return,
-                Err(error) = follow(&connection, &prefix, &sender) => tracing::debug!(%error, prefix, "a watch broke"),
+                Err(error) = follow(&connection, [&first, &last], &sender) => tracing::debug!(%error, first, "a watch broke"),
             }
             sender.send_replace(None);
             sleep(RETRY_PAUSE).await;
@@ -37,15 +42,15 @@ pub(crate) fn start(runtime: &Handle, connection: Connection, prefix: &str) -> M
 
 async fn follow(
     connection: &Connection,
-    prefix: &str,
+    [first, last]: [&str; 2],
     copy: &watch::Sender<Option<Entries>>,
 ) -> Result<Infallible, Error> {
     let mut client = connection.client().await?;
     let mut listing = Entries::new();
     let take = |page: Vec<_>| listing.extend(records::entries(&connection.secret, &page));
-    let revision = access::read_range(connection, &mut client, (prefix, access::end_of(prefix)), take).await?;
-    let options = WatchOptions::new().with_prefix().with_start_revision(revision.saturating_add(1));
-    let mut changes = connection.bounded(client.watch(prefix, Some(options))).await?;
+    let revision = access::read_range(connection, &mut client, (first, access::end_of(last)), take).await?;
+    let options = WatchOptions::new().with_range(access::end_of(last)).with_start_revision(revision.saturating_add(1));
+    let mut changes = connection.bounded(client.watch(first, Some(options))).await?;
     copy.send_replace(Some(listing));
     loop {
         let batch = match changes.message().await {

@@ -31,6 +31,7 @@ use crate::signed;
 use crate::text::{self, printable};
 
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
+pub(crate) const CAPACITIES: &str = "/farside/1/lenders/capacity/";
 pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
@@ -142,7 +143,7 @@ pub(crate) fn drain_key(lender: LenderId) -> String {
 }
 
 pub(crate) fn capacity_key(lender: LenderId) -> String {
-    format!("{LENDERS}capacity/{lender}")
+    format!("{CAPACITIES}{lender}")
 }
 
 pub(crate) fn job_key(job: JobId) -> String {
@@ -250,7 +251,7 @@ pub(crate) fn parse_jobs(secret: &Secret, pairs: &[KeyValue]) -> Jobs {
 }
 
 /// The entries under [`LENDERS`].
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Lenders {
     /// Ordered by address, with `draining` set if an operator or the lender itself has asked for it.
     pub roster: Vec<LenderRecord>,
@@ -261,7 +262,11 @@ pub(crate) struct Lenders {
 impl Lenders {
     pub fn parse(entries: &Entries) -> Self {
         let mut lenders = Self::default();
-        for mut record in entries.values().filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok()) {
+        for mut record in entries
+            .values()
+            .filter(|value| *value != MARK)
+            .filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok())
+        {
             record.member.host = printable(&record.member.host);
             record.member.draining |= decode_order(entries, &drain_key(record.member.id)).unwrap_or(false);
             if entries.contains_key(&alive_key(record.member.id)) {

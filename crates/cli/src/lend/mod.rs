@@ -34,6 +34,9 @@ use sizing::{Limits, Sizing, Stage, Warnings};
 /// The longest time between two looks at the jobs, the signals and the machine's memory.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A job's agent may die with it, and not announce its exit. Then the lenders do, one after another, each after this long.
+const ANNOUNCING_TURN: Duration = Duration::from_secs(1);
+
 /// Unless told otherwise, a lender leaves its machine one part in this many.
 const KEEP_FREE_DIVISOR: u64 = 32;
 
@@ -249,6 +252,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
     let (mut watch, mut members) = (directory.watch_jobs(), directory.watch_members(Vec::new()));
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
     let mut calls = Calls::new(options.job_grace);
+    let (mut turn, mut goodbyes) = (0, Vec::new());
     loop {
         for signal in signals.pending() {
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
@@ -272,13 +276,19 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
         for (job, reason) in gone {
             let bytes = lender.reclaim(job);
             tracing::info!(%job, bytes, ?reason, "took a job's memory back");
-            if reason == Reason::SaidGoodbye {
-                // The job's agent has not done so, and may have died with it.
+            goodbyes.extend((reason == Reason::SaidGoodbye).then(|| (job, Instant::now())));
+        }
+        let due = goodbyes.extract_if(.., |(_, at)| at.elapsed() >= ANNOUNCING_TURN.mul_f64((turn + 1) as f64));
+        for (job, state) in watch.states(due.map(|(job, _)| job)) {
+            if state != JobState::Exited {
                 directory.announce_exit_later(job);
             }
         }
         watch.keep_listed(&lender.holders());
-        lender.set_members(members.current().unwrap_or_default().to_vec());
+        if let Some(members) = members.news() {
+            turn = members.iter().filter(|member| member.id < lender.id()).count();
+            lender.set_members(members.to_vec());
+        }
         let counters = lender.counters();
         let stage = match deadline {
             None => Stage::Lending,

@@ -42,8 +42,6 @@ pub struct Caretaker {
     id: LenderId,
     /// The last that were listed. They hold while the directory is away.
     members: Vec<Member>,
-    /// This lender's, among those.
-    partners: BTreeSet<LenderId>,
     jobs: Vec<JobId>,
     was_leaving: bool,
     /// When the next round is due, and how soon it may be if anything changes.
@@ -57,26 +55,14 @@ pub struct Caretaker {
 impl Caretaker {
     /// It does nothing until it has been told of the members.
     pub fn new(id: LenderId) -> Self {
-        let (members, partners, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
-        Self {
-            id,
-            members,
-            partners,
-            jobs,
-            was_leaving,
-            due_at,
-            soonest_at,
-            tried,
-            rng: fastrand::Rng::with_seed(id.0),
-        }
+        let (members, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
+        Self { id, members, jobs, was_leaving, due_at, soonest_at, tried, rng: fastrand::Rng::with_seed(id.0) }
     }
 
     /// The cluster's lenders. A list that leaves out this one is ignored.
     pub fn handle_members(&mut self, members: &[Member]) {
         if self.members != members && members.iter().any(|member| member.id == self.id) {
             (self.members, self.due_at) = (members.to_vec(), self.soonest_at);
-            let pairs = partners(&Vec::from_iter(members)).into_iter().map(|pair| pair.map(|place| members[place].id));
-            self.partners = pairs.filter(|pair| pair.contains(&self.id)).flatten().collect();
         }
     }
 
@@ -95,10 +81,12 @@ impl Caretaker {
         let (mut errands, mut is_busy) = (BTreeMap::<_, Vec<_>>::new(), false);
         let own = stocks.iter().find(|(member, _)| member.id == self.id).and_then(|(_, stocks)| stocks.first());
         let mut owed_bytes = own.and_then(|stock| stock.owed_bytes).unwrap_or(0);
+        let pairs = partners(&Vec::from_iter(&self.members)).into_iter().map(|pair| pair.map(|it| self.members[it].id));
+        let partners: BTreeSet<_> = pairs.filter(|pair| pair.contains(&self.id)).flatten().collect();
         for (index, &job) in self.jobs.iter().enumerate() {
             let sites: Vec<Site<'_>> = stocks
                 .iter()
-                .map(|(member, stocks)| Site::new(member, &stocks[index], self.partners.contains(&member.id)))
+                .map(|(member, stocks)| Site::new(member, &stocks[index], partners.contains(&member.id)))
                 .collect();
             let Some(own) = sites.iter().position(|site| site.member.id == self.id) else { continue };
             if sites.iter().any(|site| site.stock.is_heard) {
