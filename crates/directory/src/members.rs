@@ -61,6 +61,8 @@ impl MemberWatch {
     /// Waits for the membership to change, and returns all of it. Changes that nobody waited for are merged.
     pub fn next_change(&mut self) -> Vec<Member> {
         loop {
+            // A wait takes the mark off.
+            self.mirror.mark_changed();
             if self.update() {
                 return self.view.members.clone();
             }

@@ -168,7 +168,7 @@ fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wak
     processes.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
     old.process.wait_for_output("replace");
     wait_until("the old job's end", || !old.process.is_running());
-    rerun.run(&["churn", "check"]);
+    rerun.run(&["check"]);
     rerun.finish().success();
 }
 

@@ -1,0 +1,27 @@
+# Reruns, and etcd in a large cluster
+
+[The study of failures](study-failures.md) found these.
+
+## A dead job blocked its own rerun
+
+Lenders [cannot tell](bugs/killed-container-keeps-its-memory.md) a dead job from one that is cut off. The scheduler can, so `farside run --replaces` says it.
+It ends a living job too: a lease outlasts its machine by 10 s, and a rerun may come sooner. The new job registers with the old one's place first, and only then frees the memory, or the next in the queue would get it.
+
+A program that crashes together with its container still keeps its memory until then. Freeing that needs a handler for every fatal signal, and was not built.
+
+## Work that grew with the square of the fleet
+
+| | Before | Now, one run | By |
+|---|---|---|---|
+| Leases asked of etcd for each job, on 60 lenders | 45-57 | 3.0 | Lenders announce an exit in turn, a second apart, and only if nobody has |
+| Cores of 240 lenders beside a dead one; 0.25 without | 1.45 | 0.25 | The roster is parsed only when it has changed, and at most once in 4 ms for each member |
+
+A lender also no longer mirrors the roster a second time to find its orders. With 1,000 lenders its list may be 4 s old, which is more than a job allows for when it takes that list.
+Neither 1,000 lenders nor 200 jobs at once were run again.
+
+A first version parsed only when the mirror was marked as changed. The agent's wait takes that mark off, so it never saw a change; the directory's tests caught that.
+
+## Writes during a repair
+
+These [still wait](bugs/writes-wait-for-a-repair.md) for their slab. To wait for 2 MiB only, the new copy must be able to finish from the stale lender if its source dies, and caretakers, which drop half-made copies, must do the same.
+That was weighed on paper only. To skip what was never written, a source should test its pieces for zeros: a mark that one path of writing forgot would lose data.
