@@ -16,9 +16,9 @@ use crate::link::Link;
 use crate::packer::Packer;
 use crate::pool::{Kept, Lease};
 use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss};
-use crate::request::{Gather, Op, Request};
+use crate::request::{Gather, Request};
 use crate::socket::{self, Socket};
-use crate::transfer::Transfer;
+use crate::transfer::{Elements, Transfer};
 
 /// How long a wait spins after the last sign of life. Sleeping and waking cost more than most replies take.
 const SPIN: Duration = Duration::from_micros(200);
@@ -112,12 +112,13 @@ impl Channel {
     /// # Safety
     /// As for [`Self::submit`], for each gather. So are the panics.
     pub unsafe fn submit_round(&mut self, width: u32, gathers: &[Gather], token: u64) {
-        let transfers = gathers.iter().map(|&Gather { slab, offsets, into }| {
+        let parts = gathers.iter().map(|&gather| {
             // SAFETY: as in `submit`.
-            (slab, unsafe { Transfer::new(slab, Op::Gather { width, offsets, into }, Class::Demand) })
+            let elements = unsafe { Elements::new(width, gather) };
+            (gather.slab, elements.bytes(), elements)
         });
         self.kept.get_or_insert_with(|| self.control.shared.pool().allow_keeping());
-        self.requests.handle_round(token, transfers);
+        self.requests.handle_round(token, parts);
     }
 
     /// Sends what is queued, as far as credit and the sockets allow. Later calls, of any kind, send the rest.

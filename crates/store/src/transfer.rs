@@ -3,14 +3,13 @@
 use std::ops::Range;
 use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
 
-use arrayvec::ArrayVec;
 use farside_wire::data::{self, HEADER_BYTES, Header, MAX_PARTS, Pattern, Shape};
-use farside_wire::{Checksum, Class, Epoch, Fields, SlabId};
+use farside_wire::{Checksum, Class, Epoch, Fields, MAX_PAYLOAD_BYTES, SlabId};
 use zerocopy::IntoBytes;
 
 use crate::packer::Packer;
 use crate::protocol::{Part, Payload, Slab};
-use crate::request::Op;
+use crate::request::{Gather, Op};
 
 /// A bundle's frame has a header, a list, the offsets of each part, and a checksum. Any other has at most five pieces.
 pub(crate) const MOST_PIECES: usize = 3 + MAX_PARTS;
@@ -21,7 +20,7 @@ pub(crate) struct Transfer {
     pub header: Header,
     pub slab: Slab,
     into: *mut [u8],
-    bundle: Option<Box<Bundle>>,
+    bundle: Option<Bundle>,
     /// Whether a write's data goes as blocks. Its `shape`, and positions in its frame, are still those of the plain write.
     pub is_packed_write: bool,
     /// A write that is addressed, and of which nothing has been sent since.
@@ -38,9 +37,44 @@ pub(crate) struct Transfer {
 
 /// A bundle's list of slabs, and each one's memory.
 struct Bundle {
-    parts: ArrayVec<data::Part, MAX_PARTS>,
-    offsets: ArrayVec<*const [u8], MAX_PARTS>,
-    intos: ArrayVec<*mut [u8], MAX_PARTS>,
+    parts: Box<[data::Part]>,
+    elements: Box<[Elements]>,
+}
+
+/// A [`Gather`] whose lengths agree, and whose memory somebody has vouched for.
+#[derive(Clone, Copy)]
+pub(crate) struct Elements {
+    slab: Slab,
+    width: u32,
+    count: u32,
+    offsets: *const u32,
+    into: *mut u8,
+}
+
+// SAFETY: as for a transfer.
+unsafe impl Send for Elements {}
+
+impl Elements {
+    /// # Safety
+    /// As for [`Transfer::new`], for every transfer that is made of it. So are the panics.
+    pub unsafe fn new(width: u32, Gather { slab, offsets, into }: Gather) -> Self {
+        let is_sound = offsets.len().checked_mul(width as usize) == Some(into.len()) && into.len() <= MAX_PAYLOAD_BYTES;
+        let count = u32::try_from(offsets.len()).ok().filter(|_| is_sound);
+        let count = count.expect("a gather is too large, or its lengths disagree");
+        Self { slab, width, count, offsets: offsets.cast(), into: into.cast() }
+    }
+
+    pub fn bytes(&self) -> u32 {
+        self.count * self.width
+    }
+
+    fn offset_bytes(&self) -> *const [u8] {
+        slice_from_raw_parts(self.offsets.cast(), self.count as usize * size_of::<u32>())
+    }
+
+    fn room(&self) -> *mut [u8] {
+        slice_from_raw_parts_mut(self.into, self.bytes() as usize)
+    }
 }
 
 // SAFETY: the pointers are those of an `Op`, whose submitter vouches for them whichever thread pumps the channel.
@@ -125,8 +159,8 @@ impl Transfer {
 
     /// Where these bytes of the reply's data go, in pieces that are not empty.
     pub fn room(&self, bytes: Range<usize>) -> impl Iterator<Item = *mut [u8]> {
-        let intos = self.bundle.as_ref().map_or(std::slice::from_ref(&self.into), |bundle| &bundle.intos);
-        let pieces = intos.iter().scan(0, move |end, &into| {
+        let bundled = self.bundle.as_ref().map_or(&[][..], |bundle| &bundle.elements);
+        let pieces = bundled.iter().map(Elements::room).chain([self.into]).scan(0, move |end, into| {
             let start = std::mem::replace(end, *end + into.len());
             let [from, to] = [bytes.start, bytes.end].map(|at| at.clamp(start, *end) - start);
             (start < bytes.end)
@@ -146,10 +180,9 @@ impl Transfer {
         let end = start + limit_bytes;
         let list = self.fields.as_ref().map_or(self.parts[0], |fields| fields.as_slice().as_bytes());
         let mut part_start = 0;
-        let bundled = self
-            .bundle
-            .iter()
-            .flat_map(|it| [&raw const *it.parts.as_bytes()].into_iter().chain(it.offsets.iter().copied()));
+        let bundled = self.bundle.iter().flat_map(|it| {
+            [&raw const *it.parts.as_bytes()].into_iter().chain(it.elements.iter().map(Elements::offset_bytes))
+        });
         for part in bundled.chain([list, self.parts[1], self.parts[2]]).filter(|part| !part.is_empty()) {
             // SAFETY: as `new`'s caller promised.
             let part = unsafe { &*part };
@@ -171,6 +204,8 @@ impl Transfer {
 }
 
 impl Payload for Transfer {
+    type Gather = Elements;
+
     fn is_write(&self) -> bool {
         self.shape.is_write
     }
@@ -186,23 +221,25 @@ impl Payload for Transfer {
         (self.checksum, self.summed_bytes) = (Checksum::default(), 0);
     }
 
-    fn bundle(parts: &[Part<Self>], tag: u32) -> Self {
-        let first = &parts[0].payload;
-        let count = parts.iter().map(|part| part.payload.shape.count).sum();
-        let fields = u8::try_from(parts.len()).expect("a bundle has few parts");
-        let shape = Shape { fields, count, ..first.shape };
-        let listed = |Part { id, epoch, payload }: &Part<Self>| data::Part {
-            slab: id.0.into(),
-            epoch: epoch.0.into(),
-            count: payload.shape.count.into(),
-        };
-        let bundle = Box::new(Bundle {
-            parts: parts.iter().map(listed).collect(),
-            offsets: parts.iter().map(|part| part.payload.parts[0]).collect(),
-            intos: parts.iter().map(|part| part.payload.into).collect(),
-        });
-        let mut transfer = Self { shape, into: NOTHING, bundle: Some(bundle), parts: [NOTHING; 3], ..*first };
-        transfer.stamp(SlabId(0), Epoch(0), tag);
+    fn bundle(parts: &[Part<Elements>], tag: u32) -> Self {
+        let Part { mut id, mut epoch, gather: first } = parts[0];
+        let (width, offsets) = (first.width, slice_from_raw_parts(first.offsets, first.count as usize));
+        // SAFETY: as the maker of the elements promised.
+        let mut transfer =
+            unsafe { Self::new(first.slab, Op::Gather { width, offsets, into: first.room() }, Class::Demand) };
+        if parts.len() > 1 {
+            let listed = |part: &Part<Elements>| data::Part {
+                slab: part.id.0.into(),
+                epoch: part.epoch.0.into(),
+                count: part.gather.count.into(),
+            };
+            transfer.shape.count = parts.iter().map(|part| part.gather.count).sum();
+            transfer.shape.fields = u8::try_from(parts.len()).expect("a bundle has few parts");
+            let elements = parts.iter().map(|part| part.gather).collect();
+            transfer.bundle = Some(Bundle { parts: parts.iter().map(listed).collect(), elements });
+            (transfer.into, transfer.parts, id, epoch) = (NOTHING, [NOTHING.cast_const(); 3], SlabId(0), Epoch(0));
+        }
+        transfer.stamp(id, epoch, tag);
         transfer
     }
 }

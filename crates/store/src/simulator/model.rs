@@ -54,6 +54,8 @@ impl Frame {
 }
 
 impl Payload for Frame {
+    type Gather = Self;
+
     fn is_write(&self) -> bool {
         self.writes.is_some()
     }
@@ -67,8 +69,9 @@ impl Payload for Frame {
     }
 
     fn bundle(parts: &[Part<Self>], tag: u32) -> Self {
-        let each = std::array::from_fn(|index| parts.get(index).map(|it| (it.payload.token, it.id, it.epoch)));
-        Self { tag, bytes: parts.iter().map(|part| part.payload.bytes).sum(), parts: Some(each), ..parts[0].payload }
+        let each = std::array::from_fn(|index| parts.get(index).map(|it| (it.gather.token, it.id, it.epoch)));
+        let (Part { id: slab, epoch, gather }, bytes) = (parts[0], parts.iter().map(|part| part.gather.bytes).sum());
+        Self { slab, epoch, tag, bytes, parts: (parts.len() > 1).then_some(each), ..gather }
     }
 }
 

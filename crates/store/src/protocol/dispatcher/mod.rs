@@ -59,16 +59,19 @@ const EXCUSED_LOSSES: u32 = 64;
 
 /// What a dispatcher needs to know of a request's contents.
 pub(crate) trait Payload: Sized {
+    /// One slab's part of a [round](rounds). A round has hundreds, so this is far smaller than a request.
+    type Gather: Copy;
+
     fn is_write(&self) -> bool;
     /// What it counts as against credit.
     fn bytes(&self) -> u32;
     /// Addresses it, before it is put on links. It is on none at the time.
     fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32);
-    /// One request, already addressed, that does what these gathers do.
-    fn bundle(parts: &[Part<Self>], tag: u32) -> Self;
+    /// One request, already addressed, that does what these gathers do. For a single one it is an ordinary read.
+    fn bundle(parts: &[Part<Self::Gather>], tag: u32) -> Self;
 }
 
-struct Pending<P> {
+struct Pending<P: Payload> {
     payload: P,
     token: u64,
     id: SlabId,
@@ -88,7 +91,7 @@ struct Pending<P> {
     /// It shares its token with the rest of its [round](rounds).
     is_in_round: bool,
     /// If it is a bundle. Its `id` is then the first one's.
-    parts: Vec<Part<P>>,
+    parts: Vec<Part<P::Gather>>,
 }
 
 impl<P: Payload> Pending<P> {
@@ -157,7 +160,7 @@ enum Try {
     Stuck,
 }
 
-pub(crate) struct Dispatcher<P> {
+pub(crate) struct Dispatcher<P: Payload> {
     view: Arc<View>,
     generation: u64,
     patience: Duration,
@@ -225,7 +228,7 @@ impl<P: Payload> Dispatcher<P> {
             return self.completions.push(Completion { token, result: Ok(()) });
         };
         let is_write = payload.is_write();
-        self.count_traffic(id, &payload);
+        self.count_traffic(id, is_write, payload.bytes());
         let class = if self.separates_classes || is_write { class } else { Class::Demand };
         let slot = self.add(token, id, class, payload);
         let is_behind = is_write && self.writes.entry(id).or_default().parked > 0;
@@ -234,9 +237,9 @@ impl<P: Payload> Dispatcher<P> {
         }
     }
 
-    fn count_traffic(&mut self, id: SlabId, payload: &P) {
+    fn count_traffic(&mut self, id: SlabId, is_write: bool, bytes: u32) {
         if self.balances {
-            self.notices.extend(self.routes.count(id, payload.is_write(), payload.bytes()));
+            self.notices.extend(self.routes.count(id, is_write, bytes));
         }
     }
 
@@ -641,6 +644,8 @@ mod tests {
     struct Write(u32);
 
     impl Payload for Write {
+        type Gather = ();
+
         fn is_write(&self) -> bool {
             true
         }
@@ -651,7 +656,7 @@ mod tests {
 
         fn stamp(&mut self, _: SlabId, _: Epoch, _: u32) {}
 
-        fn bundle(_: &[Part<Self>], _: u32) -> Self {
+        fn bundle(_: &[Part<()>], _: u32) -> Self {
             unreachable!("writes are never bundled")
         }
     }

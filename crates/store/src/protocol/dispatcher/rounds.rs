@@ -12,10 +12,11 @@ use crate::protocol::outcome::{Completion, Unreachable};
 use crate::protocol::view::Slab;
 
 /// A gather, with the route by which its lender was chosen.
-pub(crate) struct Part<P> {
+#[derive(Clone, Copy)]
+pub(crate) struct Part<G> {
     pub id: SlabId,
     pub epoch: Epoch,
-    pub payload: P,
+    pub gather: G,
 }
 
 /// A round that is not complete.
@@ -24,52 +25,50 @@ pub(super) struct Round {
     result: Result<(), Unreachable>,
 }
 
-struct Bundle<P> {
+struct Bundle<G> {
     link: LinkId,
     bytes: usize,
-    parts: Vec<Part<P>>,
+    parts: Vec<Part<G>>,
 }
 
 impl<P: Payload> Dispatcher<P> {
-    /// Takes gathers of one width. There is one completion for all, which fails if any has.
-    pub fn handle_round(&mut self, token: u64, gathers: impl IntoIterator<Item = (Slab, P)>) {
+    /// Takes gathers of one width, each with the bytes that it reads. There is one completion for all, which fails if any has.
+    pub fn handle_round(&mut self, token: u64, gathers: impl IntoIterator<Item = (Slab, u32, P::Gather)>) {
         self.rounds.insert(token, Round { requests: 1, result: Ok(()) });
-        let mut bundles = Vec::<Bundle<P>>::new();
-        for (slab, payload) in gathers {
+        let mut bundles = Vec::<Bundle<P::Gather>>::new();
+        for (slab, bytes, gather) in gathers {
             let Some((id, epoch, copies)) = self.route(slab).map(|it| (it.id, it.epoch, it.copies.clone())) else {
                 continue;
             };
-            self.count_traffic(id, &payload);
+            self.count_traffic(id, false, bytes);
+            let part = Part { id, epoch, gather };
             let Some(peer) = self.lenders.choose(&copies, Class::Demand, self.now) else {
-                let slot = self.add_to_round(token, id, payload);
+                let slot = self.add_to_round(token, id, P::bundle(&[part], self.tag));
                 self.park(slot);
                 continue;
             };
-            let (link, bytes) = (LinkId::direct(Class::Demand, peer), payload.bytes() as usize);
+            let (link, bytes) = (LinkId::direct(Class::Demand, peer), bytes as usize);
             self.lenders.expect(link, bytes as u64);
             // An element has at least one byte, so this keeps both of a request's limits.
-            let has_room = |it: &Bundle<P>| it.parts.len() < MAX_PARTS && it.bytes + bytes <= MAX_ELEMENTS;
+            let has_room = |it: &Bundle<_>| it.parts.len() < MAX_PARTS && it.bytes + bytes <= MAX_ELEMENTS;
             let index = bundles.iter().rposition(|it| it.link == link && has_room(it)).unwrap_or_else(|| {
-                bundles.push(Bundle { link, bytes: 0, parts: Vec::new() });
+                bundles.push(Bundle { link, bytes: 0, parts: Vec::with_capacity(MAX_PARTS) });
                 bundles.len() - 1
             });
             bundles[index].bytes += bytes;
-            bundles[index].parts.push(Part { id, epoch, payload });
+            bundles[index].parts.push(part);
         }
         bundles.into_iter().for_each(|bundle| self.send_bundle(token, bundle));
         self.complete_in_round(token, Ok(()));
     }
 
-    fn send_bundle(&mut self, token: u64, Bundle { link, bytes, mut parts }: Bundle<P>) {
+    fn send_bundle(&mut self, token: u64, Bundle { link, bytes, mut parts }: Bundle<P::Gather>) {
         self.tag = self.tag.wrapping_add(1);
         let Part { id, epoch, .. } = parts[0];
-        let payload = if parts.len() > 1 {
-            P::bundle(&parts, self.tag)
-        } else {
-            let mut payload = parts.remove(0).payload;
-            payload.stamp(id, epoch, self.tag);
-            payload
-        };
+        let payload = P::bundle(&parts, self.tag);
+        if parts.len() == 1 {
+            parts.clear();
+        }
         let slot = self.add_to_round(token, id, payload);
         let request = &mut self.pending[slot];
         (request.epoch, request.links, request.parts) = (epoch, 1, parts);
@@ -86,8 +85,8 @@ impl<P: Payload> Dispatcher<P> {
     /// Parks the gathers of a bundle that has failed. Each takes over its age and its troubles.
     pub(super) fn unbundle(&mut self, slot: usize) {
         let Pending { token, serial, failures, losses, next_try_at, parts, .. } = self.pending.remove(slot);
-        for Part { id, payload, .. } in parts {
-            let slot = self.add_to_round(token, id, payload);
+        for part in parts {
+            let slot = self.add_to_round(token, part.id, P::bundle(&[part], self.tag));
             let request = &mut self.pending[slot];
             (request.serial, request.failures) = (serial, failures);
             (request.losses, request.next_try_at) = (losses.clone(), next_try_at);

@@ -24,7 +24,7 @@ impl World {
             let (token, bytes) = (self.last_token, rng.choice([8, 100 << 10]).unwrap());
             let frame = Frame { token, slab: SlabId(0), epoch: Epoch(0), tag: 0, bytes, writes: None, parts: None };
             self.submitted.insert(token, Submitted { model, frame, floor: self.models[model].completed });
-            gathers.push((self.models[model].slab, frame));
+            gathers.push((self.models[model].slab, bytes, frame));
         }
         self.rounds.as_mut().expect("this is its story").insert(first_token, self.last_token);
         self.channels[channel].dispatcher.handle_round(first_token, gathers);
