@@ -128,7 +128,9 @@ impl Link {
     /// Returns how much the socket took.
     fn send_parts(&mut self, parts: &[Part<'_>], buffer: &[u8]) -> Result<usize, Loss> {
         let wire = || parts.iter().map(|part| part.blocks.clone().map_or(part.plain, |blocks| &buffer[blocks]));
-        let mut slices: ArrayVec<_, SLICES_PER_SEND> = wire().map(IoSlice::new).collect();
+        // Collecting would copy the whole array, however little of it is used.
+        let mut slices = ArrayVec::<_, SLICES_PER_SEND>::new();
+        slices.extend(wire().map(IoSlice::new));
         slices[0].advance(self.sent_block_bytes);
         let taken_bytes = self.socket.send(&slices)?;
         let mut left_bytes = std::mem::take(&mut self.sent_block_bytes) + taken_bytes;
