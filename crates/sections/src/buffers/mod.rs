@@ -71,6 +71,16 @@ pub(crate) trait Batched {
     /// Queues requests for what the last round wanted. False if it wanted nothing.
     fn send(&mut self) -> bool;
 
+    /// Whether what the last round wanted had better go with a later one, if there will be one.
+    fn can_wait(&self) -> bool {
+        false
+    }
+
+    /// Whether the loop can do without the slice from here on, by following a forecast.
+    fn follow_forecast(&mut self) -> bool {
+        false
+    }
+
     /// Whether all that `send` requested is there.
     fn has_arrived(&self) -> bool;
 

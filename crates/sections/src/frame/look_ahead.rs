@@ -83,6 +83,8 @@ impl RunningFrame<'_> {
             .for_each(Section::forget_turns);
         if std::mem::take(&mut frame.runaheads.slices[runahead].is_ahead) {
             frame.fed_by(runahead).for_each(|buffers| buffers.promote());
+        } else if frame.follows_forecasts(runahead) {
+            return frame.runaheads.slices[runahead].stand_by();
         } else {
             let Some(batch) = frame.next_batch(runahead) else {
                 return frame.runaheads.slices[runahead]
@@ -194,6 +196,15 @@ impl Frame {
         }
     }
 
+    /// Whether all that a slice would fetch comes from forecasts, which its loop now follows.
+    fn follows_forecasts(&mut self, runahead: usize) -> bool {
+        let is_fed =
+            |section: &&mut Section| section.runahead() == Some(runahead) || section.forecaster == Some(runahead);
+        let mut fed = self.sections.iter_mut().filter(is_fed).peekable();
+        fed.peek().is_some()
+            && fed.all(|section| section.fed_by(runahead).is_some_and(|buffers| buffers.follow_forecast()))
+    }
+
     /// The batch that a slice is to run next, or `None` if it is not worth running.
     fn next_batch(&mut self, runahead: usize) -> Option<Batch> {
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
@@ -245,7 +256,11 @@ impl Frame {
             return false;
         }
         let _signals = SignalMask::block();
-        let sent = self.fed_by(runahead).fold(false, |sent, buffers| buffers.send() | sent);
+        let send = |sent, buffers: &mut dyn Batched| buffers.send() | sent;
+        let mut sent = self.fed_by(runahead).filter(|buffers| !buffers.can_wait()).fold(false, send);
+        if !sent || self.runaheads.slices[runahead].rounds.is_last() {
+            sent = self.fed_by(runahead).filter(|buffers| buffers.can_wait()).fold(sent, send);
+        }
         self.job.cache.lane().flush();
         sent
     }

@@ -4,10 +4,14 @@
 //! Each of that slice's batches fills one [buffer](super::batch). The gather's own wants are matched against those by
 //! address, and what is found is not requested again. The buffers are under the gather's claims, and are cleared with
 //! it.
+//!
+//! Once a forecast has held all that the gather's slice wanted, the loop *follows* it: its accesses step along the forecast's
+//! traces, and its own slice rests until one of them misses.
 
 use std::collections::VecDeque;
 
 use farside_abi::{GatherEntry, View};
+use farside_governor::backoff::Backoff;
 
 use super::batch::{BatchBuffer, FEWEST_RECORDS, Full, Source};
 use super::trace::NEAR_ENTRIES;
@@ -35,6 +39,11 @@ pub(crate) struct Forecast {
     /// The records that it has fetched, and those that the gather has used. Both fade.
     fetched: usize,
     served: usize,
+    /// It held all of the gather's last wants.
+    is_exact: bool,
+    /// The loop follows the batch `next.0`, whose cursor then stands for `next.1`.
+    is_followed: bool,
+    following: Backoff,
 }
 
 impl Forecast {
@@ -46,7 +55,61 @@ impl Forecast {
     ) -> Self {
         let (filling, ready, spare, next) = Default::default();
         let (last, fetched, served) = ((1, 1), 0, 0);
-        Self { job, counters, handles, record_bytes, filling, ready, spare, next, last, fetched, served }
+        let (is_exact, is_followed, following) = Default::default();
+        Self {
+            job,
+            counters,
+            handles,
+            record_bytes,
+            filling,
+            ready,
+            spare,
+            next,
+            last,
+            fetched,
+            served,
+            is_exact,
+            is_followed,
+            following,
+        }
+    }
+
+    pub fn is_followed(&self) -> bool {
+        self.is_followed
+    }
+
+    /// Points the loop's accesses at the forecast, if that is likely to pay. The gather's own trace must then be emptied.
+    pub fn lead(&mut self, accesses: &[AccessHandle]) -> bool {
+        self.is_followed =
+            std::mem::take(&mut self.is_exact) && self.next.0 < self.ready.len() && self.following.take_chance();
+        if self.is_followed {
+            self.ready[self.next.0].trace.set_passed(self.next.1);
+            self.ready[self.next.0].show_to(accesses);
+        }
+        self.is_followed
+    }
+
+    /// Finds a record for a loop that follows. At the end of a batch it leads the accesses on to the next.
+    pub fn find_for_follower(&mut self, record: usize, accesses: &[AccessHandle]) -> Option<usize> {
+        loop {
+            let trace = &mut self.ready[self.next.0].trace;
+            let found = trace.find_near(record);
+            if found.is_some() || trace.passed() + NEAR_ENTRIES < trace.len() || self.next.0 + 1 == self.ready.len() {
+                return found;
+            }
+            self.spare.extend(self.ready.drain(..=self.next.0));
+            self.next = (0, 0);
+            self.ready[0].show_to(accesses);
+            self.following.succeed();
+        }
+    }
+
+    /// Ends the following, if there is any. The accesses must then be pointed at the gather's own trace.
+    pub fn stop_leading(&mut self) {
+        if std::mem::take(&mut self.is_followed) {
+            self.next.1 = self.ready[self.next.0].trace.passed();
+            self.following.fail();
+        }
     }
 
     /// Frees the batches that the gather has passed. Its trace is empty.
@@ -113,6 +176,7 @@ impl Source for Forecast {
             }
         }
         self.served += wants.len() - unpredicted.len();
+        self.is_exact = unpredicted.is_empty() && !wants.is_empty();
         unpredicted
     }
 }
@@ -135,7 +199,7 @@ impl Forecast {
     pub fn clear(&mut self) {
         let filling = self.set_filling(None);
         self.spare.extend(self.ready.drain(..).chain(filling));
-        self.next = (0, 0);
+        (self.next, self.is_exact, self.is_followed) = ((0, 0), false, false);
     }
 
     pub fn is_unversioned(&self) -> bool {
@@ -165,6 +229,11 @@ impl Batched for Forecast {
         self.filling.as_mut().is_some_and(|batch| batch.request(None))
     }
 
+    /// The slice never looks at a forecast's records, so the stragglers of all its rounds can go together.
+    fn can_wait(&self) -> bool {
+        self.filling.as_ref().is_some_and(|batch| 2 * batch.trace.unrequested() < batch.trace.len())
+    }
+
     fn seal(&mut self) {
         let Some(mut batch) = self.set_filling(None) else { return };
         batch.seal();
@@ -176,7 +245,7 @@ impl Batched for Forecast {
     }
 
     fn is_right(&self) -> bool {
-        2 * self.served >= self.fetched
+        self.is_followed || 2 * self.served >= self.fetched
     }
 
     fn has_arrived(&self) -> bool {

@@ -64,6 +64,13 @@ impl OrderedGather {
         self.batch.show_to(&self.handles);
     }
 
+    fn stop_following(&mut self) {
+        if let Some(forecast) = &mut self.forecast {
+            forecast.stop_leading();
+            self.open_slots();
+        }
+    }
+
     /// The record that holds an access. `None` if it is not all in the object.
     #[inline]
     fn record_of(&self, miss: &Miss) -> Option<usize> {
@@ -94,6 +101,12 @@ impl OrderedGather {
 impl Buffer for OrderedGather {
     fn access(&mut self, miss: &Miss) -> Served {
         let Some(record) = self.record_of(miss) else { return Served::Refused };
+        if let Some(forecast) = self.forecast.as_mut().filter(|forecast| forecast.is_followed()) {
+            if let Some(place) = forecast.find_for_follower(record, &self.handles) {
+                return Served::At(place + (miss.address - record));
+            }
+            self.stop_following();
+        }
         if let Some(place) = self.batch.find(record, miss.order) {
             return Served::At(place + (miss.address - record));
         }
@@ -123,6 +136,7 @@ impl Buffer for OrderedGather {
     fn clear(&mut self) {
         self.batch.halves_mut().for_each(|batch| batch.empty(batch.used()));
         self.forecast.iter_mut().for_each(Forecast::clear);
+        self.stop_following();
         self.claimed.iter_mut().for_each(ClaimedLines::clear);
     }
 
@@ -147,6 +161,7 @@ impl Buffer for OrderedGather {
 
 impl Batched for OrderedGather {
     fn begin_batch(&mut self, iterations: usize) {
+        self.stop_following();
         let last = self.batch.of_loop();
         let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
         let capacity =
@@ -170,6 +185,14 @@ impl Batched for OrderedGather {
                 .then(|| BatchBuffer::new(self.job, self.record_bytes, first.capacity, self.counters))?
         };
         self.batch.select(is_next, make, |batch| batch.show_to(&self.handles))
+    }
+
+    fn follow_forecast(&mut self) -> bool {
+        let Some(forecast) = &mut self.forecast else { return false };
+        if !forecast.is_followed() && forecast.lead(&self.handles) {
+            self.batch.empty(0);
+        }
+        forecast.is_followed()
     }
 
     fn promote(&mut self) {

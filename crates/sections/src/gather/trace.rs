@@ -199,6 +199,28 @@ impl Trace {
         self.find_late(record, order).or_else(|| self.search(record, order))
     }
 
+    /// How many entries the loop has passed. It is sealed.
+    pub fn passed(&mut self) -> usize {
+        (self.head().cursor.wrapping_add(1).addr() - self.first().addr()) / size_of::<GatherEntry>()
+    }
+
+    pub fn set_passed(&mut self, entries: usize) {
+        assert!(self.is_sealed && entries <= self.len());
+        self.head().cursor = self.first().wrapping_add(entries).wrapping_sub(1);
+    }
+
+    /// Finds the place of a record near the cursor, for a loop that does not count iterations as the trace's slice did.
+    pub fn find_near(&mut self, record: usize) -> Option<usize> {
+        let passed = self.passed();
+        let order = self.order_of(passed.wrapping_sub(1));
+        self.find_late(record, order).or_else(|| {
+            let mut near = self.entries().iter().enumerate().skip(passed.saturating_sub(1)).take(NEAR_ENTRIES);
+            let (found, &GatherEntry { place, .. }) = near.find(|(_, entry)| entry.record == record)?;
+            self.set_passed(found + 1);
+            Some(place)
+        })
+    }
+
     fn search(&mut self, record: usize, order: Order) -> Option<usize> {
         if !self.is_sealed || self.len() == 0 {
             return None;

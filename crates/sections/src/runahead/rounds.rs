@@ -165,11 +165,15 @@ impl Rounds {
         true
     }
 
+    /// Whether no round can follow the one that has just ended.
+    pub fn is_last(&self) -> bool {
+        self.suspended.is_empty() || self.round >= MOST_ROUNDS
+    }
+
     /// The round's wants have been requested, if it had any.
     pub fn sent(&mut self, any: bool) {
         self.outcome.gathered |= any;
-        let goes_on =
-            (self.group_prefetch.end_round() || any) && !self.suspended.is_empty() && self.round < MOST_ROUNDS;
+        let goes_on = (self.group_prefetch.end_round() || any) && !self.is_last();
         self.phase = if goes_on { Phase::Fetching } else { Phase::Done };
     }
 }
