@@ -119,12 +119,6 @@ impl Forecast {
         self.next = (0, if passed == self.next.0 { self.next.1 } else { 0 });
     }
 
-    fn find_late(&mut self, record: usize) -> Option<usize> {
-        let trace = &mut self.ready.get_mut(self.next.0)?.trace;
-        let order = trace.order_of(self.next.1.wrapping_sub(1));
-        trace.find_late(record, order)
-    }
-
     /// Looks for the first of `wants` a little further on, and at the start of each later batch.
     fn find_again(&mut self, wants: &[GatherEntry]) -> bool {
         let found = self.ready.iter().enumerate().skip(self.next.0).find_map(|(number, batch)| {
@@ -166,11 +160,7 @@ impl Source for Forecast {
             let pairs = wants[index..].iter_mut().zip(entries).take_while(|(want, entry)| want.record == entry.record);
             let run = pairs.map(|(want, entry)| want.place = entry.place).count();
             (index, self.next.1) = (index + run, self.next.1 + run);
-            let Some(want) = wants.get_mut(index) else { break };
-            if let Some(place) = self.find_late(want.record) {
-                want.place = place;
-                index += 1;
-            } else if !self.find_again(&wants[index..]) {
+            if index < wants.len() && !self.find_again(&wants[index..]) {
                 unpredicted.push(index);
                 index += 1;
             }

@@ -18,8 +18,6 @@ pub(super) const NEAR_ENTRIES: usize = 8;
 /// How far a record is looked for from the start of its iteration, once the loop is known to have left the cursor
 /// behind.
 const FAR_ENTRIES: usize = 64;
-/// An entry that is kept beside the trace costs the loop a call, which takes as long as moving this many entries.
-const LATE_ENTRY_COST: usize = 12;
 static PARKING: [GatherEntry; 2] = [GatherEntry::VACANT; 2];
 
 pub(crate) struct Trace {
@@ -29,10 +27,8 @@ pub(crate) struct Trace {
     requested: usize,
     first_round: usize,
     is_sealed: bool,
-    /// The entries of later rounds, in order, if they were too few to be worth moving the first round's for; and the
-    /// first of them that the loop has not passed.
-    late_entries: Vec<(Order, GatherEntry)>,
-    next_late: usize,
+    /// Room to sort the entries of later rounds in.
+    later: Vec<(Order, GatherEntry)>,
 }
 
 impl Trace {
@@ -50,8 +46,8 @@ impl Trace {
     /// The trace must own `bytes_for(capacity)` at `address`, which are initialised and aligned to eight.
     pub unsafe fn new(address: usize, capacity: usize) -> Self {
         let head = address as *mut TraceHead;
-        let (requested, first_round, is_sealed, late_entries, next_late) = Default::default();
-        let mut trace = Self { head, capacity, requested, first_round, is_sealed, late_entries, next_late };
+        let (requested, first_round, is_sealed, later) = Default::default();
+        let mut trace = Self { head, capacity, requested, first_round, is_sealed, later };
         trace.head().orders = (address + Self::orders_offset(capacity)) as *mut Order;
         trace.head().before_first = GatherEntry::VACANT;
         trace.clear();
@@ -95,8 +91,7 @@ impl Trace {
     pub fn clear(&mut self) {
         let head = self.head();
         (head.cursor, head.len, head.room) = (PARKING.as_ptr(), 0, 0);
-        (self.requested, self.first_round, self.is_sealed, self.next_late) = (0, 0, false, 0);
-        self.late_entries.clear();
+        (self.requested, self.first_round, self.is_sealed) = (0, 0, false);
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -144,16 +139,14 @@ impl Trace {
             return;
         }
         (self.head().len, self.head().room) = (self.requested, 0);
-        let (mut later, rounds) = (std::mem::take(&mut self.late_entries), self.first_round..self.requested);
+        let (mut later, rounds) = (std::mem::take(&mut self.later), self.first_round..self.requested);
         let (entries, orders) = self.parts();
         later.extend(rounds.map(|entry| (orders[entry], entries[entry])));
         // Each round is in order already, which this sort notices.
         later.sort_by_key(|&(order, _)| order);
-        if later.len() * LATE_ENTRY_COST <= self.first_round {
-            (self.head().len, self.requested, self.late_entries) = (self.first_round, self.first_round, later);
-        } else {
-            self.merge(&later);
-        }
+        self.merge(&later);
+        later.clear();
+        self.later = later;
         *self.parts().0.last_mut().expect("there is one for the end") = GatherEntry::VACANT;
         self.head().cursor = self.first().wrapping_sub(1);
     }
@@ -162,6 +155,11 @@ impl Trace {
         let mut earlier = self.first_round;
         let (entries, orders) = self.parts();
         for (before, &(order, entry)) in later.iter().enumerate().rev() {
+            while let Some(first) = earlier.checked_sub(NEAR_ENTRIES).filter(|&first| orders[first] > order) {
+                move_block(entries, first, before + 1);
+                move_block(orders, first, before + 1);
+                earlier = first;
+            }
             while earlier > 0 && orders[earlier - 1] > order {
                 (entries[earlier + before], orders[earlier + before]) = (entries[earlier - 1], orders[earlier - 1]);
                 earlier -= 1;
@@ -179,26 +177,6 @@ impl Trace {
         }
     }
 
-    /// The start of the iteration that wanted an entry.
-    pub fn order_of(&mut self, entry: usize) -> Order {
-        self.parts().1.get(entry).map_or(Order::default(), |order| Order(order.0 & !u32::from(u16::MAX)))
-    }
-
-    /// The place of a record among the first late entries from `order` on.
-    #[inline]
-    pub fn find_late(&mut self, record: usize, order: Order) -> Option<usize> {
-        let passed = self.late_entries[self.next_late..].iter().take_while(|&&(other, _)| other < order).count();
-        self.next_late += passed;
-        let mut near = self.late_entries[self.next_late..].iter().take(NEAR_ENTRIES);
-        near.find(|(_, entry)| entry.record == record).map(|(_, entry)| entry.place)
-    }
-
-    /// Finds the place of a record for the loop, which is in the iteration of `order`.
-    #[inline]
-    pub fn find(&mut self, record: usize, order: Order) -> Option<usize> {
-        self.find_late(record, order).or_else(|| self.search(record, order))
-    }
-
     /// How many entries the loop has passed. It is sealed.
     pub fn passed(&mut self) -> usize {
         (self.head().cursor.wrapping_add(1).addr() - self.first().addr()) / size_of::<GatherEntry>()
@@ -212,16 +190,14 @@ impl Trace {
     /// Finds the place of a record near the cursor, for a loop that does not count iterations as the trace's slice did.
     pub fn find_near(&mut self, record: usize) -> Option<usize> {
         let passed = self.passed();
-        let order = self.order_of(passed.wrapping_sub(1));
-        self.find_late(record, order).or_else(|| {
-            let mut near = self.entries().iter().enumerate().skip(passed.saturating_sub(1)).take(NEAR_ENTRIES);
-            let (found, &GatherEntry { place, .. }) = near.find(|(_, entry)| entry.record == record)?;
-            self.set_passed(found + 1);
-            Some(place)
-        })
+        let mut near = self.entries().iter().enumerate().skip(passed.saturating_sub(1)).take(NEAR_ENTRIES);
+        let (found, &GatherEntry { place, .. }) = near.find(|(_, entry)| entry.record == record)?;
+        self.set_passed(found + 1);
+        Some(place)
     }
 
-    fn search(&mut self, record: usize, order: Order) -> Option<usize> {
+    /// Finds the place of a record for the loop, which is in the iteration of `order`.
+    pub fn find(&mut self, record: usize, order: Order) -> Option<usize> {
         if !self.is_sealed || self.len() == 0 {
             return None;
         }
@@ -244,6 +220,13 @@ impl Trace {
         self.head().cursor = first.wrapping_add(found);
         Some(place)
     }
+}
+
+/// Moves [`NEAR_ENTRIES`] items up. `copy_within` would be a call.
+#[inline(always)]
+fn move_block<T: Copy>(items: &mut [T], first: usize, distance: usize) {
+    let block = *items[first..].first_chunk::<NEAR_ENTRIES>().expect("the block lies among the items");
+    *items[first + distance..].first_chunk_mut().expect("so does its new place") = block;
 }
 
 #[cfg(test)]
@@ -275,7 +258,7 @@ mod tests {
     }
 
     #[test]
-    fn a_few_late_entries_are_found_beside_the_trace() {
+    fn a_few_stragglers_are_found_too() {
         let mut memory = vec![0u64; Trace::bytes_for(400) / 8];
         // SAFETY: `memory` outlives the trace.
         let mut trace = unsafe { Trace::new(memory.as_mut_ptr() as usize, 400) };
@@ -287,7 +270,7 @@ mod tests {
             trace.take_round();
         }
         trace.seal();
-        assert_eq!((trace.len(), trace.unrequested()), (300, 0));
+        assert_eq!((trace.len(), trace.unrequested()), (312, 0));
         assert_eq!(trace.find(FAR_BASE + 1275, Order::of(275)), Some(FAR_BASE + 1282));
         assert_eq!(trace.find(FAR_BASE + 277, Order::of(276)), Some(FAR_BASE + 284));
     }
