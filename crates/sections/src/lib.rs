@@ -10,6 +10,7 @@
 //! | [`stream`] | Loads and updates that follow one cursor |
 //! | [`mod@write`] | Stores that are not read back |
 //! | [`gather`] | Records at random addresses |
+//! | [`kept`] | What streams fetch again and again, from spare budget |
 //! | [`shared`] | Random accesses among locks, atomics and calls, through the shared cache |
 //! | [`runahead`] | The slices that compute addresses ahead of a loop |
 //! | [`general`] | Loops that fit no pattern, whose twins run ahead of them |
@@ -47,6 +48,7 @@ mod general;
 mod governing;
 mod handle;
 mod job;
+mod kept;
 mod mapped;
 mod nests;
 mod polls;
@@ -77,4 +79,5 @@ pub fn start(cache: &'static farside_cache::Cache, config: Config) {
     job::start(cache, config, thread::rest_other_frames);
     calls::shared::start(cache);
     write::overdue::start();
+    kept::start(cache);
 }

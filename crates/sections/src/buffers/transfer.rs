@@ -206,6 +206,11 @@ impl Transfer {
         false
     }
 
+    /// How many reads and drains it has begun since it last waited.
+    pub fn requests(&self) -> usize {
+        self.tickets.len()
+    }
+
     pub fn is_done(&self) -> bool {
         self.tickets.iter().all(|ticket| ticket.is_done())
     }

@@ -27,6 +27,7 @@ use crate::buffers::{Ahead, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
+use crate::kept::columns::Sparing;
 
 /// The chunks in a ring: one behind the cursor, one under it, and enough ahead to keep several lenders busy. A stream
 /// that writes has twice as many, since a chunk keeps its buffer until its stores are acknowledged.
@@ -41,6 +42,8 @@ const START_BYTES: usize = 4096;
 struct Chunk {
     rows: Rows,
     transfer: Transfer,
+    /// After `transfer`, which waits for its drains as it is dropped.
+    sparing: Option<Sparing>,
     used: bool,
     /// If its rows are used in place, this keeps their line mapped while the loop is in them.
     hold: Option<Hold>,
@@ -154,7 +157,7 @@ impl Stream {
     /// Whether the next chunk would hold `row`.
     fn is_next(&self, row: usize, object: &Range<usize>) -> bool {
         let next = self.shape.cut(self.frontier, self.run.next_rows(), self.backwards, object);
-        let holds = |(first, count)| self.shape.holds(&Rows { first, count, buffer: 0, mapped: false }, row);
+        let holds = |(first, count)| self.shape.holds(&Rows { first, count, ..Rows::default() }, row);
         !self.chunks.is_empty() && *object == self.object && next.is_some_and(holds)
     }
 
@@ -224,11 +227,11 @@ impl Stream {
             self.reclaim_buffers();
         }
         let Some(buffer) = self.free_buffers.pop() else { return false };
-        let mut rows = Rows { first, count, buffer, mapped: false };
+        let mut rows = Rows { first, count, buffer, ..Rows::default() };
         let mut transfer = Transfer::new(self.job.cache, self.counters);
         // SAFETY: a chunk's rows fit a buffer, which is its own until its transfer is done.
         self.unversioned |= unsafe { self.shape.fill(&mut rows, &mut transfer, class) };
-        self.chunks.push_back(Chunk { rows, transfer, used: false, hold: None });
+        self.chunks.push_back(Chunk { rows, transfer, sparing: None, used: false, hold: None });
         self.run.planned(count);
         self.frontier = if self.backwards { first - self.shape.stride } else { first + count * self.shape.stride };
         true
@@ -237,12 +240,10 @@ impl Stream {
     fn retire_first(&mut self) {
         let Some(mut chunk) = self.chunks.pop_front() else { return };
         self.handles.iter().for_each(|handle| handle.close_views());
-        if !chunk.rows.mapped {
-            self.counters.dropped(chunk.rows.count * self.shape.row_bytes, chunk.used);
-        }
+        self.counters.dropped(self.shape.fetched_bytes(&chunk.rows), chunk.used);
         if chunk.used {
             // SAFETY: a used chunk has arrived, and `leaving` keeps its buffer.
-            unsafe { self.shape.drain(&chunk.rows, &mut chunk.transfer) };
+            chunk.sparing = unsafe { self.shape.drain(&chunk.rows, &mut chunk.transfer) };
         }
         chunk.hold = None;
         self.leaving.push_back(chunk);
@@ -261,6 +262,8 @@ impl Stream {
         if chunk.transfer.has_failed() {
             return None;
         }
+        // SAFETY: it has arrived.
+        unsafe { self.shape.keep_columns(&mut chunk.rows) };
         if side == Side::Loop && !std::mem::replace(&mut chunk.used, true) {
             // SAFETY: it has arrived, and the loop has had no view of it.
             unsafe { self.shape.keep_originals(&chunk.rows) };

@@ -1,26 +1,28 @@
 //! The rows that a stream reads, and how one chunk of them lies in its buffer.
 //!
-//! A buffer holds each column in turn, then a mark for each row of each written column, then room to pack those marks,
+//! A buffer holds each column in turn, those that are [kept](crate::kept::columns) after those that are fetched. Then comes a mark for each row of each written column, then room to pack those marks,
 //! and perhaps the written columns once more, as they were fetched, and room for the offsets of their changes.
 //! A stream of all bytes is the special case of one-byte rows.
 
 use std::ops::Range;
 
 use farside_abi::{Effect, LINE_BYTES, View};
-use farside_cache::{Class, Op};
-use farside_wire::{Field, Fields};
+use farside_cache::{Cache, Class, Op};
+use farside_wire::{Field, Fields, MAX_FIELDS};
 
 use super::changes;
 use crate::buffers::transfer::{Settled, Transfer, settled, straddles};
 use crate::buffers::{copy, marks, narrow, span, zero};
 use crate::handle::AccessHandle;
+use crate::kept;
+use crate::kept::columns::{Cells, Found, Sparing};
 
 #[derive(Clone, Copy)]
 struct Column {
     offset: usize,
     width: usize,
-    /// The bytes of a row that earlier columns take.
-    before: usize,
+    /// Its bit in a set of columns.
+    bit: u32,
     /// Which of the written columns it is.
     written: Option<usize>,
     /// The bytes of a row that earlier written columns take.
@@ -44,7 +46,7 @@ pub(crate) struct Shape {
 }
 
 /// Consecutive rows, and where they are kept.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Rows {
     /// The address of the lowest.
     pub first: usize,
@@ -52,11 +54,25 @@ pub(crate) struct Rows {
     pub buffer: usize,
     /// They are used in place; the buffer only takes the marks.
     pub mapped: bool,
+    /// The columns that were found kept, and those that are to be kept once they have arrived.
+    pub kept: u32,
+    pub to_keep: u32,
+    /// Of their line, before they were requested.
+    pub version: u64,
+}
+
+/// Those of the fields whose bits are in `set`. There is at least one.
+fn subset(all: &Fields, set: u32) -> Fields {
+    let (mut fields, mut count) = ([Field::default(); MAX_FIELDS], 0);
+    for (_, &field) in all.as_slice().iter().enumerate().filter(|(index, _)| set >> index & 1 != 0) {
+        (fields[count], count) = (field, count + 1);
+    }
+    Fields::new(&fields[..count]).expect("a part of a valid list is valid")
 }
 
 impl Shape {
     pub fn bytes() -> Self {
-        let columns = vec![Column { offset: 0, width: 1, before: 0, written: None, written_before: 0 }];
+        let columns = vec![Column { offset: 0, width: 1, bit: 1, written: None, written_before: 0 }];
         Self {
             stride: 1,
             backwards: false,
@@ -85,7 +101,13 @@ impl Shape {
                 return None;
             }
             let written = is_written.then_some(written_columns);
-            columns.push(Column { offset, width, before: row_bytes, written, written_before: written_bytes });
+            columns.push(Column {
+                offset,
+                width,
+                bit: 1_u32.checked_shl(narrow(columns.len()))?,
+                written,
+                written_before: written_bytes,
+            });
             written_bytes += if is_written { width } else { 0 };
             (reach, row_bytes) = (offset + width, row_bytes + width);
             written_columns += usize::from(is_written);
@@ -147,7 +169,26 @@ impl Shape {
     }
 
     fn data(&self, rows: &Rows, column: &Column) -> usize {
-        rows.buffer + rows.count * column.before
+        let before =
+            if rows.kept & column.bit == 0 { (column.bit - 1) & !rows.kept } else { (column.bit - 1) | !rows.kept };
+        rows.buffer + self.bytes_of(rows, before)
+    }
+
+    fn columns_in(&self, set: u32) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(move |column| set & column.bit != 0)
+    }
+
+    fn bytes_of(&self, rows: &Rows, set: u32) -> usize {
+        self.columns_in(set).map(|column| rows.count * column.width).sum()
+    }
+
+    /// What was asked of the lenders for the rows.
+    pub fn fetched_bytes(&self, rows: &Rows) -> usize {
+        if rows.mapped { 0 } else { self.bytes_of(rows, !rows.kept) }
+    }
+
+    fn cells(&self, rows: &Rows, column: &Column) -> Cells {
+        Cells { address: rows.first + column.offset, stride: self.stride, width: column.width, count: rows.count }
     }
 
     fn marks(&self, rows: &Rows, written: usize) -> usize {
@@ -190,13 +231,19 @@ impl Shape {
                 let fetch = |column: &Column| transfer.fetch(far(column), self.data(rows, column), class);
                 return self.columns.iter().map(fetch).fold(false, |any, unversioned| any | unversioned);
             }
+            rows.version = transfer.cache.table.version(rows.first);
             match settled(transfer.cache, rows.first) {
                 Settled::Mapped => rows.mapped = true,
                 Settled::Zero => zero(rows.buffer, bytes),
                 Settled::Lenders { slab, offset } => {
+                    self.fill_from_kept(rows, transfer.cache);
+                    let bytes = self.fetched_bytes(rows);
                     let (into, stride, count) = (span(rows.buffer, bytes), narrow(self.stride), narrow(rows.count));
                     let op = match self.fields {
-                        Some(fields) => Op::ReadFields { offset, stride, rows: count, fields, into },
+                        _ if bytes == 0 => return false,
+                        Some(all) => {
+                            Op::ReadFields { offset, stride, rows: count, fields: subset(&all, !rows.kept), into }
+                        }
                         None => Op::Read { offset, into },
                     };
                     transfer.read(slab, class, op, bytes);
@@ -204,6 +251,43 @@ impl Shape {
             }
         }
         false
+    }
+
+    /// Fills the buffer from its end with the columns that are kept. A written one never is.
+    ///
+    /// # Safety
+    ///
+    /// As for `fill`.
+    unsafe fn fill_from_kept(&self, rows: &mut Rows, cache: &Cache) {
+        let mut end = rows.buffer + rows.count * self.row_bytes;
+        for column in self.columns.iter().rev().filter(|column| column.written.is_none()) {
+            let bytes = rows.count * column.width;
+            // SAFETY: the caller's.
+            match kept::columns()
+                .read(self.cells(rows, column), rows.version, unsafe { &mut *span(end - bytes, bytes) })
+            {
+                Found::Kept => (rows.kept, end) = (rows.kept | column.bit, end - bytes),
+                Found::SweptBefore => rows.to_keep |= column.bit,
+                Found::New => {}
+            }
+        }
+        // An object that fits is still better pinned, and used in place.
+        if let Some(object) = cache.object_at(rows.first).filter(|_| rows.kept != 0) {
+            object.count_swept(self.bytes_of(rows, rows.kept));
+        }
+    }
+
+    /// Offers the columns that are worth keeping, once.
+    ///
+    /// # Safety
+    ///
+    /// The buffer must have been filled.
+    pub unsafe fn keep_columns(&self, rows: &mut Rows) {
+        for column in self.columns_in(std::mem::take(&mut rows.to_keep)) {
+            // SAFETY: the caller's.
+            let data = unsafe { &*span(self.data(rows, column), rows.count * column.width) };
+            kept::columns().keep(self.cells(rows, column), rows.version, data);
+        }
     }
 
     /// Keeps the originals of the written columns, if only changes are sent.
@@ -243,13 +327,29 @@ impl Shape {
         }
     }
 
-    /// Starts to write the marked cells home.
+    /// Starts to write the marked cells home. The result must live until `transfer` is done.
     ///
     /// # Safety
     ///
     /// The buffer must have been filled, its originals kept, and it must be left alone until `transfer` is done.
-    pub unsafe fn drain(&self, rows: &Rows, transfer: &mut Transfer) {
-        for column in self.columns.iter().filter(|_| !rows.mapped) {
+    #[must_use]
+    pub unsafe fn drain(&self, rows: &Rows, transfer: &mut Transfer) -> Option<Sparing> {
+        (self.writes() && !rows.mapped).then_some(())?;
+        let written =
+            self.columns.iter().filter(|column| column.written.is_some()).map(|column| self.cells(rows, column));
+        let mut sparing = (!straddles(rows.first, self.reach)).then(|| kept::columns().spare(rows.first, written));
+        let earlier = transfer.requests();
+        // SAFETY: the caller's.
+        unsafe { self.drain_columns(rows, transfer) };
+        sparing.iter_mut().for_each(|sparing| sparing.drains = (transfer.requests() - earlier) as u64);
+        sparing
+    }
+
+    /// # Safety
+    ///
+    /// As for `drain`.
+    unsafe fn drain_columns(&self, rows: &Rows, transfer: &mut Transfer) {
+        for column in &self.columns {
             let Some(written) = column.written else { continue };
             let (address, data, width) = (rows.first + column.offset, self.data(rows, column), column.width);
             let marks_at = self.marks(rows, written);

@@ -65,6 +65,11 @@ pub fn whole_blocks(packed: &[u8]) -> (usize, usize) {
     (blocks, packed.len() - rest.len())
 }
 
+/// What follows the first `count` blocks of `packed`, which [`pack`] has made.
+pub fn skip_blocks(packed: &[u8], count: usize) -> &[u8] {
+    (0..count).fold(packed, |rest, _| &rest[PREFIX_BYTES + usize::from(u16::from_le_bytes([rest[0], rest[1]]))..])
+}
+
 /// Writes `data` to `out` as blocks, and returns their length. Unless it `shrinks` them, they are verbatim.
 ///
 /// # Panics
