@@ -209,6 +209,18 @@ impl Lenders {
         lender.relays[index].queue.forget_abandonments();
     }
 
+    /// One of two copies to which an urgent request is about to be sent anyway, unless a second send would bring the replies sooner.
+    pub fn already_asked(&self, copies: &[Peer], now: Duration) -> Option<Peer> {
+        <[Peer; 2]>::try_from(copies).ok()?.into_iter().find(|peer| {
+            let lender = &self.all[peer.index()];
+            let is_well = lender.contact.is_up && !lender.contact.is_copying && lender.shunned_until <= now;
+            // The send, the receive, and the same at the lender.
+            lender.batches[Class::Demand as usize] == self.batch
+                && is_well
+                && lender.queued_bytes() < 4 * SEND_COST_BYTES
+        })
+    }
+
     /// The copy to read from, if any is up: the one that should answer first, counting the cost of asking.
     ///
     /// Only two copies are compared. News of delays is old, and all would flock to the best of a hot slab's many.

@@ -1,6 +1,6 @@
 //! Rounds: gathers from many slabs that complete together, and cost one request for each lender.
 //!
-//! Each gather is given a copy as any read is, and those that go to one lender leave as a *bundle*, in which each has its slab's
+//! A round asks only one of each pair of lenders, as far as their loads allow. The gathers that go to one lender leave as a *bundle*, in which each has its slab's
 //! epoch. A bundle is tried once. If anything goes wrong it falls apart, and its gathers are tried again one by one: so fences,
 //! timeouts and blame only ever deal with one slab.
 
@@ -35,14 +35,17 @@ impl<P: Payload> Dispatcher<P> {
     /// Takes gathers of one width, each with the bytes that it reads. There is one completion for all, which fails if any has.
     pub fn handle_round(&mut self, token: u64, gathers: impl IntoIterator<Item = (Slab, u32, P::Gather)>) {
         self.rounds.insert(token, Round { requests: 1, result: Ok(()) });
-        let mut bundles = Vec::<Bundle<P::Gather>>::new();
+        let (mut bundles, mut last_slab) = (Vec::<Bundle<P::Gather>>::new(), None);
         for (slab, bytes, gather) in gathers {
             let Some((id, epoch, copies)) = self.route(slab).map(|it| (it.id, it.epoch, it.copies.clone())) else {
                 continue;
             };
             self.count_traffic(id, false, bytes);
             let part = Part { id, epoch, gather };
-            let Some(peer) = self.lenders.choose(&copies, Class::Demand, self.now) else {
+            // A slab comes in several pieces so that its copies can share them.
+            let is_first_piece = last_slab.replace(slab) != Some(slab);
+            let asked = self.lenders.already_asked(&copies, self.now).filter(|_| self.balances && is_first_piece);
+            let Some(peer) = asked.or_else(|| self.lenders.choose(&copies, Class::Demand, self.now)) else {
                 let slot = self.add_to_round(token, id, P::bundle(&[part], self.tag));
                 self.park(slot);
                 continue;
