@@ -263,9 +263,8 @@ impl Shape {
         for column in self.columns.iter().rev().filter(|column| column.written.is_none()) {
             let bytes = rows.count * column.width;
             // SAFETY: the caller's.
-            match kept::columns()
-                .read(self.cells(rows, column), rows.version, unsafe { &mut *span(end - bytes, bytes) })
-            {
+            let out = unsafe { &mut *span(end - bytes, bytes) };
+            match kept::columns().read(self.cells(rows, column), rows.version, out) {
                 Found::Kept => (rows.kept, end) = (rows.kept | column.bit, end - bytes),
                 Found::SweptBefore => rows.to_keep |= column.bit,
                 Found::New => {}
