@@ -10,7 +10,7 @@
 //! | [`stream`] | Loads and updates that follow one cursor |
 //! | [`mod@write`] | Stores that are not read back |
 //! | [`gather`] | Records at random addresses |
-//! | [`kept`] | What streams and gathers fetch again and again, from spare budget |
+//! | [`kept`] | What streams fetch again and again, from spare budget |
 //! | [`shared`] | Random accesses among locks, atomics and calls, through the shared cache |
 //! | [`runahead`] | The slices that compute addresses ahead of a loop |
 //! | [`general`] | Loops that fit no pattern, whose twins run ahead of them |

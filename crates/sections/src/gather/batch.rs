@@ -5,7 +5,6 @@ use std::ops::Range;
 use farside_abi::{GatherEntry, MAX_WIDTH, Order};
 use farside_governor::budget::Use;
 
-use super::hot::Offers;
 use super::records::{MOST_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
@@ -27,7 +26,6 @@ pub(crate) struct BatchBuffer {
     /// The records that nobody foresaw.
     table: Table,
     pub records: Records,
-    offers: Offers,
     /// The iterations of its batch, and whether that ran out of room.
     pub iterations: usize,
     pub overflowed: bool,
@@ -70,7 +68,6 @@ impl BatchBuffer {
                 trace: Trace::new(start, capacity),
                 table: Table::new(start + table, Self::table_records(capacity)),
                 records: Records::new(job, start + records, capacity, record_bytes, false, counters)?,
-                offers: Offers::default(),
                 iterations: 0,
                 overflowed: false,
                 _memory: memory,
@@ -92,7 +89,6 @@ impl BatchBuffer {
 
     /// Forgets every record, and makes room for about `records`.
     pub fn empty(&mut self, records: usize) {
-        self.offers.settle(&self.records);
         self.records.clear();
         self.trace.clear();
         self.table.reset(Self::table_records(records));
@@ -151,7 +147,7 @@ impl BatchBuffer {
             self.records.request(&mut rest, drop);
             unpredicted.into_iter().zip(rest).for_each(|(index, entry)| wants[index] = entry);
         } else {
-            self.offers.request(&mut self.records, wants);
+            self.records.request_loosely(wants);
         }
         !wants.is_empty()
     }
@@ -168,7 +164,6 @@ impl BatchBuffer {
     /// Lets the loop use what the slice has requested.
     pub fn seal(&mut self) {
         self.records.wait();
-        self.offers.settle(&self.records);
         self.trace.seal();
     }
 }

@@ -11,7 +11,6 @@ pub mod claimed;
 pub mod double;
 pub mod forecast;
 pub mod hashed;
-mod hot;
 pub mod ordered;
 pub mod records;
 mod shares;

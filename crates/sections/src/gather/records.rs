@@ -5,7 +5,7 @@ use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::ops::Range;
 
 use farside_abi::{GatherEntry, LINE_BYTES};
-use farside_cache::{Cache, Class, Gather, Home, Homes, Object, Slab};
+use farside_cache::{Class, Gather, Home, Homes, Object, Slab};
 use rustc_hash::FxHashSet;
 
 use super::shares::Shares;
@@ -77,14 +77,6 @@ impl Records {
             retired: FxHashSet::default(),
             unversioned: false,
         })
-    }
-
-    pub fn cache(&self) -> &'static Cache {
-        self.transfer.cache
-    }
-
-    pub fn record_bytes(&self) -> usize {
-        self.record_bytes
     }
 
     pub fn used(&self) -> usize {
@@ -224,10 +216,7 @@ impl Records {
         place
     }
 
-    /// The next free position, for a record that needs no request.
-    #[inline]
-    pub fn take_place(&mut self) -> usize {
-        assert!(self.used < self.capacity, "a gather wants no more than it has room for");
+    fn take_place(&mut self) -> usize {
         self.used += 1;
         self.data + (self.used - 1) * self.record_bytes
     }

@@ -280,7 +280,8 @@ impl Columns {
             self.open.lock().segment = None;
             let mut numbers = std::collections::BTreeSet::new();
             self.for_each_column(|column| numbers.extend(column.pieces.iter().map(|(_, piece)| piece.segment.number)));
-            let end = numbers.into_iter().nth(self.stake.safe_bytes() / LINE_BYTES).unwrap_or(usize::MAX);
+            // With some slack, as the grant moves a little all the time.
+            let end = numbers.into_iter().nth(room.granted_bytes() / 16 * 15 / LINE_BYTES).unwrap_or(usize::MAX);
             self.for_each_column(|column| {
                 let leaving = column.pieces.iter().filter(|(_, piece)| piece.segment.number >= end);
                 Vec::from_iter(leaving.map(|(part, _)| part.clone()))

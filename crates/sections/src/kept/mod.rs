@@ -7,7 +7,6 @@
 //! before any thread can store to it in place, and before a drain to it has completed. So they are what a fetch would bring.
 
 pub mod columns;
-pub mod records;
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,7 +17,6 @@ use farside_cache::{Cache, Room, SignalMask};
 use farside_governor::grants::Want;
 
 use self::columns::Columns;
-use self::records::HotRecords;
 
 /// How often room is asked for, and given back.
 const PERIOD: Duration = Duration::from_millis(25);
@@ -26,16 +24,14 @@ const PERIOD: Duration = Duration::from_millis(25);
 const BYTES_A_SECOND: f64 = 2e9;
 
 static COLUMNS: OnceLock<Columns> = OnceLock::new();
-static RECORDS: OnceLock<HotRecords> = OnceLock::new();
 static TENDER: OnceLock<Option<Thread>> = OnceLock::new();
 
 /// Starts the thread, which sleeps while nothing is worth keeping. Without it no room is ever granted.
 pub(crate) fn start(cache: &'static Cache) {
     let (columns, _inherited) = (COLUMNS.get_or_init(|| Columns::new(cache)), SignalMask::block_for_new_thread());
-    let records = RECORDS.get_or_init(|| HotRecords::new(cache));
     let tend = move || {
         loop {
-            if columns.tend() | records.tend() { std::thread::sleep(PERIOD) } else { std::thread::park() }
+            if columns.tend() { std::thread::sleep(PERIOD) } else { std::thread::park() }
         }
     };
     TENDER.get_or_init(|| {
@@ -45,10 +41,6 @@ pub(crate) fn start(cache: &'static Cache) {
 
 pub(crate) fn columns() -> &'static Columns {
     COLUMNS.get().expect("sections have been started")
-}
-
-pub(crate) fn records() -> &'static HotRecords {
-    RECORDS.get().expect("sections have been started")
 }
 
 /// Room, with the case for it.
@@ -69,11 +61,6 @@ impl Stake {
         if bytes > 0 && self.new_bytes.fetch_add(bytes, Relaxed) == 0 {
             TENDER.get().into_iter().flatten().for_each(Thread::unpark);
         }
-    }
-
-    /// The grant, less some slack, as it moves a little all the time.
-    fn safe_bytes(&self) -> usize {
-        self.room.granted_bytes() / 16 * 15
     }
 
     /// Asks for up to `bytes`, once a period. False if nothing has been at stake for some seconds.
