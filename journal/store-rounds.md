@@ -60,12 +60,38 @@ spare the lenders a tenth to a quarter, and should win where a lender has severa
 
 **Nor did requests cost the eighth that the profile suggested.** Choosing a copy and building a transfer are still done for each slab, and the sort's left-overs add half as many parts again.
 
+## Second steps
+
+**The mark is still missed, and no gain in time is shown.** `bench/phases` profiled the probe at 16 threads, when it took 13.6 s against 7.6. Of its 217 thread-seconds:
+
+| The program and its slices | Sorting | Matching forecasts | The rest of the runtime | The kernel's copies | The rest of the kernel | Idle |
+|---|---|---|---|---|---|---|
+| 88 | 12 | 7 | 46 | 11 | 45 | 8 |
+
+Gathers waited for only 4 of those. Lenders were busy for 184 s: 48 in slabs, and about 80 polling. So the excess is the job's own work, and not the stragglers' latency, as we had guessed.
+
+One pair of runs, on a slower host, shows what each change did to its own part of the profile. The probe took 15.5 s before and 15.6 s after; all-local it took 11-12 s there, some minutes earlier.
+
+| Change | Before | After |
+|---|---|---|
+| A send no longer copies its 4 KiB array of slices, and a part has 48 bytes, not 300 | `memmove` 2.4% | 0.4% |
+| A loop follows its forecast's trace, and its own slice rests | Matching 3.2% | Under 0.3% |
+| Stragglers are always merged into their trace. One beside it cost the loop about 150 ns | Calls and searches 1.9%; with following, 5.8% on 3 threads | **Merging 3.9%** |
+| A round asks one lender of each pair, and a forecast's stragglers go together | 2,043k sends; lenders 214 s | 1,451k; 192 s |
+
+The job's waits rose from 13 to 20 s, which took what was gained. Batches of 8 Ki rows on 4 lenders waited for 37 s, and were slower.
+
+**At 4% local there is still a cliff.** Before these changes the job took 27 s against 20, with three times the rounds, as if without forecasts. With them and the [hot records](sections-kept-fields.md) it had not ended after 60 s.
+On 3 crowded threads at 3 GiB it had not ended after 40 s with the tools of 286d7bff, nor in one of two runs with these. A profile of a slow run, with the hot records, was in the shared cache: `revenue` was not pinned.
+
 ## What comes next
 
-- With 16 threads, `memmove` and collecting vectors now take 4% of the probe, and under 1% with 2. We did not find which call it is. A part travels as a whole transfer of about 300 bytes, and needs 40.
-- The planner no longer sees that `join`'s index is a chain. It seems to miss that the bucket's address comes from a load outside its innermost loop. With 16 threads that changes no width; with 4 it would.
-- Stragglers do not ride with the next batch's rounds. That needs a third buffer, and would save about 27 sends in 70, or 3% by estimate.
-- Hot rows are not kept local. 40 MB would hold 64% of the draws, which matters on a slow link. It saves no round.
+- Buffers seem to push out a pinned object whose loop then needs the shared cache. They should be sized from what pinned objects leave.
+- A batch passes over about 6 MB, so each pass comes from memory. Shorter contexts, and a place kept in the trace for each suspended iteration, would spare the merge and some of that.
+- The planner does not see that `join`'s index is a chain. With 16 threads that changes no width; with 4 it would. Stripes were not narrowed, and 120 lenders were not timed.
+- The index's stragglers do not ride with the next batch's rounds. That needs a third buffer.
+- `pagerank`'s rank loop took 11.4 s against 7.7, or 183 thread-seconds against 123: its loops 134, its slice 9, the kernel's copy 9, checksums 4, and 27 spread thinly.
+  The first, third and fourth alone make 1.2x. In a separate small program, prefetching from 48 to 384 edges ahead made no clear difference.
 
 ## Attempts to break it
 
