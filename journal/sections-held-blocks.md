@@ -8,7 +8,7 @@ Figures are for 16 GiB, 16 threads, 16 lenders and 8% local, on virtual machines
 
 | Seconds | `rollup` generates | `pagerank` builds |
 |---|---|---|
-| Before | 2.6 on another day; 3.2 under `perf` | 8.3 on another day |
+| Before, on other such machines | 2.6; 3.2 under `perf`; and 2.05, 2.14, 2.13 | 8.3; and 9.09, 9.07, 8.54 |
 | **Zeros by the word** | 2.24 | 9.04 |
 | **Then blocks wait until 256 KiB go to one pair** | 2.17, 2.13 | **7.41**; lenders' time 106 → 84 s |
 | Then 2 MiB wait, and pairs take turns; 4 MiB | 2.03; 2.09 | |
@@ -18,6 +18,7 @@ Figures are for 16 GiB, 16 threads, 16 lenders and 8% local, on virtual machines
 
 - **Zero suppression** took a bit for each byte, and a shuffle for every 8. It now takes a bit for each 32-bit word, and a permutation for every 32 bytes. By calculation `rollup`'s records shrink as much as before.
   The codecs fell from 6.0 to 3.6 core-seconds in the job, and from 5.6 to 3.6 on lenders. Data whose zeros are single bytes, such as UTF-16 text, shrinks less. Processors with AVX-512 lose their own loops; that was not timed.
+  The two codecs were never timed on one machine, and the first row varies by more than the gain. So no gain in seconds is shown for this change.
 - **Held blocks** stay open, so no order among stores changes. Unlike [the earlier groups](bugs/partition-exceeds-budget-when-lenders-go.md) they need no wider window, since one send is no larger than one large block.
   A record that straddles two blocks used to send the first at once. Its end is now moved to the second, so rows of 12 or 24 bytes are held too.
 
