@@ -5,7 +5,7 @@
 The [general tier](general-tier.md) ran a twin over its window once for each level of dependent loads, and a window could touch only 1,024 to 2,000 sectors.
 In the join of `claims_adjudication`, a twin took 7 to 9 steps for each real one, a round brought 120 to 250 sectors, and a sector cost about 2 µs of a thread's time. The mark is 0.4 µs.
 
-**The mark is missed.** A sector now costs 0.53 to 1.4 µs on a crowded machine. Deep chains gain most, and shallow loops over mapped tables gain nothing.
+**The mark is missed.** A sector now costs 0.53 µs at best, and 0.8 to 3 µs in `bench/unseen`, on a crowded machine. Deep chains gain most, and **one shallow loop over mapped tables, in `roaming_settlement`, got a third slower.**
 
 Unless another setting is named, figures are **single runs** with 3 threads, and 4 lenders on 2 cores, on a machine whose other cores were busy. A miss took 65 to 150 µs there.
 
@@ -31,7 +31,7 @@ It replaced the guessing of pointers after a dear pass, and the limit of a windo
 | The same | `tests/programs/speculation/walks.c`, chains of 80 | A quarter done after 5 s and 56,000 rounds | 3.6 s, 31,000 rounds |
 | One reused buffer for a round, not three for each slab; a ring twice as large, which was not kept | That join, for each sector | 980-1,210 ns | 780-840 ns |
 | A pass is dropped when windows are not cut short, not when it fetches nothing | `volcano`, 400 MiB in 72; 6.8 s before strands | 7.2 s | 4.9 s |
-| All of them | `settle` of `roaming_settlement`, 1 GiB | 9.6, 9.6 s | **10.8, 10.9 s** |
+| All of them | `settle` of `roaming_settlement`, 1 GiB, in alternating runs; other changes to paging and placement lie between | 6.8, 9.8 s | **9.6, 13.2 s** |
 
 ## The roofline
 
@@ -77,13 +77,16 @@ The times are **single runs** on the crowded machine. No run on a quiet machine 
 | `card_velocity`, 1 GiB in 92 MiB | stopped at 7.5x, in its second phase | 6.5x |
 | `care_pathways`, 400 MiB in 80 | 10.1x; `ingest` 15.2 s | 8.8x; `ingest` 11.8 s |
 | `care_pathways`, 1 GiB in 92 MiB | `ingest` not done in 30 s | not done in 40 s |
-| `roaming_settlement`, 1 GiB in 92 MiB | 3.9x, 4.0x | about 4.5x |
+| `roaming_settlement`, 1 GiB in 92 MiB | 3.0x, 4.0x | **3.9x, 5.0x** |
 | `claims_adjudication`, 1 GiB in 92 MiB | stopped at 11.7x | stopped at 9.8x |
 
 `care_pathways` has strands of about 5 KB, so only some 280 fit in a thread's share, and its rounds are still of about 200 sectors. We tried keeping only the parts of a stack that differ from the first strand's
 (the commit "Keep a strand's stack as its differences from the first", reverted). Its `ingest` took 109,000 rounds, not 136,000, but 12.0 s against 11.8; `volcano` took 5.2 s against 5.6. That may pay on a slower link.
 
 ## What comes next
+
+First `roaming_settlement`, whose looking ahead rose from 10-14 thread-seconds to 17-19. We suspect that the old short windows stayed in the second-level cache, and that its
+three levels of loads do not repay a strand. That is untested. Then:
 
 1. The governor often keeps a version that is worse than the general one, because a trial is spent taking lines over. It happened in the join of `claims_adjudication`, and seems to in the last phases of `card_velocity` and `care_pathways`, which run by faults.
 2. Strands' memory and the ring should ask the budget for room. Strands now take at most 512 bytes for each sector of a window from the runtime's own heap, and the ring is fixed.
