@@ -9,11 +9,14 @@ use std::collections::BTreeSet;
 
 /// One plan for the program that `outlines` describe, from the plans of its `trainings` and that of the user's `own` runs.
 pub fn layered(trainings: Vec<Plan>, own: Plan, outlines: &[Outline]) -> Plan {
-    let plans = trainings.into_iter().map(|plan| without_incidentals(plan, outlines)).chain([own]);
+    if trainings.is_empty() {
+        return own;
+    }
+    let plans = trainings.into_iter().chain([own]).map(|plan| without_incidentals(plan, outlines));
     plans.reduce(|upper, lower| lay_over(upper, lower, outlines)).unwrap_or_default()
 }
 
-/// A training sweeps only to make its input. The user may run those loops in place, or with other strides, and a wrong plan
+/// A library's sweep serves many callers. The next may run it in place, or with other strides, and a wrong plan
 /// would then cost far more than the page faults that it is to save. Nor do the loops count that hardly ran, such as a library's dispatch.
 fn without_incidentals(mut plan: Plan, outlines: &[Outline]) -> Plan {
     for outline in outlines.iter().flat_map(|module| &module.functions) {
