@@ -203,6 +203,7 @@ impl State {
             holders,
             abandoned: ledger.abandoned(),
             connected,
+            slowed_jobs: ledger.slowed_jobs(),
             copies,
             standbys,
             promises,

@@ -15,7 +15,7 @@ use crate::control::{Control, Order};
 use crate::link::Link;
 use crate::packer::Packer;
 use crate::pool::{Kept, Lease};
-use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss};
+use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss, Waits};
 use crate::request::{Gather, Request};
 use crate::socket::{self, Socket};
 use crate::transfer::{Elements, Transfer};
@@ -54,6 +54,7 @@ pub struct Channel {
     kept: Option<Arc<Kept>>,
     packer: Packer,
     clock: Clock,
+    waits: Waits,
     spinner: Spinner,
     late_replies: u32,
     /// Sends that the store's total does not include yet.
@@ -78,6 +79,7 @@ impl Channel {
             kept: None,
             packer,
             clock: Clock::new(),
+            waits: Waits::default(),
             spinner,
             new_sends: 0,
             late_replies,
@@ -201,11 +203,13 @@ impl Channel {
                 self.set_aside(id, link.socket);
             }
         }
-        self.requests.handle_time(self.clock.look(sleep));
+        let now = self.clock.look(sleep);
+        self.requests.handle_time(now);
         while let Some(id) = self.requests.poll_abandoned() {
             self.close(id);
         }
         self.flush();
+        self.waits.handle_time(now, self.requests.busy_links(), |it| self.control.shared.post(Order::Notice(it)));
         has_news
     }
 
@@ -311,7 +315,8 @@ impl Channel {
     }
 
     fn hand_out(&mut self, completions: &mut Vec<Completion>) {
-        self.control.shared.count_traffic(self.requests.poll_completions(completions));
+        let answered = self.requests.poll_completions(completions);
+        self.control.shared.count_traffic(answered.inspect(|&(peer, traffic)| self.waits.handle_reply(peer, traffic)));
         if self.new_sends > 0 {
             self.control.shared.sends.fetch_add(std::mem::take(&mut self.new_sends), Ordering::Relaxed);
         }

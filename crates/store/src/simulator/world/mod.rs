@@ -2,6 +2,7 @@
 
 mod absence;
 mod rounds;
+mod slowness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
