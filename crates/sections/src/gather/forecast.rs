@@ -166,7 +166,7 @@ impl Source for Forecast {
             }
         }
         self.served += wants.len() - unpredicted.len();
-        self.is_exact = unpredicted.is_empty() && !wants.is_empty();
+        self.is_exact = unpredicted.is_empty() && (self.is_exact || !wants.is_empty());
         unpredicted
     }
 }
