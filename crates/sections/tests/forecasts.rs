@@ -1,4 +1,4 @@
-//! A loop that follows its forecast reads the right bytes, also where it leaves the forecast's way and after another's store.
+//! A loop that has a forecast reads the right bytes, also where it leaves the forecast's way and after another's store.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
 #[allow(dead_code, reason = "it shares no sectors")]
@@ -17,7 +17,7 @@ const STEPS: usize = 300_000;
 const STEP_BYTES: usize = 1024;
 
 #[test]
-fn a_follower_sees_what_is_there() {
+fn a_loop_with_a_forecast_sees_what_is_there() {
     let cache = support::start(BUDGET_BYTES);
     compiled::start_sections(cache, farside_launch::Governing::Off);
     let far = Far::new(cache, 2 * BUDGET_BYTES / LINE_BYTES);
