@@ -51,3 +51,6 @@ The same loops take 37 all-local. No single part is large any more.
 - **Lending pages to sockets** would save at most the job's 3.6 core-seconds of copying in the build, and some of the lenders' 8.
 - **Keeping lines packed on lenders** would save about 5 of their 24 in `rollup`'s generating, which is what that phase still lacks.
 - The partition's loop has 52 instructions again, not [33](sections-partitions.md): now that type-based aliasing is dropped, a store to a cursor may change any captured variable. A strip could test that once.
+
+The switches for these runs are in commits 56355628 (with the model), 3890208f and 6d034191; the wider window is 3303344c.
+The cost with one or four threads, and under TLS, has not been timed on a quiet machine.
