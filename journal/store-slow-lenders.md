@@ -1,8 +1,10 @@
 # Leaving a slow lender
 
+**Taken back; the code is 6cdd9d4d.** With the cures below, the same experiment, run once beside other load, never named the lender, and gave 6 MB/s against 58. The fences are the first suspect.
+
 **The problem.** Every write waits for both copies. With one link of eight at a tenth of its speed, a job [ran four times as fast](study-failures.md) once that lender was dead.
 
-**Chosen.** Each channel counts how long it waits for each lender. Once a second [the coordinator](../crates/store/src/protocol/coordinator/pace.rs) compares that with the median.
+**Chosen.** Each channel counts how long it waits for each lender. Once a second the coordinator compares that with the median.
 A lender that takes three times as long for a byte, in three more seconds than not, is left by the same moves as a hot one. At most one in 32 is left.
 
 In that experiment the job then ran at 82 MB/s beside the slow lender, and at 80 once it was dead. That is one run, measured from 20 s on, with a factor of four and before the changes below.

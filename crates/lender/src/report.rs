@@ -75,8 +75,6 @@ pub struct Report {
     pub abandoned: Vec<Abandoned>,
     /// The jobs that have a connection to it.
     pub connected: Vec<JobId>,
-    /// How many jobs find it far slower than the other lenders.
-    pub slowed_jobs: u64,
     /// Its copies.
     pub copies: Vec<CopyReport>,
     /// The slabs for whose repair it keeps room, each with the lender whose loss that is for.
@@ -287,7 +285,6 @@ mod tests {
             holders: Vec::new(),
             abandoned: Vec::new(),
             connected: Vec::new(),
-            slowed_jobs: 0,
             standbys: Vec::new(),
             promises: Vec::new(),
         }

@@ -203,7 +203,6 @@ impl State {
             holders,
             abandoned: ledger.abandoned(),
             connected,
-            slowed_jobs: ledger.slowed_jobs(),
             copies,
             standbys,
             promises,

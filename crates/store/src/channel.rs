@@ -15,7 +15,7 @@ use crate::control::{Control, Order};
 use crate::link::Link;
 use crate::packer::Packer;
 use crate::pool::{Kept, Lease};
-use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss, Waits};
+use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss};
 use crate::request::{Gather, Request};
 use crate::socket::{self, Socket};
 use crate::transfer::{Elements, Transfer};
@@ -54,7 +54,6 @@ pub struct Channel {
     kept: Option<Arc<Kept>>,
     packer: Packer,
     clock: Clock,
-    waits: Waits,
     spinner: Spinner,
     late_replies: u32,
     /// Sends that the store's total does not include yet.
@@ -79,7 +78,6 @@ impl Channel {
             kept: None,
             packer,
             clock: Clock::new(),
-            waits: Waits::default(),
             spinner,
             new_sends: 0,
             late_replies,
@@ -203,13 +201,11 @@ impl Channel {
                 self.set_aside(id, link.socket);
             }
         }
-        let now = self.clock.look(sleep);
-        self.requests.handle_time(now);
+        self.requests.handle_time(self.clock.look(sleep));
         while let Some(id) = self.requests.poll_abandoned() {
             self.close(id);
         }
         self.flush();
-        self.waits.handle_time(now, self.requests.busy_links(), |it| self.control.shared.post(Order::Notice(it)));
         has_news
     }
 
@@ -315,8 +311,7 @@ impl Channel {
     }
 
     fn hand_out(&mut self, completions: &mut Vec<Completion>) {
-        let answered = self.requests.poll_completions(completions);
-        self.control.shared.count_traffic(answered.inspect(|&(peer, traffic)| self.waits.handle_reply(peer, traffic)));
+        self.control.shared.count_traffic(self.requests.poll_completions(completions));
         if self.new_sends > 0 {
             self.control.shared.sends.fetch_add(std::mem::take(&mut self.new_sends), Ordering::Relaxed);
         }

@@ -196,8 +196,6 @@ pub enum Command {
     Deliver(Place, Piece),
     /// Says that the job has acted on the [`News`] up to this serial number, and asks for more.
     CatchUp(u64),
-    /// Whether the job finds this lender far slower than the others, for operators to see. It is answered as a ping.
-    FindSlow(bool),
 }
 
 /// What a lender has of a slab on which it has acted without the job.

@@ -156,8 +156,6 @@ struct Account<M> {
     has_said_goodbye: bool,
     /// See [`Command::LetGo`].
     has_let_go: bool,
-    /// See [`Command::FindSlow`].
-    finds_slow: bool,
     absence: Absence,
 }
 
@@ -285,11 +283,6 @@ impl<M> Ledger<M> {
         self.accounts.iter().filter(|(_, it)| it.has_slabs() || it.held_bytes > 0).map(|(&job, _)| job)
     }
 
-    /// How many jobs find it slow.
-    pub fn slowed_jobs(&self) -> u64 {
-        self.accounts.values().filter(|account| account.finds_slow).count() as u64
-    }
-
     /// Names the jobs that may be [forfeited](Command::Forfeit), in place of those named before.
     pub fn set_abandoned(&mut self, jobs: BTreeSet<JobId>) {
         self.abandoned = jobs;
@@ -353,7 +346,6 @@ impl<M> Ledger<M> {
             commands,
             has_said_goodbye,
             has_let_go: false,
-            finds_slow: false,
             absence: Absence::default(),
         };
         let account = self.accounts.entry(job).or_insert(new);
@@ -395,10 +387,6 @@ impl<M> Ledger<M> {
             }
             Command::LetGo(has_let_go) => {
                 account.has_let_go = has_let_go;
-                Outcome::Pong
-            }
-            Command::FindSlow(finds_slow) => {
-                account.finds_slow = finds_slow;
                 Outcome::Pong
             }
             Command::Reclaim => {

@@ -26,7 +26,6 @@ mod coordinator;
 mod dispatcher;
 mod outcome;
 mod view;
-mod waits;
 
 pub use config::Config;
 pub use coordinator::Placement;
@@ -39,4 +38,3 @@ pub use view::Slab;
 #[cfg(test)]
 pub(crate) use view::Writing;
 pub(crate) use view::{Contact, Notice, Peer, View};
-pub(crate) use waits::Waits;

@@ -11,7 +11,7 @@ use farside_wire::handshake::Role;
 use super::model::{Cells, Frame};
 use super::network::{JOB, Network, ToJob, ToLender};
 use crate::protocol::{
-    Action, Completion, Config, Coordinator, Dispatcher, FIRST_CREDIT_BYTES, LinkId, Loss, Notice, Peer, View, Waits,
+    Action, Completion, Config, Coordinator, Dispatcher, FIRST_CREDIT_BYTES, LinkId, Loss, Notice, Peer, View,
 };
 
 /// A thread that may be kept from running, and the time that it has been attentive for.
@@ -100,14 +100,13 @@ pub struct Channel {
     pub received: BTreeMap<u64, Cells>,
     links: BTreeMap<LinkId, Link>,
     obeys_credit: bool,
-    waits: Waits,
 }
 
 impl Channel {
     pub fn new(view: &Arc<View>, config: &Config, seed: u64) -> Self {
         let (thread, received, links) = Default::default();
         let dispatcher = Dispatcher::new(Arc::clone(view), config, seed);
-        Self { dispatcher, thread, received, links, obeys_credit: config.credits, waits: Waits::default() }
+        Self { dispatcher, thread, received, links, obeys_credit: config.credits }
     }
 
     pub fn step(&mut self, elapsed: Duration, notices: &mut Vec<Notice>, network: &mut Network) -> Vec<Completion> {
@@ -128,8 +127,7 @@ impl Channel {
         self.dispatcher.handle_flush();
         notices.extend(self.dispatcher.poll_notices());
         let mut completions = Vec::new();
-        self.dispatcher.poll_completions(&mut completions).for_each(|(peer, it)| self.waits.handle_reply(peer, it));
-        self.waits.handle_time(self.thread.attended, self.dispatcher.busy_links(), |notice| notices.push(notice));
+        self.dispatcher.poll_completions(&mut completions);
         completions
     }
 

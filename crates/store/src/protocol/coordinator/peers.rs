@@ -104,9 +104,6 @@ pub(super) struct Lender {
     is_catching_up: bool,
     /// Writes may be relayed from it and to it.
     pub relays: bool,
-    /// In how many more recent periods than not it has lagged, and whether that has made it slow. See [`super::pace`].
-    pub lags: u32,
-    pub is_slow: bool,
     /// Sessions lost since its last answer.
     strikes: u32,
     was_refused: bool,
@@ -150,8 +147,6 @@ impl Lender {
             owes_probe: false,
             is_catching_up: false,
             relays: true,
-            lags: 0,
-            is_slow: false,
             strikes: 0,
             was_refused: false,
             suspected_at: Duration::ZERO,
@@ -230,8 +225,8 @@ impl Lender {
             id: self.member.id,
             address: self.member.address,
             is_up: self.is_up(),
-            is_copying: self.pulls_in + self.pulls_out > 0 || self.is_slow,
-            relays: self.relays && self.lags == 0,
+            is_copying: self.pulls_in + self.pulls_out > 0,
+            relays: self.relays,
             slowest_request: self.slowest_request,
         }
     }

@@ -104,7 +104,7 @@ pub(super) struct Replicas {
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
-    /// Lenders so hot or slow that it should move off them, if there is room to spare; or the one that a rearrangement moves it off.
+    /// Lenders so hot that it should move off them, if there is room to spare; or the one that a rearrangement moves it off.
     pub leaving: Copies,
     is_rearranging: bool,
     /// Writes are waiting for it.
@@ -211,10 +211,10 @@ impl Replicas {
     }
 
     /// It no longer wants extra copies.
-    pub fn cool(&mut self, peers: &Peers) {
+    pub fn cool(&mut self) {
         self.wanted = 2;
         if !self.is_rearranging {
-            self.leaving.retain(|peer| peers[*peer].is_slow);
+            self.leaving.clear();
         }
     }
 
@@ -269,18 +269,10 @@ impl Replicas {
         self.change.is_some() || self.standbys.is_asking() || self.standbys.planned.is_some()
     }
 
-    /// Forgets who had no room. True if that may let it be made safer or faster.
+    /// Forgets who had no room. True if that may let it be made safer.
     pub fn review(&mut self, peers: &Peers) -> bool {
         self.refusals.clear();
-        let is_plain = !self.is_rearranging && self.wanted == 2;
-        if is_plain {
-            self.leaving = self.copies.iter().copied().filter(|&peer| peers[peer].is_slow).collect();
-        }
-        !self.standbys.are_lasting(peers) || (is_plain && !self.leaving.is_empty())
-    }
-
-    pub fn end_epoch(&mut self) {
-        self.needs_fence = true;
+        !self.standbys.are_lasting(peers)
     }
 
     pub fn request_fence(&mut self, failed_in: Epoch) {
@@ -360,8 +352,6 @@ impl Replicas {
             if staying.len() < 2 {
                 self.leaving.clear();
             }
-            // No room is made for speed.
-            self.lacks_room = purpose != Some(Purpose::Speed);
         }
         if let Some(Search::Found(new)) = search {
             self.start(kept.clone(), Some(new), peers);
@@ -576,9 +566,8 @@ impl Replicas {
         }
         if purpose == Purpose::Speed {
             // A copy that is only for speed must not take memory that an allocation could need.
-            let spare_bytes = if self.wanted > 2 { lender.member.capacity_bytes / 4 } else { 0 };
-            let has_spare = lender.room.bytes >= self.bytes + spare_bytes;
-            (has_spare && !lender.is_slow && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
+            let has_spare = lender.room.bytes >= self.bytes + lender.member.capacity_bytes / 4;
+            (has_spare && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
         } else if lender.room.bytes >= self.bytes {
             Some(Memory::Unpromised)
         } else if self.refusals.contains(&peer) {
@@ -621,8 +610,8 @@ impl Replicas {
         let target = candidates.min_by_key(|&(_, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
-            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining, lender.is_slow);
-            let is_stranger = self.wanted == 2 && !others.iter().any(|it| lender.partners.contains(it));
+            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining);
+            let is_stranger = purpose != Purpose::Speed && !others.iter().any(|it| lender.partners.contains(it));
             (is_shunned(lender), is_last_resort, is_stranger, lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
         match target {

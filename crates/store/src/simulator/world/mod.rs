@@ -2,7 +2,6 @@
 
 mod absence;
 mod rounds;
-mod slowness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
