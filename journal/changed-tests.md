@@ -116,3 +116,8 @@
 | The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. No second reader yet |
 | The packing tests' `records` zeroes whole words, not bytes; `every_kind_of_processor_has_the_same_format` compares two unpackers, not three, and also gives them bodies of wrong lengths | [The format](sections-held-blocks.md) has changed on purpose, and has one packer now. No second reader yet |
 | `a_few_late_entries_are_found_beside_the_trace` is now `a_few_stragglers_are_found_too`, and expects 312 entries in the trace, not 300 | [Stragglers are always merged](store-rounds.md#second-steps). It looks up the same records. No second reader yet |
+
+## Rows in the differential fuzzer, and tuned packages in numpy's check
+
+Each generated partition is now followed by a loop that moves rows of a length known only at run time. It restores the generator's state, so
+a seed's program keeps all its other statements. `tests/numpy/check` has gained `--tuned`, and without it does what it did.

@@ -1,0 +1,59 @@
+# Tuning published Python packages by one command
+
+One random pass in a stock wheel costs a round trip for each element, and no pager can mend that. numpy, scipy, pandas and igraph build with
+our compilers, but that took a checkout, a whole build of each package (scipy's wants Fortran and a BLAS), and a training run that met every type.
+`farside tune --packages` is the answer. [Its steps](../crates/driver/src/packages/mod.rs) and [its recipes](../crates/driver/recipes) are short.
+
+Every figure here is **one run on a crowded machine**, unless a range is given: the job on two cores, and three or four lenders on three more.
+All-local times varied by up to five times between runs, so the ratios are rough. Every run that ended gave the stock wheels' answer. Nothing was run at 4 GiB.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Which extensions? | Those of a recipe, if loaded. Any other by sampling a local run, each sample weighted by the pages touched | A rehearsal on far memory: it would stall in the first random pass |
+| How to fetch source? | `pip download --no-build-isolation --no-clean` where no build system is installed: it unpacks, and then fails | A plain `pip download` builds scipy just for its metadata |
+| What is in the folder? | Only the extensions, and a `sitecustomize` that redirects them while the installed `RECORD` has the same hashes | A copy of each package would hide an upgrade |
+| The same answers? | numpy links its wheel's own OpenBLAS, and nothing is contracted. The training's digests, with every floating-point ufunc's, are compared with the stock package's after each tuning | The system's BLAS rounds otherwise |
+| Several profiles? | Each is planned alone, and the plans are [layered](../crates/plan/src/planner/layers.rs) | In a merged profile, the largest heap makes the others' tables look tiny |
+| Rows of any length? | [Cut into pieces](../crates/pass/src/rewrite/copies/rows.rs) of 2, 8, 32 or 128 bytes, chosen at run time | A record size set at run time touches every margin that assumes 256 bytes. It was not built; it would save the 20% that overlapping pieces fetch at 320 bytes |
+
+All four packages together took 476 s on five cores: 191 s to fetch and build, and 285 s to tune. Only the first part is cached.
+
+## What failed on the way
+
+- **Training tables looked small.** A 4 MiB array was 3.4% of igraph's training heap, so it was planned as a moving tile, and the graph's construction did not end in 33 s.
+  With the training's heap taken as 8 MiB, it took 20 s. That also made gathers of numpy's dispatch, so loops that hardly ran are dropped.
+- **Sweeps in a library must not be planned.** `%` was trained out of place and got a write-combining buffer. Without the governor, another script spent 13 s in the runtime
+  there before it had filled one array. With plans from `pandas_orders`, the many-to-many merge took 3.5-4.1 s, and without their sweeps 2.1-2.3 s.
+  It has a price: that script's filter and group-by went from 1.7-2.1 s to 2.2-2.4 s, and `pandas_orders` from 17.9 s to 19.4 s (at a later commit, and tuned on the other script). 9e0dfa4e keeps the user's sweeps.
+- **pandas' tables never grew in the training,** and grow by kicking keys out in place. A group-by was stopped at 20 s, in page faults. Trained, and with a rehash into
+  new arrays, it takes 8.6 s. The two were not measured apart. A growing table now holds half as much again for a moment.
+- **igraph sorts edges by linked lists,** and a hub's list is one chain: at 2 GiB, 324,000 single fetches in 23 s, and no end. Its recipe puts two counting sorts in that place.
+  **That changes the algorithm, and halves the all-local time too** (16 s to 7.8 s). Sparing the index of vertices a load of its own output went with a fall from 20 s to 10 s.
+- **One store that straddled two lines ended a scatter for good:** it opened a view of the whole object. The test of rows made 1,470,000 rounds, and now makes under 100,000.
+
+## Where it stands
+
+| Job | Peak, budget (MiB) | Stock, all-local | Tuned, far |
+|---|---|---|---|
+| scipy: CSR from unsorted edges, and PageRank | 2,048, 200 | 12.9 s | 24.1 s |
+| pandas: orders merged and grouped | 2,048, 200 | 7.4-11.0 s | 17.0-18.4 s |
+| pandas: many-to-many merge | 2,048, 200 | 0.7-3.5 s | 4.6-4.9 s; **the stock wheels take 3.3-4.2 s far** |
+| igraph: load, and PageRank | 1,024, 130 | 16.1 + 4.1 s | 10.2 s, and **PageRank stopped at 53 s** |
+| `table[index]`, int32; `take`, int16 | 1,024, 120 | 1.35; 0.79 s | 1.17; 1.28 s |
+| Rows of 12 bytes by index; of 320 bytes by `take` | 1,024, 120 | 3.4; 0.09 s | 1.5; 0.78 s |
+| `table[index] = values`, float32 | 1,024, 120 | 0.26 s | 1.46 s |
+| `bincount`; `add.at` | 1,024, 120 | 0.26; 0.36 s | 2.7; 2.8 s, or 61 ns an update |
+| Group-by; merge, on integer keys | 1,024, 160 | 1.5-2.5; 2.3-3.1 s | 8.6; 16.6 s |
+
+The single operations are those of `bench/python/operations.py`. The rows for scipy, single items and updates were measured before sweeps were dropped.
+The roofline of the 320-byte rows is the link: 1.5 GB must cross it, in and twice out, which is 0.78 s at the 2 GB/s that they reached. `matrix[index]` beats
+all-local because numpy's recipe sends it to `take`.
+
+## What comes next
+
+1. igraph's PageRank waits for one sector at a time, 400,000 times in 53 s. The likely cause is its depth-first search for strong components, which is a chain.
+2. The many-to-many merge takes rows in order, and probably pays for gathers that the training asked for. A gather should notice a sweep.
+3. The merge's probes miss 54,000 times, at a round each.
+4. Not measured: `argsort`, `searchsorted`, `matrix[index] = rows`, text keys (pyarrow's code), scikit-learn and NetworKit. pyarrow, DuckDB and polars are left alone; [the engines](plan-engines.md) were tried earlier, and pyarrow not at all.
