@@ -16,6 +16,7 @@ fn outline(number: usize, counter_count: usize) -> FunctionOutline {
         ordinal,
         kind: kinds[index % kinds.len()],
         width: (index % 5 != 4).then_some(1 << (index % 5)),
+        is_row: index % 10 == 4,
         within: within(index),
         feeders: index.checked_sub(1).into_iter().collect(),
         location: Location::default(),
