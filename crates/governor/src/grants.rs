@@ -18,13 +18,14 @@ pub struct Want {
     pub stake: f64,
 }
 
-/// What each of the `wants` gets of `room_bytes`. Paged memory has the rest.
-pub fn divide(room_bytes: usize, paging_stake: f64, wants: &[Want]) -> Vec<usize> {
+/// What each of the `wants` gets of `room_bytes`. Paged memory has the rest, and at least `withheld_bytes`.
+pub fn divide(room_bytes: usize, withheld_bytes: usize, paging_stake: f64, wants: &[Want]) -> Vec<usize> {
     let mut order: Vec<_> = (0..wants.len()).filter(|&one| wants[one].stake > 0.0).collect();
     let bytes_a_stake = |one: usize| wants[one].bytes as f64 / wants[one].stake;
     order.sort_by(|&a, &b| bytes_a_stake(a).total_cmp(&bytes_a_stake(b)));
 
-    let (mut grants, mut left_bytes) = (vec![0; wants.len()], room_bytes - room_bytes / PAGED_PARTS);
+    let mut grants = vec![0; wants.len()];
+    let mut left_bytes = room_bytes.saturating_sub(withheld_bytes.max(room_bytes / PAGED_PARTS));
     for (place, &one) in order.iter().enumerate() {
         let stakes = paging_stake + order[place..].iter().map(|&other| wants[other].stake).sum::<f64>();
         #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is a part of `left_bytes`")]
@@ -40,7 +41,7 @@ mod tests {
     use super::*;
 
     fn grants<const N: usize>(room_bytes: usize, paging_stake: f64, wants: [(usize, f64); N]) -> Vec<usize> {
-        divide(room_bytes, paging_stake, &wants.map(|(bytes, stake)| Want { bytes, stake }))
+        divide(room_bytes, 0, paging_stake, &wants.map(|(bytes, stake)| Want { bytes, stake }))
     }
 
     #[test]
@@ -49,6 +50,7 @@ mod tests {
         assert_eq!(grants(800, 0.0, [(1000, 0.0)]), [0]);
         assert_eq!(grants(800, 1.0, [(1000, 1.0)]), [350]);
         assert_eq!(grants(800, 1.0, [(1000, 3.0), (100, 4.0)]), [450, 100]);
+        assert_eq!(divide(800, 300, 0.0, &[Want { bytes: 1000, stake: 1.0 }]), [500]);
     }
 
     #[test]

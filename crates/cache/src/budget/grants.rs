@@ -6,9 +6,10 @@ use std::sync::{Arc, Weak};
 
 use farside_governor::grants::{Want, divide};
 
+use super::footprint::MIN_LINE_BYTES;
 use crate::sys::{self, Lock};
 
-/// A want stands for this long, and paged memory's stake is its average over about as long.
+/// A want or a refusal stands for this long, and paged memory's stake is its average over about as long.
 const STANDS_NS: u64 = 500_000_000;
 
 /// One asker's standing.
@@ -24,6 +25,8 @@ struct Book {
     wants: Vec<(Weak<Account>, Want, u64)>,
     paging_stake: f64,
     divided_ns: u64,
+    /// The largest loan that has lately been refused, and when.
+    refusal: (usize, u64),
 }
 
 #[derive(Default)]
@@ -31,11 +34,18 @@ pub(crate) struct Grants {
     book: Lock<Book>,
     /// The time since the last division for which threads have waited for what had just been evicted.
     regret_ns: AtomicU64,
+    /// The largest loan that has been refused since then.
+    refused_bytes: AtomicUsize,
 }
 
 impl Grants {
     pub fn note_regret(&self, ns: u64) {
         self.regret_ns.fetch_add(ns, Relaxed);
+    }
+
+    /// A loan would have fitted but for the grants. They make room for its next attempt.
+    pub fn note_refusal(&self, bytes: usize) {
+        self.refused_bytes.fetch_max(bytes, Relaxed);
     }
 
     pub fn state(&self, account: &Arc<Account>, want: Want) {
@@ -50,11 +60,16 @@ impl Grants {
         let elapsed_ns = now_ns - std::mem::replace(&mut book.divided_ns, now_ns);
         let [elapsed, regret] = [elapsed_ns, self.regret_ns.swap(0, Relaxed)].map(|ns| ns as f64 / STANDS_NS as f64);
         book.paging_stake = book.paging_stake * (-elapsed).exp() + regret;
+        let refused_bytes = self.refused_bytes.swap(0, Relaxed);
+        if refused_bytes >= book.refusal.0 || now_ns - book.refusal.1 >= STANDS_NS {
+            book.refusal = (refused_bytes, now_ns);
+        }
 
         let stands =
             |(account, _, since_ns): &(Weak<_>, _, u64)| account.strong_count() > 0 && now_ns - since_ns < STANDS_NS;
         let wants: Vec<_> = book.wants.iter().map(|one| if stands(one) { one.1 } else { Want::default() }).collect();
-        for ((account, ..), bytes) in book.wants.iter().zip(divide(room_bytes, book.paging_stake, &wants)) {
+        let grants = divide(room_bytes, MIN_LINE_BYTES + book.refusal.0, book.paging_stake, &wants);
+        for ((account, ..), bytes) in book.wants.iter().zip(grants) {
             account.upgrade().inspect(|account| account.granted_bytes.store(bytes, Relaxed));
         }
         book.wants.retain(stands);

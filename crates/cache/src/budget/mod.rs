@@ -71,6 +71,12 @@ struct Ledger {
 }
 
 impl Ledger {
+    fn lend(&mut self, bytes: usize, most_bytes: usize) -> bool {
+        let fits = bytes <= most_bytes.saturating_sub(self.borrowed_bytes);
+        self.borrowed_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
     /// Twice what was taken, so that an empty reserve fills again.
     fn earn_cleaning(&mut self, taken_bytes: usize) {
         let credit_bytes = self.cleaning_credit_bytes.saturating_add_unsigned(2 * taken_bytes);
@@ -93,7 +99,9 @@ pub(crate) struct Budget {
     counts: Box<Counts>,
     /// The bound on the whole process.
     total_bytes: AtomicUsize,
-    /// The most that may be charged.
+    /// What the rest of the process leaves of that.
+    left_bytes: AtomicUsize,
+    /// The most that may be charged: what is left, but never less than is borrowed and lines need.
     capacity_bytes: AtomicUsize,
     is_recycling: AtomicBool,
     region: Region,
@@ -121,6 +129,7 @@ impl Budget {
             ledger: Box::default(),
             counts: Box::default(),
             total_bytes: AtomicUsize::new(config.budget_bytes),
+            left_bytes: AtomicUsize::new(0),
             capacity_bytes: AtomicUsize::new(0),
             is_recycling: AtomicBool::new(true),
             region,
@@ -210,17 +219,22 @@ impl Budget {
     pub fn expect_reply(&self, bytes: usize) {
         let lacking_bytes = self.replies().add(bytes);
         if lacking_bytes > 0 {
-            self.set_capacity(self.capacity_bytes().saturating_sub(lacking_bytes));
+            self.lower_capacity(lacking_bytes);
         }
     }
 
+    fn lower_capacity(&self, bytes: usize) {
+        self.set_capacity(self.left_bytes.load(Relaxed).saturating_sub(bytes));
+    }
+
     fn set_capacity(&self, bytes: usize) {
+        self.left_bytes.store(bytes, Relaxed);
         self.capacity_bytes.store(bytes.max(self.ledger.lock().borrowed_bytes + MIN_LINE_BYTES), Relaxed);
     }
 
     /// Turns a charge into a smaller capacity, until the next measure sets that afresh.
     pub fn give_up(&self, bytes: usize) {
-        self.set_capacity(self.capacity_bytes().saturating_sub(bytes));
+        self.lower_capacity(bytes);
         self.refund(bytes);
     }
 
@@ -306,17 +320,22 @@ impl Budget {
         let mut ledger = self.ledger.lock();
         let (capacity_bytes, share_bytes) = (self.capacity_bytes(), self.capacity_bytes() / 8 * most_eighths);
         let most_bytes = (share_bytes + ledger.granted_bytes).min(share_bytes.max(capacity_bytes - MIN_LINE_BYTES));
-        let fits = bytes <= most_bytes.saturating_sub(ledger.borrowed_bytes);
-        ledger.borrowed_bytes += if fits { bytes } else { 0 };
+        self.lend(&mut ledger, bytes, most_bytes, share_bytes)
+    }
+
+    /// Lends up to `most_bytes` in all. Were nothing granted, that limit would be `ungranted_bytes`.
+    fn lend(&self, ledger: &mut Ledger, bytes: usize, most_bytes: usize, ungranted_bytes: usize) -> bool {
+        let fits = ledger.lend(bytes, most_bytes);
+        if !fits && bytes <= ungranted_bytes.saturating_sub(ledger.borrowed_bytes - ledger.granted_bytes) {
+            self.grants.note_refusal(bytes);
+        }
         fits
     }
 
     /// A loan for sectors, which may have all that lines can do without: their loops have no other way to run.
     pub fn begin_vital_loan(&self, bytes: usize) -> bool {
-        let mut ledger = self.ledger.lock();
-        let fits = ledger.borrowed_bytes + bytes + MIN_LINE_BYTES <= self.capacity_bytes();
-        ledger.borrowed_bytes += if fits { bytes } else { 0 };
-        fits
+        let most_bytes = self.capacity_bytes().saturating_sub(MIN_LINE_BYTES);
+        self.lend(&mut self.ledger.lock(), bytes, most_bytes, most_bytes)
     }
 
     pub fn end_loan(&self, bytes: usize) {
@@ -324,8 +343,9 @@ impl Budget {
     }
 
     pub fn begin_granted_loan(&self, bytes: usize) -> bool {
-        let fits = self.begin_vital_loan(bytes);
-        self.ledger.lock().granted_bytes += if fits { bytes } else { 0 };
+        let mut ledger = self.ledger.lock();
+        let fits = ledger.lend(bytes, self.left_bytes.load(Relaxed).saturating_sub(MIN_LINE_BYTES));
+        ledger.granted_bytes += if fits { bytes } else { 0 };
         fits
     }
 
@@ -334,10 +354,10 @@ impl Budget {
         self.end_loan(bytes);
     }
 
-    /// Brings the grants up to date.
+    /// Brings the grants up to date. They are not cut from the capacity, as what they hold would keep that up.
     pub fn divide(&self) {
         let Usage { pinned_bytes, buffer_bytes, granted_bytes, .. } = self.usage();
-        self.grants.divide(self.capacity_bytes().saturating_sub(pinned_bytes + buffer_bytes - granted_bytes));
+        self.grants.divide(self.left_bytes.load(Relaxed).saturating_sub(pinned_bytes + buffer_bytes - granted_bytes));
     }
 
     pub fn requeue(&self, line: LineId, old: Option<QueueEntry>, new: Option<QueueEntry>) {

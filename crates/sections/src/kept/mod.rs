@@ -18,8 +18,8 @@ use farside_governor::grants::Want;
 
 use self::columns::Columns;
 
-/// How often room is asked for, and given back.
-const PERIOD: Duration = Duration::from_millis(25);
+/// How often room is asked for, and given back: as often as the cache measures the process.
+const PERIOD: Duration = Duration::from_millis(5);
 /// About what a thread fetches in a second of its own processor time, on any link.
 const BYTES_A_SECOND: f64 = 2e9;
 
