@@ -71,7 +71,7 @@ fast_paths! {
 }
 
 static SLICE: SliceDescriptor = SliceDescriptor {
-    function: Loop::slice,
+    function: Loop::slice::<false>,
     argument_words: 4,
     context_bytes: size_of::<Context>() as u32,
     start: Start::AtLoopOrLimit,
@@ -79,6 +79,10 @@ static SLICE: SliceDescriptor = SliceDescriptor {
     outer: NO_RUNAHEAD,
     takeover: Takeover::Never,
 };
+
+/// That of an inner loop, which takes over the sections of the first slice.
+static INNER_SLICE: SliceDescriptor =
+    SliceDescriptor { function: Loop::slice::<true>, outer: 0, takeover: Takeover::AtOnce, ..SLICE };
 
 /// A step that a slice has suspended.
 #[repr(C)]
@@ -136,16 +140,23 @@ impl Loop {
     pub unsafe fn header(&self, ahead: &[Step]) {
         self.poll();
         for number in (0..self.nest.runahead_count as usize).rev() {
-            let slice = self.frame.add(self.accesses.len() + number).cast();
-            if look_due(slice).is_set() {
-                let Range { start, end } = ahead.as_ptr_range();
-                let arguments = [self.nest as *const Nest as usize, number, start as usize, end as usize];
-                look_ahead(slice, &SLICE, arguments.as_ptr());
-            }
+            self.look(number, false, ahead);
         }
     }
 
-    unsafe extern "C" fn slice(frame: Slot, arguments: *mut u8) {
+    /// One slice's part of a header. False if that made no call.
+    pub unsafe fn look(&self, number: usize, is_inner: bool, ahead: &[Step]) -> bool {
+        let slice = self.frame.add(self.accesses.len() + number).cast();
+        let is_due = look_due(slice).is_set();
+        if is_due {
+            let Range { start, end } = ahead.as_ptr_range();
+            let arguments = [self.nest as *const Nest as usize, number, start as usize, end as usize];
+            look_ahead(slice, if is_inner { &INNER_SLICE } else { &SLICE }, arguments.as_ptr());
+        }
+        is_due
+    }
+
+    unsafe extern "C" fn slice<const IS_INNER: bool>(frame: Slot, arguments: *mut u8) {
         let [nest, number, step, end] = &mut *arguments.cast::<[usize; 4]>();
         let (nest, number) = (&*(*nest as *const Nest), *number);
         let accesses = std::slice::from_raw_parts(nest.accesses, nest.access_count as usize);
@@ -164,7 +175,7 @@ impl Loop {
             }
             let is_needed = effect == Effect::Load || matches!(spec.kind, Kind::Gather | Kind::Shared);
             let found = match (spec.kind, spec.lookup) {
-                _ if spec.runahead as usize != number || !is_needed => return true,
+                _ if spec.runahead as usize != if IS_INNER { 0 } else { number } || !is_needed => return true,
                 (Kind::Fields, _) => load_field_ahead(slot, address, order, inverse(spec), twos(spec)),
                 (Kind::Gather, Lookup::InOrder) => {
                     load_gathered_ahead(slot, address, order, offset, &mut context.entry)
