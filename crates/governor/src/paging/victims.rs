@@ -181,6 +181,8 @@ impl<L: Copy + Ord> Queues<L> {
     pub fn update(&mut self, line: L, old: Option<QueueEntry>, new: Option<QueueEntry>) {
         for (entry, other, sign) in [(old, new, -1), (new, old, 1)] {
             let Some(entry) = entry else { continue };
+            // A victim does not name its rank, and a coarse clock may give two ranks the same time.
+            let other = other.filter(|other| other.rank == entry.rank);
             let changes = |victim: &Victim<L>| other.is_none_or(|other| other.victims(line).all(|it| it != *victim));
             let count =
                 |total: &mut usize, amount: usize| *total = total.strict_add_signed(sign * amount.cast_signed());
@@ -281,6 +283,17 @@ mod tests {
 
     fn victim(ranks: &[Rank], need: Need, now_ns: u64) -> Option<Rank> {
         queues(ranks).victim(need, CAPACITY_BYTES, now_ns).map(|victim| ranks[victim.line])
+    }
+
+    #[test]
+    fn a_line_may_change_its_rank_within_one_tick_of_the_clock() {
+        let (bytes, runs) = (LINE_BYTES, Default::default());
+        let entry = |rank| Some(QueueEntry { rank, since_ns: 0, bytes, writing_bytes: 0, spare_since_ns: None, runs });
+        let mut queues = queues(&[Rank::Spare]);
+        queues.update(0, entry(Rank::Spare), entry(Rank::Held));
+        assert_eq!([Rank::Spare, Rank::Held].map(|rank| queues.lines(&[rank])), [vec![], vec![0]]);
+        queues.update(0, entry(Rank::Held), None);
+        assert_eq!(queues.victim(Need::Demand, CAPACITY_BYTES, LASTING_NS), None);
     }
 
     #[test]
