@@ -130,24 +130,9 @@ def lenders_in_small_containers(stage):
                 raise Broken("capacity", f"{lender.name} has {size} bytes resident, of {limit_mib} MiB")
 
 
-def agents_of(stage):
-    """The processes that tell the jobs of the membership."""
-    wanted = f"FARSIDE_SECRET_FILE={stage.cluster.secret}".encode()
-    agents = []
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            if (process / "cmdline").read_bytes().split(b"\0")[1:2] == [b"agent"] and wanted in (process / "environ").read_bytes():
-                agents.append(int(process.name))
-        except OSError:
-            continue
-    if len(agents) < len(stage.jobs):
-        raise Broken("coverage", "the jobs' agents were not found")
-    return agents
-
-
 def agents_killed(stage):
     """A rolling restart must still lose nothing. So too in the next two."""
-    for agent in agents_of(stage):
+    for agent in operating.agents_of(stage):
         os.kill(agent, signal.SIGKILL)
     stage.fault("agents killed")
     operating.restart_each(stage)
@@ -155,7 +140,7 @@ def agents_killed(stage):
 
 
 def agents_paused(stage):
-    agents = agents_of(stage)
+    agents = operating.agents_of(stage)
     for agent in agents:
         os.kill(agent, signal.SIGSTOP)
     stage.fault("agents paused")

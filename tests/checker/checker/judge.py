@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 
 from .workload import BLOCK_BYTES, BLOCK_PICKS, BLOCK_ROWS, FIELDS
 
-WRITES = {"write", "partition", "write_tile", "write_kernel", "write_field", "scatter", "poke", "echo", "deal"}
+WRITES = {"write", "partition", "write_tile", "write_kernel", "write_field", "scatter", "poke", "echo", "deal", "clear"}
 BUMPS = {"bump", "bump_atomic", "bump_locked", "bump_cas", "regroup", "bump_latched", "bump_field"}
 BUMPS_ONCE = {"select", "follow"}  # All threads do these in a round, and bump once between them.
 ON_ONE_FIELD = {"write_field", "read_field", "tally"}
@@ -167,7 +167,7 @@ class Judge:
         count = total = 0
         for versions, cells in heap.tables[table].columns(name, chosen_field):
             if name in WRITES:
-                versions[span] = [version] * blocks
+                versions[span] = [0 if name == "clear" else version] * blocks
             if bumps:
                 versions[span] = [old + 1 for old in versions[span]]
             if name in ("echo", "regroup") or name not in WRITES | BUMPS:

@@ -1,12 +1,28 @@
 """Scenarios of what an operator does while jobs run: draining, retiring, and switching TLS on."""
 
 import subprocess
+from pathlib import Path
 
 from . import faults
 from .cluster import wait_until
 from .job import PATIENCE_SECONDS
 from .record import Broken
 from .workload import FIRST_SPARE_TABLE, Operation
+
+
+def agents_of(stage):
+    """The processes that tell the jobs of the membership."""
+    wanted = f"FARSIDE_SECRET_FILE={stage.cluster.secret}".encode()
+    agents = []
+    for process in Path("/proc").glob("[0-9]*"):
+        try:
+            if (process / "cmdline").read_bytes().split(b"\0")[1:2] == [b"agent"] and wanted in (process / "environ").read_bytes():
+                agents.append(int(process.name))
+        except OSError:
+            continue
+    if len(agents) < len(stage.jobs):
+        raise Broken("coverage", "the jobs' agents were not found")
+    return agents
 
 
 def drain(stage, lender, *options):

@@ -5,8 +5,8 @@ import signal
 from functools import partial
 from pathlib import Path
 
-from . import faults, operating, programs, scenarios
-from .cluster import wait_until
+from . import faults, fleet, operating, programs, scenarios, shortcuts
+from .cluster import LENDERS, Layout, wait_until
 from .job import PATIENCE_SECONDS, Shape
 from .record import Broken
 from .workload import BLOCK_BYTES, FIELDS, SHARING, SYNC, Operation, together
@@ -153,4 +153,12 @@ TOURS = {
     "changing-tiers": partial(governed, "restless"),
     "packed-replies": packed_replies,
     "transposed-records": transposed_records,
+    "kept-fields": shortcuts.kept_fields,
+    "zero-pages": shortcuts.zero_pages,
+    "appends-in-flight": shortcuts.appends_in_flight,
+    "few-partners": fleet.few_partners,
+    "replaced-jobs": fleet.replaced_jobs,
 }
+# For the tours that need more room than the usual lenders have, or more lenders.
+LAYOUTS = dict.fromkeys(["zero-pages", "replaced-jobs"], Layout([(f"lender{index}", 320) for index in range(LENDERS)]))
+LAYOUTS["few-partners"] = Layout([(f"lender{index}", 224) for index in range(16)])

@@ -93,6 +93,11 @@ def zeros(span):
     return len(cells), 0, int(np.count_nonzero(cells))
 
 
+@operation("clear")
+def clear(span):
+    span.cells[span.begin * FIELDS : span.end * FIELDS] = 0
+
+
 @operation("bump", "bump_atomic", "bump_locked", "bump_cas", "bump_latched", "bump_field")
 def bump(span):
     for batch in span.picks()[0].reshape(-1, PICK_SPACING):

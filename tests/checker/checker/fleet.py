@@ -1,0 +1,80 @@
+"""Scenarios of a larger fleet: lenders that keep to a few partners, and reruns that replace a job."""
+
+import contextlib
+import os
+import signal
+from collections import defaultdict
+
+from . import programs
+from .cluster import wait_until
+from .faults import is_lender
+from .job import Shape, Variant
+from .network import Chunk
+from .operating import agents_of
+from .record import Broken
+from .shortcuts import each_fault, replace_jobs, strike_during
+from .stage import Stage
+from .workload import FIRST_SPARE_TABLE, Operation
+
+PARTNERS = 8  # As docs/glossary.md says.
+
+
+def expect_few_partners(stage: Stage) -> None:
+    """Lenders that pass writes to each other share a slab. Among many new tables, none may do so with more than its partners."""
+    partners = defaultdict(set)
+
+    def note(chunk: Chunk) -> None:
+        if is_lender(chunk.sender) and is_lender(chunk.receiver) and len(chunk.data) > 4000:
+            partners[chunk.sender].add(chunk.receiver)
+            partners[chunk.receiver].add(chunk.sender)
+
+    untap = stage.network.tap(note)
+    life = [Operation(0, name, FIRST_SPARE_TABLE, 0, 32) for name in ("allocate", "write", "sync", "free")]
+    stage.wait(stage.ask_all(lambda _: life * 40))
+    untap()
+    if not PARTNERS // 2 <= max(map(len, partners.values()), default=0) <= PARTNERS:
+        raise Broken("partners", f"these lenders passed writes to each other: {dict(partners)}")
+
+
+def few_partners(stage: Stage) -> None:
+    """The main faults, among too many lenders for all to be partners. A hot slab's extra copies may go anywhere, so there are none."""
+    variants = [Variant(stage.program_folder / f"{language}.tuned", without="balancing") for language in programs.LANGUAGES]
+    replace_jobs(stage, [(variant, Shape()) for variant in variants])
+    expect_few_partners(stage)
+    for _ in range(2):
+        for fault in each_fault(stage):
+            strike_during(stage, fault, lambda job: [job.sweep(name) for name in ("write", "sync", "read")])
+
+
+def replaced_jobs(stage: Stage) -> None:
+    """While a lender fails, a rerun takes over from a busy job or a frozen one. Only one of their reservations fits.
+
+    The old job must end without a wrong answer, and a job of another name must go on.
+    """
+    nightly = programs.tuned(stage.program_folder, 0)
+    nightly.further_options = ["--name", "nightly", "--replaces", "nightly", "--reserve", "420MiB"]
+    replace_jobs(stage, [(programs.tuned(stage.program_folder, 1), Shape())])
+    others = set(agents_of(stage))
+    stage.launch(nightly, Shape())
+    stage.jobs[-1].fill()
+    for index, fault in enumerate(each_fault(stage)):
+        old = stage.jobs[-1]
+        frozen = {old.pid, old.process.pid, *agents_of(stage)} - others if index % 2 else set()
+        cure = fault(stage, stage.victim())
+        with stage.record.condition("troubled"):
+            try:
+                for pid in frozen:
+                    os.kill(pid, signal.SIGSTOP)
+                stage.fault("frozen job replaced" if frozen else "busy job replaced", old.name)
+                stage.launch(nightly, Shape())
+                stage.jobs[-1].fill()
+            finally:
+                for pid in frozen:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGCONT)
+            wait_until(old.process.poll, "replaces", lambda: "the old job has not failed")
+            old.ask([])
+            old.record_exit(True, ())
+            stage.jobs.remove(old)
+        stage.read_back()
+        cure()
