@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use farside_e2e::{Cluster, Run, command, root, scratch};
+use farside_e2e::{Cluster, Run, Signal, command, is_alive, root, scratch, wait_for, wait_until};
 
 const TUNE: &str = "farside tune --packages 'our packages' -- python3 source/job.py 2000000 20";
 const BIG_RUN: &str = "python3 source/job.py 12000000 1";
@@ -34,6 +34,11 @@ impl User {
     fn script(&self, mut shell: Command, script: &str) -> Command {
         shell.args(["-ec", &format!("{PRELUDE}{script}")]).current_dir(&self.0);
         shell
+    }
+
+    /// Waits until a process has written its id to the file `pid`.
+    fn pid(&self) -> u32 {
+        wait_for("a process id", || std::fs::read_to_string(self.0.path().join("pid")).ok()?.trim().parse().ok())
     }
 }
 
@@ -78,4 +83,53 @@ fn what_stands_in_the_way_is_named_and_nothing_is_written() {
     user.shell("farside tune --packages environment/lib/*/site-packages -- true")
         .finish()
         .failure(1, &["installed packages"]);
+}
+
+#[test]
+fn a_tuning_that_is_ended_leaves_no_build_running() {
+    let user = User::new();
+    let endless = r#"echo "os.system('echo \$\$ > $PWD/pid; exec sleep 1000')" >> source/backend.py"#;
+    let mut tuning = user.shell(&format!("{endless}; tar czf index/*.gz source; exec {TUNE}")).start();
+    let build = user.pid();
+    tuning.signal(Signal::TERM);
+    tuning.wait();
+    wait_until("the build's end", || !is_alive(build));
+}
+
+#[test]
+fn a_tuning_that_is_killed_leaves_no_process_stopped() {
+    let user = User(scratch());
+    // With a session of its own, the kernel does not wake it for being an orphan.
+    let job = "setsid sh -c 'echo $$ > pid; while test -e pid; do :; done'";
+    let mut tuning = user.shell(&format!("exec farside tune --packages tuned -- {job}")).start();
+    let job = user.pid();
+    let is_stopped = |pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    loop {
+        // A sample is too short to be met by a wait that sleeps.
+        while !is_stopped(job) {}
+        tuning.signal(Signal::STOP);
+        wait_until("the tuning's stop", || is_stopped(tuning.pid()));
+        if is_stopped(job) {
+            break;
+        }
+        tuning.signal(Signal::CONT);
+    }
+    tuning.signal(Signal::KILL);
+    tuning.wait();
+    user.shell("rm pid").success();
+    wait_until("the job's end", || !is_alive(job));
+}
+
+#[test]
+fn scipys_recipe_fails_if_any_compiler_does() {
+    let (user, recipe) = (User(scratch()), root().join("crates/driver/recipes/scipy.sh"));
+    let tools = r#"mkdir -p environment/bin scipy/sparse/sparsetools; touch scipy/sparse/sparsetools/csr.cxx
+        ln -s /bin/true environment/bin/python
+        printf '#!/bin/sh\ncase "$*" in *$BROKEN*) exit 1; esac' > compiler; chmod +x compiler"#;
+    user.shell(tools).success();
+    let build = r#"CXX=./compiler PLAIN_CXX=./compiler CFLAGS= OUT=out sh -eu "$0" scipy/sparse/_sparsetools.so"#;
+    user.shell(build).arg(&recipe).env("BROKEN", "nothing").success();
+    for broken in ["csr.cxx", "bsr.cxx", "-shared"] {
+        user.shell(build).arg(&recipe).env("BROKEN", broken).finish().failure(1, &[]);
+    }
 }

@@ -1,6 +1,7 @@
 //! Builds a package's libraries from its source distribution, or finds them in the cache.
 
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -9,6 +10,7 @@ use walkdir::WalkDir;
 
 use super::installed::Installed;
 use super::recipes::{Recipe, stem};
+use super::survivor::Survivor;
 use crate::progress::Progress;
 use crate::toolchain;
 
@@ -89,7 +91,8 @@ impl Build {
             return Ok(());
         }
         log.set_len(0)?;
-        let workshop = Workshop { build: self, folder: self.folder.with_added_extension("work"), log };
+        let survivor = Survivor::start("kill -KILL 0")?;
+        let workshop = Workshop { build: self, folder: self.folder.with_added_extension("work"), log, survivor };
         // A build that was killed has left it.
         let _ = fs::remove_dir_all(&workshop.folder);
         let outcome = workshop.make(progress);
@@ -103,6 +106,8 @@ struct Workshop<'a> {
     build: &'a Build,
     folder: PathBuf,
     log: File,
+    /// Ends the build's processes if we end first.
+    survivor: Survivor,
 }
 
 impl Workshop<'_> {
@@ -183,6 +188,7 @@ impl Workshop<'_> {
     }
 
     fn succeeds(&self, command: &mut Command) -> Result<bool> {
+        command.process_group(self.survivor.group());
         command.stdin(Stdio::null()).stdout(self.log.try_clone()?).stderr(self.log.try_clone()?);
         Ok(command.status().with_context(|| format!("cannot start {}", command.get_program().display()))?.success())
     }

@@ -11,6 +11,7 @@ mod installed;
 mod overlay;
 mod recipes;
 mod survey;
+mod survivor;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;

@@ -12,6 +12,7 @@ use anyhow::Result;
 use procfs::process::{ClearRefs, MMPermissions, MMapPath, Process, Task};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::survivor::Survivor;
 use crate::toolchain;
 
 const PERIOD: Duration = Duration::from_millis(5);
@@ -27,14 +28,15 @@ pub struct Use {
 
 /// Runs `command` to its end, and samples it and all that it starts. Adds to the `files` of earlier runs.
 pub fn survey(command: &mut Command, files: &mut BTreeMap<PathBuf, Use>) -> Result<ExitStatus> {
-    // If we ended first, a process might stay stopped.
+    // This passes a request to end on to the command.
     let _held = toolchain::HeldInterrupts::begin();
+    let waker = Survivor::start("kill -CONT $last")?;
     let mut samples = Samples::default();
     let status = std::thread::scope(|scope| {
         let run = scope.spawn(|| toolchain::run(command));
         while !run.is_finished() {
             std::thread::sleep(PERIOD);
-            samples.take_below(&Process::myself()?);
+            samples.take_below(&Process::myself()?, &waker);
         }
         run.join().expect("waiting does not panic")
     })?;
@@ -53,13 +55,14 @@ struct Samples {
 
 impl Samples {
     /// A process may end at any moment, and then yields no sample.
-    fn take_below(&mut self, parent: &Process) {
+    fn take_below(&mut self, parent: &Process, waker: &Survivor) {
         let tasks = parent.tasks().into_iter().flatten().flatten();
         for child in tasks.flat_map(|task| task.children().unwrap_or_default()).map(u32::cast_signed) {
             let (Ok(process), Some(pid)) = (Process::new(child), Pid::from_raw(child)) else { continue };
             let tasks = process.tasks().into_iter().flatten().flatten();
             let is_running = |task: &Task| task.stat().is_ok_and(|stat| stat.state == 'R');
             let running: Vec<_> = tasks.filter(is_running).collect();
+            waker.tell(&child.to_string());
             // The kernel shows where a thread is only while it stands still.
             if !running.is_empty() && kill_process(pid, Signal::STOP).is_ok() {
                 while running.iter().any(is_running) && kill_process(pid, Signal::STOP).is_ok() {
@@ -69,7 +72,8 @@ impl Samples {
                 let _ = self.take(&process, &places.collect::<Vec<_>>());
                 let _ = kill_process(pid, Signal::CONT);
             }
-            self.take_below(&process);
+            waker.tell("");
+            self.take_below(&process, waker);
         }
     }
 
