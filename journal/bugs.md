@@ -406,3 +406,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A program's own guard on its stack trips earlier once tuned](bugs/programs-own-stack-guard-trips-once-tuned.md) (a limit)
 - [The demo failed on a busy machine](bugs/demo-fails-on-a-busy-machine.md)
 - [A tuned library gained nothing on its caller's arrays](bugs/callers-arrays-are-never-tuned.md)
+- [An ended `farside tune --packages` left a script stopped, or builds running](bugs/ended-tuning-leaves-processes-behind.md)
+- [scipy's recipe ignored a compiler that failed](bugs/scipys-recipe-ignores-a-failed-compiler.md)

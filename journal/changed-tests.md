@@ -109,9 +109,9 @@
 | `compressible-cells` also waits for writes to shrink | **Second reader:** only added to, and its faults are the same. It passed when run. It shows that one job's writes shrink beforehand, not that a fault hits a packed one |
 | `Heap::check` in the store's tests of faults also reads by a round of gathers; the simulator has a story with rounds | Only added to: the other stories draw the same numbers. A read of elements with a list of one is now a bundle, so `no_request_with_right_checksums…` sends some that it skipped, and its later draws have moved. **Second reader:** `Heap::check` is stricter, as its old reads come first. The moved draws keep their seed, count and assertions. But their bundles have counts that almost never add up, so they test only the refusal; `operations.rs` has a part that is out of range |
 | `a_child_that_a_comparator_forks_can_finish_the_sort` is new, and does not use its file's `check` | **Second reader, by reading:** it replaces nothing, and compares both processes' results with the stock build's, the child's modulo 251. It is easier than its neighbours: it bounds no memory, not even the parent's, and demands only that a sort is in the statistics, not that it fetched anything |
-| The mock of the library in `sorting/merging.rs` leaves a merge's shorter part in the scratch, as libstdc++ does | The sort now reads that copy. Its seeds and assertions are the same. No second reader yet |
-| Four refusals in `a_cluster_that_cannot_serve…`, and that of one host in `repair.rs`, expect status 75 | The status has changed on purpose, and the words that they demand are the same. No second reader yet |
-| `it_prints_the_slowdown_and_a_remedy…` names its budget of 48 MiB, which was the default | The default is now a series, with a test of its own. No second reader yet |
+| The mock of the library in `sorting/merging.rs` leaves a merge's shorter part in the scratch, as libstdc++ does | The sort now reads that copy. Its seeds and assertions are the same. Second reader: as strict; the rest of the scratch is still spoilt at each step |
+| Four refusals in `a_cluster_that_cannot_serve…`, and that of one host in `repair.rs`, expect status 75 | The status has changed on purpose, and the words that they demand are the same. Second reader: as strict; each demands one status, and the other refusals still demand 78 |
+| `it_prints_the_slowdown_and_a_remedy…` names its budget of 48 MiB, which was the default | The default is now a series, with a test of its own. Second reader: as strict, and it also demands `--reserve` |
 | `a_scan_takes_each_extent_and_no_more` and `an_extent_ends_where…` expect an extent to end a page later; `a_line_in_constant_use_is_unmapped_ever_less_often` is gone | [The policy](paging-by-the-run.md#second-steps) has changed on purpose, and second chances no longer exist. The queues' other tests moved to `governor`, with the merged time limits. No second reader yet |
 | The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. No second reader yet |
 | The packing tests' `records` zeroes whole words, not bytes; `every_kind_of_processor_has_the_same_format` compares two unpackers, not three, and also gives them bodies of wrong lengths | [The format](sections-held-blocks.md) has changed on purpose, and has one packer now. No second reader yet |
@@ -121,3 +121,6 @@
 
 Each generated partition is now followed by a loop that moves rows of a length known only at run time. It restores the generator's state, so
 a seed's program keeps all its other statements. `tests/numpy/check` has gained `--tuned`, and without it does what it did.
+
+Second reader: numpy's check is as strict, and with `--tuned` its local runs still have the stock wheels. The fuzzer judges as before, but is a little weaker for partitions:
+the rows land in the partition's own output, and overwrite up to 1.3 MB of it, which can hide a single wrong store.

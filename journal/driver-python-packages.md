@@ -57,3 +57,25 @@ all-local because numpy's recipe sends it to `take`.
 2. The many-to-many merge takes rows in order, and probably pays for gathers that the training asked for. A gather should notice a sweep.
 3. The merge's probes miss 54,000 times, at a round each.
 4. Not measured: `argsort`, `searchsorted`, `matrix[index] = rows`, text keys (pyarrow's code), scikit-learn and NetworKit. pyarrow, DuckDB and polars are left alone; [the engines](plan-engines.md) were tried earlier, and pyarrow not at all.
+
+## Attempts to break it
+
+**Broke:** [an ended tuner left processes behind](bugs/ended-tuning-leaves-processes-behind.md), and [scipy's recipe ignored a failed compiler](bugs/scipys-recipe-ignores-a-failed-compiler.md).
+
+**Differs from the wheel.** 180,087 cases of indexing, ufuncs on special values, casts and sorts with ties were compared in numpy 2.4.6, all-local: values, strides, flags, errors and warnings.
+The training's digests see none of these four differences. They are not mended, and the manual names them.
+
+| Case | The wheel | Tuned |
+|---|---|---|
+| NaN or a value out of range, cast to `uint32` or `uint64`; both warn | NaN gives 2^63 as `uint64` | 0 |
+| `fmax` and `fmin` of 0.0 and -0.0 | Either zero, by the place in the array | Sometimes the other |
+| A `float32` remainder whose quotient overflows | No warning | The same value, with warnings of overflow and of an invalid value. The build does so before it is tuned |
+| `matrix[:, None][index]` | | Another stride for the axis of length 1, from `take` |
+
+**Held:**
+- pandas 3.1.2's growing tables, in eight types (1.5 million keys in two of them), and igraph's order of edges in 1,500 multigraphs with deletions, were the same as the wheels'.
+  pandas 2.2.3 takes every edit, but was not built. Nor was any other version.
+- Rows of 0 to 65,537 bytes gave the stock build's sums on far memory: on three threads, overlapping, across the edges of lines, and read back at once, with one lender paused and another killed.
+
+**Slow:** if a loop was trained on two matrices and then moves rows within one, it makes about a round for each 128-byte piece. Without the governor, such a loop over rows of 4,097 bytes had fetched about 10 GB
+when it was stopped after four minutes. The widest rows were therefore checked with at most 100 such moves. It was not tried with the governor.

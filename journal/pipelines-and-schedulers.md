@@ -43,3 +43,11 @@ What reading the code, and one measurement, have settled:
 - **Holds and leases should go by a job's number, and slabs by a heap's number within it.** That would also delete the handing over of a reservation at an `exec`.
 - **The cache's capacity already follows a measure at every tick,** so a budget that moves is mostly one number there. The agent must lower one share, and see it met, before it raises another.
 - Workers that never `exec` need more: the child's far range is its snapshot, and the cache and the heap exist once in a process.
+
+## Attempts to break it
+
+- **Held:** a thrashing Python job, whose frames the agent was reading, forked, replaced itself, stopped for six seconds, and was killed while stopped. Each had the right status, also in the history, and `--max-thrashing` added up across `exec`.
+  So did 30 exits and execs beside six threads in `farside.stats()` and `farside.sync()`, 5,000 failed execs, limits of zero, and control characters in a name.
+  A rehearsal failed when only its second far run had another output, or failed.
+- **Not mended:** SIGTERM to `farside rehearse` alone ends its lenders, but not the job that it is running.
+- **Not tried:** `--local-memory auto` in a cgroup with a limit, and a lender's death during these runs.
