@@ -154,14 +154,6 @@ impl Budget {
     }
 }
 
-/// What threads' parts are cut from, beside pinned objects of `vital_bytes` that no buffer can stand in for.
-///
-/// Buffers may take half of it, which leaves room for objects of a third of the budget. Beside larger ones they must shrink, or
-/// they would expel them. See journal/store-rounds.md.
-pub fn shared_out_bytes(budget_bytes: usize, vital_bytes: usize) -> usize {
-    budget_bytes - vital_bytes.min(budget_bytes).saturating_sub(budget_bytes / 3)
-}
-
 /// One thread's part of the budget: an equal one, but never so large that its buffers and mapped lines leave no room for
 /// pinned objects, or for threads that have yet to arrive.
 pub fn thread_share_bytes(budget_bytes: usize, threads: usize) -> usize {

@@ -6,10 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_cache::{BlockAround, Cache};
-use farside_governor::budget::{Use, shared_out_bytes, thread_share_bytes};
+use farside_governor::budget::{Use, thread_share_bytes};
 use farside_launch::Governing;
 
-use crate::mapped::pinned::PINNED;
 use crate::readable::Readable;
 
 /// How a job's sections behave.
@@ -57,10 +56,7 @@ impl Job {
 
     /// One thread's part of the budget.
     pub fn thread_share_bytes(&self) -> usize {
-        thread_share_bytes(
-            shared_out_bytes(self.cache.budget_bytes(), PINNED.vital_bytes()),
-            self.readable.thread_count(),
-        )
+        thread_share_bytes(self.cache.budget_bytes(), self.readable.thread_count())
     }
 
     /// The most of its part that a thread may put to one use.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
@@ -56,17 +56,11 @@ impl Pin {
 }
 
 /// All that the job has pinned.
-pub(crate) static PINNED: PinnedObjects = PinnedObjects {
-    pins: Mutex::new(Vec::new()),
-    vital_bytes: AtomicUsize::new(0),
-    line_fetch_ns: AtomicU64::new(0),
-    rests_until_ms: AtomicU64::new(0),
-};
+pub(crate) static PINNED: PinnedObjects =
+    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0) };
 
 pub(crate) struct PinnedObjects {
     pins: Mutex<Vec<Arc<Pin>>>,
-    /// The size of those that no buffer can stand in for, when the list was last looked at.
-    vital_bytes: AtomicUsize,
     /// How long the last object that had to be fetched took for each line.
     line_fetch_ns: AtomicU64,
     /// See [`MANY_PINS`].
@@ -76,19 +70,7 @@ pub(crate) struct PinnedObjects {
 impl PinnedObjects {
     /// Unpins the objects that the budget can no longer hold, or that no loop has used for a long time.
     pub fn expire(&self, cache: &Cache, now: Duration) {
-        if let Some(mut pins) = self.pins.try_lock() {
-            prune(&mut pins, cache, now);
-            self.count_vital(&pins);
-        }
-    }
-
-    pub fn vital_bytes(&self) -> usize {
-        self.vital_bytes.load(Relaxed)
-    }
-
-    fn count_vital(&self, pins: &[Arc<Pin>]) {
-        let vital = pins.iter().filter(|pin| pin.bid.fallback > Fallback::Buffers);
-        self.vital_bytes.store(vital.map(|pin| pin.object.committed_bytes()).sum(), Relaxed);
+        self.pins.try_lock().into_iter().for_each(|mut pins| prune(&mut pins, cache, now));
     }
 
     /// The object's pin, if it has one or `bid` wins it one.
@@ -139,7 +121,6 @@ impl PinnedObjects {
         }
         let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));
         pins.push(Arc::new(Pin { object, range: object.range(), bid, used_ms, ended }));
-        self.count_vital(pins);
         pins.last().cloned()
     }
 
