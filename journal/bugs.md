@@ -234,6 +234,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)
 - [Grown, read-only and executable mappings stayed local, beyond the budget](bugs/mappings-escape-budget-and-capacity.md) \*
 - [A budget larger than the machine was followed](bugs/budget-beyond-the-machine.md)
+- [Kept fields did not leave when the rest of the process grew](bugs/kept-fields-hold-the-budget-up.md)
 - [A partition took a job over its budget when its lenders were cut off](bugs/partition-exceeds-budget-when-lenders-go.md)
 - [Replies and writes that waited in sockets took a job over its budget](bugs/budget-exceeded-by-socket-buffers.md)
 - [Rehearsals, links and tunings kept their files where every user could read them](bugs/rehearsal-output-readable-by-all-users.md)

@@ -115,7 +115,7 @@
 | `a_scan_takes_each_extent_and_no_more` and `an_extent_ends_where…` expect an extent to end a page later; `a_line_in_constant_use_is_unmapped_ever_less_often` is gone | [The policy](paging-by-the-run.md#second-steps) has changed on purpose, and second chances no longer exist. The queues' other tests moved to `governor`, with the merged time limits. No second reader yet |
 | The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. No second reader yet |
 | The packing tests' `records` zeroes whole words, not bytes; `every_kind_of_processor_has_the_same_format` compares two unpackers, not three, and also gives them bodies of wrong lengths | [The format](sections-held-blocks.md) has changed on purpose, and has one packer now. No second reader yet |
-| `a_few_late_entries_are_found_beside_the_trace` is now `a_few_stragglers_are_found_too`, and expects 312 entries in the trace, not 300 | [Stragglers are always merged](store-rounds.md#second-steps). It looks up the same records. No second reader yet |
+| `a_few_late_entries_are_found_beside_the_trace` is now `a_few_stragglers_are_found_too`, and expects 312 entries in the trace, not 300 | [Stragglers are always merged](store-rounds.md#second-steps). It looks up the same records. **Second reader, by reading:** as strict. The count is still exact, and both look-ups are unchanged |
 
 ## Rows in the differential fuzzer, and tuned packages in numpy's check
 

@@ -43,3 +43,18 @@ Tables are made only while threads wait over 16 ns for each record.
 
 **The wrong guess** was that a look-up costs 8 ns. It cost about 20, four times for each row, on cores that already wait for memory. A third of the gathered bytes hit, where we expected half.
 And the waits that switched it on were hardly the link's, which was two thirds full at most. It should pay at 10 Gbit/s or less, or with a table that fits the processor's cache; neither was tried.
+
+## Attempts to break it
+
+By an engineer who did not write it. No field was stale. [Kept fields broke the budget](bugs/kept-fields-hold-the-budget-up.md), which is mended.
+
+A tuned C program swept 512 MiB of 104-byte rows nine times after each change, with 3 threads, both ways, in a budget of 128 MiB. Its 40 rounds gave the stock build's sums, through two kills and five pauses of lenders. It peaked at 118 MiB. The changes were:
+
+- updates of a field, of a few of its cells, of one byte in it, and of every other row; and three such at once, beside two readers of another field;
+- scatters, random additions, and atomics, also beside an update and readers;
+- plain stores, `read`, `memmove`, refills, and `MADV_DONTNEED` of pages and of whole lines;
+- `realloc`; `free` and a new allocation; and a fork in which both sides update.
+
+Only read: each drain that a stream declares has one ticket and one line, and moves that line's version once, before the ticket is done. So the kept version can lag but never lead, and a lag drops the line's fields.
+
+Not tried: more than 5 threads, direct I/O, and signals. Kept fields count as buffers where a hashed gather asks whether room is ample, and where shared lines earn frames. That may cost time, and was not measured.

@@ -81,7 +81,7 @@ One pair of runs, on a slower host, shows what each change did to its own part o
 
 The job's waits rose from 13 to 20 s, which took what was gained. Batches of 8 Ki rows on 4 lenders waited for 37 s, and were slower.
 
-Only `join` itself tests following. In `forecasts.rs` the two slices run in step, and its loop never follows from one batch into the next: a panic that was planted there did not fire.
+In `forecasts.rs` the two slices run in step, and its loop never follows from one batch into the next. That of `following.rs` does.
 
 **At 4% local there is still a cliff.** Before these changes the job took 27 s against 20, with three times the rounds, as if without forecasts. With them and the [hot records](sections-kept-fields.md) it had not ended after 60 s.
 On 3 crowded threads at 3 GiB it had not ended after 40 s with the tools of 286d7bff, nor in one of two runs with these. A profile of a slow run, with the hot records, was in the shared cache: `revenue` was not pinned.
@@ -103,3 +103,24 @@ By an engineer who did not write it. There was no wrong answer and no loss. [Kep
 - One lost slab fails a whole round of reads ahead, but only the slab that the loop is at goes in a round that can end the job. `failed_reads.rs` holds that for gather buffers.
   In the shared cache, the round's other sectors now wait for that failure, and are then fetched again. That was read, not run.
 - Only read: the sort by shares checks its left-overs against the capacity, and a trace's room is worked out anew after each round. `pack_short_rows` copies the same bytes as the general loop, and only its prefetches pass the end.
+
+### The second steps
+
+Again by an engineer who did not write them, and again there was no wrong answer.
+
+- `following.rs` lets a loop follow for over two batches, and then stores before an acquire, lets an inner slice take over, or skips steps. It reads a stale value if an acquire spares a followed forecast, and it fires a panic that is planted between batches.
+- `join` at 3 GiB, 3 threads and 8% local gave the stock answer through a kill and six pauses among 6 lenders. That is the only attempt on small parts and on asking one lender of each pair.
+
+**The cliff at 4% is as old as 286d7bff, and is not mended.** With 3 threads at 3 GiB, `revenue` has 46 MiB. The table counts the runs in which all of it stayed pinned, on a crowded machine; most were cut off after 7 s.
+
+| Budget | 286d7bff | With the second steps and kept fields | With buffers sized from what such pinned objects leave |
+|---|---|---|---|
+| 123 MiB | 0 of 3 | 1 of 3 | 1 of 2 |
+| 115 MiB | 1 of 2 | 0 of 2 | 0 of 2 |
+| 107 and 99 MiB | | | 0 of 2 |
+
+So few runs show no difference. Buffers are sized from the whole budget, and grow to 45 MiB of the 123. With `revenue` that is about all that the two may have together, and then the pinned object is the one to go.
+It was not seen to return: the shared cache that stands in for it counts as some 12 MiB more of buffers. Kept fields are not needed for any of this.
+
+The commit "Size buffers from what vital pinned objects leave" is the last column, and was taken back. It cut buffers only to 39 MiB, and lets them grow again once the object has gone.
+Not tried: refusing a gather's growth where it would expel such an object, and weighing a bid without the shared cache that it would free.
