@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use farside_wire::{Epoch, Member, SlabId};
+use farside_wire::{Epoch, Member, SLAB_UNIT_BYTES, SlabId};
 
 use super::{RECOVERY_LIMIT, World};
 use crate::protocol::Loss;
@@ -20,6 +20,8 @@ use crate::simulator::network::JOB;
 const RESTLESS_TIME: Duration = Duration::from_secs(40);
 const FILLING_TIME: Duration = Duration::from_secs(4);
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
+/// Lenders of this size are added so that every copy can have a standby. A restart does not make them small.
+const LARGE_UNITS: u64 = 100;
 
 pub struct Absence {
     /// By lender.
@@ -86,7 +88,7 @@ impl World {
         if self.living().into_iter().any(|index| self.lenders[index].ledger.stock(JOB).room.is_overpromised) {
             self.network.count("repair took promised room");
         }
-        (0..4).for_each(|_| self.add_lender(None, 100));
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
         self.announce();
         self.wait_until("a repair", Self::seems_repaired);
         self.wait_for_standbys();
@@ -120,7 +122,7 @@ impl World {
     fn restart_all_in_its_absence(&mut self) {
         self.suspend(Duration::MAX);
         self.lenders.iter_mut().for_each(|lender| lender.member.draining = false);
-        (0..4).for_each(|_| self.add_lender(None, 100));
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
         self.announce();
         for index in self.living() {
             self.wait_until("a repair", Self::seems_repaired);
@@ -210,7 +212,12 @@ impl World {
         let old = self.network.connections.iter().filter(|(_, connection)| connection.machine == machine);
         Vec::from_iter(old.map(|(&id, _)| id)).into_iter().for_each(|id| self.network.cut(id, Loss::Broken));
         if self.living().iter().all(|&other| self.lenders[other].machine != machine) {
-            self.add_lender(Some(machine), if self.network.now < RESTLESS_TIME { 3 } else { 100 });
+            let is_large = |it: &Lender| it.member.capacity_bytes >= LARGE_UNITS * SLAB_UNIT_BYTES;
+            let was_large = self.lenders.iter().any(|it| it.machine == machine && is_large(it));
+            self.add_lender(
+                Some(machine),
+                if was_large || self.network.now >= RESTLESS_TIME { LARGE_UNITS } else { 3 },
+            );
         }
     }
 
