@@ -247,6 +247,8 @@ pub struct Books {
     pub own_held_bytes: u64,
     /// Likewise for all other jobs.
     pub others_held_bytes: u64,
+    /// The part of that which is promised for the repair of those jobs' own slabs.
+    pub others_covered_bytes: u64,
     /// The part of `free_bytes` that is kept against the loss of each other lender.
     pub kept: Vec<(LenderId, u64)>,
     /// The other jobs that have not yet answered an appeal. Each has the count of its commands, which shows whether it lives.

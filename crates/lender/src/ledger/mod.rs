@@ -586,13 +586,14 @@ impl<M> Ledger<M> {
     }
 
     fn books(&self, job: JobId) -> Books {
-        let helpers =
-            self.accounts.iter().filter(|(other, it)| **other != job && it.appeal.is_some() && it.has_slabs());
+        let others = self.accounts.iter().filter(|&(&other, _)| other != job);
+        let helpers = others.clone().filter(|(_, it)| it.appeal.is_some() && it.has_slabs());
         Books {
             used_bytes: self.used_bytes,
             free_bytes: self.free_bytes_for(job),
             own_held_bytes: self.accounts[&job].unfilled_bytes,
             others_held_bytes: self.unfilled_bytes - self.accounts[&job].unfilled_bytes,
+            others_covered_bytes: others.map(|(_, account)| account.covered.bytes()).sum(),
             kept: self.kept_for(job).collect(),
             helpers: helpers.map(|(&other, account)| (other, account.commands)).collect(),
             abandoned: self.abandoned(),

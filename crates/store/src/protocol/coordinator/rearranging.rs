@@ -277,7 +277,7 @@ impl Coordinator {
             && match rule {
                 _ if is_waived => may_waive,
                 Rule::Standbys if has_two_lenders => false,
-                _ => is_held || (is_repairable && heap_bytes <= survey.most_heap_bytes(peers)),
+                _ => is_held || (is_repairable && survey.might_fit(heap_bytes, peers)),
             };
         self.rearranging.survey_at += BRISK_PERIOD * u32::try_from(sizes.len() / SLABS_PER_PERIOD).unwrap_or(u32::MAX);
         // A job that only allocates what it could have with standbys must get them back, however often it does that.
@@ -357,7 +357,7 @@ impl Coordinator {
             None if !self.slabs.iter().flatten().any(|slab| slab.needs_room(peers)) => {
                 return self.rearranging.handle_review(false, peers.now);
             }
-            None => (self.rule(), survey.heap_bytes(peers) <= survey.most_heap_bytes(peers)),
+            None => (self.rule(), survey.might_fit(survey.heap_bytes(peers), peers)),
         };
         let has_failed = !self.strive(None, survey, rule, &[], could_fit);
         if has_failed && !(least_bytes.is_some() && self.forfeit_for(0, survey)) {

@@ -59,12 +59,21 @@ impl Survey {
 
     /// The most heap that any layout could give the lenders that take promises, beside what they hold for other jobs.
     pub fn most_heap_bytes(&self, peers: &Peers) -> u64 {
+        self.most_heap_bytes_with(|_| 0, peers)
+    }
+
+    /// Whether moving slabs might make room for that much heap. A job's reservation may have the room for repairing its own part of it.
+    pub fn might_fit(&self, heap_bytes: u64, peers: &Peers) -> bool {
+        heap_bytes <= self.most_heap_bytes_with(|books| books.others_covered_bytes, peers)
+    }
+
+    fn most_heap_bytes_with(&self, more_bytes: impl Fn(&Books) -> u64, peers: &Peers) -> u64 {
         let usual_bytes = self.usable(peers).map(|(_, books)| books.others_held_bytes).min().unwrap_or(0);
         let size = |(&peer, books): (&Peer, &Books)| {
             // A lender that drains holds room for copies that have moved off it, and that count in the heaps.
             let moved_bytes =
                 if peers[peer].takes_copies() { 0 } else { books.others_held_bytes.saturating_sub(usual_bytes) };
-            let bytes = books.used_bytes + books.free_bytes + moved_bytes;
+            let bytes = books.used_bytes + books.free_bytes + moved_bytes + more_bytes(books);
             (peers.host(peer), bytes)
         };
         let lenders = self.books.iter().filter(|&(&peer, _)| peers[peer].takes_promises());

@@ -127,3 +127,16 @@ fn a_drain_beside_a_used_reservation_takes_nothing_from_another_job() {
         assert_eq!(units(true), units(false), "seed {seed}");
     }
 }
+
+/// Five lenders have 70 units each beside the reservation, which is room for a heap of 140.
+#[test]
+fn slabs_make_way_for_the_last_allocation_beside_a_used_reservation() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed, &Vec::from_iter((0..5).map(|host| (host, 128))), 2, 1);
+        cluster.hold(0, 58);
+        assert!(cluster.take(1, &[1]) && cluster.take(0, &[1; 50]));
+        while cluster.take(1, &[2]) {}
+        assert_eq!(cluster.granted_units() - 50, 139, "seed {seed}");
+        assert!(cluster.take(0, &[1; 54]) && cluster.has_room_for_any_loss(), "seed {seed}: {:?}", cluster.books());
+    }
+}
