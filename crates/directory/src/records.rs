@@ -212,6 +212,8 @@ pub struct Jobs {
     pub lapsed: Vec<JobRecord>,
     /// For each leased job, a number that grows with the time of its arrival.
     pub places: BTreeMap<JobId, i64>,
+    /// The leased jobs in the order in which etcd got their entries, whatever places they have kept or taken over.
+    pub registered: Vec<JobId>,
 }
 
 /// The keys that notices of the exits of these jobs would have.
@@ -246,8 +248,9 @@ pub(crate) fn parse_jobs(secret: &Secret, pairs: &[KeyValue]) -> Jobs {
         places.insert(job.id, place);
         last_place = last_place.max(place);
     }
+    let registered = leased.iter().map(|job| job.id).collect();
     leased.sort_by_key(|job| places[&job.id]);
-    Jobs { leased, lapsed, places }
+    Jobs { leased, lapsed, places, registered }
 }
 
 /// The entries under [`LENDERS`].

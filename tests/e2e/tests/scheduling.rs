@@ -165,8 +165,9 @@ fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wak
 
     let mut rerun = Ledger::filled(&cluster, &options);
     wait_until("the others to leave", || states(&cluster) == "nightly running, later waiting");
-    processes.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
+    old.process.signal(Signal::CONT);
     old.process.wait_for_output("replace");
+    signal(processes[0], Signal::CONT);
     wait_until("the old job's end", || !old.process.is_running());
     rerun.run(&["check"]);
     rerun.finish().success();
@@ -519,4 +520,17 @@ fn a_job_keeps_its_runtime_when_another_is_installed() {
     let lists = run.args(["run", "--local-memory=48MiB", "sh", "-c", script]).current_dir(&folder).success();
     let (before, after) = lists.split_at(lists.len() / 2);
     assert_eq!(before, after, "a child has inherited the runtime's descriptor");
+}
+
+#[test]
+fn of_reruns_that_start_together_one_is_left() {
+    let cluster = Cluster::start(2, "160MiB");
+    let start = |_| cluster.run(&["--local-memory=48MiB", "--name=nightly", "--replaces=nightly"], "cat").start();
+    for _ in 0..12 {
+        let reruns = [0, 1].map(start);
+        let living = || Vec::from_iter(reruns.iter().filter(|rerun| rerun.is_running()).map(Running::pid));
+        wait_until("the other's end", || living().len() < 2);
+        let [last] = living()[..] else { panic!("each has replaced the other") };
+        wait_until("one to be listed alone", || cluster.status().jobs.iter().map(|job| job.pid).eq([last]));
+    }
 }

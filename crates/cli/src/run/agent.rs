@@ -217,8 +217,11 @@ impl Agent {
         admission::check(&request.record, &directory)?;
 
         let replaced = request.replaces.as_ref().map(|name| replacing::find(name, &mut request.record, &directory));
-        let replaced = replaced.transpose().map_err(cluster::with_cure)?.unwrap_or_default();
+        let mut replaced = replaced.transpose().map_err(cluster::with_cure)?.unwrap_or_default();
         let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
+        if let Some(name) = &request.replaces {
+            replacing::add_rivals(&mut replaced, name, &request.record, &directory).map_err(cluster::with_cure)?;
+        }
         // Only now, or the next in the queue would get the memory.
         for old in &replaced {
             replacing::fence(old, &request.record, &directory).map_err(cluster::with_cure)?;
