@@ -97,3 +97,14 @@ fn a_fleet_that_is_sized_for_the_loss_of_a_rack_repairs_it() {
         cluster.run_until("repaired", Cluster::is_repaired);
     }
 }
+
+#[test]
+fn a_large_object_moves_on_to_other_pairs_so_that_a_repair_has_many_sources() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, &Vec::from_iter((0..60).map(|host| (host, 1 << 19))), 1, 1);
+        cluster.jobs[0].coordinator.handle_reserve(0, &[1 << 30; 40], Placement::new(4));
+        cluster.run_until("granted", |it| it.jobs[0].slabs.len() == 40);
+        let shared = cluster.shared_bytes();
+        assert!(shared.values().all(|&bytes| bytes <= 2 << 30), "seed {seed}: {shared:?}");
+    }
+}
