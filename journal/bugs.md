@@ -279,6 +279,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Shrinking one of three lenders gave away the room for repair](bugs/shrinking-one-of-three-leaves-no-room-for-repair.md)
 - [After a loss, a job was granted the room for another job's reservation](bugs/loss-beside-a-reservation-overcommits.md)
 - [During a drain, another job's reservation was counted twice](bugs/drain-beside-a-reservation-refuses-allocations.md)
+- [Beside a used reservation, no slabs moved to make room](bugs/no-room-is-made-beside-a-used-reservation.md)
+- [Two reruns that started together could both run](bugs/two-reruns-both-run.md)
 - [Jobs that allocated at once after a loss got more than could be repaired](bugs/racing-jobs-overcommit-after-a-loss.md)
 - [A third lender took reserved memory away](bugs/joining-lender-breaks-a-reservation.md)
 - [A crash beside a drained lender made allocations fail](bugs/first-crash-during-a-drain-refuses-allocations.md)

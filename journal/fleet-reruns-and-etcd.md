@@ -25,3 +25,17 @@ A first version parsed only when the mirror was marked as changed. The agent's w
 
 These [still wait](bugs/writes-wait-for-a-repair.md) for their slab. To wait for 2 MiB only, the new copy must be able to finish from the stale lender if its source dies, and caretakers, which drop half-made copies, must do the same.
 That was weighed on paper only. To skip what was never written, a source should test its pieces for zeros: a mark that one path of writing forgot would lose data.
+
+## Attempts to break it
+
+**What held.** A rerun got the memory of a job that was writing, suspended, dead or past an `exec`, also beside a paused lender, and the place of one that waited. It left another owner's job of that name alone.
+One that could not start, for a wrong path or too large a reservation, ended nothing. A job that exited without its agent had its memory back within 3 s of the return of a paused lender, or of etcd.
+
+**What broke.** [Two reruns at once](bugs/two-reruns-both-run.md), which is mended. These are open:
+
+- A job that is suspended in the queue has no entry after 10 s, so it is not found, and queues again beside its rerun.
+- A living job loses its memory at once, but is killed 0.2 s later. Meanwhile it can be refused an allocation, and advises adding a lender.
+- A job that waits in the queue, or is stopped while its agent runs, is killed before it says why.
+- Without its agent, the old job says that its memory was taken, and ends with status 69 only after `--unreachable-timeout`.
+
+Not tried: a job whose network is really cut, and exits among more than three lenders.

@@ -59,10 +59,29 @@ Of 1,500 layouts without the sizing rule's further lender:
 | **Evening out, twice** | 18 |
 
 Those counts are from before pairs were made to last. The failures that were looked at are equal lenders on hosts of two, two and one. There the lone lender must stay under 38% full, and no single move leads there.
-Which seeds fail changes with every change of placement. So does whether five lenders beside a reservation grant their last 2 of 139 units: 5 to 8 of 60 seeds did not.
+Which seeds fail changes with every change of placement. That five lenders beside a reservation refused their last 2 of 139 units had [a cause of its own](bugs/no-room-is-made-beside-a-used-reservation.md).
 
 A plain drain at that fill cannot always end. With three hosts of two, the draining lender's neighbour shares a quarter of its memory with some other lender, and all that could stand by have less free.
 Ending it regardless took standbys away, which `whatever_is_granted_leaves_room_for_its_repair` rightly caught. It waits, safely, until the lender stops.
 
 The new placement also uncovered two faults. A stopping lender with a host of its own could keep its copies for good. And where a cluster is too small to owe standbys, other jobs would not move
 their copies into slack for a repair that lacked room. Both are mended, and the two tests in `capacity/hosts.rs` that showed them pass.
+
+## Attempts to break it
+
+**In the simulator,** on seeds that the short tests do not play:
+
+| Stories | Failed at 286d7bff | Failed now |
+|---|---|---|
+| The eight with data | Not compared | 0 of 30,254, once [one story was mended](changed-tests.md) |
+| Seven of capacity | 0 of 15,591 | 0 of 21,389 |
+| Shared hosts without the further lender | 21 of 1,000 | 13 of 958 |
+| A drain beside a used reservation | 7 of 484 | 8 of 600; 31 before [a fix](bugs/no-room-is-made-beside-a-used-reservation.md) |
+
+**Evening out takes standbys away, other jobs' too.** Its copies may take room that is promised against any other loss, and a lender that has promised too much counts for none of its promises.
+In 18 replacements among those 958 layouts, the heap without a sure standby grew again by 33-81% of all heaps. At 286d7bff it never grew by an eighth.
+Eleven of them were safe within 8.1 simulated seconds of the replacement. Seven never were, and two of those ended worse than they had once been. This is open. A round might move only as much as the promises can make way for.
+
+**On real lenders,** with every word checked, jobs outlived a rack of 4 of 16 lenders, and the loss of 21 of 24 in turn. One started beside 21 dead ones that were still listed.
+Two jobs filled five layouts until they were refused, with two mixes of sizes. Eight of the ten totals were those of 286d7bff; on hosts of two, two and one, one was 240 MiB for 244 and the other 240 for 236.
+Not tried: evening out on real lenders, and partners that are all full while strangers are empty, beyond three large lenders among 17 small.
