@@ -52,7 +52,7 @@ A tuned C program swept 512 MiB of 104-byte rows nine times after each change, w
 
 - updates of a field, of a few of its cells, of one byte in it, and of every other row; and three such at once, beside two readers of another field;
 - scatters, random additions, and atomics, also beside an update and readers;
-- plain stores, `read`, `memmove`, refills, and `MADV_DONTNEED` of pages and of whole lines;
+- plain stores, `read`, `memmove`, and `MADV_DONTNEED` of pages and of whole lines;
 - `realloc`; `free` and a new allocation; and a fork in which both sides update.
 
 Only read: each drain that a stream declares has one ticket and one line, and moves that line's version once, before the ticket is done. So the kept version can lag but never lead, and a lag drops the line's fields.
