@@ -206,7 +206,8 @@ impl Evictor {
     fn clean_everything(&'static self) {
         for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
             if self.lanes.own().write_back_bytes() < self.budget.capacity_bytes() {
-                self.evict(id, |line| matches!(line.state(), State::Dirty | State::DirtyPages));
+                let is_dirty = |line: &LineGuard| matches!(line.state(), State::Dirty | State::DirtyPages);
+                self.evict_pages(id, |line| is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL)));
             }
         }
     }
@@ -241,6 +242,15 @@ impl Evictor {
         }
     }
 
+    /// Makes ghosts of the runs among `pages`, and returns those. Only ghosts show that a job is thrashing.
+    fn note_leaving(&self, line: &LineGuard, pages: PageSet) -> PageSet {
+        let whole = matches!(line.state(), State::Clean | State::Dirty).then_some((0..LINE_PAGES, line.heat));
+        for (run, heat) in line.runs.iter().chain(whole).filter(|(run, _)| pages.contains(run.start)) {
+            self.ghosts.note(line.id.index(), run, heat);
+        }
+        pages
+    }
+
     /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
     fn evict_victim(&'static self, victim: Victim<LineId>) -> bool {
         let is_unchanged =
@@ -254,14 +264,8 @@ impl Evictor {
             return true;
         }
         drop(line);
-        let choose = |line: &LineGuard| {
-            let pages = is_unchanged(line).then(|| leaving_pages(line, victim.part))?;
-            let whole = matches!(line.state(), State::Clean | State::Dirty).then_some((0..LINE_PAGES, line.heat));
-            for (run, heat) in line.runs.iter().chain(whole).filter(|(run, _)| pages.contains(run.start)) {
-                self.ghosts.note(line.id.index(), run, heat);
-            }
-            Some(pages)
-        };
+        let choose =
+            |line: &LineGuard| is_unchanged(line).then(|| self.note_leaving(line, leaving_pages(line, victim.part)));
         if self.evict_pages(victim.line, choose) {
             return true;
         }

@@ -7,7 +7,7 @@
 //! | A fault | Takes |
 //! |---|---|
 //! | on a page that keeps coming straight back, while such pages are most of what its thread fetches | that page: the job is thrashing, and more would push out what is in use |
-//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it; or the whole line, once half of that has come so |
+//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it; or the whole line, once half of that has come so, unless its thread's pages keep coming back |
 //! | of a thread that mostly reads on from where it faults | the rest of its extent, of which all but the first run is mapped after the thread has woken |
 //! | any other | twice as many pages as lead up to it |
 
@@ -160,7 +160,9 @@ impl Miss {
             let run = first.max(page - available.run_before(page))..(first + MAX_RUN_PAGES).min(page + room);
             // A thread that also reads extents is an engine's, whose lines hold a mixture.
             let is_random = !habits.reads_on.is_above(2 * RECENT_FAULTS);
-            return Fetch { is_table: is_random && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
+            // Many cursors half fill their lines too, and would have all of each written again and again.
+            let fits = !habits.repeats.is_above(2 * RECENT_FAULTS);
+            return Fetch { is_table: is_random && fits && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
         }
         let least = if self.is_local {
             MAX_RUN_PAGES
@@ -227,6 +229,15 @@ mod tests {
         let (available, extent, heat) =
             (PageSet::ALL.without(&mapped), Extent { pages: LINE_PAGES - page, begins: false }, Heat::default());
         Miss { page, mapped, available, outside: 0, extent, heat, is_local: false }
+    }
+
+    #[test]
+    fn a_thread_whose_pages_keep_coming_back_makes_no_tables() {
+        let habits = Habits::default();
+        let is_table = |heat| Miss { heat, ..miss(400, (0..LINE_PAGES / 2).into()) }.fetch(&habits, || true).is_table;
+        assert!(is_table(Heat::default()));
+        (0..RECENT_FAULTS).for_each(|_| _ = is_table(Heat::ALL[2]));
+        assert!(!is_table(Heat::default()));
     }
 
     #[test]
