@@ -114,9 +114,9 @@
 | The mock of the library in `sorting/merging.rs` leaves a merge's shorter part in the scratch, as libstdc++ does | The sort now reads that copy. Its seeds and assertions are the same. Second reader: as strict; the rest of the scratch is still spoilt at each step |
 | Four refusals in `a_cluster_that_cannot_serve…`, and that of one host in `repair.rs`, expect status 75 | The status has changed on purpose, and the words that they demand are the same. Second reader: as strict; each demands one status, and the other refusals still demand 78 |
 | `it_prints_the_slowdown_and_a_remedy…` names its budget of 48 MiB, which was the default | The default is now a series, with a test of its own. Second reader: as strict, and it also demands `--reserve` |
-| `a_scan_takes_each_extent_and_no_more` and `an_extent_ends_where…` expect an extent to end a page later; `a_line_in_constant_use_is_unmapped_ever_less_often` is gone | [The policy](paging-by-the-run.md#second-steps) has changed on purpose, and second chances no longer exist. The queues' other tests moved to `governor`, with the merged time limits. No second reader yet |
-| The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. No second reader yet |
-| The packing tests' `records` zeroes whole words, not bytes; `every_kind_of_processor_has_the_same_format` compares two unpackers, not three, and also gives them bodies of wrong lengths | [The format](sections-held-blocks.md) has changed on purpose, and has one packer now. No second reader yet |
+| `a_scan_takes_each_extent_and_no_more` and `an_extent_ends_where…` expect an extent to end a page later; `a_line_in_constant_use_is_unmapped_ever_less_often` is gone | [The policy](paging-by-the-run.md#second-steps) has changed on purpose, and second chances no longer exist. The queues' other tests moved to `governor`, with the merged time limits. **Second reader:** both still demand exact ranges, and the queues' tests demand the same victims, at times that are no later. The second extent test no longer notes a page twice, which is now a plain store. The deleted test went with its code, but no unit test shows that a hot whole line outlasts a cold one |
+| The line's model knows which pages are zeros on the lenders, and `runs.rs` has two more stages | Only added to, with four more mistakes that the check must find. **Second reader:** stricter; no old check has changed. `runs.rs` passed 13 times on busy cores |
+| The packing tests' `records` zeroes whole words, not bytes; `every_kind_of_processor_has_the_same_format` compares two unpackers, not three, and also gives them bodies of wrong lengths | [The format](sections-held-blocks.md) has changed on purpose, and has one packer now. **Second reader:** as strict for the new format, and stricter on damaged bodies |
 | `a_few_late_entries_are_found_beside_the_trace` is now `a_few_stragglers_are_found_too`, and expects 312 entries in the trace, not 300 | [Stragglers are always merged](store-rounds.md#second-steps). It looks up the same records. **Second reader, by reading:** as strict. The count is still exact, and both look-ups are unchanged |
 
 ## Rows in the differential fuzzer, and tuned packages in numpy's check

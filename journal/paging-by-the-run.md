@@ -169,3 +169,15 @@ These are three alternate runs against e301a37, with the lenders on the job's fi
 
 It writes 8 to 25% less. On a far more crowded machine single runs took up to four times as long. The likely cause is that a table's line used to come back whole from its spare, by one fault and as a huge page.
 It now takes eight faults and stays in small pages, and its runs later leave with no spare to come back from.
+
+## Attempts to break the second steps
+
+Two things broke: [the queues, under a coarse clock](bugs/line-stays-in-its-old-queue.md), and [tables, under many cursors](bugs/many-cursors-make-tables.md). Nothing gave a wrong word or lost a wake-up.
+
+| Attempt | Amount |
+|---|---|
+| [`relay_race.cpp`](../tests/programs/relay_race.cpp) and a variant, stock and tuned: zeros made and ended by drains, sectors, sorts, system calls, forks, `mremap` and reuse, and four threads faulting on the same pages. In most runs all lenders were paused or cut off many times a second, and in some one was killed every 5 s | 22 runs |
+| Pages change to and from zeros around a sync that fails, and then a lender is killed | one run, with two such syncs |
+| Split lines that are all dirty, beside `fork` and `mprotect` of a part, under the same faults | 2 runs; 1,822 lines were seen with the mark against huge pages |
+
+These programs gave wrong answers when we made drains, sectors or failed writes keep the known zeros. Not tried: lines that a device holds, swap, and more all-dirty lines than may be marked.

@@ -54,3 +54,11 @@ The same loops take 37 all-local. No single part is large any more.
 
 The switches for these runs are in commits 56355628 (with the model), 3890208f and 6d034191; the wider window is 3303344c.
 The cost with one or four threads, and under TLS, has not been timed on a quiet machine.
+
+## Attempts to break it
+
+Nothing broke. [`relay_race.cpp`](../tests/programs/relay_race.cpp) appends to a new block and unlocks. Another thread at once reads, overwrites, sorts, syncs, grows or frees it, or gives it to a system call or a forked child.
+Its [runs](paging-by-the-run.md#attempts-to-break-the-second-steps) had lenders paused, cut off and killed. When we took the first reader's wait out, a variant that renews its block at every third step gave wrong answers in both of its runs; the committed form missed that in its one.
+
+64 threads that append short pieces to a new object, just as all 8 lenders are cut off, peaked at 121 of 128 MiB and at 60 of 64.
+The codec was read, and its properties held for 10,000 cases each. Two of the runs had links of 60 MiB/s, but we did not confirm that they packed, nor that any run kept fields or ran a twin over bytes in flight.
