@@ -169,7 +169,6 @@ impl Speculation {
             if self.reach.end.is_some_and(|end| end != End::Lost) {
                 window_steps = self.reach.real_steps.min(MOST_STEPS);
             }
-            let saved_cycles = far.saved_misses().saturating_mul(miss_cycles);
             if fullness >= 2.0 {
                 break;
             }
@@ -177,7 +176,9 @@ impl Speculation {
             if far.pointers.has_walked() {
                 continue;
             }
-            if saved_cycles < pass_cycles {
+            // What a later pass finds beyond the first one's end, the next episode would have fetched anyway.
+            let own_share = if passes > 1 { 1.0 - self.reach.overrun } else { 1.0 };
+            if far.saved_misses().saturating_mul(miss_cycles) as f64 * own_share < pass_cycles as f64 {
                 window.note_waste(passes);
                 break;
             }

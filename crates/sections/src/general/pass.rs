@@ -69,6 +69,8 @@ pub(super) struct Reach {
     pub real_steps: i64,
     /// How much of its room it has used, for whatever is scarcest.
     pub fullness: f64,
+    /// The share of the spine's misses that came at the very end of its window, where an earlier pass may not have been.
+    pub overrun: f64,
     /// The next pass will make strands of a loop further out.
     pub has_widened: bool,
 }
@@ -106,6 +108,8 @@ pub(super) struct Pass {
     /// When the spine last lacked a sector, how many it had lacked then, and how long it may go without.
     progress: (Stopwatch, usize),
     idle_cycles: u64,
+    /// How many it had lacked before the last steps of its window.
+    lacked_within: usize,
     /// The steps that take as long as a miss.
     miss_steps: i64,
     /// The most that a strand may take without a miss. Each that runs out halves them, as the others may be lost in the same way.
@@ -140,6 +144,7 @@ impl Pass {
             window_steps: 0,
             progress: (Stopwatch::start(), 0),
             idle_cycles: 0,
+            lacked_within: 0,
             miss_steps: 0,
             turn_steps: 0,
             fruitless_steps: 0,
@@ -162,7 +167,7 @@ impl Pass {
         self.memory.begin_pass();
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
         (self.progress, self.fuelled_steps, self.sure_since) = ((Stopwatch::start(), 0), 0, Some(0));
-        (self.forks, self.strand_bytes, self.running) = (0, 0, None);
+        (self.forks, self.strand_bytes, self.running, self.lacked_within) = (0, 0, None, 0);
         self.miss_steps = (miss_cycles / STEP_CYCLES).cast_signed().clamp(FEWEST_STEPS, FEWEST_STEPS * FUEL_STEPS);
         (self.turn_steps, self.fruitless_steps) = (2 * self.miss_steps, 0);
         self.most_strand_bytes = self.memory.far.most_sectors() * STRAND_BYTES_PER_SECTOR;
@@ -178,6 +183,9 @@ impl Pass {
         self.reach.end = self.reach.end.or(self.memory.is_blocked.then_some(End::Blocked));
         self.reach.end = self.reach.end.or((self.fruitless_steps >= FEWEST_STEPS).then_some(End::Lost));
         self.reach.spine_steps = self.steps();
+        if self.reach.end == Some(End::Window) {
+            self.reach.overrun = 1.0 - self.lacked_within as f64 / self.memory.far.lacked.max(1) as f64;
+        }
         self.reach.has_widened = self.boundaries.end(launch.twin as usize) > boundary;
         self.memory.overlay.close_views();
         self.memory.far.pointers.end_spine();
@@ -371,6 +379,9 @@ impl Pass {
         };
         if self.reach.end.is_some() {
             self.end_turn();
+        }
+        if self.steps() < self.window_steps - self.window_steps / 16 {
+            self.lacked_within = self.memory.far.lacked;
         }
         self.give_fuel(FUEL_STEPS);
         if (self.steps()..self.fuelled_steps + 1).contains(&(self.window_steps / 2)) {
