@@ -125,6 +125,18 @@ impl Far {
         self.wanted as f64 / self.room as f64
     }
 
+    /// At most the memory that this pass's fetches take: each sector's part of a reply, and less for the lists that it is in.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.wanted * 2 * SECTOR_BYTES
+    }
+
+    /// Evicts lines for memory that the pass takes from the runtime's heap.
+    #[cold]
+    pub fn expect_memory(&self, bytes: usize) {
+        self.cache.space.expect_metadata(bytes);
+    }
+
     /// How many of so many strands may go on: all until the room is used, and none once it has been used twice.
     #[inline]
     pub fn affordable(&self, strands: usize) -> usize {

@@ -140,6 +140,12 @@ impl Overlay {
         self.log.len() as f64 / (2 * sectors).clamp(VIEWS, LOG_COPIES) as f64
     }
 
+    /// The memory that it uses now, beside its own fields.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.index) + size_of_val(&self.log[..]) + self.versions.capacity() * size_of::<Version>()
+    }
+
     /// Saves what a strand that forks now is to see: its own copies, and the length of the log, which is returned.
     #[inline]
     pub fn fork(&mut self, copies: &mut Vec<Private>) -> usize {

@@ -126,6 +126,8 @@ pub(super) struct Pass {
     /// The memory of those that this pass has used, and the most that it may be.
     strand_bytes: usize,
     most_strand_bytes: usize,
+    /// The memory that passes have taken and kept, as far as the budget has been told.
+    announced_bytes: usize,
     /// Positions in `strands`. `None` runs the spine.
     running: Option<usize>,
     /// Each with the part of the fetches that it waits for.
@@ -154,6 +156,7 @@ impl Pass {
             forks: 0,
             strand_bytes: 0,
             most_strand_bytes: 0,
+            announced_bytes: 0,
             running: None,
             waiting: VecDeque::new(),
         }
@@ -195,7 +198,9 @@ impl Pass {
             self.reach.real_steps = self.reach.spine_steps;
         }
         self.reach.fullness = self.fullness();
-        self.strands.truncate(2 * self.forks.max(self.strands.len() * 7 / 16));
+        let kept = (2 * self.forks.max(self.strands.len() * 7 / 16)).min(self.strands.len());
+        let freed_bytes = self.strands.drain(kept..).map(|strand| strand.bytes()).sum();
+        self.announced_bytes = self.announced_bytes.saturating_sub(freed_bytes);
         self.memory.far.end_pass();
         self.memory.tables.fetch(&mut self.memory.far);
         self.reach
@@ -253,6 +258,16 @@ impl Pass {
 
     fn fullness(&self) -> f64 {
         self.memory.fullness().max(self.strand_bytes as f64 / self.most_strand_bytes as f64)
+    }
+
+    /// The threads of a loop all grow their windows at once, and by more than the budget's slack between two of its measures.
+    #[inline]
+    fn announce_growth(&mut self) {
+        let Memory { far, overlay, .. } = &self.memory;
+        let bytes = size_of::<Self>() + self.strand_bytes + overlay.bytes() + far.bytes();
+        if bytes > self.announced_bytes {
+            far.expect_memory(bytes - std::mem::replace(&mut self.announced_bytes, bytes));
+        }
     }
 
     /// All that have been taken in this pass.
@@ -316,6 +331,7 @@ impl Pass {
         (strand.call, strand.site, strand.lacked) = (call, site, lacked);
         self.strand_bytes += strand.bytes();
         self.waiting.push_back((position, part));
+        self.announce_growth();
         if self.running.is_some() {
             self.fuel_tail();
         }
@@ -369,6 +385,7 @@ impl Pass {
             }
             None => self.fruitless_steps += if is_tail { FUEL_STEPS } else { 0 },
         }
+        self.announce_growth();
         self.reach.end = match () {
             _ if self.memory.is_blocked => Some(End::Blocked),
             _ if self.fruitless_steps > 4 * FEWEST_STEPS => Some(End::Lost),
