@@ -5,7 +5,7 @@
 The [general tier](general-tier.md) ran a twin over its window once for each level of dependent loads, and a window could touch only 1,024 to 2,000 sectors.
 In the join of `claims_adjudication`, a twin took 7 to 9 steps for each real one, a round brought 120 to 250 sectors, and a sector cost about 2 µs of a thread's time. The mark is 0.4 µs.
 
-**The mark is missed.** A sector now costs 0.53 µs at best, and 0.8 to 3 µs in `bench/unseen`, on a crowded machine. Deep chains gain most, and **one shallow loop over mapped tables, in `roaming_settlement`, got a third slower.**
+**The mark is missed.** A sector now costs 0.53 µs at best, and 0.8 to 3 µs in `bench/unseen`, on a crowded machine. Deep chains gain most, and **one shallow loop over mapped tables, in `roaming_settlement`, takes [about a sixth more processor time](#the-shallow-loop).**
 
 Unless another setting is named, figures are **single runs** with 3 threads, and 4 lenders on 2 cores, on a machine whose other cores were busy. A miss took 65 to 150 µs there.
 
@@ -83,10 +83,39 @@ The times are **single runs** on the crowded machine. No run on a quiet machine 
 `care_pathways` has strands of about 5 KB, so only some 280 fit in a thread's share, and its rounds are still of about 200 sectors. We tried keeping only the parts of a stack that differ from the first strand's
 (the commit "Keep a strand's stack as its differences from the first", reverted). Its `ingest` took 109,000 rounds, not 136,000, but 12.0 s against 11.8; `volcano` took 5.2 s against 5.6. That may pay on a slower link.
 
-## What comes next
+## The shallow loop
 
-First `roaming_settlement`, whose looking ahead rose from 10-14 thread-seconds to 17-19. We suspect that the old short windows stayed in the second-level cache, and that its
-three levels of loads do not repay a strand. That is untested. Then:
+We ran `roaming_settlement` again, 1 GiB in 92 MiB, in alternating runs. The machine's load was 50 to 140 on 32 cores, and like runs differ by a fifth.
+
+| Runtime | User seconds | Whole run, s | Looking ahead, thread-seconds | Waiting for its fetches | Thousands of rounds |
+|---|---|---|---|---|---|
+| 286d7bff | 24.5, 19.6, 22.5 | 17.1, 13.8, 18.6 | | | 97, 69, 78 |
+| 0c0c3945 | 27.4, 28.1, 23.4 | 17.9, 21.4, 17.4 | | | 121, 114, 95 |
+| 0c0c3945 with the general tier of before strands | 20.6, 23.7 | 14.6, 14.9 | 13.0, 16.2 | 9.8, 7.2 | 62, 114 |
+| 0c0c3945 | 25.2, 27.5 | 14.5, 15.8 | 18.2, 18.5 | 5.2, 5.7 | 112, 106 |
+| The same with windows of 2,048 sectors | 26.9, 26.5 | 18.0, 18.6 | 18.8, 18.3 | 9.5, 10.0 | 152, 180 |
+
+Strands took more user time in all five pairs, by 4% to 44%. They also wait less, and the whole run was within 7% in four pairs. **Short windows do not help,** so our guess about the second-level cache was wrong.
+In a profile, taking turns and copying stacks of 1 KB come to 6% of all samples. That is not mended.
+
+One cause is. Each rehash cuts a window short, which adds a second pass, and that pass still seemed to pay for the 70 sectors that it found beyond the first one's end. Misses in the last sixteenth of a later pass
+now earn it nothing. In one pair of runs, second passes fell from 811 to 498, which is about 4% of looking ahead. User time was 25.9 s against 28.4, but that is within the noise.
+
+## Attempts to break it
+
+Someone who had not written strands tried these, and compared each answer with the stock build's.
+
+- **Broke:** [the budget, when many threads begin at once](bugs/strands-outgrow-the-slack.md).
+- **Held:** misses under 3 to 900 frames of recursion, some with a stream of signals whose handler writes 9 KB of stack; `mprotect` from another thread; small `realloc`s in three threads and their forked children, with a timer's handler
+  that reads far memory and `qsort` between them; the chains and the `realloc`s while one lender was paused and another killed; new seeds of the differential fuzzer, with the governor held general or restless. No answer was wrong.
+- **Signals and `mprotect` wait longer,** as an episode takes a round trip for each link of its longest chain. With chains of 60 and trips of 2 ms, a signal waited 40 ms on average and 173 at worst, against 14 and 90 before strands,
+  in a loop that ran five times as fast. `mprotect` waited up to 345 ms, against 124. With chains of 200 and trips of 0.2 ms, a signal waited up to 0.4 s. Limiting the rounds of an episode, and not only of a pass, changed nothing that we could measure, so we did not keep it.
+- **Deep stacks lose.** Under 300 frames few strands fit, and a loop took 1,956 rounds against 937 before. Under 400, with four threads and 40 sectors of stores in each iteration, it took 16,700 against 3,400.
+- **As slow before strands:** a chain of 100 in a callee's own loop, where episodes start in the callee and never see a second chain; and a job that forks while its cores are busy. That one was stopped after 30 s, and takes 4 to 12 s otherwise.
+  Each wanted sector waits up to 20 ms to share its line, probably for the child's copy. Yielding in that wait gained nothing clear.
+- **Not tried:** 16 threads on 16 cores; a program aimed at the twin's exit from a loop, which we only read and left to the fuzzer; comparators that twins call.
+
+## What comes next
 
 1. The governor often keeps a version that is worse than the general one, because a trial is spent taking lines over. It happened in the join of `claims_adjudication`, and seems to in the last phases of `card_velocity` and `care_pathways`, which run by faults.
 2. Strands' memory and the ring should ask the budget for room. Strands now take at most 512 bytes for each sector of a window from the runtime's own heap, and the ring is fixed.
