@@ -126,3 +126,10 @@ a seed's program keeps all its other statements. `tests/numpy/check` has gained 
 
 Second reader: numpy's check is as strict, and with `--tuned` its local runs still have the stock wheels. The fuzzer judges as before, but is a little weaker for partitions:
 the rows land in the partition's own output, and overwrite up to 1.3 MB of it, which can hide a single wrong store.
+
+## Planted bugs, and the tests of strands
+
+`tests/plants/check` skips one more simulator test that is meant to panic. It took that panic for a complaint, and stopped before it had planted anything. `acknowledge-after-one-copy` and
+`repair-copies-columns-as-they-lie` make the same changes as before, to lines that have moved. No second reader yet.
+
+Strands only added tests, and changed one line of context in `twin-stores-in-place`. A second reader found nothing eased.
