@@ -19,3 +19,5 @@ These are GB written, in one run each. The first job is the stock `pagerank --mb
 | **No tables for a thread whose pages keep coming back** | 1.1 | 1.46; 1,018 |
 
 With every mechanism switched off, `pagerank` had written 20 GB after 24 s, and at 286d7bff it had not ended after 63 s. With both fixes its tuned build ended after 10 s and 2.4 GB, on cores that were less busy.
+
+**Still open:** the outside checker's untuned `deal`, with 512 cursors for each thread in 48 MiB, still thrashes at times. Ten runs fetched 383 to 7,555 MiB, and ten at 286d7bff 305 to 2,428. The cause is not known.
