@@ -85,9 +85,9 @@
 | `tests/alerts/check` has `a b c d`, `a a b b` and `a a b c` in place of four lenders on one host | Forced, and stricter: the first has the old bound. It passed when run. **Second reader, by reading:** as strict: one layout that is now refused gave way to three, and no check changed |
 | `so_does_one_whose_shared_hosts…` has seeds 2 and 33 again. Its lender first drains plainly, which must keep every standby at every step, and stops only if that has not ended in a minute. The expected failure is now seed 2635, not 33 | Stricter, but not yet the test of e301a37: 2635 still fails, and a plain drain [cannot always end](store-one-placer.md#shared-hosts-that-are-nearly-full) on two hosts' copies. **Second reader:** stricter in its seeds and its check at each step. But it no longer plays a lender that stops at once, or while slabs still move. And its 200 seeds pass partly by luck: 13 of the next 958 fail |
 | `a_job_that_is_suspended_at_any_moment…` also plays 100 seeds in which the job is suspended while it carries a copy | Its 300 seeds and their checks stay. With the new placement they no longer happened on "half-made copy dropped", which the new story reached 9 times. **Second reader:** as strict, as no seed, check or demanded event went |
-| In `run_suspended_while_carrying`, the four large lenders come back large from a restart | They came back with 3 to 12 units if that was in the first 40 s. Seed 222 then demanded standbys for a heap of 9 units on one of two hosts, whose lenders had 4, 7 and 4: no layout has them. With the old placer, seed 126 missed a standby too. Seeds, checks and the small lenders are as they were, and so are the other stories. No second reader yet |
+| In `run_suspended_while_carrying`, the four large lenders come back large from a restart | They came back with 3 to 12 units if that was in the first 40 s. Seed 222 then demanded standbys for a heap of 9 units on one of two hosts, whose lenders had 4, 7 and 4: no layout has them. With the old placer, seed 126 missed a standby too. Seeds, checks and the small lenders are as they were, and so are the other stories. **Second reader, by reading:** rightly replaced. The story adds those lenders so that every standby can fit, and no check has changed |
 | The two unit tests of `placement.rs` gave way to `capacity/spread.rs` | They demanded 24 pairs for a wide object and a pair for each large slab, which [were given up](store-one-placer.md). **Second reader:** stricter for wide objects. But nothing tested the bound of 2 GiB on a pair, which took the second demand's place; `a_large_object_moves_on…` now does |
-| `a_rerun_takes_the_memory…` wakes the old job's agent only after the job has spoken | The agent kills it 0.2 s later, which a busy machine could beat. The job must now learn it from its lenders alone. No second reader yet |
+| `a_rerun_takes_the_memory…` wakes the old job's agent only after the job has spoken | The agent kills it 0.2 s later, which a busy machine could beat. The job must now learn it from its lenders alone. **Second reader, by reading:** the same demands, but the race that it avoids is the product's: a replaced job can die without its message. That is [listed](../tests/bugs/README.md) |
 | Seed 84841 lost its `should_panic` | Right, but the seed no longer tests anything of it: it passes with [the fix](bugs/shed-connection-counts-against-a-new-write.md) undone. The dispatcher's new test then fails, and holds the bug alone. **Second reader, by reading:** the same seed must now pass, which is right. As a guard of that bug it is weaker than at e301a37, where it reached it |
 | `untuned_sweeps_are_hinted…` and the snapshot `untuned.ll` are deleted | They demanded [the second link](driver-untuned-programs-are-linked-once.md). Its expected failure is now an ordinary test. A second reader agreed: they asserted only that hints were there, and the new test demands what the expected failure did |
 | `a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program` became `and_if_a_library_sets_it_only_after_the_tuning`; the unit test of the search for instructions went with the search | It demanded status 78, and now demands the stock answer, also through a pointer and in a lone file. A second reader found it stricter. The case of C++ that went was for the deleted checks. It missed a mixed link, which has a test now |
@@ -130,6 +130,6 @@ the rows land in the partition's own output, and overwrite up to 1.3 MB of it, w
 ## Planted bugs, and the tests of strands
 
 `tests/plants/check` skips one more simulator test that is meant to panic. It took that panic for a complaint, and stopped before it had planted anything. `acknowledge-after-one-copy` and
-`repair-copies-columns-as-they-lie` make the same changes as before, to lines that have moved. No second reader yet.
+`repair-copies-columns-as-they-lie` make the same changes as before, to lines that have moved. A second reader found the same two bugs planted, and only an expected failure skipped.
 
 Strands only added tests, and changed one line of context in `twin-stores-in-place`. A second reader found nothing eased.

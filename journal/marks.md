@@ -5,18 +5,41 @@ Each mark's latest figure, and the commit that it was measured on. Slowdowns are
 
 | What | Mark | Latest | Commit |
 |---|---|---|---|
-| `join`, `rollup`, `pagerank`: 16 GiB, 16 threads, 16 lenders | 1.5x each; the goal is 1.2x | 1.98 (1.71-2.08), 1.58 (1.54-1.83), 2.02 (1.95-2.03) | 5c9b1e92 |
+| `join`, `rollup`, `pagerank`: 16 GiB, 16 threads, 16 lenders | 1.5x each; the goal is 1.2x | 1.90 (1.81-1.91), 1.58 (1.51-1.61), 2.03 (2.00-2.05) | df1f1ec5 |
 | The same on 120 lenders, 100 Gbit/s, one killed | 1.5x each | 2.73, 1.86, 2.20 | e301a37 |
 | The same on 16 lenders, 25 Gbit/s, 100 µs | 1.6x, 1.6x, 2.0x | 2.11, 2.09, 2.35 | e301a37 |
 | `join`'s probe | 1.35x | 1.5-1.7x, single runs | [The rounds](store-rounds.md) |
-| `rollup` generates; `pagerank` builds | 1.3 s; 4 s | 2.6-3.1 s; 8.3 s, single runs | [Packed writes](store-packed-writes.md) |
-| Lenders' processor time | 0.7 of the all-local job's | 223 s, 120 s, 138 s; the all-local job has 16 threads for 9.5 s, 6.1 s, 9.2 s | 5c9b1e92 |
-| Stock DuckDB and polars, 8 GiB, 4 threads | 2.5x each | 3.27, 3.49, by another script. `bench/slowdown` gave 4.7-5.2 and 4.4-7.3 on eb14cb41, while the host withheld its processors, so that is unconfirmed | [Paging by the run](paging-by-the-run.md) |
-| Their GB read; and written, one copy | Under 20; under 14 | 21 and 16-17; 18 and 13-14. e301a37 had 33 and 25-30; 27 and 17-18 | eb14cb41, two runs |
+| `rollup` generates; `pagerank` builds | 1.3 s; 4 s | 1.7-1.8 s; 7.2-7.4 s, single runs | [Held blocks](sections-held-blocks.md) |
+| `join` at 4% local | No cliff | It has one | [The rounds](store-rounds.md) |
+| Lenders' processor time | 0.7 of the all-local job's | 1.5, 1.1, 0.9 | df1f1ec5 |
+| Stock DuckDB and polars, 8 GiB, 4 threads | 2.5x each | 2.99, 3.30, single runs | Just before 4505e264 |
+| Their GB read; and written, one copy | Under 20; under 14 | 18.4 and 17.3; 16.6 and 14.2. e301a37 had 33 and 25-30; 27 and 17-18 | The same runs |
+| The same at 16 GiB and 16 threads | 3x | 3.7, 7.1, single runs under `perf` | The same |
+| Stock `pandas_orders`, `pandas_many_to_many`, `numpy_sort` | 2.5x | 1.5, 3.0, 1.3, single runs. A slow all-local input flatters the first and last | The same |
+| Tuned `scipy_pagerank`, `pandas_orders`; `igraph_pagerank`, `pandas_many_to_many` | 2x; 3x | About 2x, 2x; over 12x, 6-7x. At 1-2 GiB and 10-16% local, on a busy machine | [Packages](driver-python-packages.md) |
 | `bench/unseen`, 4 GiB, 4 threads | Median 3x, all within 10x | Median over 5x; five stopped at 7-10x. [Some since, at 1-2 GiB](cliffs.md) | e301a37 |
-| A sector in the general tier | 0.4 µs | 1.2-3.1 µs | e301a37 |
-| Tunables in the crates that decide speed | Under 300 | 485, from 470 | eb14cb41 |
+| A sector in the general tier | 0.4 µs | 0.5-3.0 µs, on a busy machine | [Strands](strands.md) |
+| An empty lender's share; pairs that share data | 3 times; a tenth | 0.5-2.3 times; 3-5%. In the simulator only | [One placer](store-one-placer.md) |
+| 1,000 idle lenders; 200 jobs at once | 2 cores; all admitted | 1.27 cores; all admitted. One run each | [etcd](fleet-reruns-and-etcd.md) |
+| A slow lender; the stall after a kill; 600 GB in small blocks | 0.9 of the speed; 250 ms; 1.5 times | Not built | |
+| A rehearsal's forecast at ten times the input | Within 30% | Not checked | |
+| Tunables in the crates that decide speed | Under 300 | 487, from 470 | ef186fea |
 | CI on 32 cores | 12 minutes | **Met:** 7.5 minutes, beside other work | eb14cb41 |
+
+## The core jobs on df1f1ec5, against 286d7bff
+
+With 16 lenders. Alternately, three runs each, in their order. Every answer was right.
+
+| | Commit | Slowdown | Far, s | All-local, s | GB read |
+|---|---|---|---|---|---|
+| `join` | 286d7bff | 1.90, 2.05, 2.08 | 19.1, 18.6, 17.5 | 10.0, 9.1, 8.4 | 40 |
+| | df1f1ec5 | 1.81, 1.91, 1.90 | 15.4, 17.9, 17.1 | 8.5, 9.4, 9.0 | 39 |
+| `rollup` | 286d7bff | 1.47, 1.67, 1.74 | 10.0, 10.4, 10.2 | 6.8, 6.2, 5.9 | 57 |
+| | df1f1ec5 | 1.58, 1.51, 1.61 | 8.9, 8.8, 9.1 | 5.7, 5.8, 5.7 | 29 |
+| `pagerank` | 286d7bff | 2.31, 1.94, 2.24 | 21.1, 21.7, 20.1 | 9.1, 11.2, 9.0 | 87 |
+| | df1f1ec5 | 2.00, 2.05, 2.03 | 20.1, 19.2, 19.6 | 10.1, 9.4, 9.7 | 86 |
+
+Median far times fell by 8%, 13% and 7%. Only `rollup`'s gain is larger than the old commit's spread. Kept fields save `pagerank` next to nothing at this size.
 
 ## The core jobs on 5c9b1e92, against e301a37
 
