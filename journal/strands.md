@@ -121,3 +121,9 @@ Someone who had not written strands tried these, and compared each answer with t
 2. Strands' memory and the ring should ask the budget for room. Strands now take at most 512 bytes for each sector of a window from the runtime's own heap, and the ring is fixed.
 3. The last few strands of a pass should ride with the next pass's rounds.
 4. Write-backs still allocate for each slab, and wait for the thread's last batch. Updates that need no fetch were not built.
+
+## Batches shrank with the machine's cores
+
+The test of long chains passed on 5 cores, and failed on 32 with 217,000 rounds for a limit of 100,000. We first blamed the load. But a thread's batch is bounded by its predictor, and the
+predictors' memory was divided by the cores, busy or not: in 48 MiB one thread had room for 384 sectors, or five chains. A small cache now has fewer predictors, of at least 4,096 buckets.
+What it costs many threads to share those was not timed.

@@ -35,7 +35,8 @@ impl Layout {
         let sets = 1 << fitting.min(MOST_SETS_PER_CORE * cores).clamp(FEWEST_SETS, MOST_SETS).ilog2();
         let fitting = bytes.saturating_sub(sets * size_of::<Set>()) / (size_of::<Way>() + size_of::<Quad>());
         let ways = fitting.clamp(WAYS_PER_SET.start * sets, WAYS_PER_SET.end * sets) / BLOCK_WAYS * BLOCK_WAYS;
-        let predictors = PREDICTORS_PER_CORE * cores;
+        // A predictor bounds its thread's batches, so in a small cache threads share some that are large enough.
+        let predictors = (ways / (MOST_BUCKETS / 2)).clamp(PREDICTORS_PER_CORE, PREDICTORS_PER_CORE * cores);
         Self { sets, ways, predictors, buckets_each: 1 << (ways / predictors).clamp(1, MOST_BUCKETS).ilog2() }
     }
 
