@@ -198,9 +198,7 @@ impl Evictor {
         }
         let Some(victim) = self.budget.victim(need) else { return false };
         self.budget.note_shortage();
-        let line = self.lines.line(victim.line);
-        let is_dirty = !line.pages().dirty.within(&leaving_pages(&line, victim.part)).is_empty();
-        drop(line);
+        let is_dirty = self.is_dirty(victim);
         if is_dirty && !self.config.pacing {
             self.clean_everything();
         } else if is_dirty && self.is_window_full() {
@@ -221,9 +219,27 @@ impl Evictor {
     /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
     pub(crate) fn clean_ahead(&'static self) {
         if self.config.pacing && !self.budget.fits_locally() && self.lines.is_intercepting() {
-            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|victim| self.evict_victim(victim)) {
+            while !self.is_window_full() && self.budget.victim_ahead(|_| true).is_some_and(|victim| self.evict_victim(victim)) {
             }
         }
+    }
+
+    /// Takes one step of [`Self::clean_ahead`], if that sends nothing. It is for the time in which a reply is on its way.
+    pub(crate) fn drop_ahead(&'static self) {
+        if self.config.pacing && !self.budget.fits_locally() {
+            self.budget.victim_ahead(|victim| crate::k!("ANY",0)==1 && !self.is_window_full() || !self.is_dirty(victim)).map(|victim| self.evict_victim(victim));
+        }
+    }
+
+    pub(crate) fn write_ahead(&'static self) {
+        if self.config.pacing && !self.budget.fits_locally() && crate::k!("ANY",0)==0 {
+            while !self.is_window_full() && self.budget.victim_ahead(|victim| self.is_dirty(victim)).is_some_and(|victim| self.evict_victim(victim)) {}
+        }
+    }
+
+    fn is_dirty(&self, victim: Victim) -> bool {
+        let line = self.lines.line(victim.line);
+        !line.pages().dirty.within(&leaving_pages(&line, victim.part)).is_empty()
     }
 
     /// Whether this thread has as much write-back in flight as it may.

@@ -5,8 +5,8 @@
 
 mod runs;
 
+use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
@@ -91,10 +91,12 @@ impl Faults {
 
 pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
     let handlers = (2 * faults.cores).min(faults.config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS);
-    for _ in 0..handlers {
+let handlers=crate::k!("H",handlers); //PROF
+    for index in 0..handlers {
         let listener = faults.userfault.listener()?;
         sys::spawn("farside-fault", move || {
-            let mut handler = Handler { faults, pages: Vec::new(), ahead: None };
+            let mut handler = Handler { faults, buffer: Vec::new(), pieces: VecDeque::new(), to_wake: PageSet::default() };
+            crate::prof::sched(index);
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
@@ -102,6 +104,7 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                         handler.serve(fault);
                         served_at = Some(Instant::now());
                     }
+None if served_at.is_some_and(|at| at.elapsed().as_micros() as usize >= crate::k!("POLL",200)) => listener.sleep(), //PROF
                     None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
@@ -114,9 +117,11 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
 struct Handler {
     faults: &'static Faults,
     /// Where fetched pages land before they are copied into place.
-    pages: Vec<u8>,
-    /// The rest of the extent of the latest fault, as far as it is worth fetching before it is needed.
-    ahead: Option<Range<usize>>,
+    buffer: Vec<u8>,
+    /// What it has asked for and not mapped yet, oldest first.
+    pieces: VecDeque<runs::Piece>,
+    /// The pages whose threads it has yet to wake.
+    to_wake: PageSet,
 }
 
 /// A fault, and what its neighbourhood says about it.
@@ -173,12 +178,16 @@ impl Handler {
 
         drop((stall, sampled));
         // A thread that is woken in vain faults again, and a second handler fetches its page too.
-        faults.userfault.wake(&if is_whole { line.range() } else { page_range(line.start(), &(page..page + 1)) });
+        if is_whole {
+            self.to_wake = PageSet::ALL;
+        }
+        self.wake_for_pieces(&access);
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             self.read_ahead(&access, direction);
         }
-        self.fetch_ahead(&access);
-        faults.evictor.clean_ahead();
+        self.map_pieces_ahead(&access);
+        if crate::k!("EW", 1) == 1 && !is_whole { faults.evictor.write_ahead(); } else {
+        faults.evictor.clean_ahead(); }
         // What is left of a write-back is sent only while somebody pumps.
         let mut wait = SpinWait::default();
         while faults.lanes.own().write_back_bytes() >= LINE_BYTES && wait.waited_ns() < PUMP_NS {
@@ -191,6 +200,7 @@ impl Handler {
         let faults = self.faults;
         let (mut waiter, mut wait, mut may_go_whole) = (None, SpinWait::default(), true);
         loop {
+            self.to_wake.insert(access.page..access.page + 1);
             let Some(mut line) = faults.lines.line_at(access.line.start()) else {
                 faults.space.map_stray(access.line, access.page);
                 return false;
@@ -203,6 +213,10 @@ impl Handler {
                 return Self::allow(&mut line, access);
             }
             if line.incoming.contains(access.page) {
+                if crate::k!("LEAVE",1)==1 {
+                // The handler that maps it wakes this thread too.
+                self.to_wake = PageSet::default();
+                return false;}
                 drop(line);
                 wait.pause();
                 continue;
@@ -232,6 +246,7 @@ impl Handler {
                 if self.fetch_pages(line, access) {
                     return false;
                 }
+                self.map_pieces_ahead(access);
             } else if machine.has_sectors() {
                 drop(line);
                 faults.sharing.recall(access.line);

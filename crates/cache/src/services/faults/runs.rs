@@ -1,6 +1,7 @@
 //! Serving a fault with a run of pages: from the lenders, from the line's spare, or with zeros for a hole.
 
 use std::ops::Range;
+use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
@@ -11,9 +12,31 @@ use farside_store::{Class, Op};
 
 use super::{Access, Handler};
 use crate::address::{PAGE_BYTES, PageSet, page_range};
+use crate::lanes::Ticket;
 use crate::lines::LineGuard;
 use crate::protocol::Intent;
 use crate::stats::Counter;
+
+/// A run is asked for in pieces of at most this many pages, so that one is mapped while the lender sends the next.
+const PIECE_PAGES: usize = MAX_RUN_PAGES / 4;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Lenders,
+    Spare,
+    Zeros,
+}
+
+/// Pages that are [incoming](crate::lines::Record::incoming).
+pub(super) struct Piece {
+    pages: Range<usize>,
+    /// Where they land in the handler's buffer.
+    bytes: Range<usize>,
+    source: Source,
+    epoch: u32,
+    heat: Heat,
+    ticket: Ticket,
+}
 
 impl Handler {
     /// Maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.
@@ -34,18 +57,23 @@ impl Handler {
             fetch if fetch.now.len() > 1 && faults.evictor.is_cramped() => Fetch { now: page..page + 1, ahead: None },
             fetch => fetch,
         };
-        self.ahead = ahead.filter(|_| faults.config.prefetch);
-        self.map_run(line, access.intent, now, miss.heat).contains(page)
+        let asked = self.ask(line, now, ahead.filter(|_| faults.config.prefetch), miss.heat);
+        if crate::k!("EW", 1) == 1 && !self.pieces[0].ticket.is_done() {
+            faults.evictor.drop_ahead();
+        }
+        (0..asked).fold(false, |has_page, _| self.map_next_piece(access).is_some_and(|mapped| mapped.contains(page)) || has_page)
     }
 
-    /// Maps what the latest fault has left for later, as far as that is still absent.
-    pub(super) fn fetch_ahead(&mut self, access: &Access) {
-        let Some(run) = self.ahead.take() else { return };
-        let Some(line) = self.faults.lines.line_at(access.line.start()) else { return };
-        let run = run.start..run.end.min(run.start + available_with(&line, run.start).run_from(run.start));
-        if line.machine().may_fetch_pages() && line.whole_waiters == 0 && !run.is_empty() {
-            let heat = self.heat_of(&line, run.start);
-            self.map_run(line, access.intent, run, heat);
+    /// Maps the pieces that have been asked for ahead.
+    pub(super) fn map_pieces_ahead(&mut self, access: &Access) {
+        while self.map_next_piece(access).is_some() {}
+        self.wake_for_pieces(access);
+    }
+
+    /// Other threads may have faulted on these pages meanwhile, and their handlers have left them to us.
+    pub(super) fn wake_for_pieces(&mut self, access: &Access) {
+        for run in std::mem::take(&mut self.to_wake).runs() {
+            self.faults.userfault.wake(&page_range(access.line.start(), &run));
         }
     }
 
@@ -58,46 +86,71 @@ impl Handler {
         }
     }
 
-    /// Maps a run of available pages, unless the line changes meanwhile. Returns all of its mapped pages.
-    fn map_run(&mut self, mut line: LineGuard, intent: Intent, run: Range<usize>, heat: Heat) -> PageSet {
+    /// Sends for available pages. Returns how many pieces those that are needed `now` make.
+    fn ask(&mut self, mut line: LineGuard, now: Range<usize>, ahead: Option<Range<usize>>, heat: Heat) -> usize {
         let (faults, id, place, epoch) = (self.faults, line.id, line.place(), line.machine().epoch);
-        let (is_hole, has_spare, is_first) =
-            (line.holes().contains(run.start), line.has_spare(), line.pages().mapped.is_empty());
-        line.incoming.insert(run.clone());
-        drop(line);
-        let range = page_range(id.start(), &run);
-        self.pages.reserve_exact((MAX_RUN_PAGES * PAGE_BYTES).saturating_sub(self.pages.len()));
-        self.pages.resize(self.pages.len().max(range.len()), 0);
-
-        if is_hole {
-            self.pages[..range.len()].fill(0);
-        } else if !has_spare {
-            let op = Op::Read { offset: place.offset_of(range.start), into: &raw mut self.pages[..range.len()] };
-            // SAFETY: the buffer is ours, and we wait for the ticket before we look at it.
-            unsafe { faults.lanes.own().read(place.slab, Class::Demand, op) }.finish();
-            faults.counters.add(Counter::FaultBytes, range.len());
+        let source = match line.holes().contains(now.start) {
+            true => Source::Zeros,
+            false if line.has_spare() => Source::Spare,
+            false => Source::Lenders,
+        };
+        let piece_pages = if source == Source::Lenders { crate::k!("PIECE", PIECE_PAGES) } else { MAX_RUN_PAGES };
+        let (count, mut offset) = (now.len().div_ceil(piece_pages), 0);
+        for run in [now].into_iter().chain(ahead) {
+            line.incoming.insert(run.clone());
+            let step = run.len().div_ceil(run.len().div_ceil(piece_pages));
+            for pages in run.clone().step_by(step).map(|first| first..run.end.min(first + step)) {
+                let bytes = offset..offset + pages.len() * PAGE_BYTES;
+                offset = bytes.end;
+                self.pieces.push_back(Piece { pages, bytes, source, epoch, heat, ticket: Ticket::DONE });
+            }
         }
-        faults.evictor.charge_for_fault(range.len());
-        if is_first {
+        drop(line);
+        self.buffer.reserve_exact(offset.saturating_sub(self.buffer.len()));
+        self.buffer.resize(self.buffer.len().max(offset), 0);
+        if source == Source::Zeros {
+            self.buffer[..offset].fill(0);
+        } else if source == Source::Lenders {
+            let (mut lane, buffer) = (faults.lanes.own().lock(), self.buffer.as_mut_ptr());
+            for piece in &mut self.pieces {
+                let into = ptr::slice_from_raw_parts_mut(buffer.wrapping_add(piece.bytes.start), piece.bytes.len());
+                let op = Op::Read { offset: place.offset_of(page_range(id.start(), &piece.pages).start), into };
+                // SAFETY: this part of the buffer is the piece's until its ticket is done, and the buffer grows only with no piece left.
+                piece.ticket = unsafe { lane.read(place.slab, Class::Demand, op) };
+            }
+            lane.flush();
+            faults.counters.add(Counter::FaultBytes, offset);
+        }
+        count
+    }
+
+    /// Maps the oldest piece, unless its line has changed meanwhile. Returns all of the line's mapped pages.
+    fn map_next_piece(&mut self, access: &Access) -> Option<PageSet> {
+        let (faults, Piece { pages, bytes, source, epoch, heat, ticket }) = (self.faults, self.pieces.pop_front()?);
+        ticket.finish();
+        faults.evictor.charge_for_fault(bytes.len());
+        if faults.lines.line(access.line).pages().mapped.is_empty() {
             faults.evictor.make_room_to_split();
         }
+        // SAFETY: the piece has arrived, and later ones land elsewhere in the buffer.
+        let bytes = unsafe { std::slice::from_raw_parts(self.buffer.as_ptr().add(bytes.start), bytes.len()) };
 
-        let mut line = faults.lines.line(id);
-        line.incoming = line.incoming.without(&run.clone().into());
-        let mut unused_bytes = range.len();
-        for part in PageSet::from(run.clone()).without(&line.pages().mapped).runs() {
-            let bytes = &self.pages[(part.start - run.start) * PAGE_BYTES..][..part.len() * PAGE_BYTES];
-            let is_mapped = if has_spare && !is_hole {
-                line.map_from_spare(intent, epoch, part, heat)
-            } else {
-                line.map_pages(intent, epoch, part, bytes, heat)
+        let mut line = faults.lines.line(access.line);
+        line.incoming = line.incoming.without(&pages.clone().into());
+        self.to_wake.insert(pages.clone());
+        let mut unused_bytes = bytes.len();
+        for part in PageSet::from(pages.clone()).without(&line.pages().mapped).runs() {
+            let bytes = &bytes[(part.start - pages.start) * PAGE_BYTES..][..part.len() * PAGE_BYTES];
+            let is_mapped = match source {
+                Source::Spare => line.map_from_spare(access.intent, epoch, part, heat),
+                _ => line.map_pages(access.intent, epoch, part, bytes, heat),
             };
             unused_bytes -= if is_mapped { bytes.len() } else { 0 };
         }
         if unused_bytes > 0 {
             faults.budget.refund(unused_bytes);
         }
-        line.pages().mapped
+        Some(line.pages().mapped)
     }
 }
 
