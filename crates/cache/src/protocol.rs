@@ -155,6 +155,13 @@ pub enum Event {
     Decommit,
 }
 
+impl Event {
+    /// Whether the lenders may hold other bytes afterwards than the line's write-backs have shown.
+    pub fn forgets_zeros(self) -> bool {
+        matches!(self, Self::BeginDrain | Self::Snapshot | Self::Share | Self::WriteFailed | Self::Decommit)
+    }
+}
+
 /// One step of a transition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Effect {

@@ -66,6 +66,8 @@ pub struct LinePolicy {
     whole: Backoff,
     /// On the clock of nanoseconds.
     shared: Backoff,
+    /// Lone faults have wanted most of it since it was last fetched, so it is mapped whole.
+    pub is_table: bool,
 }
 
 impl LinePolicy {

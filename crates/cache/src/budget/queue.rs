@@ -5,7 +5,7 @@
 //! again without a fetch and starts afresh; if not, its frame is taken.
 //!
 //! A split line's pages have [ages of their own](farside_governor::paging::ages). It is queued once for each heat, by its oldest
-//! run of that heat.
+//! run of that heat. An ordinary line counts as one run.
 
 use std::collections::BTreeSet;
 
@@ -72,37 +72,6 @@ impl Rank {
 }
 
 const RANKS: usize = Rank::ALL.len();
-
-/// The most turns of the queue that a line may skip.
-const MAX_CHANCES: u8 = 4;
-
-/// How often a line goes round the queue again without being unmapped.
-///
-/// Finding out whether a dirty line is in use costs a write-back, for which its thread then waits. So a line that was
-/// wanted straight back is asked less and less often.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct SecondChances {
-    was_unmapped: bool,
-    earned: u8,
-    left: u8,
-}
-
-impl SecondChances {
-    /// The line is the oldest. Says whether it stays; otherwise it is about to be unmapped.
-    pub fn take(&mut self) -> bool {
-        self.was_unmapped = self.left == 0;
-        self.left = self.left.saturating_sub(1);
-        !self.was_unmapped
-    }
-
-    /// A thread has faulted on the line while it was unmapped, but still local.
-    pub fn note_fault(&mut self) {
-        if std::mem::take(&mut self.was_unmapped) {
-            self.earned = (2 * self.earned).clamp(1, MAX_CHANCES);
-            self.left = self.earned;
-        }
-    }
-}
 
 /// Why memory is wanted, which decides what may be evicted for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -213,11 +182,8 @@ impl Queues {
         let first = |queue: &BTreeSet<Victim>, age_ns| queue.first().copied().filter(|victim| age_of(victim) >= age_ns);
         let oldest = |rank: Rank, age_ns: u64| first(&self.lines[rank as usize], age_ns);
         let ordinary = |age_ns| {
-            let runs = self.runs.iter().zip(Heat::ALL).map(|(queue, heat)| (first(queue, age_ns), heat));
-            let all = runs.chain([(oldest(Rank::Ordinary, age_ns), Heat::default())]);
-            all.filter_map(|(victim, heat)| Some((victim?, heat)))
-                .max_by_key(|(victim, heat)| heat.weigh(age_of(victim)))
-                .map(|(victim, _)| victim)
+            let turn = |(queue, heat): (_, Heat)| first(queue, age_ns).map(|it| (heat.weigh(age_of(&it)), it));
+            self.runs.iter().zip(Heat::ALL).filter_map(turn).max().map(|(_, victim)| victim)
         };
         let above_floor =
             self.bytes(Rank::Ordinary) + self.bytes(Rank::Split) > (capacity_bytes / 4).min(MAX_FLOOR_BYTES);
@@ -254,7 +220,7 @@ mod tests {
         let mut queues = Queues::default();
         for (index, &rank) in ranks.iter().enumerate() {
             let mut runs = Runs::default();
-            if rank == Rank::Split {
+            if matches!(rank, Rank::Split | Rank::Ordinary) {
                 runs.push(0..1, Heat::default(), 0);
             }
             let (bytes, runs) = (LINE_BYTES, runs.oldest());
@@ -266,17 +232,6 @@ mod tests {
 
     fn victim(ranks: &[Rank], need: Need, now_ns: u64) -> Option<Rank> {
         queues(ranks).victim(need, CAPACITY_BYTES, now_ns).map(|victim| ranks[victim.line.index()])
-    }
-
-    #[test]
-    fn a_line_in_constant_use_is_unmapped_ever_less_often() {
-        let mut chances = SecondChances::default();
-        let mut turns_until_unmapped = || {
-            let turns = std::iter::repeat_with(|| chances.take()).take_while(|&stays| stays).count();
-            chances.note_fault();
-            turns
-        };
-        assert_eq!([(); 5].map(|()| turns_until_unmapped()), [0, 1, 2, 4, 4]);
     }
 
     #[test]

@@ -36,8 +36,6 @@ use crate::table::Table;
 
 /// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
 const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
-/// The unit in which a new line's zeros are left out of its write-back.
-const BLOCK_PAGES: usize = 16;
 /// Room for new metadata is made in steps of this size. Less is left to the slack.
 const METADATA_STEP_BYTES: usize = 128 << 10;
 /// How long a prefetch waits for write-backs to free a frame.
@@ -271,14 +269,10 @@ impl Evictor {
             line.drop_spare();
             return true;
         }
-        if line.queue_entry().is_some_and(|entry| entry.rank == Rank::Ordinary) && line.second_chances.take() {
-            line.touch();
-            return true;
-        }
         drop(line);
         let choose = |line: &LineGuard| {
             let pages = is_unchanged(line).then(|| leaving_pages(line, victim.part))?;
-            let whole = matches!(line.state(), State::Clean | State::Dirty).then_some((0..LINE_PAGES, Heat::default()));
+            let whole = matches!(line.state(), State::Clean | State::Dirty).then_some((0..LINE_PAGES, line.heat));
             for (run, heat) in line.runs.iter().chain(whole).filter(|(run, _)| pages.contains(run.start)) {
                 self.ghosts.note(line.id.index(), run, heat);
             }
@@ -330,16 +324,8 @@ impl Evictor {
     fn write_back(&'static self, lane: &mut LaneGuard, line: &mut LineGuard) {
         let (id, place, sent_ns) = (line.id, line.place(), sys::now_ns());
         let start = line.frame.as_ref().expect("dirty bytes move into a frame").start();
-        let is_new = line.machine().backing == Backing::Zero;
-        // SAFETY: only a whole line can be dirty before its first write-back, and it is in its frame.
-        let pages = if is_new { unsafe { written_blocks(start) } } else { line.pages().writing };
-        for run in pages.runs() {
+        for run in line.pages_to_send().runs() {
             let range = page_range(start, &run);
-            if !line.is_hinted {
-                // SAFETY: these pages are in the frame, and nothing changes them.
-                let words = unsafe { std::slice::from_raw_parts(range.start as *const u64, range.len() / 8) };
-                line.extents.note(run.start, words);
-            }
             let from = ptr::slice_from_raw_parts(range.start as *const u8, range.len());
             let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
             let purpose = Purpose::write_back(range.len(), move |result| self.written(id, sent_ns, result));
@@ -389,21 +375,4 @@ fn leaving_pages(line: &LineGuard, part: Part) -> PageSet {
         Part::Runs(heat) => line.due_pages(heat),
         Part::Spare => PageSet::default(),
     }
-}
-
-/// The blocks of a line that are not all zeros, as a new slab's are; or, so that there is a write to complete, its first
-/// page. A line that is full of data costs one look at each block.
-///
-/// # Safety
-/// A whole line at `start` is readable, and does not change meanwhile.
-unsafe fn written_blocks(start: usize) -> PageSet {
-    // SAFETY: passed on to the caller.
-    let words = unsafe { std::slice::from_raw_parts(start as *const u64, LINE_BYTES / 8) };
-    let mut pages = PageSet::default();
-    for (first, block) in (0..LINE_PAGES).step_by(BLOCK_PAGES).zip(words.chunks(BLOCK_PAGES * PAGE_BYTES / 8)) {
-        if block.chunks(16).any(|words| words.iter().fold(0, |bits, word| bits | word) != 0) {
-            pages.insert(first..first + BLOCK_PAGES);
-        }
-    }
-    if pages == PageSet::default() { PageSet::from(0..1) } else { pages }
 }

@@ -61,6 +61,7 @@ impl LineGuard<'_> {
         }
         self.runs.push(pages.clone(), heat, sys::now_ns());
         self.touch();
+        self.keep_small_if_all_dirty();
         let range = page_range(self.id.start(), pages);
         // SAFETY: the pages are this line's, and `bytes` is as long as they are.
         unsafe { self.lines.userfault.copy(bytes.as_ptr() as usize, &range, intent == Intent::Write) };
@@ -212,7 +213,7 @@ impl LineGuard<'_> {
     }
 
     pub(super) fn drop_frame(&mut self) {
-        (self.was_retired, self.is_hinted, self.second_chances) = Default::default();
+        (self.was_retired, self.is_hinted, self.heat, self.policy.is_table) = Default::default();
         if std::mem::take(&mut self.is_prefetched) {
             self.lines.counters.add(Counter::PrefetchWasted, LINE_BYTES);
         }

@@ -10,6 +10,7 @@ pub mod passthrough;
 pub mod references;
 mod runs;
 pub mod turns;
+mod zeros;
 
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
@@ -19,12 +20,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use farside_abi::LINE_BYTES;
 use farside_governor::line::LinePolicy;
-use farside_governor::paging::ages::{Heat, Runs};
+use farside_governor::paging::ages::{Heat, Run, Runs};
 use farside_governor::paging::extents::Extents;
 use farside_store::Unreachable;
 
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, page_range};
-use crate::budget::queue::{QueueEntry, Rank, SecondChances};
+use crate::budget::queue::{QueueEntry, Rank};
 use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
@@ -62,6 +63,8 @@ pub(crate) struct Record {
     /// Pages that a handler of faults is fetching.
     pub incoming: PageSet,
     pub extents: Extents,
+    /// See [`zeros`].
+    zeros: PageSet,
     /// A loop has asked for it since it was last fetched.
     pub is_hinted: bool,
     holes: Option<Box<PageSet>>,
@@ -104,7 +107,8 @@ pub(crate) struct Record {
     mapped_at: u64,
     left_at: u64,
     history: Option<Box<History>>,
-    pub second_chances: SecondChances,
+    /// Of the line as a whole: it rises when a fault takes the line back before its frame has gone.
+    pub heat: Heat,
     /// What decides whether it is served by pages, whole or by sectors.
     pub policy: LinePolicy,
 }
@@ -321,6 +325,9 @@ impl LineGuard<'_> {
         if next.epoch != self.line.epoch || !next.may_fetch_pages() {
             self.drop_spare();
         }
+        if event.forgets_zeros() {
+            self.zeros = PageSet::default();
+        }
         if self.queue_entry.is_none() {
             self.filled_in = lines.forks.phase();
         }
@@ -347,6 +354,7 @@ impl LineGuard<'_> {
                     if let Some(split) = &mut self.record.pages {
                         split.dirty = split.dirty.with(&pages);
                     }
+                    self.keep_small_if_all_dirty();
                     protect(false);
                 }
                 Effect::MoveOutDirty => {
@@ -372,8 +380,11 @@ impl LineGuard<'_> {
     fn publish(&mut self, next: Line) {
         self.fingerprint.take_if(|_| !matches!(next.state, State::Staged | State::Clean));
         self.is_stuck &= matches!(next.state, State::Dirty | State::DirtyPages);
+        if next.state == State::Vacant {
+            self.extents = Extents::default();
+        }
         self.is_small &= next.state != State::Vacant;
-        if !matches!(next.state, State::Clean | State::Dirty) {
+        if !matches!(next.state, State::Clean | State::Dirty | State::DirtyPages) {
             self.stop_keeping_small();
         }
         self.line = next;
@@ -405,8 +416,11 @@ impl LineGuard<'_> {
                 _ => (LINE_BYTES, 0),
             };
             // Its dirty pages could not leave before its write-back has completed.
-            let runs =
-                if rank == Rank::Split && !self.line.is_writing { self.runs.oldest() } else { Default::default() };
+            let runs = match rank {
+                Rank::Split if !self.line.is_writing => self.runs.oldest(),
+                Rank::Ordinary => Run::whole(self.heat, since_ns),
+                _ => Default::default(),
+            };
             let spare_since_ns = self.spare.as_ref().map(|&(_, since_ns)| since_ns);
             QueueEntry { rank, since_ns, bytes, writing_bytes, runs, spare_since_ns }
         });
@@ -441,7 +455,7 @@ impl LineGuard<'_> {
         let line = self.line;
         assert!(matches!(line.state, State::Absent | State::Staged | State::Clean | State::Dirty) && line.drains == 0);
         self.drop_spare();
-        to.extents = self.extents;
+        (to.extents, to.zeros) = (std::mem::take(&mut self.extents), std::mem::take(&mut self.zeros));
         if matches!(line.state, State::Clean | State::Dirty) {
             // SAFETY: nothing is mapped in a vacant line, and nobody writes to an object while it is reallocated.
             unsafe { self.move_to_line(to.id) };

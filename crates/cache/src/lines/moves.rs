@@ -184,6 +184,14 @@ impl LineGuard<'_> {
         }
     }
 
+    /// Call it before the last pages of a split line become writable. The kernel could join them from then on, and only a
+    /// collapse would tell us that it had not.
+    pub(super) fn keep_small_if_all_dirty(&mut self) {
+        if self.record.pages.as_ref().is_some_and(|split| split.dirty == PageSet::ALL) && !self.is_kept_small {
+            self.is_kept_small = sys::allow_huge_pages(&self.id.range(), false).is_ok();
+        }
+    }
+
     /// Call it when the line's memory has gone.
     pub(super) fn stop_keeping_small(&mut self) {
         if std::mem::take(&mut self.is_kept_small) {

@@ -14,7 +14,8 @@ impl LineGuard<'_> {
     /// The pages that leave with the oldest run of this heat. Wires, devices and protections are all dealt with by the line,
     /// so a line that may have any leaves at once.
     pub fn due_pages(&self, heat: Heat) -> PageSet {
-        let is_plain = self.wires == 0
+        let is_plain = self.record.pages.is_some()
+            && self.wires == 0
             && !self.lines.has_devices.load(SeqCst)
             && self.lines.restrictions.is_plain(&self.id.range());
         if is_plain { self.runs.due(heat, sys::now_ns()) } else { PageSet::ALL }

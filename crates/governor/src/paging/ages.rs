@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::PageSet;
+use super::{LINE_PAGES, PageSet};
 use super::fetch::MAX_RUN_PAGES;
 
 /// How many degrees of heat there are.
@@ -33,7 +33,7 @@ impl Heat {
     }
 
     /// Whether the run has come straight back so often that keeping it longer has not helped.
-    pub(super) fn is_highest(self) -> bool {
+    pub fn is_highest(self) -> bool {
         self.hotter() == self
     }
 
@@ -53,10 +53,19 @@ pub struct Run {
 }
 
 impl Run {
+    /// What [`Runs::oldest`] is for a line that is mapped whole.
+    pub fn whole(heat: Heat, since: u64) -> [Option<Self>; HEATS] {
+        Heat::ALL.map(|each| (each == heat).then_some(Self { since, start: 0, end: narrow(LINE_PAGES), heat }))
+    }
+
     /// Its pages.
     pub fn pages(self) -> Range<usize> {
         self.start.into()..self.end.into()
     }
+}
+
+fn narrow(page: usize) -> u16 {
+    u16::try_from(page).expect("a line has few pages")
 }
 
 /// The mapped pages of one line, oldest first.
@@ -66,7 +75,6 @@ pub struct Runs(Vec<Run>);
 impl Runs {
     /// Notes that pages have been mapped.
     pub fn push(&mut self, pages: Range<usize>, heat: Heat, now: u64) {
-        let narrow = |page| u16::try_from(page).expect("a line has few pages");
         let is_continued = |last: &mut Run| {
             last.pages().end == pages.start && last.heat == heat && last.pages().len() + pages.len() <= MAX_RUN_PAGES
         };

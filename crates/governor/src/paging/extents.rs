@@ -7,58 +7,67 @@ use std::ops::Range;
 
 use farside_abi::PAGE_BYTES;
 
-use super::{LINE_PAGES, PageSet};
+use super::LINE_PAGES;
 
-const PAGE_WORDS: usize = PAGE_BYTES / size_of::<u64>();
+/// The words in a page.
+pub const PAGE_WORDS: usize = PAGE_BYTES / size_of::<u64>();
 /// The words of a page that are looked at. Its start is often a header.
 const SAMPLE: Range<usize> = PAGE_WORDS / 2..PAGE_WORDS / 2 + 16;
 
-/// The pages of a line that begin an extent.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Extents(PageSet);
+/// A bit for each byte of a word that is not always zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Look(pub u8);
 
-impl Extents {
-    /// Looks at a run of pages that is being written back, from page `first` on.
-    pub fn note(&mut self, first: usize, words: &[u64]) {
-        let (mut looks, count) = ([0; LINE_PAGES], words.len() / PAGE_WORDS);
-        words.chunks_exact(PAGE_WORDS).zip(&mut looks).for_each(|(page, look)| *look = look_of(page));
-        self.0 = self.0.without(&(first + 1..first + count).into());
-        let mut model = looks[0];
-        for index in 1..count {
-            // One odd page does not end an extent.
-            if looks[index] != model && looks[..count].get(index + 1).is_some_and(|&next| next != model) {
-                self.0.insert(first + index..first + index + 1);
-                model = looks[index + 1];
-            }
-        }
-    }
-
-    /// The extent that has this page, as far as it lies in the line.
-    pub fn around(&self, page: usize) -> Range<usize> {
-        self.0.last_before(page + 1).unwrap_or(0)..self.0.first_from(page + 1).unwrap_or(LINE_PAGES)
+impl Look {
+    /// From a sample of the page.
+    pub fn of(page: &[u64; PAGE_WORDS]) -> Self {
+        let bytes = page[SAMPLE].iter().fold(0, |bits, word| bits | word).to_le_bytes();
+        Self(bytes.iter().fold(0, |look, &byte| look << 1 | u8::from(byte != 0)))
     }
 }
 
-/// A bit for each byte of a word that is not always zero.
-fn look_of(page: &[u64]) -> u8 {
-    let bytes = page[SAMPLE].iter().fold(0, |bits, word| bits | word).to_le_bytes();
-    bytes.iter().fold(0, |look, &byte| look << 1 | u8::from(byte != 0))
+/// What each page of a line looked like when it was last written back. Until one has been, all look alike.
+#[derive(Debug, Default)]
+pub struct Extents(Option<Box<[Look; LINE_PAGES]>>);
+
+/// The extent that goes on from some page.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// How many pages are left of it, as far as it lies in the line.
+    pub pages: usize,
+    /// It begins at that page.
+    pub begins: bool,
+}
+
+impl Extents {
+    /// Notes a page that is being written back.
+    pub fn note(&mut self, page: usize, look: Look) {
+        self.0.get_or_insert_with(|| Box::new([Look::default(); LINE_PAGES]))[page] = look;
+    }
+
+    /// An extent's first and last pages are shared with its neighbours, or hold a header or a trailer, and so may look like
+    /// anything. One odd page does not end it.
+    pub fn from(&self, page: usize) -> Extent {
+        let look = |page: usize| self.0.as_ref().map_or(Look::default(), |looks| looks[page.min(LINE_PAGES - 1)]);
+        let [second, third, fourth] = [1, 2, 3].map(|step| look(page + step));
+        let model = if second == fourth { second } else { third };
+        let is_other = |first: usize| look(first) != model && look(first + 1) != model;
+        let end = (page + 2..LINE_PAGES).find(|&first| is_other(first)).map_or(LINE_PAGES, |first| first + 2);
+        Extent { pages: end.min(LINE_PAGES) - page, begins: page.checked_sub(2).is_some_and(is_other) }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn pages(columns: &[(usize, u64)]) -> Vec<u64> {
-        columns.iter().flat_map(|&(pages, word)| std::iter::repeat_n(word, pages * PAGE_WORDS)).collect()
-    }
-
     #[test]
     fn an_extent_ends_where_other_bytes_are_in_use() {
         let mut extents = Extents::default();
-        extents.note(10, &pages(&[(20, 7), (1, 0), (9, 200), (30, u64::MAX), (5, 1 << 40)]));
-        assert_eq!([10, 39, 40, 70].map(|page| extents.around(page)), [0..40, 0..40, 40..70, 70..LINE_PAGES]);
-        extents.note(35, &pages(&[(10, 1)]));
-        assert_eq!(extents.around(40), 0..70);
+        let columns = [(30, 7), (1, 0), (9, 200), (30, u64::MAX), (5, 1 << 40)];
+        let words = columns.into_iter().flat_map(|(pages, word)| std::iter::repeat_n(word, pages));
+        words.enumerate().for_each(|(page, word)| extents.note(page, Look::of(&[word; PAGE_WORDS])));
+        let from = |page| (page + extents.from(page).pages, extents.from(page).begins);
+        assert_eq!([10, 39, 40, 50, 100].map(from), [(42, false), (72, true), (72, true), (72, false), (512, false)]);
     }
 }

@@ -7,15 +7,17 @@
 //! | A fault | Takes |
 //! |---|---|
 //! | on a page that keeps coming straight back, while such pages are most of what its thread fetches | that page: the job is thrashing, and more would push out what is in use |
-//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it |
-//! | of a thread that mostly reads on from where it faults | the rest of its extent, of which a second run comes after the thread has woken |
+//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it; or the whole line, once half of that has come so |
+//! | of a thread that mostly reads on from where it faults | the rest of its extent, of which all but the first run is mapped after the thread has woken |
 //! | any other | twice as many pages as lead up to it |
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use farside_abi::LINE_BYTES;
+
 use super::ages::Heat;
-use super::extents::Extents;
+use super::extents::Extent;
 use super::{LINE_PAGES, PageSet};
 
 /// The longest run of pages that is fetched without the rest of its line.
@@ -64,12 +66,22 @@ pub fn sweep_pages(capacity_pages: usize) -> usize {
     (capacity_pages / 64).clamp(LINE_PAGES / 2, 2 * LINE_PAGES)
 }
 
+/// Those runs of `zeros` that are longer than a request is costly.
+pub fn worth_skipping(zeros: PageSet) -> PageSet {
+    zeros.runs().filter(|run| run.len() >= STREAM_PAGES).fold(PageSet::default(), |all, run| all.with(&run.into()))
+}
+
+/// How many pages in a row are `done` just below `page`, and just above.
+fn history(page: usize, done: &PageSet, outside: usize) -> [usize; 2] {
+    let below = if page == 0 { outside } else { done.run_before(page) };
+    [below, if page == LINE_PAGES - 1 { outside } else { done.run_from(page + 1) }]
+}
+
 /// The pages to take with `page`, out of those `available`: twice as many as the run of pages `done` that leads to
 /// it, which is `outside` long if it comes from another line. A single neighbour is taken for chance. `least` are
 /// taken even without such a run.
 fn run(page: usize, done: &PageSet, available: &PageSet, outside: usize, least: usize) -> Range<usize> {
-    let below = if page == 0 { outside } else { done.run_before(page) };
-    let above = if page == LINE_PAGES - 1 { outside } else { done.run_from(page + 1) };
+    let [below, above] = history(page, done, outside);
     let (up, down) = (available.run_from(page), available.run_before(page + 1));
     let earned = |history: usize| if history < 2 { 1 } else { (2 * history).min(MAX_RUN_PAGES) };
     let is_down = earned(above).min(down) > earned(below).min(up) || up <= 1;
@@ -85,7 +97,7 @@ pub fn to_unprotect(page: usize, fetched: Range<usize>, dirty: &PageSet, clean: 
 }
 
 /// A fault on a page that is not mapped.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct Miss {
     /// Its number in its line.
     pub page: usize,
@@ -95,8 +107,8 @@ pub struct Miss {
     pub available: PageSet,
     /// The [history](Direction::history) behind it, if it is at the line's edge.
     pub outside: usize,
-    /// What the line looked like when it was written back.
-    pub extents: Extents,
+    /// By what the line looked like when it was written back.
+    pub extent: Extent,
     /// The heat that the page will have.
     pub heat: Heat,
     /// Its bytes have not left the machine yet.
@@ -108,8 +120,17 @@ pub struct Miss {
 pub struct Fetch {
     /// Those that its thread waits for.
     pub now: Range<usize>,
-    /// Those to fetch once it has woken.
-    pub ahead: Option<Range<usize>>,
+    /// How many of the following ones to map once it has woken.
+    pub ahead_pages: usize,
+    /// The line is part of a table that is used at random, and would be better as one huge page.
+    pub is_table: bool,
+}
+
+impl Fetch {
+    /// Just these pages.
+    pub fn only(now: Range<usize>) -> Self {
+        Self { now, ahead_pages: 0, is_table: false }
+    }
 }
 
 impl Miss {
@@ -122,23 +143,22 @@ impl Miss {
     }
 
     fn choose(&self, habits: &Habits, is_dense: impl FnOnce() -> bool) -> Fetch {
-        let Self { page, mapped, available, outside, .. } = *self;
-        let continues = mapped.run_before(page).max(mapped.run_from(page + 1)) >= STREAM_PAGES;
-        // An extent's first and last pages are shared with its neighbours, and may look like either.
-        let extent = self.extents.around((page + 1).min(LINE_PAGES - 1));
-        let starts = extent.start > 0 && page <= extent.start + 1 && extent.len() >= 2 * STREAM_PAGES;
+        let Self { page, mapped, available, outside, ref extent, .. } = *self;
+        let continues = history(page, &mapped, outside).into_iter().any(|pages| pages >= STREAM_PAGES);
+        let starts = extent.begins && extent.pages > 2 * STREAM_PAGES;
         habits.reads_on.note(continues || starts, 1, RECENT_FAULTS);
         let reads_on = habits.reads_on.is_above(4);
         let is_thrashing = self.heat.is_highest() && habits.repeats.is_above(2);
         let room = available.run_from(page);
 
-        let only = |now| Fetch { now, ahead: None };
         if is_thrashing && !continues {
-            return only(page..page + 1);
+            return Fetch::only(page..page + 1);
         }
-        if !continues && (self.is_local || !starts && is_dense()) {
+        let is_scan = reads_on && self.heat == Heat::default();
+        if !continues && (self.is_local || !starts && is_dense() && !is_scan) {
             let first = page / MAX_RUN_PAGES * MAX_RUN_PAGES;
-            return only(first.max(page - available.run_before(page))..(first + MAX_RUN_PAGES).min(page + room));
+            let run = first.max(page - available.run_before(page))..(first + MAX_RUN_PAGES).min(page + room);
+            return Fetch { is_table: !reads_on && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
         }
         let least = if self.is_local {
             MAX_RUN_PAGES
@@ -148,16 +168,17 @@ impl Miss {
             1
         };
         let run = run(page, &mapped, &available, outside, least);
-        if self.is_local || !reads_on || run.start != page {
-            return only(run);
+        if self.is_local || !reads_on || run.start != page && !starts {
+            return Fetch::only(run);
         }
-        // A stream that goes on where its extent seemed to end has shown that the guess was poor.
-        let rest = (extent.end + 1 - page).max(if continues { FIRST_RUN_PAGES / 2 } else { STREAM_PAGES }).min(room);
-        if !continues && !starts {
-            return only(page..page + rest.min(FIRST_RUN_PAGES));
-        }
-        let ahead = page + MAX_RUN_PAGES..page + rest.min(2 * MAX_RUN_PAGES);
-        Fetch { now: page..page + rest.min(MAX_RUN_PAGES), ahead: (ahead.len() > STREAM_PAGES).then_some(ahead) }
+        let pages = match (starts, continues) {
+            (true, _) => extent.pages,
+            // A stream that goes on where its extent seemed to end has shown that the guess was poor.
+            (false, true) => extent.pages.max(FIRST_RUN_PAGES / 2),
+            (false, false) => extent.pages.min(FIRST_RUN_PAGES),
+        };
+        let pages = pages.min(room).min(LINE_PAGES / 2);
+        Fetch { ahead_pages: pages.saturating_sub(MAX_RUN_PAGES), ..Fetch::only(page..page + pages.min(MAX_RUN_PAGES)) }
     }
 }
 
@@ -200,8 +221,8 @@ mod tests {
     }
 
     fn miss(page: usize, mapped: PageSet) -> Miss {
-        let (available, extents, heat) = (PageSet::ALL.without(&mapped), Extents::default(), Heat::default());
-        Miss { page, mapped, available, outside: 0, extents, heat, is_local: false }
+        let (available, extent, heat) = (PageSet::ALL.without(&mapped), Extent { pages: LINE_PAGES - page, begins: false }, Heat::default());
+        Miss { page, mapped, available, outside: 0, extent, heat, is_local: false }
     }
 
     #[test]

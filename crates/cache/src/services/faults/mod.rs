@@ -231,11 +231,15 @@ impl Handler {
             }
             let machine = line.machine();
             if waiter.is_none() && may_go_whole && matches!(machine.state, State::WritingLine | State::Staged) {
-                line.second_chances.note_fault();
+                line.heat = faults.evictor.ghosts.heat(access.line.index(), access.page);
+                // A few busy pages would keep it for ever, so now and then it must prove itself again.
+                line.policy.is_table &= !line.heat.is_highest();
             }
             if may_go_whole && self.goes_whole(&mut line, access) {
+                let is_table = line.policy.is_table;
                 drop(line);
                 if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
+                    faults.lines.line(access.line).policy.is_table = is_table;
                     return true;
                 }
                 may_go_whole = false;
@@ -285,7 +289,7 @@ impl Handler {
         let is_spare =
             line.state() == State::Staged && line.machine().backing == Backing::Stored && !line.is_prefetched;
         let is_wanted_whole =
-            line.is_hinted || line.holds + line.waiters > 0 || line.is_pinned() || access.stream(0).is_some();
+            line.is_hinted || line.policy.is_table || line.holds + line.waiters > 0 || line.is_pinned() || access.stream(0).is_some();
         (is_spare || line.state() == State::WritingLine) && !is_wanted_whole && !self.faults.budget.fits_locally()
     }
 
@@ -300,7 +304,7 @@ impl Handler {
         }
         let job = faults.progress();
         let is_stream = access.stream(0).is_some() && !line.has_spare();
-        let is_wanted = is_stream || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
+        let is_wanted = is_stream || line.policy.is_table || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
         let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);
         if is_wanted && is_due && !is_stream {
             line.policy.note_whole_fetch(job);

@@ -47,16 +47,20 @@ impl Handler {
             mapped: line.pages().mapped,
             available: available_with(&line, page),
             outside: access.approach.map_or(0, |(_, history)| history),
-            extents: if line.holes().contains(page) { Extents::default() } else { line.extents },
+            extent: if line.holes().contains(page) { Extents::default().from(page) } else { line.extents.from(page) },
             heat: self.heat_of(&line, page),
             is_local: line.has_spare(),
         };
         let frames = faults.budget.capacity_bytes() / LINE_BYTES;
         let is_dense = || line.policy.is_dense_after(faults.lone_faults.fetch_add(1, Relaxed), frames);
-        let Fetch { now, ahead } = match miss.fetch(access.habits, is_dense) {
-            fetch if fetch.now.len() > 1 && faults.evictor.is_cramped() => Fetch { now: page..page + 1, ahead: None },
+        let Fetch { now, ahead_pages, is_table } = match miss.fetch(access.habits, is_dense) {
+            fetch if fetch.now.len() > 1 && faults.evictor.is_cramped() => Fetch::only(page..page + 1),
             fetch => fetch,
         };
+        if is_table && !std::mem::replace(&mut line.policy.is_table, true) {
+            return false;
+        }
+        let ahead = Some(now.end..now.end + ahead_pages.min(crate::k!("A",256))).filter(|it| !it.is_empty());
         let asked = self.ask(line, now, ahead.filter(|_| faults.config.prefetch), miss.heat);
         if crate::k!("EW", 1) == 1 && !self.pieces[0].ticket.is_done() {
             faults.evictor.drop_ahead();
@@ -89,7 +93,7 @@ impl Handler {
     /// Sends for available pages. Returns how many pieces those that are needed `now` make.
     fn ask(&mut self, mut line: LineGuard, now: Range<usize>, ahead: Option<Range<usize>>, heat: Heat) -> usize {
         let (faults, id, place, epoch) = (self.faults, line.id, line.place(), line.machine().epoch);
-        let source = match line.holes().contains(now.start) {
+        let source = match line.blank_pages().contains(now.start) {
             true => Source::Zeros,
             false if line.has_spare() => Source::Spare,
             false => Source::Lenders,
@@ -156,7 +160,7 @@ impl Handler {
 
 /// The pages that may be fetched together with `page`.
 fn available_with(line: &LineGuard, page: usize) -> PageSet {
-    let (pages, holes) = (line.pages(), line.holes());
+    let (pages, blank) = (line.pages(), line.blank_pages());
     let absent = PageSet::ALL.without(&pages.mapped).without(&pages.writing).without(&line.incoming);
-    if holes.contains(page) { absent.within(&holes) } else { absent.without(&holes) }
+    if blank.contains(page) { absent.within(&blank) } else { absent.without(&blank) }
 }
