@@ -37,7 +37,6 @@
 //! - Nobody depends on a sleeping thread: whoever waits for a request pumps the lane that it is on.
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
-mod prof; //PROF
 mod address;
 mod budget;
 mod config;

@@ -68,6 +68,8 @@ struct World {
     lenders: Values,
     /// The pages that read as zeros, whatever the lenders hold.
     holes: [bool; PAGES],
+    /// The pages of which the lenders are thought to hold zeros. They are not fetched, nor sent while they are zeros.
+    zeros: [bool; PAGES],
     /// The reply to the line's fetch, once the lenders have served it.
     fetched: Option<Values>,
     page_fetch: Option<PageFetch>,
@@ -124,6 +126,7 @@ enum Mistake {
     ForgetWriting,
     /// Requests a page that is being written back.
     FetchWhileWriting,
+    TrustZerosAfter(Event),
 }
 
 struct Protocol(Option<Mistake>);
@@ -297,8 +300,9 @@ impl World {
         match event {
             Event::Release => self.move_in(),
             _ if starts_writing => {
-                let is_needed = |value: &u8| *value != 0 || next.backing != Backing::Zero;
-                let values = self.frame.map(|value| value.filter(is_needed));
+                let known = self.zeros.map(|is_zero| is_zero || next.backing == Backing::Zero);
+                let values = std::array::from_fn(|page| self.frame[page].filter(|&value| value != 0 || !known[page]));
+                self.zeros = std::array::from_fn(|page| self.frame[page].map_or(known[page], |value| value == 0));
                 self.write_back = Some(Write { values, applied: false });
                 self.holes = std::array::from_fn(|page| self.holes[page] && self.frame[page].is_none());
             }
@@ -359,6 +363,7 @@ impl Model for Protocol {
             device: None,
             lenders: [0; PAGES],
             holes: [false; PAGES],
+            zeros: [false; PAGES],
             fetched: None,
             page_fetch: None,
             write_back: None,
@@ -410,7 +415,12 @@ impl Model for Protocol {
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut world = world.clone();
         match action {
-            Action::Fire(event, page) => world.begin(event, page),
+            Action::Fire(event, page) => {
+                if event.forgets_zeros() && self.0 != Some(Mistake::TrustZerosAfter(event)) {
+                    world.zeros = [false; PAGES];
+                }
+                world.begin(event, page);
+            }
             Action::NextEffect => {
                 let transition = world.transition.as_mut()?;
                 let (next, effects) = self.on(world.line, transition.event)?;
@@ -441,7 +451,9 @@ impl Model for Protocol {
             }
             Action::SendSector => world.lenders[0] = world.sector.take()?,
             Action::Sweep => world.swept = Some(0),
-            Action::RequestPage(page) => world.page_fetch = Some(PageFetch { page, epoch: 0, reply: None }),
+            Action::RequestPage(page) => {
+                world.page_fetch = Some(PageFetch { page, epoch: 0, reply: world.zeros[page].then_some(0) })
+            }
             Action::ServePage => {
                 let fetch = world.page_fetch.as_mut()?;
                 fetch.reply = Some(world.lenders[fetch.page]);
@@ -555,7 +567,8 @@ fn the_check_finds_each_mistake() {
         Mistake::ForgetWriting,
         Mistake::FetchWhileWriting,
     ];
-    for mistake in skips.into_iter().chain(others) {
+    let trusts = [Event::BeginDrain, Event::Snapshot, Event::Share, Event::WriteFailed].map(Mistake::TrustZerosAfter);
+    for mistake in skips.into_iter().chain(others).chain(trusts) {
         let checker = Protocol(Some(mistake)).checker().finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();
         let mut found = checker.discoveries().into_keys();

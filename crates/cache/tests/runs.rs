@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
-use farside_cache::Cache;
+use farside_cache::{Cache, Home, Intent};
 use support::{Far, signal_lenders};
 
 const PAGES: usize = LINE_BYTES / PAGE_BYTES;
@@ -31,6 +31,8 @@ fn a_line_moves_by_the_run() {
     let cache = support::start_with(64 << 20, |config| config.unreachable_timeout = Duration::from_secs(5));
     let _too_large_to_fit = Far::new(cache, 64);
     a_store_to_a_line_that_has_just_left_takes_back_one_run(cache);
+    zeros_cross_the_network_in_neither_direction(cache);
+    a_line_that_is_used_at_random_comes_back_whole(cache);
     for fails in [false, true] {
         other_pages_are_freed_and_written_during_a_write_back(cache, fails);
     }
@@ -46,6 +48,33 @@ fn a_store_to_a_line_that_has_just_left_takes_back_one_run(cache: &'static Cache
     assert_eq!(after.fetched_bytes, before.fetched_bytes);
     assert!((1..=LINE_BYTES as u64 / 8).contains(&((after.written_bytes - before.written_bytes) / 2)));
     assert!((0..PAGES).all(|page| word(&far, page).load(Relaxed) == if page == 100 { 2 } else { 1 }));
+}
+
+fn zeros_cross_the_network_in_neither_direction(cache: &'static Cache) {
+    let far = saved_line(cache);
+    let line = far.range().start;
+    let save = |value| {
+        let before = cache.stats().written_bytes;
+        cache.pager.require(line, Intent::Write);
+        (1..PAGES).for_each(|page| word(&far, page).store(value, Relaxed));
+        cache.sync().unwrap();
+        (cache.stats().written_bytes - before) / 2 / PAGE_BYTES as u64
+    };
+    assert_eq!([0, 0, 5, 0].map(save), [512, 1, 512, 512]);
+    // That also takes the line out of its frame.
+    assert_eq!(cache.space.punch(line..line + PAGE_BYTES), []);
+    let before = cache.stats().fetched_bytes;
+    assert!((0..PAGES).all(|page| word(&far, page).load(Relaxed) == 0));
+    assert_eq!(cache.stats().fetched_bytes, before);
+}
+
+fn a_line_that_is_used_at_random_comes_back_whole(cache: &'static Cache) {
+    let far = saved_line(cache);
+    let pages = [40, 300, 170, 420, 100].into_iter();
+    // A new thread has no habits.
+    std::thread::scope(|scope| drop(scope.spawn(|| pages.clone().for_each(|page| word(&far, page).store(2, Relaxed)))));
+    assert_eq!(cache.home(far.range().start), Home::Mapped);
+    assert!((0..PAGES).all(|page| word(&far, page).load(Relaxed) == 1 + u64::from(pages.clone().any(|it| it == page))));
 }
 
 fn other_pages_are_freed_and_written_during_a_write_back(cache: &'static Cache, fails: bool) {

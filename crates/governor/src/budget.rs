@@ -256,7 +256,7 @@ mod tests {
             bid: bid(1.0, fallback),
             idle: Duration::ZERO,
         });
-        assert_eq!(BUDGET.expel(&pinned), []);
+        assert_eq!(BUDGET.expel(&pinned), [0_usize; 0]);
         assert_eq!(Budget { buffer_bytes: 500, ..BUDGET }.expel(&pinned), [1]);
     }
 }

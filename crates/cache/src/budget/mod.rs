@@ -347,8 +347,8 @@ impl Budget {
     ///
     /// Only taking memory earns such cleaning. Mapping a spare again also lowers the reserve, but if that unmapped
     /// another line, a working set that just fits would be unmapped and mapped for ever.
-    pub fn victim_ahead(&self, suits: impl FnOnce(Victim) -> bool) -> Option<Victim> {
-        let (ledger, capacity_bytes) = (self.ledger.lock(), self.capacity_bytes());
+    pub fn victim_ahead(&self) -> Option<Victim> {
+        let (mut ledger, capacity_bytes) = (self.ledger.lock(), self.capacity_bytes());
         let bytes = |rank| ledger.queues.bytes(rank);
         let idle_bytes = ledger.pool.len() * LINE_BYTES + bytes(Rank::Spare) + bytes(Rank::Writing);
         let reserve_bytes = (capacity_bytes + idle_bytes).saturating_sub(ledger.charged_bytes);
@@ -358,8 +358,7 @@ impl Budget {
             return None;
         }
         let victim = ledger.queues.victim(Need::Cleaning, capacity_bytes, sys::now_ns())?;
-        drop(ledger);
-        suits(victim).then(|| self.ledger.lock().cleaning_credit_bytes -= victim.bytes.cast_signed())?;
+        ledger.cleaning_credit_bytes -= victim.bytes.cast_signed();
         Some(victim)
     }
 

@@ -217,21 +217,8 @@ impl Evictor {
     /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
     pub(crate) fn clean_ahead(&'static self) {
         if self.config.pacing && !self.budget.fits_locally() && self.lines.is_intercepting() {
-            while !self.is_window_full() && self.budget.victim_ahead(|_| true).is_some_and(|victim| self.evict_victim(victim)) {
+            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|victim| self.evict_victim(victim)) {
             }
-        }
-    }
-
-    /// Takes one step of [`Self::clean_ahead`], if that sends nothing. It is for the time in which a reply is on its way.
-    pub(crate) fn drop_ahead(&'static self) {
-        if self.config.pacing && !self.budget.fits_locally() {
-            self.budget.victim_ahead(|victim| crate::k!("ANY",0)==1 && !self.is_window_full() || !self.is_dirty(victim)).map(|victim| self.evict_victim(victim));
-        }
-    }
-
-    pub(crate) fn write_ahead(&'static self) {
-        if self.config.pacing && !self.budget.fits_locally() && crate::k!("ANY",0)==0 {
-            while !self.is_window_full() && self.budget.victim_ahead(|victim| self.is_dirty(victim)).is_some_and(|victim| self.evict_victim(victim)) {}
         }
     }
 

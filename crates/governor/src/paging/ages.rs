@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use super::{LINE_PAGES, PageSet};
-use super::fetch::MAX_RUN_PAGES;
 
 /// How many degrees of heat there are.
 pub const HEATS: usize = 3;
@@ -75,11 +74,7 @@ pub struct Runs(Vec<Run>);
 impl Runs {
     /// Notes that pages have been mapped.
     pub fn push(&mut self, pages: Range<usize>, heat: Heat, now: u64) {
-        let is_continued = |last: &mut Run| {
-            last.pages().end == pages.start && last.heat == heat && last.pages().len() + pages.len() <= MAX_RUN_PAGES
-        };
-        let start = self.0.pop_if(is_continued).map_or(narrow(pages.start), |last| last.start);
-        self.0.push(Run { since: now, start, end: narrow(pages.end), heat });
+        self.0.push(Run { since: now, start: narrow(pages.start), end: narrow(pages.end), heat });
     }
 
     /// Makes the runs that have any of these pages the newest.

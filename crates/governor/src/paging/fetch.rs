@@ -177,7 +177,7 @@ impl Miss {
             (false, true) => extent.pages.max(FIRST_RUN_PAGES / 2),
             (false, false) => extent.pages.min(FIRST_RUN_PAGES),
         };
-        let pages = pages.min(room).min(LINE_PAGES / 2);
+        let pages = pages.min(room);
         Fetch { ahead_pages: pages.saturating_sub(MAX_RUN_PAGES), ..Fetch::only(page..page + pages.min(MAX_RUN_PAGES)) }
     }
 }
@@ -215,26 +215,28 @@ impl Share {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::paging::extents::{Extents, Look};
 
     fn next_run(page: usize, done: &PageSet, outside: usize) -> Range<usize> {
         run(page, done, &PageSet::ALL.without(done), outside, 1)
     }
 
     fn miss(page: usize, mapped: PageSet) -> Miss {
-        let (available, extent, heat) = (PageSet::ALL.without(&mapped), Extent { pages: LINE_PAGES - page, begins: false }, Heat::default());
+        let (available, extent, heat) =
+            (PageSet::ALL.without(&mapped), Extent { pages: LINE_PAGES - page, begins: false }, Heat::default());
         Miss { page, mapped, available, outside: 0, extent, heat, is_local: false }
     }
 
     #[test]
     fn a_scan_takes_each_extent_and_no_more() {
         let (habits, mut extents) = (Habits::default(), Extents::default());
-        let columns = [(40, u64::MAX), (20, 1), (100, u64::MAX), (352, 1)];
-        extents
-            .note(0, &Vec::from_iter(columns.iter().flat_map(|&(pages, word)| std::iter::repeat_n(word, pages * 512))));
-        let fetch = |page| Miss { extents, ..miss(page, PageSet::default()) }.fetch(&habits, || false);
+        (0..LINE_PAGES)
+            .for_each(|page| extents.note(page, Look([40, 60, 160].map(|end| u8::from(page >= end)).iter().sum())));
+        let fetch =
+            |page| Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, || false);
         (0..16).for_each(|_| _ = fetch(40));
-        assert_eq!(fetch(40), Fetch { now: 40..61, ahead: None });
-        assert_eq!(fetch(59), Fetch { now: 59..123, ahead: Some(123..161) });
+        assert_eq!(fetch(40), Fetch::only(40..62));
+        assert_eq!(fetch(59), Fetch { now: 59..123, ahead_pages: 39, is_table: false });
     }
 
     #[test]

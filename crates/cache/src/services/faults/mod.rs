@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
-use farside_governor::paging::fetch::{self, Direction, Habits};
+use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES};
 use farside_transport::Spinner;
 
-use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 use crate::budget::Budget;
 use crate::budget::queue::Need;
 use crate::config::Config;
@@ -48,6 +48,7 @@ pub(crate) struct Faults {
     lone_faults: AtomicU64,
     habits: [Habits; THREAD_SLOTS],
     cores: usize,
+    handlers: usize,
     config: &'static Config,
     counters: &'static Counters,
     table: Table,
@@ -69,6 +70,7 @@ impl Faults {
             lone_faults: AtomicU64::new(0),
             habits: std::array::from_fn(|_| Habits::default()),
             cores,
+            handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
             counters,
             table,
@@ -83,6 +85,11 @@ impl Faults {
         }
     }
 
+    /// The most that a handler asks for at once. All their buffers together take little of the budget.
+    fn buffer_pages(&self) -> usize {
+        MAX_RUN_PAGES * (self.budget.capacity_bytes() / self.handlers / (8 * LINE_BYTES)).clamp(1, 4)
+    }
+
     fn progress(&self) -> Progress {
         let fetched_bytes = self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes);
         Progress { fetched_bytes, capacity_bytes: self.budget.capacity_bytes() as u64 }
@@ -90,13 +97,11 @@ impl Faults {
 }
 
 pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
-    let handlers = (2 * faults.cores).min(faults.config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS);
-let handlers=crate::k!("H",handlers); //PROF
-    for index in 0..handlers {
+    for _ in 0..faults.handlers {
         let listener = faults.userfault.listener()?;
         sys::spawn("farside-fault", move || {
-            let mut handler = Handler { faults, buffer: Vec::new(), pieces: VecDeque::new(), to_wake: PageSet::default() };
-            crate::prof::sched(index);
+            let mut handler =
+                Handler { faults, buffer: Vec::new(), pieces: VecDeque::new(), to_wake: PageSet::default() };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
@@ -104,7 +109,6 @@ let handlers=crate::k!("H",handlers); //PROF
                         handler.serve(fault);
                         served_at = Some(Instant::now());
                     }
-None if served_at.is_some_and(|at| at.elapsed().as_micros() as usize >= crate::k!("POLL",200)) => listener.sleep(), //PROF
                     None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
@@ -186,8 +190,7 @@ impl Handler {
             self.read_ahead(&access, direction);
         }
         self.map_pieces_ahead(&access);
-        if crate::k!("EW", 1) == 1 && !is_whole { faults.evictor.write_ahead(); } else {
-        faults.evictor.clean_ahead(); }
+        faults.evictor.clean_ahead();
         // What is left of a write-back is sent only while somebody pumps.
         let mut wait = SpinWait::default();
         while faults.lanes.own().write_back_bytes() >= LINE_BYTES && wait.waited_ns() < PUMP_NS {
@@ -213,13 +216,9 @@ impl Handler {
                 return Self::allow(&mut line, access);
             }
             if line.incoming.contains(access.page) {
-                if crate::k!("LEAVE",1)==1 {
                 // The handler that maps it wakes this thread too.
                 self.to_wake = PageSet::default();
-                return false;}
-                drop(line);
-                wait.pause();
-                continue;
+                return false;
             }
             if self.splits(&line, access) {
                 if line.state() == State::WritingLine {
@@ -288,8 +287,11 @@ impl Handler {
     fn splits(&self, line: &LineGuard, access: &Access) -> bool {
         let is_spare =
             line.state() == State::Staged && line.machine().backing == Backing::Stored && !line.is_prefetched;
-        let is_wanted_whole =
-            line.is_hinted || line.policy.is_table || line.holds + line.waiters > 0 || line.is_pinned() || access.stream(0).is_some();
+        let is_wanted_whole = line.is_hinted
+            || line.policy.is_table
+            || line.holds + line.waiters > 0
+            || line.is_pinned()
+            || access.stream(0).is_some();
         (is_spare || line.state() == State::WritingLine) && !is_wanted_whole && !self.faults.budget.fits_locally()
     }
 
@@ -304,7 +306,8 @@ impl Handler {
         }
         let job = faults.progress();
         let is_stream = access.stream(0).is_some() && !line.has_spare();
-        let is_wanted = is_stream || line.policy.is_table || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
+        let is_wanted =
+            is_stream || line.policy.is_table || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
         let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);
         if is_wanted && is_due && !is_stream {
             line.policy.note_whole_fetch(job);

@@ -14,11 +14,7 @@ use super::{Access, Handler};
 use crate::address::{PAGE_BYTES, PageSet, page_range};
 use crate::lanes::Ticket;
 use crate::lines::LineGuard;
-use crate::protocol::Intent;
 use crate::stats::Counter;
-
-/// A run is asked for in pieces of at most this many pages, so that one is mapped while the lender sends the next.
-const PIECE_PAGES: usize = MAX_RUN_PAGES / 4;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -60,12 +56,10 @@ impl Handler {
         if is_table && !std::mem::replace(&mut line.policy.is_table, true) {
             return false;
         }
-        let ahead = Some(now.end..now.end + ahead_pages.min(crate::k!("A",256))).filter(|it| !it.is_empty());
-        let asked = self.ask(line, now, ahead.filter(|_| faults.config.prefetch), miss.heat);
-        if crate::k!("EW", 1) == 1 && !self.pieces[0].ticket.is_done() {
-            faults.evictor.drop_ahead();
-        }
-        (0..asked).fold(false, |has_page, _| self.map_next_piece(access).is_some_and(|mapped| mapped.contains(page)) || has_page)
+        let end =
+            (now.end + if faults.config.prefetch { ahead_pages } else { 0 }).min(now.start + faults.buffer_pages());
+        self.ask(line, now.start..end, miss.heat);
+        self.map_next_piece(access).is_some_and(|mapped| mapped.contains(page))
     }
 
     /// Maps the pieces that have been asked for ahead.
@@ -90,30 +84,25 @@ impl Handler {
         }
     }
 
-    /// Sends for available pages. Returns how many pieces those that are needed `now` make.
-    fn ask(&mut self, mut line: LineGuard, now: Range<usize>, ahead: Option<Range<usize>>, heat: Heat) -> usize {
+    /// Sends for available pages, all at once but run by run, so that one run is mapped while the lender sends the next.
+    fn ask(&mut self, mut line: LineGuard, all: Range<usize>, heat: Heat) {
         let (faults, id, place, epoch) = (self.faults, line.id, line.place(), line.machine().epoch);
-        let source = match line.blank_pages().contains(now.start) {
+        let source = match line.blank_pages().contains(all.start) {
             true => Source::Zeros,
             false if line.has_spare() => Source::Spare,
             false => Source::Lenders,
         };
-        let piece_pages = if source == Source::Lenders { crate::k!("PIECE", PIECE_PAGES) } else { MAX_RUN_PAGES };
-        let (count, mut offset) = (now.len().div_ceil(piece_pages), 0);
-        for run in [now].into_iter().chain(ahead) {
-            line.incoming.insert(run.clone());
-            let step = run.len().div_ceil(run.len().div_ceil(piece_pages));
-            for pages in run.clone().step_by(step).map(|first| first..run.end.min(first + step)) {
-                let bytes = offset..offset + pages.len() * PAGE_BYTES;
-                offset = bytes.end;
-                self.pieces.push_back(Piece { pages, bytes, source, epoch, heat, ticket: Ticket::DONE });
-            }
-        }
+        line.incoming.insert(all.clone());
         drop(line);
-        self.buffer.reserve_exact(offset.saturating_sub(self.buffer.len()));
-        self.buffer.resize(self.buffer.len().max(offset), 0);
+        for pages in all.clone().step_by(MAX_RUN_PAGES).map(|first| first..all.end.min(first + MAX_RUN_PAGES)) {
+            let bytes = page_range(0, &(pages.start - all.start..pages.end - all.start));
+            self.pieces.push_back(Piece { pages, bytes, source, epoch, heat, ticket: Ticket::DONE });
+        }
+        let all_bytes = all.len() * PAGE_BYTES;
+        self.buffer.reserve_exact(all_bytes.max(faults.buffer_pages() * PAGE_BYTES).saturating_sub(self.buffer.len()));
+        self.buffer.resize(self.buffer.len().max(all_bytes), 0);
         if source == Source::Zeros {
-            self.buffer[..offset].fill(0);
+            self.buffer[..all_bytes].fill(0);
         } else if source == Source::Lenders {
             let (mut lane, buffer) = (faults.lanes.own().lock(), self.buffer.as_mut_ptr());
             for piece in &mut self.pieces {
@@ -123,9 +112,8 @@ impl Handler {
                 piece.ticket = unsafe { lane.read(place.slab, Class::Demand, op) };
             }
             lane.flush();
-            faults.counters.add(Counter::FaultBytes, offset);
+            faults.counters.add(Counter::FaultBytes, all_bytes);
         }
-        count
     }
 
     /// Maps the oldest piece, unless its line has changed meanwhile. Returns all of the line's mapped pages.
