@@ -9,7 +9,7 @@ from harness.jobs import FAR_TOOLS, make, tune
 p = argparse.ArgumentParser(); add = p.add_argument
 add("job"); add("settings", nargs="*"); add("--mb", type=int, default=16384); add("--threads", type=int, default=16)
 add("--lenders", type=int, default=16); add("--perf", default=""); add("--top", type=int, default=6); add("--until"); add("--pg", default="")
-add("--tools", default="target/release"); add("--build", default="target/exp"); add("--width", type=int, default=22)
+add("--local", type=float, default=.08); add("--tools", default="target/release"); add("--build", default="target/exp"); add("--width", type=int, default=22)
 o = p.parse_args()
 use_built_tools(Path(o.tools))
 cores = sorted(os.sched_getaffinity(0)); jc, lc = cores[:o.threads], cores[o.threads:][:o.lenders]
@@ -60,7 +60,8 @@ answers = set()
 def run(setting, command, env):
     if o.perf:
         perf = subprocess.Popen(f"perf record -q -e cpu-clock -F {HZ} -g -k mono -C {','.join(map(str, cores))} -o /tmp/writes.data".split()); time.sleep(1)
-    first = last = time.monotonic(); idle = busy(); marks = []; T = collections.defaultdict(lambda: [0, 0, 0])
+    if setting != "local": subprocess.run([sys.executable, "-c", f"b'x' * ({round(o.mb * o.local)} << 20)"], env=os.environ | {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})
+    steal = lambda: int(open("/proc/stat").readline().split()[8]); st = steal(); first = last = time.monotonic(); idle = busy(); marks = []; T = collections.defaultdict(lambda: [0, 0, 0])
     child = subprocess.Popen(pinned(jc, command + args), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=os.environ | env)
     for line in child.stderr:
         if not line.startswith("phase "): print(line.strip()[:200]); continue
@@ -69,14 +70,22 @@ def run(setting, command, env):
         if ph == o.until: child.terminate(); break
     out = child.stdout.read(); _, code, usage = os.wait4(child.pid, 0); end = time.monotonic()
     if not o.until: answers.add(out)
-    print(o.job, setting, f"{end - first:.2f}s", " ".join(f"{n[:6]} {t[0]:.2f}" + ("" if setting == "local" else f"({t[1]:.0f}/{t[2]:.0f})") for n, t in T.items() if t[0] > .05), f"exit {end - last:.2f} pk {usage.ru_maxrss >> 10}", "WRONG" if len(answers) > 1 or (code and not o.until) else "", flush=True)
+    print(o.job[0], setting, f"{end - first:.2f}s", " ".join(f"{n[:1]} {t[0]:.2f}" + ("" if setting == "local" else f"({t[1]:.0f}/{t[2]:.0f})") for n, t in T.items() if t[0] > .05), f"st{(steal() - st) / 100:.0f}", "WRONG" if len(answers) > 1 or (code and not o.until) else "", flush=True)
     if o.perf: perf.send_signal(signal.SIGINT); perf.wait(); profile(marks)
+pg = now_l = None
 for s in o.settings:
     if s == "local":
         env = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
         subprocess.run([sys.executable, "-c", f"b'x' * ({o.mb} << 20)"], env=os.environ | env); run(s, [stock], env); continue
     env = {"X_" + k: v for k, v in (pair.split("=") for pair in s.split(",") if "=" in pair)}
     os.environ.update(env)
-    with Playground(o.lenders, max(3 * o.mb // o.lenders, round(2.7 * o.mb / (o.lenders - 1))) + 256, *(o.pg.split() if "--latency" in o.pg else ["--latency", "20us", *o.pg.split()]), cores=lc):
-        run(s, ["farside", "run", "--local-memory", f"{round(o.mb * .08)}MiB", "--stats", B / "stats.json", "--", tuned], {})
+    exe = tuned
+    if "X_PF" in env:
+        exe = tuned.with_suffix(".pf"); exe.unlink(missing_ok=True); exe.write_bytes(re.sub(rb"\x0f\x18\x54(.)\x40", lambda m: bytes.fromhex(env["X_PF"]) + m[1] + b"\x40", tuned.read_bytes())); exe.chmod(0o755)
+    if (l := {k: v for k, v in env.items() if k.startswith("X_L_")}) != now_l:
+        if pg: pg.__exit__()
+        now_l, pg = l, Playground(o.lenders, max(3 * o.mb // o.lenders, round(2.7 * o.mb / (o.lenders - 1))) + 256, *(o.pg.split() if "--latency" in o.pg else ["--latency", "20us", *o.pg.split()]), cores=lc).__enter__()
+    else: time.sleep(1.5)
+    run(s, ["farside", "run", "--local-memory", f"{round(o.mb * o.local)}MiB", "--stats", B / "stats.json", "--", exe], {})
     for k in env: del os.environ[k]
+if pg: pg.__exit__()

@@ -168,7 +168,7 @@ impl Channel {
                 let is_late = now - std::mem::replace(&mut active_at, now) > 2 * SPIN;
                 self.late_replies =
                     if is_late { (self.late_replies + 1).min(4 * MOST_LATE_REPLIES) } else { self.late_replies / 2 };
-            } else if now - active_at >= SPIN || self.late_replies >= MOST_LATE_REPLIES || !self.spinner.pause(now) {
+            } else if (now - active_at >= SPIN || self.late_replies >= MOST_LATE_REPLIES) && farside_wire::knob!("SPIN", 0) == 0 || !self.spinner.pause(now) {
                 sleep = left.min(if self.requests.has_parked() { PARKED_NAP } else { NAP });
             }
         }

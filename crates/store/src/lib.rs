@@ -30,11 +30,13 @@ mod socket;
 pub mod testing;
 mod transfer;
 
+use std::hash::BuildHasher;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use rustc_hash::FxBuildHasher;
 pub use channel::Channel;
 use control::{Control, Order};
 pub use farside_wire::{
@@ -63,6 +65,10 @@ pub struct Stats {
     /// Likewise, of the slabs for whose repair no lender kept room.
     pub no_standby_bytes: u64,
 }
+
+/// A digest of the lenders that hold a slab. Writes to slabs with equal holders can share a send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holders(pub u64);
 
 /// A job's slabs. Those that are not released stay with the lenders until they reclaim the job.
 pub struct Store {
@@ -147,6 +153,15 @@ impl Store {
         self.control.shared.pool().expect_channels(channels)
     }
 
+    /// Who holds the slab now.
+    pub fn holders(&self, slab: Slab) -> Holders {
+        let tables = self.control.shared.view.read();
+        let route = tables.routes.get(slab.index()).and_then(Option::as_ref);
+        let mut copies = route.map(|route| route.copies.clone()).unwrap_or_default();
+        copies.sort_unstable();
+        Holders(FxBuildHasher.hash_one(copies))
+    }
+
     /// A new channel. It connects to a lender when it first needs to.
     pub fn channel(&self) -> Channel {
         Channel::new(Arc::clone(&self.control))
@@ -175,3 +190,4 @@ impl Store {
         }
     }
 }
+pub use farside_wire::knob;

@@ -63,6 +63,7 @@ const fn program_lanes(cores: usize) -> usize {
 }
 
 thread_local! {
+    static GROUP: Cell<bool> = const { Cell::new(false) };
     static OWN: Cell<Option<&'static Lane>> = const { Cell::new(None) };
 }
 
@@ -286,12 +287,18 @@ impl Lane {
     /// Like `wait_for_room`, for a write.
     pub(crate) fn wait_to_write(&'static self) {
         let mut stall = None;
-        while self.has_sent_enough() {
+        while !GROUP.get() && self.has_sent_enough() {
             stall.get_or_insert_with(|| self.lanes.counters.stall());
             self.lock().wait();
         }
         drop(stall);
         self.wait_for_room();
+    }
+
+    /// Experiment.
+    pub fn begin_group(&'static self, on: bool) {
+        self.wait_to_write();
+        GROUP.set(on);
     }
 
     fn is_own(&self) -> bool {

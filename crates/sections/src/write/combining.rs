@@ -9,10 +9,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{CombiningState, Kind, MAX_WIDTH};
-use farside_cache::SignalMask;
+use farside_cache::{Holders, SignalMask, Slab};
+use farside_wire::knob;
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
 
+use super::held::Held;
 use crate::buffers::memory::{Array, BufferMemory};
 use crate::buffers::transfer::Transfer;
 use crate::buffers::{Buffer, Miss, Served};
@@ -59,6 +61,7 @@ struct Extent {
 struct Group {
     transfer: Transfer,
     buffers: Vec<usize>,
+    load: Option<usize>,
 }
 
 pub(crate) struct CombiningBuffer {
@@ -75,6 +78,10 @@ pub(crate) struct CombiningBuffer {
     owners: Array<[usize; 2]>,
     /// A block whose last store runs into the next one. It must drain before that is written again.
     overhanging: Option<usize>,
+    /// These are still open.
+    held: Held,
+    /// As of each slab's first block since all were drained.
+    holders: FxHashMap<Slab, Holders>,
     filling: Group,
     sent: VecDeque<Group>,
     free: Vec<usize>,
@@ -100,7 +107,8 @@ impl CombiningBuffer {
             table: Array::new(job, FEWEST_ENTRIES)?,
             owners: Array::new(job, FEWEST_ENTRIES)?,
             overhanging: None,
-            filling: Group { transfer: Transfer::new(job.cache, counters), buffers: Vec::new() },
+ held: Held::default(), holders: FxHashMap::default(),
+            filling: Group { transfer: Transfer::new(job.cache, counters), buffers: Vec::new(), load: None },
             sent: VecDeque::new(),
             free: Vec::new(),
             collisions: 0,
@@ -190,8 +198,27 @@ impl CombiningBuffer {
             unsafe { self.filling.transfer.drain(extent.clone(), buffer + (extent.start - (block << self.shift()))) };
         }
         self.filling.buffers.push(buffer);
-        let send_bytes = if self.open.len() < FEW_CURSORS { SEND_BYTES / 4 } else { SEND_BYTES };
+        let send_bytes = if self.open.len().saturating_sub(self.held.len()) < FEW_CURSORS { SEND_BYTES / 4 } else { SEND_BYTES };
         if self.filling.buffers.len() << self.shift() >= send_bytes.min(self.most_bytes() / 8) {
+            self.send_group();
+        }
+    }
+
+    /// A cursor has run off the end of this block.
+    fn hold(&mut self, block: usize) {
+        let cache = self.job.cache;
+        let Some((slab, _)) = cache.place(block << self.shift()).filter(|_| knob!("HOLD", 1) == 1) else { return self.close(block) };
+        let _signals = SignalMask::block();
+        self.held.push(*self.holders.entry(slab).or_insert_with(|| cache.holders(slab)), block);
+        let blocks = |bytes: usize| bytes.min(self.most_bytes() / 4) >> self.shift();
+        let [full, least, most] = [knob!("FULL", 256), knob!("LEAST", 0), knob!("MOST", 8192)].map(|kib| blocks(kib << 10));
+        if let Some((load, blocks)) = self.held.pop(full.max(1), least, most) {
+            self.send_group();
+            super::held::LOAD[load].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            self.filling.load = Some(load);
+            cache.lane().begin_group(true);
+            blocks.into_iter().for_each(|block| self.close(block));
+            cache.lane().begin_group(false);
             self.send_group();
         }
     }
@@ -200,7 +227,7 @@ impl CombiningBuffer {
         if self.filling.buffers.is_empty() {
             return;
         }
-        let next = Group { transfer: Transfer::new(self.job.cache, self.counters), buffers: Vec::new() };
+        let next = Group { transfer: Transfer::new(self.job.cache, self.counters), buffers: Vec::new(), load: None };
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
         self.job.cache.lane().poll();
         while self.sent_bytes() > MOST_SENT_BYTES.min(self.most_bytes() / 4)
@@ -217,6 +244,7 @@ impl CombiningBuffer {
     fn finish_group(&mut self) -> bool {
         let Some(mut group) = self.sent.pop_front() else { return false };
         group.transfer.wait();
+        group.load.map(|l| super::held::LOAD[l].fetch_sub(1, std::sync::atomic::Ordering::Relaxed));
         self.free.append(&mut group.buffers);
         true
     }
@@ -224,6 +252,7 @@ impl CombiningBuffer {
     fn drain_all(&mut self) {
         let _signals = SignalMask::block();
         self.overhanging.take().into_iter().for_each(|block| self.close(block));
+        (self.held, self.holders) = Default::default();
         let blocks: Vec<usize> = self.open.keys().copied().collect();
         blocks.into_iter().for_each(|block| self.close(block));
         self.send_group();
@@ -253,7 +282,7 @@ impl CombiningBuffer {
 
     /// Makes sure of a free buffer. It may close every block, and change their size.
     fn make_room(&mut self) {
-        let too_large = self.block_bytes() >= LARGE_BLOCK_BYTES && self.open.len() >= MOST_LARGE_BLOCKS;
+        let too_large = self.block_bytes() >= LARGE_BLOCK_BYTES && self.open.len() >= MOST_LARGE_BLOCKS + self.held.len();
         if !too_large && (!self.free.is_empty() || self.grow() || self.finish_group()) {
             return;
         }
@@ -270,7 +299,7 @@ impl CombiningBuffer {
 
         let block = address >> self.shift();
         if address == block << self.shift() && self.find(block - 1, |extent| extent.end == address).is_some() {
-            self.close(block - 1);
+            self.hold(block - 1);
         }
         if self.open.get(&block).is_some_and(|open| open.extents.len() >= MOST_EXTENTS) {
             self.close(block);
