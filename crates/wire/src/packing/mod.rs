@@ -156,7 +156,7 @@ mod tests {
         out[..packed_bytes].to_vec()
     }
 
-    /// Records of four words, each in a range of its own width, with some share of all bytes zeroed.
+    /// Records of four words, each in a range of its own width, with some share of all words zeroed.
     pub(super) fn records() -> impl Strategy<Value = Vec<u8>> {
         let parts = (any::<[u32; 4]>(), prop::array::uniform4(0..=32_u32), 0..4_u8, 0..3 * PAGE_BYTES, any::<u64>());
         parts.prop_map(|(bases, widths, zero_quarters, length, seed)| {
@@ -164,12 +164,10 @@ mod tests {
             blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut noise);
             let words = noise.as_chunks().0.iter().enumerate().flat_map(|(index, &word)| {
                 let offset = u32::from_le_bytes(word).checked_shr(32 - widths[index % 4]).unwrap_or(0);
-                bases[index % 4].wrapping_add(offset).to_le_bytes()
+                let is_zeroed = noise[noise.len() - 1 - index] % 4 < zero_quarters;
+                if is_zeroed { [0; 4] } else { bases[index % 4].wrapping_add(offset).to_le_bytes() }
             });
-            words
-                .zip(&noise[length + 4..])
-                .map(|(byte, dice)| if dice % 4 < zero_quarters { 0 } else { byte })
-                .collect()
+            words.take(length).collect()
         })
     }
 

@@ -1,149 +1,114 @@
-//! Zero-byte suppression, for records of any size: padding, short strings in long fields, small numbers in wide ones.
+//! Zero suppression, for records of any size: padding, short strings in long fields, small numbers in wide ones.
 //!
 //! ```text
-//! body:  a bit for each byte of the page, set if it is not zero | those bytes
+//! body:  a bit for each 32-bit word of the page, set if it is not zero | those words
 //! ```
 //!
-//! AVX-512 has an instruction for each direction, which does 64 bytes in the time that a shuffle takes for 8.
+//! One permutation moves eight words. A bit for each byte would leave about as much of typical records, as its masks take an
+//! eighth of the page, and would need four times the instructions.
 
 use std::arch::x86_64::*;
 
-use zerocopy::{transmute, transmute_mut, transmute_ref};
+use zerocopy::transmute;
 
 use super::{PAGE_BYTES, Page};
 
-const WORD_BYTES: usize = 8;
-const MASK_BYTES: usize = PAGE_BYTES / WORD_BYTES;
+const WORD_BYTES: usize = size_of::<u32>();
 const VECTOR_BYTES: usize = size_of::<__m256i>();
-const WIDE_BYTES: usize = size_of::<__m512i>();
+/// A vector's mask is a byte.
+const MASK_BYTES: usize = PAGE_BYTES / VECTOR_BYTES;
 
-type Word = [u8; WORD_BYTES];
+type Vector = [u8; VECTOR_BYTES];
 type Masks = [u8; MASK_BYTES];
+/// For each word of the result, the word that it is taken from. A negative one stands for a zero.
+type Order = [i8; VECTOR_BYTES / WORD_BYTES];
 
-/// For each mask of a word's bytes, the shuffles that move those bytes to the front, and back again.
-static SHUFFLES: ([Word; 256], [Word; 256]) = {
-    /// In a shuffle, this stands for a zero.
-    const NONE: Word = [0x80; WORD_BYTES];
-    let (mut squeezes, mut spreads, mut mask) = ([NONE; 256], [NONE; 256], 0);
+/// For each mask, the orders that move its words to the front, and back again.
+static ORDERS: ([Order; 256], [Order; 256]) = {
+    let (mut squeezes, mut spreads, mut mask) = ([[-1; _]; 256], [[-1; _]; 256], 0);
     while mask < 256 {
-        let (mut byte, mut kept) = (0_u8, 0_u8);
-        while byte < 8 {
-            if mask >> byte & 1 == 1 {
-                (squeezes[mask][kept as usize], spreads[mask][byte as usize]) = (byte, kept);
+        let (mut word, mut kept) = (0_u8, 0_u8);
+        while word < 8 {
+            if mask >> word & 1 == 1 {
+                squeezes[mask][kept as usize] = word.cast_signed();
+                spreads[mask][word as usize] = kept.cast_signed();
                 kept += 1;
             }
-            byte += 1;
+            word += 1;
         }
         mask += 1;
     }
     (squeezes, spreads)
 };
 
-#[target_feature(enable = "avx2,popcnt")]
+#[target_feature(enable = "avx2")]
 pub(super) fn packed_bytes(page: &Page) -> usize {
-    MASK_BYTES + page.as_chunks().0.iter().map(|&bytes| mask_of(bytes).count_ones() as usize).sum::<usize>()
+    let count = |counts, &bytes| _mm256_sub_epi32(counts, zeros_of(bytes));
+    let counts: [u32; 8] = transmute!(page.as_chunks().0.iter().fold(_mm256_setzero_si256(), count));
+    MASK_BYTES + PAGE_BYTES - WORD_BYTES * counts.iter().sum::<u32>() as usize
 }
 
 /// Returns [`packed_bytes`], which must leave a vector of the body spare.
 #[target_feature(enable = "avx2,popcnt")]
 pub(super) fn pack(page: &Page, body: &mut Page) -> usize {
-    // SAFETY: the processor has the features.
-    if has_wide_vectors() { unsafe { pack_wide(page, body) } } else { pack_words(page, body) }
+    let mut end = MASK_BYTES;
+    for (index, &bytes) in page.as_chunks().0.iter().enumerate() {
+        let mask = !_mm256_movemask_ps(_mm256_castsi256_ps(zeros_of(bytes))).to_le_bytes()[0];
+        body[index] = mask;
+        let kept: Vector =
+            transmute!(_mm256_permutevar8x32_epi32(transmute!(bytes), widen(ORDERS.0[usize::from(mask)])));
+        // The bound is never reached. It spares a check and its branch.
+        body[end.min(PAGE_BYTES - VECTOR_BYTES)..][..VECTOR_BYTES].copy_from_slice(&kept);
+        end += WORD_BYTES * mask.count_ones() as usize;
+    }
+    end
 }
 
 /// `None` if the body is not one that [`pack`] makes.
 pub(super) fn unpack(body: &[u8], page: &mut Page) -> Option<()> {
     let (masks, kept) = body.split_first_chunk()?;
     // SAFETY: the processor has the features.
-    unsafe {
-        match (has_wide_vectors(), super::is_supported()) {
-            (true, _) => unpack_wide(masks, kept, page),
-            (_, true) => unpack_words(masks, kept, page),
-            _ => unpack_bytes(masks, kept, page),
-        }
-    }
+    if super::is_supported() { unsafe { unpack_vectors(masks, kept, page) } } else { unpack_words(masks, kept, page) }
 }
 
-fn has_wide_vectors() -> bool {
-    is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("avx512bw") && super::is_supported()
-}
-
-#[target_feature(enable = "avx512vbmi2,avx512bw,popcnt")]
-fn pack_wide(page: &Page, body: &mut Page) -> usize {
-    let mut end = MASK_BYTES;
-    for (index, &bytes) in page.as_chunks::<WIDE_BYTES>().0.iter().enumerate() {
-        let mask = _mm512_test_epi8_mask(transmute!(bytes), transmute!(bytes));
-        body[WORD_BYTES * index..][..WORD_BYTES].copy_from_slice(&mask.to_le_bytes());
-        let kept: [u8; WIDE_BYTES] = transmute!(_mm512_maskz_compress_epi8(mask, transmute!(bytes)));
-        body[end.min(PAGE_BYTES - WIDE_BYTES)..][..WIDE_BYTES].copy_from_slice(&kept);
-        end += mask.count_ones() as usize;
-    }
-    end
-}
-
-#[target_feature(enable = "avx512vbmi2,avx512bw,popcnt")]
-fn unpack_wide(masks: &Masks, mut kept: &[u8], page: &mut Page) -> Option<()> {
-    for (bytes, &mask) in page.as_chunks_mut::<WIDE_BYTES>().0.iter_mut().zip(masks.as_chunks().0) {
-        let mask = u64::from_le_bytes(mask);
-        let (own, rest) = kept.split_at_checked(mask.count_ones() as usize)?;
-        // SAFETY: it reads one byte for each bit of the mask.
-        *bytes = transmute!(unsafe { _mm512_maskz_expandloadu_epi8(mask, own.as_ptr().cast()) });
-        kept = rest;
-    }
-    kept.is_empty().then_some(())
-}
-
-fn unpack_bytes(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
-    let mut kept = kept.iter();
-    for (at, byte) in page.iter_mut().enumerate() {
-        *byte = if masks[at / 8] >> (at % 8) & 1 == 1 { *kept.next()? } else { 0 };
+fn unpack_words(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
+    let mut kept = kept.chunks(WORD_BYTES);
+    for (at, word) in page.as_chunks_mut().0.iter_mut().enumerate() {
+        *word = if masks[at / 8] >> (at % 8) & 1 == 1 { kept.next()?.try_into().ok()? } else { [0; WORD_BYTES] };
     }
     kept.next().is_none().then_some(())
 }
 
 #[target_feature(enable = "avx2,popcnt")]
-fn pack_words(page: &Page, body: &mut Page) -> usize {
-    let (groups, mut end): (&[[Word; 4]; MASK_BYTES / 4], _) = (transmute_ref!(page), MASK_BYTES);
-    for (index, words) in groups.iter().enumerate() {
-        let masks = mask_of(transmute!(*words)).to_le_bytes();
-        body[4 * index..][..4].copy_from_slice(&masks);
-        for (&word, mask) in words.iter().zip(masks) {
-            // The bound is never reached. It spares a check and its branch.
-            let at = end.min(PAGE_BYTES - WORD_BYTES);
-            body[at..at + WORD_BYTES].copy_from_slice(&shuffle(word, SHUFFLES.0[usize::from(mask)]));
-            end += mask.count_ones() as usize;
-        }
-    }
-    end
-}
-
-#[target_feature(enable = "avx2,popcnt")]
-fn unpack_words(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
-    let (groups, mut end): (&mut [[Word; 4]; MASK_BYTES / 4], _) = (transmute_mut!(page), 0);
-    // Whole words are read, so the last bytes need room behind them.
-    let (tail_start, mut tail) = (kept.len().saturating_sub(VECTOR_BYTES), [0; 2 * VECTOR_BYTES]);
+fn unpack_vectors(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
+    // Whole vectors are read, so the last words need room behind them.
+    let (tail_start, mut tail, mut end) = (kept.len().saturating_sub(VECTOR_BYTES), [0; 2 * VECTOR_BYTES], 0);
     tail[..kept.len() - tail_start].copy_from_slice(&kept[tail_start..]);
-    for (words, masks) in groups.iter_mut().zip(masks.as_chunks::<4>().0) {
-        let rest = if end < tail_start { &kept[end..] } else { tail.get(end - tail_start..)? };
-        let (window, mut at): (&[u8; VECTOR_BYTES], _) = (rest.first_chunk()?, 0);
-        for (word, &mask) in words.iter_mut().zip(masks) {
-            *word = shuffle(*window[at..].first_chunk()?, SHUFFLES.1[usize::from(mask)]);
-            at += mask.count_ones() as usize;
-        }
-        end += at;
+    for (bytes, &mask) in page.as_chunks_mut::<VECTOR_BYTES>().0.iter_mut().zip(masks) {
+        let words: Vector = match kept.get(end..end + VECTOR_BYTES) {
+            Some(words) => words.try_into().ok()?,
+            None => {
+                std::hint::cold_path();
+                *tail.get(end - tail_start..)?.first_chunk()?
+            }
+        };
+        let order = widen(ORDERS.1[usize::from(mask)]);
+        let spread = _mm256_permutevar8x32_epi32(transmute!(words), order);
+        *bytes = transmute!(_mm256_andnot_si256(_mm256_srai_epi32::<31>(order), spread));
+        end += WORD_BYTES * mask.count_ones() as usize;
     }
     (end == kept.len()).then_some(())
 }
 
+/// All ones for each word that is zero.
 #[target_feature(enable = "avx2")]
-fn mask_of(bytes: [u8; 32]) -> u32 {
-    !_mm256_movemask_epi8(_mm256_cmpeq_epi8(transmute!(bytes), _mm256_setzero_si256())).cast_unsigned()
+fn zeros_of(bytes: Vector) -> __m256i {
+    _mm256_cmpeq_epi32(transmute!(bytes), _mm256_setzero_si256())
 }
 
 #[target_feature(enable = "avx2")]
-fn shuffle(word: Word, order: Word) -> Word {
-    let vector = |word: Word| _mm_cvtsi64_si128(i64::from_le_bytes(word));
-    _mm_cvtsi128_si64(_mm_shuffle_epi8(vector(word), vector(order))).to_le_bytes()
+fn widen(order: Order) -> __m256i {
+    _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(transmute!(order)))
 }
 
 #[cfg(test)]
@@ -156,17 +121,20 @@ mod tests {
 
     proptest! {
         #[test]
-        fn every_kind_of_processor_has_the_same_format(data in records()) {
+        fn every_kind_of_processor_has_the_same_format(data in records(), cut in 1..40_usize) {
             let Some(page) = data.first_chunk().filter(|_| is_supported()) else { return Ok(()) };
-            let [mut best, mut by_words, mut out, mut other_out] = [[0xaa; PAGE_BYTES]; 4];
+            let [mut body, mut out, mut other_out] = [[0xaa; PAGE_BYTES]; 3];
             // SAFETY: the processor has the features.
             unsafe {
                 let bytes = packed_bytes(page);
                 if bytes <= MAX_PACKED_PAGE_BYTES {
-                    prop_assert_eq!([pack(page, &mut best), pack_words(page, &mut by_words)], [bytes; 2]);
-                    let (masks, kept) = best[..bytes].split_first_chunk().unwrap();
-                    prop_assert!(unpack_words(masks, kept, &mut out).and(unpack_bytes(masks, kept, &mut other_out)).is_some());
-                    prop_assert!(best[..bytes] == by_words[..bytes] && [out, other_out] == [*page; 2]);
+                    prop_assert_eq!(pack(page, &mut body), bytes);
+                    for length in [bytes - cut, bytes + cut, bytes] {
+                        let Some((masks, kept)) = body[..length].split_first_chunk() else { continue };
+                        let results = [unpack_vectors(masks, kept, &mut out), unpack_words(masks, kept, &mut other_out)];
+                        prop_assert_eq!(results, [(length == bytes).then_some(()); 2]);
+                    }
+                    prop_assert!([out, other_out] == [*page; 2]);
                 }
             }
         }
