@@ -54,7 +54,7 @@ mod sys;
 mod table;
 
 pub use farside_shared_cache::{BlockAround, PeekContext, SectorBytes, Want, own_sector_misses, take_small_trip};
-pub use farside_store::{Class, Gather, Op, Refused, Slab, Store, Unreachable};
+pub use farside_store::{Class, Gather, Holders, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
 pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
@@ -206,6 +206,11 @@ impl Cache {
     #[inline]
     pub fn place(&self, address: usize) -> Option<(Slab, u32)> {
         self.table.place(address)
+    }
+
+    /// See [`Store::holders`].
+    pub fn holders(&self, slab: Slab) -> Holders {
+        self.store.holders(slab)
     }
 
     /// This thread's lane.

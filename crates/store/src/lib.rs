@@ -30,6 +30,7 @@ mod socket;
 pub mod testing;
 mod transfer;
 
+use std::hash::BuildHasher;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub use farside_wire::{
 pub use pool::{MOST_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
 pub use request::{Gather, Op, Request};
+use rustc_hash::FxBuildHasher;
 
 /// What a store has moved and mended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +65,10 @@ pub struct Stats {
     /// Likewise, of the slabs for whose repair no lender kept room.
     pub no_standby_bytes: u64,
 }
+
+/// A digest of the lenders that hold a slab. Writes to slabs with equal holders can share a send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holders(pub u64);
 
 /// A job's slabs. Those that are not released stay with the lenders until they reclaim the job.
 pub struct Store {
@@ -145,6 +151,15 @@ impl Store {
     /// once the members are known.
     pub fn expect_channels(&self, channels: usize) -> Result<(), TooFewDescriptors> {
         self.control.shared.pool().expect_channels(channels)
+    }
+
+    /// Who holds the slab now.
+    pub fn holders(&self, slab: Slab) -> Holders {
+        let tables = self.control.shared.view.read();
+        let route = tables.routes.get(slab.index()).and_then(Option::as_ref);
+        let mut copies = route.map(|route| route.copies.clone()).unwrap_or_default();
+        copies.sort_unstable();
+        Holders(FxBuildHasher.hash_one(copies))
     }
 
     /// A new channel. It connects to a lender when it first needs to.

@@ -280,13 +280,13 @@ impl Lane {
 
     /// Whether it has as many writes in flight as the job's sockets may hold for it.
     pub(crate) fn has_sent_enough(&self) -> bool {
-        self.lanes.send_window.is_full(&self.unsent_bytes)
+        self.lanes.send_window.is_full(&self.unsent_bytes, 0)
     }
 
-    /// Like `wait_for_room`, for a write.
-    pub(crate) fn wait_to_write(&'static self) {
+    /// Waits until a write may begin, even if others of `earlier_bytes` begin before it.
+    pub fn wait_to_write(&'static self, earlier_bytes: usize) {
         let mut stall = None;
-        while self.has_sent_enough() {
+        while self.lanes.send_window.is_full(&self.unsent_bytes, earlier_bytes) {
             stall.get_or_insert_with(|| self.lanes.counters.stall());
             self.lock().wait();
         }

@@ -47,8 +47,11 @@ impl SendWindow {
         }
     }
 
-    /// Whether a lane should begin no further write.
-    pub fn is_full(&self, own_bytes: &AtomicUsize) -> bool {
-        own_bytes.load(Relaxed) >= self.buffer_bytes / DIVISOR && self.used_bytes.load(Relaxed) >= self.limit_bytes
+    /// Whether a lane should begin no further write, once it has begun others of `more_bytes`. Never so if it has none to wait for.
+    pub fn is_full(&self, own_bytes: &AtomicUsize, more_bytes: usize) -> bool {
+        let (own_bytes, used_bytes) = (own_bytes.load(Relaxed), || self.used_bytes.load(Relaxed));
+        own_bytes > 0
+            && own_bytes + more_bytes >= self.buffer_bytes / DIVISOR
+            && used_bytes() + more_bytes >= self.limit_bytes
     }
 }

@@ -26,7 +26,7 @@ impl Pager {
         ids.sort_unstable_by_key(|id| id.index());
         // SAFETY: the caller's.
         let turn = Turn::new(lane, unsafe { span_of(op) });
-        lane.wait_to_write();
+        lane.wait_to_write(0);
         'again: loop {
             // Other threads wait for a drain that has joined a queue, so no signal handler may come between.
             let signals = SignalMask::block();

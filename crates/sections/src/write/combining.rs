@@ -4,18 +4,21 @@
 //! extents that have been written; only those drain. Two cursors in one block share its buffer, so even overlapping
 //! stores keep their order. The table that compiled code uses is a direct-mapped cache of the extents' ends: by block,
 //! or in a partition by whatever key compiled code gives.
+//!
+//! A block that its cursor has left stays open until it is [due](super::held). So waiting changes no order among stores.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use farside_abi::{CombiningState, Kind, MAX_WIDTH};
-use farside_cache::SignalMask;
+use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH};
+use farside_cache::{Holders, SignalMask, Slab};
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
 
+use super::held::{Held, Limits, Load};
 use crate::buffers::memory::{Array, BufferMemory};
 use crate::buffers::transfer::Transfer;
-use crate::buffers::{Buffer, Miss, Served};
+use crate::buffers::{Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
@@ -36,13 +39,11 @@ const MOST_COLLISIONS: u32 = 1 << 14;
 const PARTING_ENTRIES: usize = 1 << 14;
 /// A block with this many extents drains, since each miss searches their list.
 const MOST_EXTENTS: usize = 64;
-/// Closed blocks are sent in groups of about this size, whatever the size of a block.
-const SEND_BYTES: usize = 1 << 20;
+/// Blocks are sent in groups of about the size of the largest.
+const SEND_BYTES: usize = 1 << SHIFTS[0];
 /// The most that is in flight. A cursor writes to one pair of lenders for a whole line, so it takes several lines to
 /// keep a few busy.
 const MOST_SENT_BYTES: usize = 5 << 20;
-/// With fewer open blocks than this, groups are a quarter of the size, so that several are in flight at once.
-const FEW_CURSORS: usize = 4;
 
 struct Block {
     buffer: usize,
@@ -55,10 +56,18 @@ struct Extent {
     entry: Option<usize>,
 }
 
+/// A store that runs out of its block, into the spare end of that block's buffer.
+struct Overhang {
+    block: usize,
+    extent: usize,
+    key: Option<usize>,
+}
+
 /// Blocks that were sent together.
 struct Group {
     transfer: Transfer,
     buffers: Vec<usize>,
+    load: Option<Load>,
 }
 
 pub(crate) struct CombiningBuffer {
@@ -73,8 +82,11 @@ pub(crate) struct CombiningBuffer {
     table: Array<[usize; 2]>,
     /// For each entry of the table: the block and the extent that it stands for, or zeros.
     owners: Array<[usize; 2]>,
-    /// A block whose last store runs into the next one. It must drain before that is written again.
-    overhanging: Option<usize>,
+    /// It must move to the next block, or drain, before those bytes are written again.
+    overhang: Option<Overhang>,
+    held: Held,
+    /// As of each slab's first block since all were drained.
+    holders: FxHashMap<Slab, Holders>,
     filling: Group,
     sent: VecDeque<Group>,
     free: Vec<usize>,
@@ -99,8 +111,10 @@ impl CombiningBuffer {
             open: FxHashMap::default(),
             table: Array::new(job, FEWEST_ENTRIES)?,
             owners: Array::new(job, FEWEST_ENTRIES)?,
-            overhanging: None,
-            filling: Group { transfer: Transfer::new(job.cache, counters), buffers: Vec::new() },
+            overhang: None,
+            held: Held::default(),
+            holders: FxHashMap::default(),
+            filling: Group { transfer: Transfer::new(job.cache, counters), buffers: Vec::new(), load: None },
             sent: VecDeque::new(),
             free: Vec::new(),
             collisions: 0,
@@ -190,17 +204,46 @@ impl CombiningBuffer {
             unsafe { self.filling.transfer.drain(extent.clone(), buffer + (extent.start - (block << self.shift()))) };
         }
         self.filling.buffers.push(buffer);
-        let send_bytes = if self.open.len() < FEW_CURSORS { SEND_BYTES / 4 } else { SEND_BYTES };
-        if self.filling.buffers.len() << self.shift() >= send_bytes.min(self.most_bytes() / 8) {
+        if self.filling.buffers.len() >= self.limits().send_blocks {
+            self.send_group();
+        }
+    }
+
+    fn limits(&self) -> Limits {
+        let most_blocks = (self.most_bytes() / 4) >> self.shift();
+        let send_blocks = (SEND_BYTES >> self.shift()).min(most_blocks / 2).max(1);
+        Limits { send_blocks, patient_blocks: LINE_BYTES >> self.shift(), most_blocks }
+    }
+
+    fn hold(&mut self, block: usize) {
+        let cache = self.job.cache;
+        match cache.place(block << self.shift()) {
+            Some((slab, _)) => self.held.push(*self.holders.entry(slab).or_insert_with(|| cache.holders(slab)), block),
+            None => self.close(block),
+        }
+    }
+
+    /// Sends the held blocks that are due, and leaves at most so many.
+    fn send_held(&mut self, most_blocks: usize) {
+        let limits = self.limits();
+        while let Some((load, blocks)) =
+            self.held.pop(Limits { most_blocks: most_blocks.min(limits.most_blocks), ..limits })
+        {
+            // A wait between two of them would send them apart.
+            self.job.cache.lane().wait_to_write(blocks.len().saturating_sub(1) << self.shift());
+            self.send_group();
+            self.filling.load = Some(load);
+            blocks.into_iter().for_each(|block| self.close(block));
             self.send_group();
         }
     }
 
     fn send_group(&mut self) {
         if self.filling.buffers.is_empty() {
+            self.filling.load = None;
             return;
         }
-        let next = Group { transfer: Transfer::new(self.job.cache, self.counters), buffers: Vec::new() };
+        let next = Group { transfer: Transfer::new(self.job.cache, self.counters), buffers: Vec::new(), load: None };
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
         self.job.cache.lane().poll();
         while self.sent_bytes() > MOST_SENT_BYTES.min(self.most_bytes() / 4)
@@ -223,9 +266,12 @@ impl CombiningBuffer {
 
     fn drain_all(&mut self) {
         let _signals = SignalMask::block();
-        self.overhanging.take().into_iter().for_each(|block| self.close(block));
+        self.overhang.take().into_iter().for_each(|overhang| self.close(overhang.block));
         let blocks: Vec<usize> = self.open.keys().copied().collect();
-        blocks.into_iter().for_each(|block| self.close(block));
+        self.held = Held::default();
+        blocks.into_iter().for_each(|block| self.hold(block));
+        self.holders.clear();
+        std::mem::take(&mut self.held).into_blocks().for_each(|block| self.close(block));
         self.send_group();
         while self.finish_group() {}
     }
@@ -253,8 +299,9 @@ impl CombiningBuffer {
 
     /// Makes sure of a free buffer. It may close every block, and change their size.
     fn make_room(&mut self) {
-        let too_large = self.block_bytes() >= LARGE_BLOCK_BYTES && self.open.len() >= MOST_LARGE_BLOCKS;
-        if !too_large && (!self.free.is_empty() || self.grow() || self.finish_group()) {
+        let too_large =
+            self.block_bytes() >= LARGE_BLOCK_BYTES && self.open.len() >= MOST_LARGE_BLOCKS + self.held.len();
+        if !too_large && (!self.free.is_empty() || self.grow() || self.free_a_buffer()) {
             return;
         }
         self.drain_all();
@@ -263,14 +310,44 @@ impl CombiningBuffer {
         }
     }
 
+    /// Waits for a block that no cursor is in. False if there is none.
+    fn free_a_buffer(&mut self) -> bool {
+        if self.sent.is_empty() {
+            let _signals = SignalMask::block();
+            self.send_held(self.held.len().saturating_sub(1));
+            self.send_group();
+        }
+        !self.free.is_empty() || self.finish_group()
+    }
+
+    /// Moves the end of the last store to the block that it belongs in.
+    fn move_overhang(&mut self) {
+        let Some(Overhang { block, extent, key }) = self.overhang.take() else { return };
+        let (block_bytes, boundary) = (self.block_bytes(), (block + 1) << self.shift());
+        let open = self.open.get_mut(&block).expect("no block closes before its overhang is taken");
+        let width = std::mem::replace(&mut open.extents[extent].range.end, boundary) - boundary;
+        let mut bytes = [0_u8; MAX_WIDTH];
+        let kept = bytes.as_mut_ptr() as usize;
+        // SAFETY: no store is wider than `bytes` or a buffer's spare end; and `append` gives room for the width.
+        unsafe {
+            copy(open.buffer + block_bytes, kept, width);
+            copy(kept, self.append(boundary, width, key), width);
+        }
+    }
+
     /// Where a store goes that its entry of the table does not expect.
     fn append(&mut self, address: usize, width: usize, key: Option<usize>) -> usize {
         let end = address + width;
-        self.overhanging.take().into_iter().for_each(|block| self.close(block));
+        self.move_overhang();
 
         let block = address >> self.shift();
-        if address == block << self.shift() && self.find(block - 1, |extent| extent.end == address).is_some() {
-            self.close(block - 1);
+        if address == block << self.shift()
+            && let Some(left) = self.find(block - 1, |extent| extent.end == address)
+        {
+            let _signals = SignalMask::block();
+            self.open[&(block - 1)].extents[left].entry.into_iter().for_each(|entry| self.vacate(entry));
+            self.hold(block - 1);
+            self.send_held(usize::MAX);
         }
         if self.open.get(&block).is_some_and(|open| open.extents.len() >= MOST_EXTENTS) {
             self.close(block);
@@ -284,11 +361,8 @@ impl CombiningBuffer {
 
         let block = address >> self.shift();
         let overhangs = (end - 1) >> self.shift() != block;
-        if overhangs {
-            if self.find(block + 1, |extent| extent.start < end).is_some() {
-                self.close(block + 1);
-            }
-            self.overhanging = Some(block);
+        if overhangs && self.find(block + 1, |extent| extent.start < end).is_some() {
+            self.close(block + 1);
         }
         let (entry, start) = (key.unwrap_or(block) & (self.table.len() - 1), block << self.shift());
         self.vacate(entry);
@@ -306,7 +380,9 @@ impl CombiningBuffer {
         });
         open.extents[extent].range.end = end;
         let base = open.buffer.wrapping_sub(start);
-        if !overhangs {
+        if overhangs {
+            self.overhang = Some(Overhang { block, extent, key });
+        } else {
             open.extents[extent].entry = Some(entry);
             (self.table[entry], self.owners[entry]) = ([end, base], [block, extent]);
         }

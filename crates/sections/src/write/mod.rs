@@ -6,6 +6,7 @@
 //! slab. Both drain at a release.
 
 pub mod combining;
+mod held;
 pub mod log;
 pub mod overdue;
 pub mod scatter;
