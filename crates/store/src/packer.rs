@@ -49,7 +49,7 @@ impl Packer {
     }
 
     fn may_try(&mut self, slab: Slab, shape: &Shape) -> bool {
-        self.is_enabled && self.allowance.is_left() && self.backoff(slab, shape).take_chance()
+        farside_wire::knob!("PACK", 3) >> usize::from(shape.is_write) & 1 == 1 && self.is_enabled && self.allowance.is_left() && self.backoff(slab, shape).take_chance()
     }
 
     pub fn handle_wait(&mut self, waited: Duration) {

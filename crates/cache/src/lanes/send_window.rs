@@ -23,7 +23,7 @@ pub(crate) struct SendWindow {
 
 impl SendWindow {
     pub fn new(budget_bytes: usize) -> Self {
-        let (limit_bytes, buffer_bytes) = (socket_share_bytes(budget_bytes) / DIVISOR, send_buffer_bytes(budget_bytes));
+        let (limit_bytes, buffer_bytes) = (socket_share_bytes(budget_bytes) / DIVISOR * farside_store::knob!("WIN", 1), send_buffer_bytes(budget_bytes));
         Self { limit_bytes, buffer_bytes, used_bytes: AtomicUsize::new(0) }
     }
 

@@ -117,12 +117,16 @@ impl Tile {
         let step = self.last.map_or(0, |(last, _)| line.cast_signed() - last.cast_signed()) / LINE_BYTES.cast_signed();
         let steady = self.last.is_some_and(|(_, before)| before.signum() == step.signum());
         let sweeping = step.abs() == 1 || (steady && step.unsigned_abs() <= LONGEST_STEP_LINES);
+        let was_sweeping = self.last.is_some_and(|l| l.1 == 1);
+        let sweeping = sweeping && !(farside_wire::knob!("JUMP", 0) == 1 && was_sweeping && step > 1);
         self.last = Some((line, step));
         prefetch(cache, line, self.intent, self.counters);
         // Tiles that take more than their thread's share leave no room for a line ahead, unless threads share their lines.
         let is_crowded = nest_lines >= share_lines && cache.pager.held_bytes() > cache.budget_bytes() / 4;
         if sweeping && !is_crowded && job.config.prefetch {
             self.run_ahead(job, object, line, step);
+        } else if farside_wire::knob!("JUMP", 0) == 1 && was_sweeping && !is_crowded {
+            self.run_ahead(job, object, line, 1);
         } else {
             self.booked.clear();
         }
@@ -138,7 +142,7 @@ impl Tile {
 
     fn run_ahead(&mut self, job: &Job, object: &Range<usize>, line: usize, step: isize) {
         let cache = job.cache;
-        let depth_lines = (step.unsigned_abs() + 1).min(job.most_bytes(Use::LinesAhead) / LINE_BYTES).max(1);
+        let depth_lines = (step.unsigned_abs() + farside_wire::knob!("DEPTH", 1)).min(job.most_bytes(Use::LinesAhead) / LINE_BYTES).max(1);
         let towards = step.signum() * LINE_BYTES.cast_signed();
         let ahead = std::iter::successors(Some(line), |line| line.checked_add_signed(towards)).skip(1);
         let ahead: Vec<usize> = ahead.take(depth_lines).take_while(|line| object.contains(line)).collect();
