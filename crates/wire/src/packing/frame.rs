@@ -8,9 +8,10 @@
 //! ```
 
 use std::arch::x86_64::*;
+use std::mem::MaybeUninit;
 
 use bitpacking::{BitPacker, BitPacker8x};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute, transmute_mut, transmute_ref};
+use zerocopy::{FromBytes, Immutable, IntoBytes, transmute, transmute_mut, transmute_ref};
 
 use super::{PAGE_BYTES, Page};
 
@@ -53,7 +54,8 @@ impl Frames {
     #[target_feature(enable = "avx2")]
     pub fn pack(&self, page: &Page, body: &mut Page) -> usize {
         let (groups, bases): (&Groups, __m256i) = (transmute_ref!(page), transmute!([self.bases; 2]));
-        let mut planes = <[Plane; PLANES]>::new_zeroed();
+        let mut planes = MaybeUninit::uninit();
+        let planes = as_they_are(&mut planes);
         for (index, &group) in groups.iter().enumerate() {
             let [a, b, c, d]: [__m256i; PLANES] = transmute!(group);
             let less_base = |words| _mm256_sub_epi32(words, bases);
@@ -70,22 +72,32 @@ impl Frames {
     }
 }
 
+/// Scratch planes of arbitrary words. Zeroing them would take a fifth of the codec's time.
+fn as_they_are(planes: &mut MaybeUninit<[Plane; PLANES]>) -> &mut [Plane; PLANES] {
+    // SAFETY: the compiler must assume that the assembly has written them, and any bits are valid.
+    unsafe {
+        std::arch::asm!("/* {} */", in(reg) planes.as_mut_ptr(), options(nostack, preserves_flags));
+        planes.assume_init_mut()
+    }
+}
+
 /// `None` if the body is not one that [`Frames::pack`] makes.
 pub(super) fn unpack(body: &[u8], page: &mut Page, by_vectors: bool) -> Option<()> {
     let (frames, mut rest) = Frames::read_from_prefix(body).ok()?;
     if frames.widths.iter().any(|&width| width > 32) || frames.packed_bytes() != body.len() {
         return None;
     }
-    let mut planes = <[Plane; PLANES]>::new_zeroed();
+    let mut planes = MaybeUninit::uninit();
+    let planes = as_they_are(&mut planes);
     for (plane, width) in planes.iter_mut().zip(frames.widths) {
         let words: &mut Words = transmute_mut!(plane);
         rest = &rest[BitPacker8x::new().decompress(rest, words, width)..];
     }
     if by_vectors && is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has the feature.
-        unsafe { interleave(&planes, frames.bases, page) };
+        unsafe { interleave(planes, frames.bases, page) };
     } else {
-        let planes: &[Words; PLANES] = transmute_ref!(&planes);
+        let planes: &[Words; PLANES] = transmute_ref!(&*planes);
         for (at, word) in page.as_chunks_mut().0.iter_mut().enumerate() {
             let (group, vector, half, plane) = (at / 32, at / 8 % 4, at / 4 % 2, at % 4);
             *word =
