@@ -38,6 +38,12 @@ pub(crate) fn socket_share_bytes(budget_bytes: usize) -> usize {
     slack_bytes(budget_bytes) / 3 * 2
 }
 
+/// What a budget that can spare it adds to the window of writes, so that threads can keep several pairs of lenders busy. Twice as
+/// much is set aside from the start, since a write that is not relayed waits in two sockets.
+pub(crate) fn extra_write_bytes(budget_bytes: usize) -> usize {
+    (budget_bytes.saturating_sub(256 << 20) / 64).min(32 << 20)
+}
+
 /// The most that prefetches may have in flight. A small budget can give them more, as only a part of each line fits a socket there.
 pub(crate) fn prefetch_window_bytes(budget_bytes: usize) -> usize {
     let share_bytes = socket_share_bytes(budget_bytes);
@@ -179,7 +185,9 @@ impl Footprint {
         }
         self.replies.allowed_bytes.store(socket_bytes.max(socket_share_bytes(budget_bytes)), Relaxed);
         let kernel_bytes = size.page_table_bytes + socket_bytes.saturating_sub(socket_share_bytes(budget_bytes));
-        budget_bytes.saturating_sub(other_bytes + kernel_bytes + slack_bytes(budget_bytes))
+        budget_bytes.saturating_sub(
+            other_bytes + kernel_bytes + slack_bytes(budget_bytes) + 2 * extra_write_bytes(budget_bytes),
+        )
     }
 }
 

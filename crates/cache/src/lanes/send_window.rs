@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_store::Op;
 
-use crate::budget::footprint::{send_buffer_bytes, socket_share_bytes};
+use crate::budget::footprint::{extra_write_bytes, send_buffer_bytes, socket_share_bytes};
 
 /// The window has this fraction of the sockets' share, and a lane's own little this fraction of a send buffer.
 const DIVISOR: usize = 4;
@@ -23,8 +23,8 @@ pub(crate) struct SendWindow {
 
 impl SendWindow {
     pub fn new(budget_bytes: usize) -> Self {
-        let (limit_bytes, buffer_bytes) = (socket_share_bytes(budget_bytes) / DIVISOR, send_buffer_bytes(budget_bytes));
-        Self { limit_bytes, buffer_bytes, used_bytes: AtomicUsize::new(0) }
+        let limit_bytes = socket_share_bytes(budget_bytes) / DIVISOR + extra_write_bytes(budget_bytes);
+        Self { limit_bytes, buffer_bytes: send_buffer_bytes(budget_bytes), used_bytes: AtomicUsize::new(0) }
     }
 
     /// Counts a request, here and in its lane's `own_bytes`. Returns what to [`release`](Self::release) when it has completed.
