@@ -208,6 +208,16 @@ impl Cache {
         self.table.place(address)
     }
 
+    /// Must come before a buffer samples the object's version or reads it from the lenders. The first call waits for the drains
+    /// that earlier releases have left in flight: see [`Object::has_readers`].
+    #[inline]
+    pub fn admit_reader(&self, object: Object) {
+        object.admit_reader(|| {
+            let _stall = self.counters.stall();
+            self.lanes.finish_writes();
+        });
+    }
+
     /// See [`Store::holders`].
     pub fn holders(&self, slab: Slab) -> Holders {
         self.store.holders(slab)

@@ -22,7 +22,7 @@
 //! 1. **Other threads.** Stores *drain* (are written home and acknowledged) whenever the thread leaves the nest, which it
 //!    does before every release. Its return is an acquire, and buffered loads survive that only if their object's version
 //!    is unchanged. Stores to mapped or shared lines change no version, so copies from those are *unversioned*, and never
-//!    survive.
+//!    survive. Appends to an object that no buffer has read yet are only sent; whoever next uses them waits for the rest.
 //! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no access slot of the frame ever
 //!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
 //!    When the allocator frees or fills a block, that is a store to all of the block's object.

@@ -639,6 +639,12 @@ impl Lanes {
         }
     }
 
+    /// Waits for everyone's writes that are in flight now.
+    pub(crate) fn finish_writes(&self) {
+        let writes: Vec<_> = self.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
+        writes.into_iter().for_each(Ticket::finish);
+    }
+
     /// Moves everyone's writes along, for a thread that needs one of them to complete and does not know which.
     pub(crate) fn help_writes(&self, wait: &mut SpinWait) {
         self.iter().filter(|lane| lane.is_writing()).for_each(Lane::tend);

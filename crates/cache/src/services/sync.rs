@@ -79,8 +79,7 @@ impl Saver {
         self.sharing.try_recall_all(since_ns);
         self.send_dirty_lines(since_ns);
         self.pool_room.lend(|rooms| self.pool_copy.update(&pool, rooms, since_ns));
-        let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
-        writes.into_iter().for_each(Ticket::finish);
+        self.lanes.finish_writes();
         Ok(self.evictor.failures.end_sync(since_ns)?)
     }
 

@@ -1,6 +1,7 @@
 //! What anyone may know of a line or an object without a lock. Only `lines` and `space` write here.
 
 pub mod object;
+mod readers;
 
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};

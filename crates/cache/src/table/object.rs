@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 
+use super::readers::Readers;
 use crate::sys::{Zeroable, ZeroedArray};
 
 /// Object ids are less than this. At a line each, that many objects are 2 TiB.
@@ -50,6 +51,7 @@ struct Entry {
     density: AtomicU32,
     is_pinned: AtomicBool,
     swept_bytes: AtomicUsize,
+    readers: Readers,
 }
 
 // SAFETY: zero, null and false.
@@ -127,6 +129,17 @@ impl Object {
         self.entry.drains.load(SeqCst) == 0 && self.version() == version
     }
 
+    /// Whether a release must wait for the drains to it that have begun before this call. If not, its readers will.
+    #[inline]
+    pub fn has_readers(self) -> bool {
+        !self.entry.readers.are_none()
+    }
+
+    #[inline]
+    pub(crate) fn admit_reader(self, finish_writes: impl FnOnce()) {
+        self.entry.readers.admit(|| _ = (self.entry.drains.load(SeqCst) > 0).then(finish_writes));
+    }
+
     /// Whether the governor keeps it local.
     #[inline]
     pub fn is_pinned(self) -> bool {
@@ -158,6 +171,7 @@ impl Object {
         self.entry.density.store(density.to_bits(), Relaxed);
         self.entry.swept_bytes.store(0, Relaxed);
         self.entry.spanned_bytes.store(0, Relaxed);
+        self.entry.readers.reset();
         self.set_pinned(false);
     }
 

@@ -7,7 +7,7 @@ use farside_cache::{Op, SignalMask, Slab};
 
 use super::by_slab::{BySlab, MOST_ELEMENTS};
 use super::memory::{Array, BufferMemory};
-use super::transfer::{MOST_TRIES, Settled, Transfer, settled};
+use super::transfer::{MOST_TRIES, Settled, Transfer, settled_for_writing};
 use super::{copy, marks, narrow, span};
 use crate::counters::Counters;
 use crate::job::Job;
@@ -162,8 +162,9 @@ impl Outbox {
         let cache = self.transfer.cache;
         let mut tries = 0;
         while !positions.is_empty() {
-            let is_mapped =
-                |&line: &usize| line != 0 && (tries == MOST_TRIES || settled(cache, line) == Settled::Mapped);
+            let is_mapped = |&line: &usize| {
+                line != 0 && (tries == MOST_TRIES || settled_for_writing(cache, line) == Settled::Mapped)
+            };
             let mapped: Vec<bool> = lines.iter().map(is_mapped).collect();
             if mapped.contains(&true) {
                 // SAFETY: the caller's.

@@ -44,6 +44,12 @@ pub(crate) const MOST_TRIES: usize = 3;
 
 #[inline]
 pub(crate) fn settled(cache: &Cache, address: usize) -> Settled {
+    cache.object_at(address).into_iter().for_each(|object| cache.admit_reader(object));
+    settled_for_writing(cache, address)
+}
+
+#[inline]
+pub(crate) fn settled_for_writing(cache: &Cache, address: usize) -> Settled {
     for _ in 0..MOST_TRIES {
         match cache.home(address) {
             Home::Mapped => break,
@@ -189,7 +195,7 @@ impl Transfer {
     #[must_use]
     pub unsafe fn drain_to_lenders(&mut self, address: usize, bytes: usize, op: impl Fn(u32) -> Op) -> bool {
         let cache = self.cache;
-        for _ in (0..MOST_TRIES).take_while(|_| settled(cache, address) != Settled::Mapped) {
+        for _ in (0..MOST_TRIES).take_while(|_| settled_for_writing(cache, address) != Settled::Mapped) {
             // Memory that nobody has allocated has no home, and nothing to remember.
             let Some((slab, offset)) = self.cache.place(address) else { return true };
             // SAFETY: the caller's.

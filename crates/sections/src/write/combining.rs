@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH};
-use farside_cache::{Holders, SignalMask, Slab};
+use farside_cache::{Holders, Object, SignalMask, Slab};
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
 
@@ -68,6 +68,14 @@ struct Group {
     transfer: Transfer,
     buffers: Vec<usize>,
     load: Option<Load>,
+    /// Buffers may read its bytes without waiting for it, so a release has to wait.
+    has_readers: bool,
+}
+
+impl Group {
+    fn new(job: &Job, counters: &'static Counters) -> Self {
+        Self { transfer: Transfer::new(job.cache, counters), buffers: Vec::new(), load: None, has_readers: false }
+    }
 }
 
 pub(crate) struct CombiningBuffer {
@@ -114,7 +122,7 @@ impl CombiningBuffer {
             overhang: None,
             held: Held::default(),
             holders: FxHashMap::default(),
-            filling: Group { transfer: Transfer::new(job.cache, counters), buffers: Vec::new(), load: None },
+            filling: Group::new(job, counters),
             sent: VecDeque::new(),
             free: Vec::new(),
             collisions: 0,
@@ -203,6 +211,7 @@ impl CombiningBuffer {
             // SAFETY: the program stored the extent, and the group keeps the buffer.
             unsafe { self.filling.transfer.drain(extent.clone(), buffer + (extent.start - (block << self.shift()))) };
         }
+        self.filling.has_readers |= self.job.cache.object_at(block << self.shift()).is_none_or(Object::has_readers);
         self.filling.buffers.push(buffer);
         if self.filling.buffers.len() >= self.limits().send_blocks {
             self.send_group();
@@ -243,7 +252,7 @@ impl CombiningBuffer {
             self.filling.load = None;
             return;
         }
-        let next = Group { transfer: Transfer::new(self.job.cache, self.counters), buffers: Vec::new(), load: None };
+        let next = Group::new(self.job, self.counters);
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
         self.job.cache.lane().poll();
         while self.sent_bytes() > MOST_SENT_BYTES.min(self.most_bytes() / 4)
@@ -266,6 +275,12 @@ impl CombiningBuffer {
 
     fn drain_all(&mut self) {
         let _signals = SignalMask::block();
+        self.send_all();
+        while self.finish_group() {}
+    }
+
+    fn send_all(&mut self) {
+        let _signals = SignalMask::block();
         self.overhang.take().into_iter().for_each(|overhang| self.close(overhang.block));
         let blocks: Vec<usize> = self.open.keys().copied().collect();
         self.held = Held::default();
@@ -273,7 +288,6 @@ impl CombiningBuffer {
         self.holders.clear();
         std::mem::take(&mut self.held).into_blocks().for_each(|block| self.close(block));
         self.send_group();
-        while self.finish_group() {}
     }
 
     /// Cursors that keep a constant distance, as in columns of one size, may share an entry for good. A longer table
@@ -401,7 +415,13 @@ impl Buffer for CombiningBuffer {
     }
 
     fn release(&mut self) {
-        self.drain_all();
+        let _signals = SignalMask::block();
+        self.send_all();
+        while self.sent.iter().any(|group| group.has_readers) {
+            self.finish_group();
+        }
+        // This thread may not look at the others again for long.
+        self.sent.iter_mut().for_each(|group| group.load = None);
     }
 
     fn clear(&mut self) {
