@@ -44,7 +44,7 @@ impl Polling {
 
     /// A connection of this queue has had a turn. `preemptions` gives the thread's count so far.
     pub fn handle_turn(&mut self, queue: Queue, now: Instant, preemptions: impl FnOnce() -> u32) {
-        if matches!(queue, Queue::Control | Queue::Data(_, Class::Prefetch)) {
+        if queue == Queue::Control || matches!(queue, Queue::Data(_, Class::Prefetch)) && farside_wire::knob!("L_PRE", 0) == 0 {
             return;
         }
         if now >= self.checked_at + CHECK_PERIOD {

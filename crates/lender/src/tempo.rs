@@ -37,7 +37,7 @@ impl Tempo {
         Self {
             link_turn_bytes: usize::try_from(bytes_per_s / TURNS_PER_SECOND_ON_LINK).unwrap_or(TURN_BYTES),
             demand_read_bytes: MIN_TURN_BYTES,
-            poll_after_request: if bytes_per_s < MIN_POLLED_BYTES_PER_S { Duration::ZERO } else { POLL_AFTER_REQUEST },
+            poll_after_request: if bytes_per_s < MIN_POLLED_BYTES_PER_S { Duration::ZERO } else { Duration::from_micros(farside_wire::knob!("L_POLL", 400) as u64) },
         }
     }
 
@@ -46,6 +46,7 @@ impl Tempo {
     }
 
     pub fn turn_bytes(&self, queue: Queue) -> usize {
+        if matches!(queue, Queue::Data(_, Class::WriteBack | Class::Prefetch)) && self.link_turn_bytes >= TURN_BYTES { return farside_wire::knob!("L_TURN", 128) << 10; }
         let least_bytes = match queue {
             Queue::Data(_, Class::Prefetch) => self.demand_read_bytes / PREFETCH_TURNS_PER_DEMAND_READ,
             _ => MIN_TURN_BYTES,

@@ -190,3 +190,4 @@ impl Store {
         }
     }
 }
+pub use farside_wire::knob;

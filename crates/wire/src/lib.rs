@@ -62,3 +62,12 @@ impl From<FrameError> for std::io::Error {
 pub fn is_slab_size(bytes: u64) -> bool {
     bytes > 0 && bytes <= MAX_SLAB_BYTES && bytes.is_multiple_of(SLAB_UNIT_BYTES)
 }
+
+/// An experiment's switch.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var(concat!("X_", $name)).ok().and_then(|it| it.parse().ok()).unwrap_or($default))
+    }};
+}

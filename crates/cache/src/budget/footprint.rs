@@ -41,7 +41,7 @@ pub(crate) fn socket_share_bytes(budget_bytes: usize) -> usize {
 /// What a budget that can spare it adds to the window of writes, so that threads can keep several pairs of lenders busy. Twice as
 /// much is set aside from the start, since a write that is not relayed waits in two sockets.
 pub(crate) fn extra_write_bytes(budget_bytes: usize) -> usize {
-    (budget_bytes.saturating_sub(256 << 20) / 64).min(32 << 20)
+    (budget_bytes.saturating_sub(256 << 20) / 64).min(32 << 20) * farside_store::knob!("EXTRA", 1)
 }
 
 /// The most that prefetches may have in flight. A small budget can give them more, as only a part of each line fits a socket there.
