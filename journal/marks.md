@@ -6,7 +6,7 @@ Each mark's latest figure, and the commit that it was measured on. Slowdowns are
 | What | Mark | Latest | Commit |
 |---|---|---|---|
 | `join`, `rollup`, `pagerank`: 16 GiB, 16 threads, 16 lenders | 1.5x each; the goal is 1.2x | 1.90 (1.81-1.91), 1.58 (1.51-1.61), 2.03 (2.00-2.05) | df1f1ec5 |
-| The same on 120 lenders, 100 Gbit/s, one killed | 1.5x each | 2.73, 1.86, 2.20 | e301a37 |
+| The same on 120 lenders, 100 Gbit/s, one killed | 1.5x each | 2.17 (2.16-2.50), 1.58 (1.45-1.80), 1.98 (1.92-2.35) | ef186fea |
 | The same on 16 lenders, 25 Gbit/s, 100 µs | 1.6x, 1.6x, 2.0x | 2.11, 2.09, 2.35 | e301a37 |
 | `join`'s probe | 1.35x | 1.5-1.7x, single runs | [The rounds](store-rounds.md) |
 | `rollup` generates; `pagerank` builds | 1.3 s; 4 s | 1.7-1.8 s; 7.2-7.4 s, single runs | [Held blocks](sections-held-blocks.md) |
@@ -24,7 +24,7 @@ Each mark's latest figure, and the commit that it was measured on. Slowdowns are
 | A slow lender; the stall after a kill; 600 GB in small blocks | 0.9 of the speed; 250 ms; 1.5 times | Not built | |
 | A rehearsal's forecast at ten times the input | Within 30% | Not checked | |
 | Tunables in the crates that decide speed | Under 300 | 487, from 470 | ef186fea |
-| CI on 32 cores | 12 minutes | **Met:** 7.5 minutes, beside other work | eb14cb41 |
+| CI on 32 cores | 12 minutes | **Met:** 7 minutes, beside other work | 40d21504 |
 
 ## The core jobs on df1f1ec5, against 286d7bff
 
@@ -40,6 +40,21 @@ With 16 lenders. Alternately, three runs each, in their order. Every answer was 
 | | df1f1ec5 | 2.00, 2.05, 2.03 | 20.1, 19.2, 19.6 | 10.1, 9.4, 9.7 | 86 |
 
 Median far times fell by 8%, 13% and 7%. Only `rollup`'s gain is larger than the old commit's spread. Kept fields save `pagerank` next to nothing at this size.
+
+## On 120 lenders, with one killed
+
+Alternately, at 100 Gbit/s. The first of 286d7bff's three runs met the time limit while the host withheld its processors, and gave no figure. The other runs were right.
+
+| | Commit | Slowdown | Far, s | All-local, s |
+|---|---|---|---|---|
+| `join` | 286d7bff | 2.61, 2.51 | 25.0, 25.8 | 9.6, 10.3 |
+| | ef186fea | 2.16, 2.17, 2.50 | 22.5, 22.2, **28.8** | 10.4, 10.3, 11.5 |
+| `rollup` | 286d7bff | 1.93, 1.91 | 12.1, 12.1 | 6.3, 6.3 |
+| | ef186fea | 1.58, 1.80, 1.45 | 10.4, 10.9, 10.5 | 6.5, 6.1, 7.2 |
+| `pagerank` | 286d7bff | 2.45, 2.49 | 23.9, 25.1 | 9.8, 10.1 |
+| | ef186fea | 2.35, 1.92, 1.98 | 22.6, 21.3, 23.0 | 9.6, 11.1, 11.6 |
+
+Far times fell by about a tenth. The slowdowns fell by more, because the later commit's all-local runs happened to be slow.
 
 ## The core jobs on 5c9b1e92, against e301a37
 
