@@ -4,13 +4,12 @@
 //! dies with the job, and posts none. So it confirms the order first, and then the end of the grace is the end of the job,
 //! unless something still shows that it is there.
 
-use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use farside_directory::{Cancellation, Directory, Error, JobRecord, LEASE_TIME, printable};
-use farside_wire::{JobId, Secret};
+use farside_wire::Secret;
 
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, jobs, values};
@@ -38,10 +37,8 @@ pub fn run(options: &Options) -> Result<()> {
     let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
     let listed = jobs::list(&directory, &secret).map_err(cluster::with_cure)?;
     let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
-    let (mut jobs, mut found) = (jobs::all(listed), BTreeSet::new());
-    // During an `exec` a job has two entries.
-    let is_wanted = |job: &JobRecord| job.name == wanted || job.has_id(&wanted);
-    jobs.retain(|job| is_wanted(job) && found.insert(job.first_id()));
+    let mut jobs = jobs::all(listed);
+    jobs.retain(|job| job.name == wanted || job.id.to_string() == wanted);
     // A dead job stays listed until its room is needed, and must not get in the way of the next night's of that name.
     let is_meant = |job: &JobRecord| silent.contains(&job.id) == options.forget;
     if jobs.iter().any(is_meant) {
@@ -64,7 +61,7 @@ pub fn run(options: &Options) -> Result<()> {
 
     let order = Cancellation { by: format!("{}@{}", host::user(), host::name()), grace: options.grace };
     let deadline = Instant::now() + options.grace + 3 * LEASE_TIME;
-    directory.cancel_job(job.first_id(), &order).map_err(cluster::with_cure)?;
+    directory.cancel_job(job.id, &order).map_err(cluster::with_cure)?;
     ensure!(
         ends_by(deadline, job, &directory, &secret).map_err(cluster::with_cure)?,
         "{wanted} is not known to have ended; the order stands for an hour. Look at process {} on {}. If that is dead, \
@@ -76,30 +73,21 @@ pub fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// Waits until each of the job's heaps has ended.
+/// Waits until the job has ended.
 fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
-    let (mut heaps, mut killed_at) = (BTreeSet::from([job.id]), None::<Instant>);
-    let is_same = |it: &&JobRecord| it.first_id() == job.first_id();
+    let mut killed_at = None::<Instant>;
     loop {
-        for heap in heaps.clone() {
-            if directory.has_exited(heap)? {
-                heaps.remove(&heap);
-            }
-        }
-        // An `exec` gives the job a new id, whose entry is there before the notice of the old one's end.
-        let listed = directory.jobs()?;
-        heaps.extend(listed.leased.iter().chain(&listed.lapsed).filter(is_same).map(|it| it.id));
-        if heaps.is_empty() {
+        if directory.has_exited(job.id)? {
             return Ok(true);
         }
-        let confirmed = directory.confirmed_cancellation(job.first_id())?;
+        let confirmed = directory.confirmed_cancellation(job.id)?;
         killed_at =
             killed_at.into_iter().chain(confirmed.map(|order| Instant::now() + order.grace + KILLING_TIME)).min();
         if killed_at.is_some_and(|at| Instant::now() >= at)
-            && listed.leased.iter().find(is_same).is_none()
-            && !is_there(job, &heaps, directory, secret)?
+            && directory.jobs()?.leased.iter().all(|it| it.id != job.id)
+            && !is_there(job, directory, secret)?
         {
-            return heaps.into_iter().try_for_each(|heap| directory.announce_exit(heap)).map(|()| true);
+            return directory.announce_exit(job.id).map(|()| true);
         } else if Instant::now() >= deadline {
             return Ok(false);
         }
@@ -108,9 +96,9 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
 }
 
 /// Whether a job without a lease is connected to a lender, or has an agent, if only a stopped one.
-fn is_there(job: &JobRecord, heaps: &BTreeSet<JobId>, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
+fn is_there(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
     let reports = cluster::query_all(directory.members()?.iter(), secret);
     let listens = |address| TcpStream::connect_timeout(&address, cluster::QUERY_TIMEOUT).is_ok();
-    Ok(reports.iter().flatten().flat_map(|report| &report.connected).any(|heap| heaps.contains(heap))
+    Ok(reports.iter().flatten().flat_map(|report| &report.connected).any(|&it| it == job.id)
         || job.agent_address.is_some_and(listens))
 }

@@ -133,7 +133,7 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     } else if may_wait && twice.values().sum::<u64>() <= most_heap_bytes(&sizes) {
         return Ok(false);
     }
-    let living = slabs.iter().filter(|((job, _), _)| abandoned.iter().all(|it| it.job != *job));
+    let living = slabs.iter().filter(|((heap, _), _)| abandoned.iter().all(|it| it.job != heap.job()));
     let capacities: Vec<_> = others
         .iter()
         .filter(|(other, _)| !other.draining)
@@ -189,7 +189,12 @@ fn wait_until_empty(directory: &Directory, member: &Member, secret: &Secret, pat
             return Ok(report);
         }
         if bytes > 0 && changed.elapsed() >= patience {
-            let jobs = report.copies.iter().map(|copy| copy.job).chain(report.standbys.iter().map(|&(job, ..)| job));
+            let jobs = report
+                .copies
+                .iter()
+                .map(|copy| copy.job)
+                .chain(report.standbys.iter().map(|&(job, ..)| job))
+                .map(farside_wire::JobId::job);
             let jobs: BTreeSet<_> = jobs.map(|job| job.to_string()).collect();
             bail!(
                 "{} still holds, or keeps free for repair, {} of the jobs {}. No other lender in reach has room for it; see `farside status`",

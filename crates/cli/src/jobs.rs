@@ -3,8 +3,6 @@
 //! A lease shows that a job lives, but its lapse shows nothing: the job may be suspended, or cut off from etcd. So a job
 //! without a lease counts for as long as some lender keeps anything for it.
 
-use std::collections::HashMap;
-
 use farside_directory::{Directory, Error, JobRecord, Jobs};
 use farside_lender::Report;
 use farside_wire::control::Abandoned;
@@ -15,10 +13,6 @@ use crate::cluster::{self, QUERY_TIMEOUT};
 /// The directory's jobs, less those that have no lease and hold nothing. It removes the entries of those.
 pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let mut jobs = directory.jobs()?;
-    // The heaps that a job's `exec`s have ended may be listed for a while yet.
-    let latest: HashMap<_, _> = jobs.lapsed.iter().chain(&jobs.leased).map(|job| (job.first_id(), job.id)).collect();
-    let is_latest = |job: &JobRecord| latest[&job.first_id()] == job.id;
-    jobs.leased.retain(is_latest);
     if jobs.lapsed.is_empty() {
         return Ok(jobs);
     }
@@ -29,7 +23,6 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);
     }
-    jobs.lapsed.retain(is_latest);
     Ok(jobs)
 }
 

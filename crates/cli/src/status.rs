@@ -192,8 +192,8 @@ impl LenderStatus {
 
 impl JobStatus {
     fn new(job: JobRecord, reports: &[Report]) -> Self {
-        let copies = reports.iter().flat_map(|report| &report.copies).filter(|copy| copy.job == job.id);
-        let slabs: BTreeMap<_, _> = copies.clone().map(|copy| (copy.slab, copy.bytes)).collect();
+        let copies = reports.iter().flat_map(|report| &report.copies).filter(|copy| copy.job.job() == job.id);
+        let slabs: BTreeMap<_, _> = copies.clone().map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
         Self {
             id: job.id.to_string(),
             name: job.name,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use etcd_client::{Client, PutOptions, TxnOp};
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -35,23 +34,6 @@ impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
         let mut holder = Holder { connection, record, entries, settles_at: watch::Sender::new(Some(Instant::now())) };
         let (lease, settles_at) = (holder.grant().await?, holder.settles_at.subscribe());
         Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at })
-    }
-
-    /// The same without waiting: the first lease is taken out as soon as etcd can be reached.
-    pub(crate) fn start_later(
-        runtime: &Handle,
-        connection: Connection,
-        record: R,
-        entries: fn(&R) -> Vec<Entry>,
-    ) -> Self {
-        let (sender, record) = watch::channel(record);
-        let mut holder = Holder { connection, record, entries, settles_at: watch::Sender::new(Some(Instant::now())) };
-        let settles_at = holder.settles_at.subscribe();
-        let task = runtime.spawn(async move {
-            let lease = holder.await_grant().await;
-            holder.hold(lease).await;
-        });
-        Self { task, record: sender, settles_at }
     }
 
     /// The record as it is now.

@@ -129,7 +129,7 @@ impl Directory {
         self.change(&key, |_| vec![TxnOp::put(key.as_str(), records::encode(&bytes), None)])
     }
 
-    /// Asks the agent of the job with this [first id](JobRecord::first_id) to end it.
+    /// Asks a job's agent to end it.
     pub fn cancel_job(&self, job: JobId, order: &Cancellation) -> Result<(), Error> {
         self.put(&records::cancel_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
     }
@@ -204,12 +204,7 @@ impl Directory {
         self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), job_entries))
     }
 
-    /// The same for a job that is running already, and so must not wait for etcd.
-    pub fn register_job_later(&self, record: &JobRecord) -> Registration<JobRecord> {
-        Registration::start_later(self.runtime.handle(), self.connection.clone(), record.clone(), job_entries)
-    }
-
-    /// Tells all lenders that a job's process has ended, so that they take its memory back at once.
+    /// Tells all lenders that a job has ended, so that they take its memory back at once.
     pub fn announce_exit(&self, job: JobId) -> Result<(), Error> {
         self.runtime.block_on(announce_exit(self.connection.clone(), job))
     }
@@ -217,12 +212,6 @@ impl Directory {
     /// Tries that once, without waiting.
     pub fn announce_exit_later(&self, job: JobId) {
         self.runtime.spawn(announce_exit(self.connection.clone(), job));
-    }
-
-    /// The same for a heap that an `exec` has ended. The job's `present` entry is written first, so it is never unlisted.
-    pub fn announce_exec(&self, ended: JobId, present: &JobRecord) -> Result<(), Error> {
-        self.put(&records::started_key(present.id), &records::encode(present), None)?;
-        self.announce_exit(ended)
     }
 
     /// Follows the membership, starting from `known`.
@@ -237,7 +226,7 @@ impl Directory {
         JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
     }
 
-    /// Follows only the [cancellation](JobWatch::cancellation) of the job with this first id.
+    /// Follows only the [cancellation](JobWatch::cancellation) of this job.
     pub fn watch_cancellation(&self, job: JobId) -> JobWatch {
         let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), &records::cancel_key(job));
         JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
@@ -297,5 +286,5 @@ fn job_entries(record: &JobRecord) -> Vec<lease::Entry> {
 
 /// Draws the id of a new job.
 pub fn new_job_id() -> std::io::Result<JobId> {
-    Ok(JobId(u64::from_le_bytes(farside_wire::random_bytes()?).max(1)))
+    Ok(JobId(u64::from_le_bytes(farside_wire::random_bytes()?)).job().max(JobId(1)))
 }

@@ -127,7 +127,7 @@ impl JobWatch {
         wait(&self.runtime, &mut self.mirror, patience);
     }
 
-    /// The order to end the job with this [first id](crate::JobRecord::first_id), if there is one.
+    /// The order to end a job, if there is one.
     pub fn cancellation(&self, job: JobId) -> Option<Cancellation> {
         records::decode(self.mirror.borrow().as_ref()?, &records::cancel_key(job))
     }

@@ -62,10 +62,8 @@ pub struct LenderRecord {
 /// A job's entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobRecord {
-    /// The id that its slabs carry.
+    /// What tells it from every other job. Its host and pid do not: containers share them.
     pub id: JobId,
-    /// The id that it started with, if an `exec` has given it a new one.
-    pub id_before_exec: Option<JobId>,
     /// Its `--name`.
     #[serde(deserialize_with = "text::deserialize")]
     pub name: String,
@@ -97,18 +95,6 @@ pub struct JobRecord {
     pub activity: Option<Activity>,
     /// Where lenders can find out whether it is suspended.
     pub agent_address: Option<SocketAddr>,
-}
-
-impl JobRecord {
-    /// What tells the job from every other, from its submission to its exit. Its host and pid do not: containers share them.
-    pub fn first_id(&self) -> JobId {
-        self.id_before_exec.unwrap_or(self.id)
-    }
-
-    /// Whether the text is its id, or its first.
-    pub fn has_id(&self, text: &str) -> bool {
-        [self.id, self.first_id()].iter().any(|id| id.to_string() == text)
-    }
 }
 
 /// What a job has done between the last two looks at it.

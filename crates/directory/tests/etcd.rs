@@ -20,7 +20,6 @@ fn lender(id: u64, port: u16) -> LenderRecord {
 fn job(id: u64) -> JobRecord {
     JobRecord {
         id: JobId(id),
-        id_before_exec: None,
         name: "job".into(),
         owner: "alice".into(),
         program: "job".into(),

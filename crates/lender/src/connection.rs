@@ -200,7 +200,7 @@ impl Connection {
     /// A write that was begun is completed first.
     pub fn close(mut self, state: &State, buffers: &Rc<Buffers>) {
         self.finish_write(buffers);
-        if let Some(job) = self.job() {
+        if let Some(job) = self.job().map(JobId::job) {
             let mut connected = state.connected.lock();
             let count = connected.get_mut(&job).expect("counted at its handshake");
             *count -= 1;
@@ -251,7 +251,7 @@ impl Connection {
             self.outbox.push(turn.buffers.copy(&control::encode(&state.report())));
         }
         if let Some(job) = self.job() {
-            *state.connected.lock().entry(job).or_default() += 1;
+            *state.connected.lock().entry(job.job()).or_default() += 1;
         }
         // What follows belongs in the queue of its own class.
         turn.work_bytes = 0;

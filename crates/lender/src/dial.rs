@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use farside_transport::{Stream, tcp};
-use farside_wire::handshake::{Caller, Role};
+use farside_wire::handshake::{Caller, Role, Verdict};
 use farside_wire::{LenderId, Secret};
 use socket2::{Domain, SockRef, Socket, Type};
 use zerocopy::{FromBytes, IntoBytes};
@@ -24,11 +24,13 @@ pub(crate) fn dial(
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
     let mut stream = Stream::new(socket);
-    let (found, _) = stream.shake(&mut Caller::new(lender, role), secret).map_err(name_silence)?;
-    if found == lender {
-        Ok(stream)
-    } else {
-        Err(io::Error::new(io::ErrorKind::AddrInUse, "another lender answers at its address"))
+    let (found, verdict) = stream.shake(&mut Caller::new(lender, role), secret).map_err(name_silence)?;
+    match (found == lender, verdict) {
+        (true, Verdict::Reclaimed) => {
+            Err(io::Error::new(io::ErrorKind::NotFound, "it has taken the job's memory back"))
+        }
+        (true, _) => Ok(stream),
+        (false, _) => Err(io::Error::new(io::ErrorKind::AddrInUse, "another lender answers at its address")),
     }
 }
 

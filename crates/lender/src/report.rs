@@ -108,15 +108,8 @@ pub fn query(lender: LenderId, address: SocketAddr, secret: &Secret, timeout: Du
 }
 
 /// Asks a lender to keep `bytes` for a job that has not started yet, and says whether it does. See [`Command::Hold`].
-pub fn hold(
-    lender: &Member,
-    secret: &Secret,
-    job: JobId,
-    bytes: u64,
-    inherits_from: Option<JobId>,
-    timeout: Duration,
-) -> io::Result<bool> {
-    Ok(tell(lender.id, lender.address, secret, job, Command::Hold { bytes, inherits_from }, timeout)? == Outcome::Held)
+pub fn hold(lender: &Member, secret: &Secret, job: JobId, bytes: u64, timeout: Duration) -> io::Result<bool> {
+    Ok(tell(lender.id, lender.address, secret, job, Command::Hold { bytes }, timeout)? == Outcome::Held)
 }
 
 /// Asks the other jobs on a lender to drop their extra copies, for a job that has not started yet. See [`Command::Appeal`].
@@ -126,7 +119,10 @@ pub fn appeal(lender: &Member, secret: &Secret, job: JobId, timeout: Duration) -
 
 /// Tells a lender that a heap has ended. See [`Command::Reclaim`].
 pub fn reclaim(lender: &Member, secret: &Secret, job: JobId, timeout: Duration) -> io::Result<()> {
-    tell(lender.id, lender.address, secret, job, Command::Reclaim, timeout).map(drop)
+    match tell(lender.id, lender.address, secret, job, Command::Reclaim, timeout) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Has a lender take the memory of a `silent` job, if that is abandoned there, because `job` needs it. See [`Command::Forfeit`].
@@ -175,12 +171,12 @@ impl Report {
             self.promises.iter().filter(|it| counts(it.0)).for_each(|(.., promise)| slack.add(promise));
             slack.bytes()
         };
-        let stays = |job| gone.iter().all(|it| it.job != job);
+        let stays = |heap: JobId| gone.iter().all(|it| it.job != heap.job());
         let mut report = self.clone();
         let counters = &mut report.counters;
         for it in self.abandoned.iter().filter(|it| !stays(it.job)) {
             // A job's promises lie within what is held for it.
-            let held_bytes = it.held_bytes.saturating_sub(slack_bytes(&|job| job == it.job));
+            let held_bytes = it.held_bytes.saturating_sub(slack_bytes(&|heap| heap.job() == it.job));
             counters.held_bytes = counters.held_bytes.saturating_sub(held_bytes);
             counters.used_bytes = counters.used_bytes.saturating_sub(it.used_bytes);
         }

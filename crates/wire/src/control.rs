@@ -167,17 +167,15 @@ pub enum Command {
     /// Whether, for the rest of this session, the job's promises are no reason for the lender to stay or to keep its memory.
     /// They still hold for as long as it does. The answer is [`Outcome::Pong`].
     LetGo(bool),
-    /// Keeps this much memory for this job alone, in place of what was kept before. Its copies and promises count towards it.
+    /// Keeps this much memory for this job alone, in place of what was kept before. All its heaps' copies and promises count towards it.
     Hold {
         /// How much; 0 ends the hold.
         bytes: u64,
-        /// A job that has ended in an `exec`, and whose hold passes to this one. The job's agent says so, in any session.
-        inherits_from: Option<JobId>,
     },
-    /// The job is about to exit: take its memory back once its last connection has closed. The answer is [`Outcome::Pong`].
+    /// The whole job is about to end: take its memory back once its last connection has closed. The answer is [`Outcome::Pong`].
     Goodbye,
     /// The heap has ended, by an exit or an `exec`: take its memory back now. The job's agent says so, in any session.
-    /// The answer is [`Outcome::Pong`].
+    /// In the name of the job itself, it ends all its heaps. The answer is [`Outcome::Pong`].
     Reclaim,
     /// Something is about to be refused for want of room: take that job's memory, if it is [`Abandoned`]. Anyone may say so, in
     /// any session. The answer is [`Outcome::Pong`].

@@ -5,9 +5,28 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-/// One run of one program.
+/// A job, or one of its heaps: each program that a job runs has its own.
+///
+/// Slabs and sessions belong to a heap. Leases, holds and the notice of an exit belong to its [job](Self::job).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u64);
+
+impl JobId {
+    /// A job's heaps have numbers below this. They are the high bits of their ids.
+    pub const HEAPS: u32 = 1 << 24;
+
+    /// The job itself, which is also its heap 0.
+    #[must_use]
+    pub fn job(self) -> Self {
+        Self(self.0 & u64::MAX >> Self::HEAPS.ilog2())
+    }
+
+    /// The same job's heap of this number.
+    #[must_use]
+    pub fn heap(self, number: u32) -> Self {
+        Self(self.job().0 | u64::from(number % Self::HEAPS).rotate_right(Self::HEAPS.ilog2()))
+    }
+}
 
 /// One run of one lender: a lender that restarts is a new, empty one, even at the same address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

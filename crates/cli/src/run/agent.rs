@@ -4,29 +4,29 @@
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit.
 
 use std::io;
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Admission, Event, Link, Settings};
-use farside_wire::{JobId, LenderId, Member, Secret};
+use farside_wire::{Member, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{PTracer, Pid, PidfdFlags, set_ptracer};
 use serde::{Deserialize, Serialize};
 
-use super::admission::{self, Holds, Turn, Waiter};
+use super::admission::{self, Turn, Waiter};
 use super::cancellation;
 use super::cores::Cores;
 use super::detached::spawn_detached;
 use super::listing::Listing;
-use super::replacing;
 use super::watch::Watch;
+use super::{freeing, replacing};
 use crate::metrics::{self, JobMetrics};
 use crate::transient::{is_transient, transient};
 use crate::values::show_size;
@@ -37,11 +37,6 @@ const QUERY_STAGGER: Duration = Duration::from_millis(20);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the job's working directory is noted, since its core would be written there.
 const FOLLOW_PERIOD: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// The longest that a silent lender delays an `exec`.
-const FREEING_TIME: Duration = Duration::from_secs(1);
-/// How long to go on trying to report an exit while etcd is down. After that, the lenders' grace takes over.
-const EXIT_REPORT_TIME: Duration = Duration::from_secs(3600);
 
 /// What `farside run` asks of the agent. It goes over their socket, so the secret is on no command line.
 #[derive(Serialize, Deserialize)]
@@ -169,15 +164,10 @@ struct Agent {
     request: Request,
     directory: Arc<Directory>,
     listing: Listing,
-    holds: Holds,
     watch: Watch,
     membership: Arc<Mutex<Membership>>,
     has_begun: Arc<AtomicBool>,
-    has_exited: Arc<AtomicBool>,
-    /// The threads that report the ends of earlier programs' heaps.
-    reporters: Vec<JoinHandle<()>>,
-    /// It closes when the latest of them has no more shares to pass on.
-    handover: Option<mpsc::Receiver<()>>,
+    heaps: u32,
 }
 
 impl Agent {
@@ -225,7 +215,7 @@ impl Agent {
         // Only now, or the next in the queue would get the memory.
         for old in &replaced {
             replacing::fence(old, &request.record, &directory).map_err(cluster::with_cure)?;
-            free_heap(old.id, &members, &request.settings.secret);
+            freeing::free_heap(old.id, &members, &request.settings.secret);
         }
         let membership = Arc::new(Mutex::new(Membership { members, unlisted: Vec::new(), program: None }));
         let audience = Arc::clone(&membership);
@@ -234,9 +224,7 @@ impl Agent {
                 let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
                 let _ = program.map(|program| program.send(&event));
             });
-        let (holds, has_exited, reporters, handover) = Default::default();
-        let mut agent =
-            Self { request, directory, listing, holds, watch, membership, has_begun, has_exited, reporters, handover };
+        let mut agent = Self { request, directory, listing, watch, membership, has_begun, heaps: 0 };
         if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
             agent.listing.lock().end();
             agent.report_exit();
@@ -256,8 +244,8 @@ impl Agent {
                 bail!("{reason}");
             }
             match waiter.try_reserve(&self.listing, &self.directory, &settings.secret)? {
-                Turn::Granted { holds, limit_bytes } => {
-                    (self.holds, settings.far_limit_bytes) = (holds, limit_bytes);
+                Turn::Granted { limit_bytes } => {
+                    settings.far_limit_bytes = limit_bytes;
                     self.listing.edit(|record| record.is_waiting = false);
                     *record = self.listing.record();
                 }
@@ -286,63 +274,28 @@ impl Agent {
 
     /// Sends a program its settings, and then follows it.
     fn welcome(&mut self, program: Link) {
-        let renewed = if self.has_begun.swap(true, Ordering::Relaxed) { self.replace_heap() } else { Ok(Vec::new()) };
+        let ended = self.request.settings.job;
+        self.heaps += 1;
+        self.request.settings.job = ended.heap(self.heaps);
+        if self.has_begun.swap(true, Ordering::Relaxed) {
+            // The new program may need the old one's room at once.
+            let gone = freeing::free_heap(ended, &self.members(), &self.request.settings.secret);
+            self.membership.lock().unwrap_or_else(PoisonError::into_inner).unlisted.retain(|it| !gone.contains(&it.id));
+        }
         let (program, settings) = (Arc::new(program), &self.request.settings);
         let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
-        let usable = |gone: Vec<LenderId>| {
-            let unlisted = membership.unlisted.iter().filter(|member| !gone.contains(&member.id));
-            membership.members.iter().chain(unlisted).cloned().collect()
-        };
-        let admission: Admission = renewed
-            .map(|gone| Settings { members: usable(gone), ..settings.clone() })
-            .map_err(|error| format!("{error:#}"));
+        let members = [&membership.members[..], &membership.unlisted].concat();
+        let admission: Admission = Ok(Settings { members, ..settings.clone() });
         if farside_launch::send_admission(&program, &admission).is_ok() {
             self.watch.begin(&program, self.request.record.pid, settings.stats_path.is_some());
             membership.program = Some(program);
         }
-    }
-
-    /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another. Returns those that have gone.
-    fn replace_heap(&mut self) -> Result<Vec<LenderId>> {
-        let job = farside_directory::new_job_id()?;
-        let Request { record, settings, .. } = &mut self.request;
-        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", record.pid)) {
-            record.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.record.pid))
+            && self.heaps > 1
+        {
+            self.listing
+                .edit(|record| record.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned());
         }
-        (record.id_before_exec, record.id) = (Some(record.first_id()), job);
-        *self.listing.lock() = self.directory.register_job_later(record);
-        let (ended, secret) = (std::mem::replace(&mut settings.job, job), settings.secret.clone());
-        let patience = settings.unreachable_timeout;
-        // The end of the old heap would end its hold, so a lender must not hear of that before it has passed its share on.
-        let mut pending = self
-            .holds
-            .hand_over(ended, job, &secret, |answer| answer.as_ref().map_or_else(has_gone, |&is_held| is_held));
-        let late = pending.lenders();
-        let (directory, listing, members) = (Arc::clone(&self.directory), self.listing.clone(), self.members());
-        // The new program may need the old one's room at once.
-        let prompt: Vec<_> = members.iter().filter(|it| late.iter().all(|late| late.id != it.id)).cloned().collect();
-        let gone = free_heap(ended, &prompt, &secret);
-        self.reporters.retain(|reporter| !reporter.is_finished());
-        let (handing_over, handover) = mpsc::channel();
-        let earlier = if late.is_empty() { None } else { self.handover.replace(handover) };
-        let (membership, has_exited) = (Arc::clone(&self.membership), Arc::clone(&self.has_exited));
-        let start = Instant::now();
-        self.reporters.push(thread::spawn(move || {
-            // A share may still be with the heap before that.
-            let _ = earlier.map(|handover| handover.recv());
-            let is_listed = |lender: &Member| {
-                membership.lock().unwrap_or_else(PoisonError::into_inner).members.iter().any(|it| it.id == lender.id)
-            };
-            let is_wanted = || start.elapsed() < patience && !has_exited.load(Ordering::Relaxed);
-            while pending.lenders().iter().any(is_listed) && is_wanted() {
-                thread::sleep(RETRY_PAUSE);
-                pending = pending.hand_over(ended, job, &secret, |answer| answer.as_ref().err().is_none_or(has_gone));
-            }
-            drop(handing_over);
-            free_heap(ended, &late, &secret);
-            persist(ended, &members, &secret, || directory.announce_exec(ended, &listing.record()).is_ok());
-        }));
-        Ok(gone)
     }
 
     fn members(&self) -> Vec<Member> {
@@ -350,15 +303,8 @@ impl Agent {
         [&membership.members[..], &membership.unlisted].concat()
     }
 
-    fn report_exit(&mut self) {
-        self.has_exited.store(true, Ordering::Relaxed);
-        let (Settings { job, secret, .. }, members) = (&self.request.settings, self.members());
-        if self.directory.announce_exit(*job).is_err() {
-            free_heap(*job, &members, secret);
-            persist(*job, &members, secret, || self.directory.announce_exit(*job).is_ok());
-        }
-        // One that panicked has nothing left to report.
-        self.reporters.drain(..).for_each(|reporter| drop(reporter.join()));
+    fn report_exit(&self) {
+        freeing::report_exit(self.request.record.id, &self.directory, &self.members(), &self.request.settings.secret);
     }
 }
 
@@ -410,60 +356,4 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
         "none of the cluster's {} lenders answers{example}. `farside doctor` shows why",
         members.len()
     )))
-}
-
-/// Tells the lenders that a heap has ended, and returns those that prove to have gone. A silent one learns of it from etcd.
-fn free_heap(heap: JobId, members: &[Member], secret: &Secret) -> Vec<LenderId> {
-    let (done, answers) = mpsc::channel();
-    for member in members {
-        let (done, member, secret) = (done.clone(), member.clone(), secret.clone());
-        thread::spawn(move || {
-            if farside_lender::reclaim(&member, &secret, heap, QUERY_TIMEOUT).is_err_and(|error| has_gone(&error)) {
-                let _ = done.send(member.id);
-            }
-        });
-    }
-    drop(done);
-    let deadline = Instant::now() + FREEING_TIME;
-    std::iter::from_fn(|| answers.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()).collect()
-}
-
-/// Whether a lender's address is vacant, or has another lender.
-fn has_gone(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::AddrInUse)
-}
-
-/// Repeats the report of a heap's end until etcd takes it, and meanwhile tells the lenders itself. It outwaits an outage, unless
-/// the lenders have gone too.
-fn persist(heap: JobId, members: &[Member], secret: &Secret, report: impl Fn() -> bool) {
-    let deadline = Instant::now() + EXIT_REPORT_TIME;
-    // Silence shows nothing: this machine may be the one that is cut off.
-    let may_live = |member: &Member| {
-        !TcpStream::connect_timeout(&member.address, cluster::QUERY_TIMEOUT).is_err_and(|error| has_gone(&error))
-    };
-    let (mut pause, mut untold) = (RETRY_PAUSE, Vec::from_iter(members));
-    while !report() && Instant::now() < deadline && members.iter().any(may_live) {
-        let tell = |member: &Member| farside_lender::reclaim(member, secret, heap, cluster::QUERY_TIMEOUT);
-        let mut answers = cluster::ask_all(untold.iter().copied(), tell).into_iter();
-        untold.retain(|_| answers.next().is_some_and(|answer| answer.is_err_and(|error| !has_gone(&error))));
-        thread::sleep(pause);
-        pause = (2 * pause).min(Duration::from_secs(2));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    #[test]
-    fn a_report_is_repeated_while_the_network_is_unreachable() {
-        // The kernel has no route for TCP to a multicast address.
-        let address = SocketAddr::from(([224, 0, 0, 1], 7400));
-        let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
-        let tries = Cell::new(0);
-        persist(JobId(1), &[member], &Secret::from_bytes(b""), || tries.replace(tries.get() + 1) == 2);
-        assert_eq!(tries.get(), 3);
-    }
 }

@@ -9,6 +9,7 @@ mod budget;
 mod cancellation;
 mod cores;
 mod detached;
+mod freeing;
 pub mod gate;
 mod listing;
 pub mod program;
@@ -172,7 +173,6 @@ pub fn run(options: Options) -> Result<Infallible> {
     };
     let record = JobRecord {
         id: settings.job,
-        id_before_exec: None,
         name: options.name.unwrap_or_else(|| program_name.clone()),
         owner: options.owner.unwrap_or_else(host::user),
         program: program_name,

@@ -27,12 +27,12 @@ pub fn add_rivals(old: &mut Vec<JobRecord>, wanted: &str, new: &JobRecord, direc
 
 /// Whether the `job` has that id, or that name and the same owner.
 fn is_meant(job: &JobRecord, wanted: &str, new: &JobRecord) -> bool {
-    job.has_id(wanted) || (job.name == printable(wanted) && job.owner == printable(&new.owner))
+    job.id.to_string() == wanted || (job.name == printable(wanted) && job.owner == printable(&new.owner))
 }
 
 /// Has the lenders refuse the `old` job from now on, and its agent end it, should that ever run again.
 pub fn fence(old: &JobRecord, new: &JobRecord, directory: &Directory) -> Result<(), Error> {
     let by = format!("`farside run --replaces` on {}", new.host);
-    directory.cancel_job(old.first_id(), &Cancellation { by, grace: std::time::Duration::ZERO })?;
+    directory.cancel_job(old.id, &Cancellation { by, grace: std::time::Duration::ZERO })?;
     directory.announce_exit(old.id)
 }

@@ -6,9 +6,10 @@
 //! fenced, nothing from an abandoned connection lands. And commands are taken only from a job's newest session, so a
 //! `Free` that lingered in an abandoned connection cannot drop a copy that was made after it.
 //!
-//! What may happen to a silent job's copies is in [`absence`].
+//! What may happen to a silent job's copies is in [`absence`]. Each heap has an account; what they have in common is in [`jobs`].
 
 mod absence;
+mod jobs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -17,9 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use absence::Absence;
-use farside_wire::control::{
-    Abandoned, Answer, Books, CARRIED_PIECES, Claim, Command, Help, Outcome, Piece, Place, Pull, Room,
-};
+use farside_wire::control::{Answer, Books, CARRIED_PIECES, Claim, Command, Help, Outcome, Piece, Place, Pull, Room};
 use farside_wire::data::Status;
 use farside_wire::{Epoch, JobId, LenderId, Member, SlabId, is_slab_size};
 use parking_lot::{Mutex, MutexGuard};
@@ -28,9 +27,6 @@ use rustc_hash::FxHashMap;
 use crate::caretaker::Condition;
 use crate::fill::Fill;
 use crate::slack::{Promise, Slack};
-
-/// How many reclaimed jobs are remembered. One that is forgotten still finds none of its slabs.
-const REMEMBERED_JOBS: usize = 1 << 16;
 
 /// One copy of one slab.
 #[derive(Debug)]
@@ -144,7 +140,7 @@ struct Account<M> {
     copies: FxHashMap<SlabId, Arc<Replica<M>>>,
     /// One counts towards the slack unless its slab has a copy here. So a pull that fails leaves the promise as it was.
     promises: BTreeMap<(SlabId, LenderId), Promise>,
-    /// The memory that is kept for this job alone.
+    /// The memory that is kept for this job alone. Only the account of the job itself has these three.
     held_bytes: u64,
     /// The part of that which its copies have not taken yet. Other jobs leave it all alone, whatever this one's promises are
     /// for now, since those may move.
@@ -273,36 +269,6 @@ impl<M> Ledger<M> {
         self.served_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// The jobs that have opened a session and were not reclaimed.
-    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
-        self.accounts.keys().copied()
-    }
-
-    /// The jobs for which anything is kept here.
-    pub fn holders(&self) -> impl Iterator<Item = JobId> {
-        self.accounts.iter().filter(|(_, it)| it.has_slabs() || it.held_bytes > 0).map(|(&job, _)| job)
-    }
-
-    /// Names the jobs that may be [forfeited](Command::Forfeit), in place of those named before.
-    pub fn set_abandoned(&mut self, jobs: BTreeSet<JobId>) {
-        self.abandoned = jobs;
-    }
-
-    /// What is kept for those.
-    pub fn abandoned(&self) -> Vec<Abandoned> {
-        let entry = |&job: &JobId| {
-            let account = self.accounts.get(&job)?;
-            let used_bytes = account.copies.values().map(|copy| copy.bytes).sum();
-            Some(Abandoned { job, used_bytes, held_bytes: account.unfilled_bytes })
-        };
-        self.abandoned.iter().filter_map(entry).collect()
-    }
-
-    /// Whether the job has said that it is about to exit.
-    pub fn has_said_goodbye(&self, job: JobId) -> bool {
-        self.accounts.get(&job).is_some_and(|account| account.has_said_goodbye)
-    }
-
     /// Every copy that can be read.
     pub fn complete_copies(&self) -> impl Iterator<Item = (JobId, SlabId, &Replica<M>)> {
         let accounts = self.accounts.iter();
@@ -329,10 +295,10 @@ impl<M> Ledger<M> {
 
     /// Fences the job's earlier sessions. False if the job was reclaimed.
     pub fn open_session(&mut self, job: JobId, session: u64) -> bool {
-        if self.reclaimed.contains(&job) {
+        if self.reclaimed.contains(&job) || self.reclaimed.contains(&job.job()) {
             return false;
         }
-        self.abandoned.remove(&job);
+        self.abandoned.remove(&job.job());
         let (copies, promises, held_bytes, unfilled_bytes, covered, appeal, commands, has_said_goodbye) =
             Default::default();
         let new = Account {
@@ -363,9 +329,8 @@ impl<M> Ledger<M> {
         allocate: impl FnOnce(u64) -> Option<M>,
     ) -> Step<M> {
         let is_heard = |account: &&mut Account<M>| {
-            let is_handover = matches!(command, Command::Hold { inherits_from: Some(_), .. });
             let is_for_anyone = matches!(command, Command::Reclaim | Command::Forfeit(_) | Command::Probe(_));
-            account.session == session || is_handover || is_for_anyone
+            account.session == session || is_for_anyone
         };
         let Some(account) = self.accounts.get_mut(&job).filter(is_heard) else { return Step::Close };
         account.commands += 1;
@@ -465,7 +430,7 @@ impl<M> Ledger<M> {
                 self.end_promise(job, slab, against);
                 Outcome::StoodDown(slab, against)
             }
-            Command::Hold { bytes, inherits_from } => match self.hold(job, bytes, inherits_from) {
+            Command::Hold { bytes } => match self.hold(job, bytes) {
                 true => Outcome::Held,
                 false => Outcome::NotHeld,
             },
@@ -528,40 +493,6 @@ impl<M> Ledger<M> {
         Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
 
-    /// Drops all that is kept for a job, and returns the size of its copies.
-    ///
-    /// A job that loses a copy or a promise gets no session afterwards, which is how it would learn of that. Any other may
-    /// come back.
-    pub fn reclaim(&mut self, job: JobId) -> u64 {
-        self.set_hold(job, 0);
-        let is_barred = self.accounts.get(&job).is_some_and(Account::has_slabs);
-        let promised = self.accounts.get(&job).into_iter().flat_map(|account| account.promises.keys().copied());
-        promised.collect::<Vec<_>>().into_iter().for_each(|(slab, against)| self.end_promise(job, slab, against));
-        let mut bytes = 0;
-        for copy in self.accounts.remove(&job).into_iter().flat_map(|account| account.copies.into_values()) {
-            copy.is_discarded.store(true, Ordering::Relaxed);
-            bytes += copy.bytes;
-        }
-        self.used_bytes -= bytes;
-        if is_barred && self.reclaimed.insert(job) {
-            self.reclaimed_in_order.push_back(job);
-        }
-        if self.reclaimed.len() > REMEMBERED_JOBS
-            && let Some(oldest) = self.reclaimed_in_order.pop_front()
-        {
-            self.reclaimed.remove(&oldest);
-        }
-        bytes
-    }
-
-    /// Reclaims a job if it is abandoned.
-    pub fn forfeit(&mut self, job: JobId) {
-        if self.abandoned.remove(&job) {
-            let bytes = self.reclaim(job);
-            tracing::warn!(%job, bytes, "took a silent job's memory, as the room is needed");
-        }
-    }
-
     /// An answer with the room as it is now.
     pub fn answer(&self, job: JobId, outcome: Outcome) -> Answer {
         Answer { outcome, room: self.room(job), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
@@ -573,13 +504,13 @@ impl<M> Ledger<M> {
 
     /// The free memory, less what is held for other jobs. Only a repair may take that.
     fn free_bytes_for(&self, job: JobId) -> u64 {
-        let own_bytes = self.accounts.get(&job).map_or(0, |account| account.unfilled_bytes);
+        let own_bytes = self.unfilled_bytes_of(job).unwrap_or(0);
         self.free_bytes().saturating_sub(self.unfilled_bytes - own_bytes)
     }
 
     /// How much of that is kept against the loss of each lender.
     fn kept_for(&self, job: JobId) -> impl Iterator<Item = (LenderId, u64)> {
-        let own = self.accounts.get(&job).map(|account| &account.covered);
+        let own = self.accounts.get(&job.job()).map(|account| &account.covered);
         self.slack.iter().map(move |(lost, bytes)| {
             (lost, (bytes + own.map_or(0, |own| own.against(lost))).saturating_sub(self.covered.against(lost)))
         })
@@ -588,48 +519,19 @@ impl<M> Ledger<M> {
     fn books(&self, job: JobId) -> Books {
         let others = self.accounts.iter().filter(|&(&other, _)| other != job);
         let helpers = others.clone().filter(|(_, it)| it.appeal.is_some() && it.has_slabs());
+        let own_held_bytes = self.unfilled_bytes_of(job).unwrap_or(0);
         Books {
             used_bytes: self.used_bytes,
             free_bytes: self.free_bytes_for(job),
-            own_held_bytes: self.accounts[&job].unfilled_bytes,
-            others_held_bytes: self.unfilled_bytes - self.accounts[&job].unfilled_bytes,
-            others_covered_bytes: others.map(|(_, account)| account.covered.bytes()).sum(),
+            own_held_bytes,
+            others_held_bytes: self.unfilled_bytes - own_held_bytes,
+            others_covered_bytes: others.filter(|it| *it.0 != job.job()).map(|(_, it)| it.covered.bytes()).sum(),
             kept: self.kept_for(job).collect(),
             helpers: helpers.map(|(&other, account)| (other, account.commands)).collect(),
             abandoned: self.abandoned(),
             holders: self.holders().collect(),
-            silent: self.holders().filter(|job| self.accounts[job].is_silent()).collect(),
+            silent: self.silent_holders(),
         }
-    }
-
-    fn hold(&mut self, job: JobId, bytes: u64, inherits_from: Option<JobId>) -> bool {
-        let inherited_bytes = inherits_from.and_then(|old| self.accounts.get(&old)).map_or(0, |old| old.held_bytes);
-        let fits = bytes <= self.room(job).bytes.max(inherited_bytes);
-        if fits {
-            inherits_from.into_iter().for_each(|old| self.set_hold(old, 0));
-            self.set_hold(job, bytes);
-        }
-        fits
-    }
-
-    fn set_hold(&mut self, job: JobId, bytes: u64) {
-        if let Some(account) = self.accounts.get_mut(&job) {
-            account.held_bytes = bytes;
-            self.recount_hold(job);
-        }
-    }
-
-    fn recount_hold(&mut self, job: JobId) {
-        let Some(account) = self.accounts.get_mut(&job) else { return };
-        let (mut unfilled_bytes, mut promised) = (0, Slack::default());
-        if account.held_bytes > 0 {
-            unfilled_bytes = account.held_bytes.saturating_sub(account.copies.values().map(|copy| copy.bytes).sum());
-            account.open_promises().for_each(|promise| promised.add(promise));
-        }
-        self.unfilled_bytes = self.unfilled_bytes - account.unfilled_bytes + unfilled_bytes;
-        let covered = promised.capped(unfilled_bytes);
-        self.covered.exchange(&account.covered, &covered);
-        (account.unfilled_bytes, account.covered) = (unfilled_bytes, covered);
     }
 
     fn room(&self, job: JobId) -> Room {
@@ -641,7 +543,7 @@ impl<M> Ledger<M> {
             used_bytes: self.used_bytes,
             free_bytes,
             is_overpromised: self.slack_bytes() > free_bytes,
-            held_bytes: self.accounts.get(&job).filter(|it| it.held_bytes > 0).map(|it| it.unfilled_bytes),
+            held_bytes: self.unfilled_bytes_of(job),
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
             appeal,
             has_news: self.accounts.get(&job).is_some_and(|account| account.absence.has_news()),
@@ -805,7 +707,10 @@ mod tests {
         assert!(ledger.open_session(JOB, 2));
         assert!(!forfeit(&mut ledger));
         ledger.set_abandoned([JOB].into());
-        assert_eq!(ledger.abandoned(), [Abandoned { job: JOB, used_bytes: 9 * SLAB_UNIT_BYTES, held_bytes: 0 }]);
+        assert_eq!(
+            ledger.abandoned(),
+            [farside_wire::control::Abandoned { job: JOB, used_bytes: 9 * SLAB_UNIT_BYTES, held_bytes: 0 }]
+        );
         assert!(forfeit(&mut ledger) && !ledger.open_session(JOB, 3));
     }
 
@@ -823,25 +728,29 @@ mod tests {
 
     #[test]
     fn held_memory_goes_only_to_its_job_and_passes_on_at_an_exec() {
-        let (mut ledger, holder, heir) = (ledger_with_slab(3), JobId(2), JobId(3));
+        let (mut ledger, holder, [first, second]) = (ledger_with_slab(3), JobId(2), [1, 2].map(|it| JobId(2).heap(it)));
         let ask = |ledger: &mut Ledger<()>, job, command| {
             assert!(ledger.open_session(job, 1));
             let Step::Answer(answer) = ledger.handle_command(job, 1, command, |_| Some(())) else { panic!() };
             matches!(answer.outcome, Outcome::Held | Outcome::Reserved(_))
         };
-        let hold = |units: u64, inherits_from| Command::Hold { bytes: units * SLAB_UNIT_BYTES, inherits_from };
+        let hold = |units: u64| Command::Hold { bytes: units * SLAB_UNIT_BYTES };
         let reserve = |units: u64| Command::Reserve { slab: SlabId(9), bytes: units * SLAB_UNIT_BYTES, replaces: None };
-        assert!(!ask(&mut ledger, holder, hold(8, None)) && ask(&mut ledger, holder, hold(7, None)));
+        assert!(!ask(&mut ledger, holder, hold(8)) && ask(&mut ledger, holder, hold(7)));
         assert!(!ask(&mut ledger, JOB, reserve(1)) && !stands_by(&mut ledger, 2, [1, 2]));
         assert!(!starts_pull(&mut ledger, 2, None));
         assert!(ask(&mut ledger, holder, reserve(7)) && ledger.held_bytes() == 0);
         ask(&mut ledger, holder, Command::Free { slab: SlabId(9), floor: None });
         assert!(!ask(&mut ledger, JOB, reserve(1)), "what it frees is held again");
-        assert!(!ask(&mut ledger, heir, hold(7, None)) && ask(&mut ledger, heir, hold(7, Some(holder))));
-        ledger.reclaim(holder);
+        assert!(!ask(&mut ledger, JobId(3), hold(7)));
+        assert!(ask(&mut ledger, first, reserve(4)) && !ask(&mut ledger, second, reserve(4)));
+        assert!(ask(&mut ledger, second, reserve(3)) && ledger.held_bytes() == 0, "its heaps share it");
+        assert_eq!([first, second].map(|heap| ledger.reclaim(heap) / SLAB_UNIT_BYTES), [4, 3]);
         assert_eq!(ledger.held_bytes(), 7 * SLAB_UNIT_BYTES);
         assert!(starts_pull(&mut ledger, 2, Some(1)), "a repair comes first");
-        ledger.reclaim(heir);
+        assert!(ask(&mut ledger, holder.heap(3), reserve(1)));
+        assert_eq!(ledger.reclaim(holder), SLAB_UNIT_BYTES);
+        assert!(!ledger.open_session(holder.heap(4), 1), "the job has lost memory");
         assert_eq!(ledger.held_bytes(), 0);
     }
 

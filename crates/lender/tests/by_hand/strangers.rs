@@ -60,7 +60,7 @@ fn steal_from(lender: &Lender, call: impl FnOnce(Member) + Send) -> usize {
         caller.send(living.receive::<Challenge>().unwrap().as_bytes());
         living.send(caller.receive::<Hello>().unwrap().as_bytes());
         living.receive::<Welcome>().unwrap();
-        living.send(&control::encode(&Command::Hold { bytes: 0, inherits_from: None }));
+        living.send(&control::encode(&Command::Hold { bytes: 0 }));
         living.0.read(&mut [0; 100]).unwrap_or(0)
     })
 }

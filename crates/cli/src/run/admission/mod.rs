@@ -7,7 +7,6 @@ mod queue;
 mod shares;
 
 use std::collections::{BTreeMap, HashMap};
-use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -30,12 +29,11 @@ const LONGEST_SETTLING: Duration = Duration::from_secs(6);
 const APPEAL_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What each lender holds for a job.
-#[derive(Default)]
-pub struct Holds(Vec<(Member, u64)>);
+struct Holds(Vec<(Member, u64)>);
 
 pub enum Turn {
     /// With the limit on the job's far memory, which only a quota imposes.
-    Granted { holds: Holds, limit_bytes: Option<u64> },
+    Granted { limit_bytes: Option<u64> },
     /// With the reason.
     Wait(String),
 }
@@ -174,7 +172,7 @@ impl Waiter {
             return Ok(Turn::Wait(reason));
         }
         Ok(match self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) {
-            Some(holds) => Turn::Granted { holds, limit_bytes: quota.map(|_| job.reserved_bytes) },
+            Some(_) => Turn::Granted { limit_bytes: quota.map(|_| job.reserved_bytes) },
             None => Turn::Wait(format!("it is next, but the lenders have no room yet{silent}")),
         })
     }
@@ -235,7 +233,7 @@ fn take_holds(
         if silent.contains(&member.id) {
             return None;
         }
-        farside_lender::hold(member, secret, job, 0, None, QUERY_TIMEOUT).ok()?;
+        farside_lender::hold(member, secret, job, 0, QUERY_TIMEOUT).ok()?;
         cluster::query(member, secret, QUERY_TIMEOUT).ok()
     });
     let lenders: Vec<_> =
@@ -296,27 +294,9 @@ impl Holds {
     /// Asks all the lenders at once, and says whether each has granted its share.
     fn ask(&self, job: JobId, secret: &Secret) -> bool {
         let answers = cluster::ask_all(self.0.iter(), |(member, bytes)| {
-            farside_lender::hold(member, secret, job, *bytes, None, QUERY_TIMEOUT)
+            farside_lender::hold(member, secret, job, *bytes, QUERY_TIMEOUT)
         });
         answers.into_iter().all(|answer| answer.unwrap_or(false))
-    }
-
-    /// Passes the shares from an `ended` heap to the next. Returns those whose lenders' answers are not `is_final`.
-    pub fn hand_over(
-        &self,
-        ended: JobId,
-        next: JobId,
-        secret: &Secret,
-        is_final: fn(&io::Result<bool>) -> bool,
-    ) -> Self {
-        let answers = cluster::ask_all(self.0.iter(), |(member, bytes)| {
-            farside_lender::hold(member, secret, next, *bytes, Some(ended), QUERY_TIMEOUT)
-        });
-        Self(self.0.iter().zip(answers).filter(|(_, answer)| !is_final(answer)).map(|(it, _)| it.clone()).collect())
-    }
-
-    pub fn lenders(&self) -> Vec<Member> {
-        self.0.iter().map(|(member, _)| member.clone()).collect()
     }
 }
 

@@ -23,7 +23,7 @@ impl Outcome {
     pub fn of(self, job: &JobRecord, ended_at: u64) -> EndedJob {
         let Self { status, peak_local_bytes, peak_reserved_bytes, thrashing_seconds } = self;
         EndedJob {
-            id: job.first_id().to_string(),
+            id: job.id.to_string(),
             name: job.name.clone(),
             owner: job.owner.clone(),
             host: job.host.clone(),

@@ -13,7 +13,7 @@ impl Cluster {
     pub(super) fn hold(&mut self, job: u64, units: u64) {
         for ledger in self.lenders.iter_mut().filter_map(|lender| lender.ledger.as_mut()) {
             ledger.open_session(JobId(job), 0);
-            let hold = Command::Hold { bytes: units * SLAB_UNIT_BYTES, inherits_from: None };
+            let hold = Command::Hold { bytes: units * SLAB_UNIT_BYTES };
             ledger.handle_command(JobId(job), 0, hold, |_| None);
         }
     }

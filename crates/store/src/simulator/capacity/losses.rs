@@ -455,7 +455,7 @@ fn a_reservation_is_honoured_beside_a_greedy_job_on_shared_hosts_and_after_a_los
         // As `farside run --reserve` divides 134 units.
         for ledger in cluster.lenders.iter_mut().filter_map(|lender| lender.ledger.as_mut()) {
             ledger.open_session(JobId(0), 0);
-            let hold = Command::Hold { bytes: share_units * SLAB_UNIT_BYTES, inherits_from: None };
+            let hold = Command::Hold { bytes: share_units * SLAB_UNIT_BYTES };
             ledger.handle_command(JobId(0), 0, hold, |_| None);
         }
         assert!(cluster.take(0, &[7; 2]) && cluster.take(1, &[8]));
