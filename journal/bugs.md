@@ -411,6 +411,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A tuned library gained nothing on its caller's arrays](bugs/callers-arrays-are-never-tuned.md)
 - [An ended `farside tune --packages` left a script stopped, or builds running](bugs/ended-tuning-leaves-processes-behind.md)
 - [scipy's recipe ignored a compiler that failed](bugs/scipys-recipe-ignores-a-failed-compiler.md)
+- [A tuned numpy differed from its wheel](bugs/tuned-numpy-differs-from-its-wheel.md)
 - [A job hung if a line changed its rank within one tick of the clock](bugs/line-stays-in-its-old-queue.md)
 - [An untuned partition wrote five times as much as it used to](bugs/many-cursors-make-tables.md)
 - [Strands outgrew the budget's slack when many threads began at once](bugs/strands-outgrow-the-slack.md) \*

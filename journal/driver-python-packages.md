@@ -63,7 +63,7 @@ all-local because numpy's recipe sends it to `take`.
 **Broke:** [an ended tuner left processes behind](bugs/ended-tuning-leaves-processes-behind.md), and [scipy's recipe ignored a failed compiler](bugs/scipys-recipe-ignores-a-failed-compiler.md).
 
 **Differs from the wheel.** 180,087 cases of indexing, ufuncs on special values, casts and sorts with ties were compared in numpy 2.4.6, all-local: values, strides, flags, errors and warnings.
-The training's digests see none of these four differences. They are not mended, and the manual names them.
+The training's digests saw none of these four differences. [They have since been mended](bugs/tuned-numpy-differs-from-its-wheel.md).
 
 | Case | The wheel | Tuned |
 |---|---|---|

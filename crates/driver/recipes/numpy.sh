@@ -1,21 +1,16 @@
-# Links the wheel's own OpenBLAS, so that products keep their speed and their rounding.
-blas=$(cd "$SITE/numpy.libs" && ls libscipy_openblas64_*.so) || {
-    echo "this numpy is not one of the wheels published since 2.0, and a build of it would lose its BLAS" >&2
+# Only what moves, compares and adds items is rebuilt. Casts and arithmetic stay the wheel's, as compilers differ in their corners.
+cp -R "$SITE/numpy.libs" "$OUT" || {
+    echo "this numpy is not one of the published wheels" >&2
     exit 1
 }
-cp -R "$SITE/numpy.libs" "$OUT"
-cat > scipy-openblas.pc <<END
-Name: scipy-openblas
-Description: The installed wheel's
-Version: 0.3
-Cflags: -DBLAS_SYMBOL_PREFIX=scipy_
-END
-export PKG_CONFIG_PATH="$PWD" LDFLAGS="-L'$OUT/numpy.libs' -l:$blas -Wl,-rpath,\$ORIGIN/../../numpy.libs" LD_LIBRARY_PATH="$OUT/numpy.libs"
 
 # `array[index]` calls through a pointer for each row, or item of an odd size, and no runahead slice can follow that. For whole
-# rows of a plain array, `take` gives the same.
+# rows of a plain array, `take` gives the same, if no axis has length 1: such an axis may have any stride.
 sed -i '/^    if (index_type == HAS_FANCY && index_num == 1) {$/i\
-    if (indices[0].type == HAS_FANCY && PyArray_NDIM((PyArrayObject *)indices[0].object) == 1 && PyArray_CheckExact(self) &&\
+    int long_axes = 0;\
+    for (int axis = 0; axis < PyArray_NDIM(self); axis++) long_axes += PyArray_DIM(self, axis) > 1;\
+    if (indices[0].type == HAS_FANCY && PyArray_NDIM((PyArrayObject *)indices[0].object) == 1 &&\
+            PyArray_SIZE((PyArrayObject *)indices[0].object) > 1 && long_axes == PyArray_NDIM(self) && PyArray_CheckExact(self) &&\
             PyArray_ISCARRAY_RO(self) && !PyDataType_REFCHK(PyArray_DESCR(self)) && PyArray_NBYTES(self) > 0 &&\
             (index_num == 1 ? 8 % PyArray_ITEMSIZE(self) != 0\
                             : index_num == 2 && indices[1].type & (HAS_ELLIPSIS | HAS_SLICE) && PyArray_IS_C_CONTIGUOUS(view) &&\
@@ -26,6 +21,10 @@ sed -i '/^    if (index_type == HAS_FANCY && index_num == 1) {$/i\
 
 # Inlined, `take` has a loop for each common size, as it has under GCC.
 CFLAGS="$CFLAGS -Xclang=-mllvm -Xclang=-force-attribute=npy_fasttake_impl:alwaysinline"
-python vendored-meson/meson/meson.py setup build -Dbuildtype=release -Db_ndebug=true -Duse-ilp64=true -Dallow-noblas=false
-ninja -C build "$@"
-cd build && cp --parents "$@" "$OUT"
+python vendored-meson/meson/meson.py setup build -Dbuildtype=release -Db_ndebug=true -Dblas=none -Dlapack=none -Dallow-noblas=true
+
+files='mapping|item_selection|lowlevel_strided_loops|compiled_base|binsearch|timsort|loops|loops_arithm_fp|loops_minmax'
+moves='array_subscript|PyArray_(TakeFrom|PutTo)|mapiter_(trivial_)?[gs]et'
+orders='get_(arg)?binsearch_func|atimsort_(u?(int|long)|float|double|datetime)'
+updates='arr_bincount|(U?(BYTE|SHORT|INT|LONG|LONGLONG)|FLOAT|DOUBLE)_(add|subtract|multiply|minimum|maximum)_indexed.*'
+python graft.py "$1" build "$files" "$moves|$orders|$updates"

@@ -2,7 +2,9 @@
 """Drives numpy's random passes over the common types, and prints a digest of each answer."""
 
 import os
+import warnings
 import zlib
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -51,16 +53,53 @@ def orders(kind: str) -> None:
     show(f"searchsorted {kind}", [np.arange(COUNT, dtype=kind).searchsorted(keys[: COUNT // 4], side) for side in ("left", "right")])
 
 
+def elementwise(kind: str) -> list[tuple[str, Any]]:
+    functions = [(name, it) for name, it in sorted(vars(np).items()) if isinstance(it, np.ufunc) and not it.signature]
+    return [(name, it) for name, it in functions if any(types.startswith(np.dtype(kind).char * it.nin) for types in it.types)]
+
+
 def rounding(kind: str) -> None:
     """Too short to train anything. It shows whether the build rounds as the installed one does."""
     left, right = (rng.normal(size=(2, 4096)) + (1j if "c" in kind else 0) * rng.normal(size=(2, 4096))).astype(kind)
-    for name, function in sorted(vars(np).items()):
-        is_elementwise = isinstance(function, np.ufunc) and not function.signature
-        if is_elementwise and any(types.startswith(left.dtype.char * function.nin) for types in function.types):
-            show(f"{name} {kind}", np.nan_to_num(function(*[left, right][: function.nin])))
+    for name, function in elementwise(kind):
+        show(f"{name} {kind}", np.nan_to_num(function(*[left, right][: function.nin])))
     square = left.reshape(64, 64)
     show(f"reductions {kind}", [left.sum(), left.std(), left[:40].prod(), left @ right, np.einsum("i,i", left, right)])
     show(f"products {kind}", [square @ square, np.einsum("ij,jk", square, square), square.cumsum(0)])
+
+
+def outcome(name: str, function: Callable[..., Any], *arguments: Any) -> None:
+    """Shows all that a caller can see but the sign of a NaN: values, strides and warnings."""
+    with warnings.catch_warnings(record=True) as caught, np.errstate(all="warn"):
+        warnings.simplefilter("always")
+        answer = np.asarray(function(*arguments))
+    show(name, repr([answer.tolist(), answer.strides, [str(warning.message) for warning in caught]]))
+
+
+def updated(operation: Any, table: Any, values: Any) -> Any:
+    table = table.copy()
+    operation.at(table, np.arange(len(table)), values)
+    return table
+
+
+def corners(kind: str) -> None:
+    """What C leaves to the compiler."""
+    limits = np.finfo(kind)
+    sizes = np.array([0, limits.smallest_subnormal, 1.5, 3e9, 5e9, 1e19, limits.max, np.inf, np.nan]).astype(kind)
+    left, right = (grid.ravel() for grid in np.meshgrid(*[np.concatenate([sizes, -sizes])] * 2))
+    for target in "?bBhHiIlLefd":
+        outcome(f"cast of {kind} to {target}", left.astype, target)
+    for name, function in elementwise(kind):
+        outcome(f"corners of {name} {kind}", function, *[left, right][: function.nin])
+    for operation in np.add, np.subtract, np.multiply, np.minimum, np.maximum, np.fmin, np.fmax:
+        outcome(f"corners of {operation.__name__}.at {kind}", updated, operation, left, right)
+    outcome(f"corners of bincount {kind}", np.bincount, np.arange(len(left)) // 2, left.real)
+    outcome(f"corners of searchsorted {kind}", np.sort(left).searchsorted, right)
+    outcome(f"corners of argsort {kind}", lambda: [left.argsort(), left.argsort(kind="stable")])
+    matrix = left.reshape(len(sizes), -1)
+    for table in matrix, matrix[:, None], matrix[..., None], left[:, None], matrix.T:
+        for index in [], [1], [2, 0, -1]:
+            outcome(f"{len(index)} rows of {table.shape} {kind}", table.__getitem__, index)
 
 
 for kind in "i1", "i2", "i4", "i8", "c16", "U3", "U8":
@@ -75,3 +114,4 @@ if "FARSIDE_PROFILE" not in os.environ:
     with np.errstate(all="ignore"):
         for kind in "f2", "f4", "f8", "c8", "c16":
             rounding(kind)
+            corners(kind)

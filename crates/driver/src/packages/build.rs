@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use walkdir::WalkDir;
 
 use super::installed::Installed;
-use super::recipes::{Recipe, stem};
+use super::recipes::{AIDS, Recipe, stem};
 use super::survivor::Survivor;
 use crate::progress::Progress;
 use crate::toolchain;
@@ -27,7 +27,8 @@ pub struct Build {
 
 impl Build {
     pub fn new(package: Installed, recipe: &'static Recipe, libraries: Vec<String>) -> Result<Self> {
-        let inputs = [env!("CARGO_PKG_VERSION"), recipe.script, &package.records.concat(), &libraries.concat()];
+        let aids = AIDS.map(|(_, text)| text).concat();
+        let inputs = [env!("CARGO_PKG_VERSION"), recipe.script, &aids, &package.records.concat(), &libraries.concat()];
         let key = twox_hash::XxHash3_64::oneshot(inputs.concat().as_bytes());
         let cache = dirs::cache_dir().context("there is no folder for the cache; set XDG_CACHE_HOME")?;
         let folder = cache.join(format!("farside/packages/{}-{}-{key:016x}", package.name, package.version));
@@ -41,7 +42,8 @@ impl Build {
         }
         let works = |command: &mut Command| command.output().is_ok_and(|output| output.status.success());
         let llvm = |name| format!("{name}-{}", farside_abi::LLVM_MAJOR);
-        let mut missing = vec![(llvm("clang++"), llvm("clang")), (llvm("ld.lld"), llvm("lld"))];
+        let mut missing =
+            vec![(llvm("clang++"), llvm("clang")), (llvm("ld.lld"), llvm("lld")), (llvm("llvm-nm"), llvm("llvm"))];
         missing.extend(self.recipe.programs.iter().map(|&name| (name.into(), name.into())));
         missing.retain(|(program, _)| which::which(program).is_err());
         if which::which(llvm("clang++")).is_ok() {
@@ -123,6 +125,7 @@ impl Workshop<'_> {
         let settings = Path::new(&self.build.ask_python("sys.prefix")?).join("pip.conf");
         std::os::unix::fs::symlink(settings, self.folder.join("tools/pip.conf"))?;
         let source = self.fetch()?;
+        AIDS.iter().try_for_each(|(name, text)| fs::write(source.join(name), text))?;
         let tools = recipe.tools.iter().map(|&tool| if tool == "cython" { self.cython() } else { tool.into() });
         ensure!(
             recipe.tools.is_empty() || self.succeeds(self.pip("install")?.args(tools))?,
@@ -181,6 +184,7 @@ impl Workshop<'_> {
         command.current_dir(&self.folder).env("PATH", std::env::join_paths(path)?).env_remove("PYTHONPATH");
         command.env("TMPDIR", self.folder.join("tmp")).envs([("CC", "farside-cc"), ("CXX", "farside-c++")]);
         command.env("PLAIN_CXX", toolchain::llvm_tool("clang++").get_program());
+        command.env("NM", toolchain::llvm_tool("llvm-nm").get_program());
         // Wheels are built by GCC for any x86-64, and fuse a product with a sum only where their source says so.
         command.envs(["CFLAGS", "CXXFLAGS"].map(|name| (name, "-ffp-contract=off")));
         command.env("CMAKE_BUILD_PARALLEL_LEVEL", std::thread::available_parallelism()?.to_string());

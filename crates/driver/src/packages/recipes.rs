@@ -14,6 +14,9 @@ const HOPELESS: [(&str, &str); 3] = [
     ("pyarrow", "its source distribution lacks the C++ library that does the work"),
 ];
 
+/// Files that every recipe finds beside the unpacked source, by name.
+pub const AIDS: [(&str, &str); 1] = [("graft.py", include_str!("../../recipes/graft.py"))];
+
 pub struct Recipe {
     name: &'static str,
     /// The modules to build, of those that the run has loaded.
@@ -43,7 +46,7 @@ macro_rules! recipe {
 }
 
 const RECIPES: [Recipe; 4] = [
-    recipe!("numpy", modules: ["_multiarray_umath"], tools: ["cython", "ninja"], programs: ["pkg-config"]),
+    recipe!("numpy", modules: ["_multiarray_umath"], tools: ["cython", "ninja"]),
     recipe!(
         "scipy",
         modules: ["_sparsetools", "_traversal", "_shortest_path", "_min_spanning_tree"],
