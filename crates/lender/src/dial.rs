@@ -1,6 +1,6 @@
 //! Blocking connections to a lender, for those who have a thread to spare: a pull, and a query.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,7 +8,6 @@ use farside_transport::{Stream, tcp};
 use farside_wire::handshake::{Caller, Role, Verdict};
 use farside_wire::{LenderId, Secret};
 use socket2::{Domain, SockRef, Socket, Type};
-use zerocopy::{FromBytes, IntoBytes};
 
 /// Connects to `lender` and shakes hands. Every step, and every later read or write, fails after `timeout` of silence.
 pub(crate) fn dial(
@@ -32,13 +31,6 @@ pub(crate) fn dial(
         (true, _) => Ok(stream),
         (false, _) => Err(io::Error::new(io::ErrorKind::AddrInUse, "another lender answers at its address")),
     }
-}
-
-/// Reads one message of a fixed size.
-pub(crate) fn receive<T: FromBytes + IntoBytes>(stream: &mut Stream) -> io::Result<T> {
-    let mut message = T::new_zeroed();
-    stream.read_exact(message.as_mut_bytes()).map_err(name_silence)?;
-    Ok(message)
 }
 
 /// The kernel reports a blocking socket's timeout as "would block", which tells a person nothing.

@@ -1,111 +1,148 @@
-//! Lets a copy take writes while it is being filled from another, without an older byte ever landing on a newer one.
+//! Lets a copy take writes while it is being filled from another, and says which of its bytes it has.
 //!
-//! The job sends a write to this copy only after the source has acknowledged it. So a piece that is asked for after the
-//! write has come here already contains it, and a piece that has landed is simply written to. That leaves the few pieces
-//! that are on their way: they may have been read before the write. For those, the bytes written are noted, and kept when
-//! the piece lands. So a write never waits, and the notes take an eighth of what is on its way, however large the slab.
+//! It *has* a byte once that has been written or has landed, and a piece lands only on bytes that it lacks. So a write never waits
+//! for a piece, and the source need not have the write: the copy can even be finished from one that has missed all of them.
+//!
+//! Runs of bytes merge, so sweeps and pages need few notes. Scattered elements need one each. All of a lender's copies share
+//! an allowance for notes, beyond which writes are refused until their copy is complete.
 
-use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use farside_wire::data::{Body, Pattern, Shape};
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
 
-#[derive(Debug)]
-struct Piece {
-    range: Range<usize>,
-    /// A bit for each byte that has been written since the piece was first asked for. Empty if none has.
-    written: Vec<u8>,
-}
+/// Shorter runs are noted by a bit for each byte, in blocks of this size.
+const BLOCK_BYTES: usize = u128::BITS as usize;
 
-/// The pieces of a copy that have been asked for and have not landed, in order.
+/// The bytes that an incomplete copy has.
 #[derive(Debug, Default)]
 pub struct Fill {
-    pieces: VecDeque<Piece>,
+    runs: RangeSet<usize>,
+    /// By their index.
+    blocks: FxHashMap<usize, u128>,
+    /// The memory that the notes of all the lender's copies take, and this one's part of that.
+    all_notes_bytes: Arc<AtomicUsize>,
+    notes_bytes: usize,
 }
 
 impl Fill {
-    /// Call this before the source is asked for `range`. It follows the last piece, or is one that is asked for again.
-    pub fn expect(&mut self, range: Range<usize>) {
-        if self.pieces.back().is_none_or(|last| last.range.end <= range.start) {
-            self.pieces.push_back(Piece { range, written: Vec::new() });
-        }
-    }
-
-    /// Whether this piece is the one to land next.
-    pub(crate) fn is_next(&self, range: &Range<usize>) -> bool {
-        self.pieces.front().is_some_and(|piece| piece.range == *range)
+    pub(crate) fn new(all_notes_bytes: Arc<AtomicUsize>) -> Self {
+        Self { runs: RangeSet::new(), blocks: FxHashMap::default(), all_notes_bytes, notes_bytes: 0 }
     }
 
     /// Notes bytes that a write sets. No piece may land between this call and the write.
-    pub fn note_bytes(&mut self, bytes: Range<usize>) {
-        let (Some(first), Some(last)) = (self.pieces.front(), self.pieces.back()) else { return };
-        if bytes.end <= first.range.start || last.range.end <= bytes.start {
-            return;
+    pub fn note(&mut self, bytes: Range<usize>) {
+        if bytes.len() >= BLOCK_BYTES {
+            self.runs.insert(bytes);
+        } else if !self.is_in_a_run(&bytes) {
+            blocks_of(bytes).for_each(|(index, bits)| *self.blocks.entry(index).or_default() |= bits);
         }
-        for Piece { range, written } in &mut self.pieces {
-            let overlap = bytes.start.max(range.start)..bytes.end.min(range.end);
-            if !overlap.is_empty() {
-                written.resize(range.len().div_ceil(8), 0);
-                set_bits(written, overlap.start - range.start..overlap.end - range.start);
-            }
-        }
+        self.recount();
     }
 
     /// Likewise, for some of a write's bytes, rows or elements.
     pub(crate) fn note_write(&mut self, shape: &Shape, body: &Body<'_>, items: Range<usize>) {
-        let (offset, width) = (shape.offset as usize, shape.width as usize);
-        match (shape.pattern, body.mask) {
-            (Pattern::Range, _) => self.note_bytes(offset + items.start..offset + items.end),
-            (Pattern::Rows, mask) => {
-                for row in items.filter(|&row| mask.is_none_or(|mask| is_set(mask, row))) {
-                    let start = offset + row * shape.stride as usize;
-                    self.note_bytes(start..start + width);
-                }
-            }
-            (Pattern::Elements, None) => {
-                let starts = body.offsets[items].iter().map(|offset| offset.get() as usize);
-                starts.for_each(|start| self.note_bytes(start..start + width));
-            }
-            (Pattern::Elements, Some(mask)) => {
-                for element in items {
-                    let start = body.offsets[element].get() as usize;
-                    let selected = (0..width).filter(|byte| is_set(mask, element * width + byte));
-                    selected.for_each(|byte| self.note_bytes(start + byte..start + byte + 1));
-                }
-            }
-        }
+        each_run(shape, body, items, |run| self.note(run));
     }
 
-    /// The oldest piece has arrived. Calls `store` for each run of its bytes, counted from its start, that no write has set.
-    ///
-    /// # Panics
-    /// If no piece is expected.
-    pub fn land(&mut self, mut store: impl FnMut(Range<usize>)) {
-        let Piece { range, written } = self.pieces.pop_front().expect("a piece lands only after it was asked for");
-        let mut start = 0;
-        for (index, _) in written.iter().enumerate().filter(|(_, bits)| **bits != 0) {
-            for byte in (index * 8..index * 8 + 8).filter(|&byte| is_set(&written, byte)) {
-                if start < byte {
-                    store(start..byte);
-                }
-                start = byte + 1;
+    /// Whether all of these bytes have been written or have landed.
+    pub fn has(&self, bytes: Range<usize>) -> bool {
+        let is_noted = |(index, bits)| self.blocks.get(&index).is_some_and(|noted| noted & bits == bits);
+        self.is_in_a_run(&bytes) || self.runs.gaps(&bytes).flat_map(blocks_of).all(is_noted)
+    }
+
+    /// Likewise, for some of a read's bytes, rows or elements.
+    pub(crate) fn can_serve(&self, shape: &Shape, body: &Body<'_>, items: Range<usize>) -> bool {
+        let mut has_all = true;
+        each_run(shape, body, items, |run| has_all = has_all && self.has(run));
+        has_all
+    }
+
+    /// A piece has arrived. Calls `store` for each run of its bytes that the copy lacks, counted from the piece's start.
+    pub fn land(&mut self, piece: Range<usize>, mut store: impl FnMut(Range<usize>)) {
+        let mut store = |run: Range<usize>| {
+            if !run.is_empty() {
+                store(run.start - piece.start..run.end - piece.start);
             }
+        };
+        for gap in self.runs.gaps(&piece) {
+            let mut start = gap.start;
+            for (index, bits) in blocks_of(gap.clone()).take_while(|_| !self.blocks.is_empty()) {
+                let mut written = self.blocks.get(&index).map_or(0, |noted| noted & bits);
+                while written != 0 {
+                    let first = written.trailing_zeros() as usize;
+                    let end = first + (written >> first).trailing_ones() as usize;
+                    store(start..index * BLOCK_BYTES + first);
+                    (start, written) = (index * BLOCK_BYTES + end, written & !bits_of(first..end));
+                }
+            }
+            store(start..gap.end);
         }
-        if start < range.len() {
-            store(start..range.len());
+        if !self.blocks.is_empty() {
+            (piece.start.div_ceil(BLOCK_BYTES)..piece.end / BLOCK_BYTES).for_each(|it| _ = self.blocks.remove(&it));
+            self.blocks.shrink_to(2 * self.blocks.len());
+        }
+        self.runs.insert(piece);
+        self.recount();
+    }
+
+    fn is_in_a_run(&self, bytes: &Range<usize>) -> bool {
+        bytes.is_empty() || self.runs.get(&bytes.start).is_some_and(|run| bytes.end <= run.end)
+    }
+
+    fn recount(&mut self) {
+        let bytes = (self.runs.len() + self.blocks.capacity()) * size_of::<(usize, u128)>();
+        if bytes != self.notes_bytes {
+            self.all_notes_bytes.fetch_add(bytes.wrapping_sub(self.notes_bytes), Ordering::Relaxed);
+            self.notes_bytes = bytes;
         }
     }
 }
 
-fn is_set(bits: &[u8], bit: usize) -> bool {
-    bits[bit / 8] >> (bit % 8) & 1 != 0
+impl Drop for Fill {
+    fn drop(&mut self) {
+        self.all_notes_bytes.fetch_sub(self.notes_bytes, Ordering::Relaxed);
+    }
 }
 
-fn set_bits(bits: &mut [u8], range: Range<usize>) {
-    let head = range.start..range.end.min(range.start.next_multiple_of(8));
-    let tail = head.end.max(range.end / 8 * 8)..range.end;
-    bits[head.end / 8..tail.start / 8].fill(u8::MAX);
-    head.chain(tail).for_each(|bit| bits[bit / 8] |= 1 << (bit % 8));
+/// The blocks that these bytes lie in, each with the bits that stand for them. There is at least one byte.
+fn blocks_of(bytes: Range<usize>) -> impl Iterator<Item = (usize, u128)> {
+    (bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)).map(move |index| {
+        let first = index * BLOCK_BYTES;
+        (index, bits_of(bytes.start.saturating_sub(first)..BLOCK_BYTES.min(bytes.end - first)))
+    })
+}
+
+fn bits_of(bytes: Range<usize>) -> u128 {
+    u128::MAX >> (BLOCK_BYTES - bytes.len()) << bytes.start
+}
+
+/// Visits the bytes of the slab that some of a request's items read or set.
+fn each_run(shape: &Shape, body: &Body<'_>, items: Range<usize>, mut visit: impl FnMut(Range<usize>)) {
+    let (offset, width) = (shape.offset as usize, shape.width as usize);
+    let is_selected = |bit: usize| body.mask.is_none_or(|mask| mask[bit / 8] >> (bit % 8) & 1 != 0);
+    let mut visit = |start: usize, bytes: usize| visit(start..start + bytes);
+    match shape.pattern {
+        Pattern::Range => visit(offset + items.start, items.len()),
+        Pattern::Rows => {
+            for start in items.filter(|&row| is_selected(row)).map(|row| offset + row * shape.stride as usize) {
+                match body.fields.as_ref().map(|fields| fields.as_slice().iter()) {
+                    Some(fields) => fields.for_each(|it| visit(start + usize::from(it.offset), it.width.into())),
+                    None => visit(start, width),
+                }
+            }
+        }
+        Pattern::Elements if body.mask.is_none() => {
+            body.offsets[items].iter().for_each(|start| visit(start.get() as usize, width));
+        }
+        Pattern::Elements => {
+            let selected = (items.start * width..items.end * width).filter(|&byte| is_selected(byte));
+            selected.for_each(|byte| visit(body.offsets[byte / width].get() as usize + byte % width, 1));
+        }
+    }
 }
 
 #[cfg(test)]
@@ -113,16 +150,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_piece_lands_on_exactly_the_bytes_that_were_not_written_while_it_was_on_its_way() {
-        for (start, end) in (0..70).flat_map(|start| (start..70).map(move |end| (start, end))) {
-            let (mut fill, mut landed) = (Fill::default(), Vec::new());
-            [3..30, 30..60, 3..30].into_iter().for_each(|piece| fill.expect(piece));
-            fill.note_bytes(start..end);
-            fill.expect(60..70);
-            for piece_start in [3, 30, 60] {
-                fill.land(|run| landed.extend(run.map(|byte| piece_start + byte)));
+    fn a_piece_lands_on_exactly_the_bytes_that_were_neither_written_nor_landed_on() {
+        const BYTES: usize = 3000;
+        for mut rng in (0..300).map(fastrand::Rng::with_seed) {
+            let notes_bytes = Arc::<AtomicUsize>::default();
+            let (mut fill, mut has) = (Fill::new(Arc::clone(&notes_bytes)), [false; BYTES]);
+            for _ in 0..60 {
+                let [changed, asked] = [(); 2].map(|()| {
+                    let (start, most) = (rng.usize(..BYTES), rng.choice([3, 40, 400]).unwrap());
+                    start..BYTES.min(start + rng.usize(1..most))
+                });
+                if rng.u8(..4) == 0 {
+                    let mut landed = Vec::new();
+                    fill.land(changed.clone(), |run| landed.extend(run.map(|byte| changed.start + byte)));
+                    assert_eq!(landed, Vec::from_iter(changed.clone().filter(|&byte| !has[byte])));
+                } else {
+                    fill.note(changed.clone());
+                }
+                has[changed].fill(true);
+                assert_eq!(fill.has(asked.clone()), !has[asked].contains(&false));
             }
-            assert_eq!(landed, Vec::from_iter((3..70).filter(|byte| !(start..end.min(60)).contains(byte))));
+            drop(fill);
+            assert_eq!(notes_bytes.load(Ordering::Relaxed), 0);
         }
     }
 }

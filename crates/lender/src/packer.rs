@@ -1,7 +1,7 @@
 //! Packs the replies that jobs ask to have packed, as far as the worker has time to spare.
 //!
 //! A job asks when it has been waiting, but cannot tell whether for the link or for this lender. If it is the lender,
-//! packing would only make it wait longer. So a worker that is never idle sends its blocks verbatim.
+//! packing would only make it wait longer. So a worker that is never idle sends its blocks verbatim, unless they are all zeros.
 
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -24,11 +24,15 @@ impl Packer {
         self.allowance.earn(idle.saturating_sub(self.idle));
         self.idle = self.idle.max(idle);
         let (mut piece, began) = (buffers.take(packing::max_packed_bytes(data.len()) + room_bytes), Instant::now());
-        let shrinks = self.allowance.is_left();
+        let shrinks = self.allowance.is_left() || data.chunks(packing::PAGE_BYTES).all(is_zero);
         let packed_bytes = packing::pack(data, shrinks, &mut piece);
         if shrinks {
             self.allowance.spend(began.elapsed());
         }
         piece.shrink(packed_bytes + room_bytes)
     }
+}
+
+fn is_zero(page: &[u8]) -> bool {
+    *page == [0; packing::PAGE_BYTES][..page.len()]
 }

@@ -1,7 +1,7 @@
 //! Filling a new copy from another lender's.
 //!
-//! A running pull has a thread and a connection of its own, and reads like any client of the job. Nobody can read the new
-//! copy until it is complete, but the job may write to it: [`Fill`](crate::fill::Fill) keeps those bytes.
+//! A running pull has a thread and a connection of its own, and reads like any client of the job. It asks for packed replies, so
+//! pages that were never written hardly cross the network. Pieces that the [copy has](crate::fill) already are not asked for at all.
 //! Pulls beyond a few for each job and source wait in a queue.
 //!
 //! A source that is silent may be cut off, or just serving many others over a slow link. A new handshake tells which, as
@@ -11,6 +11,7 @@
 //! Where pulls fail, the job *carries* the copy instead: it fetches each piece in its session with the source, and delivers it in
 //! its session with the target. Those pieces land as a pull's do.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,11 +21,11 @@ use farside_transport::Stream;
 use farside_wire::control::{Piece, Place, Pull};
 use farside_wire::data::{Body, Header, Request, Shape, Status, Trailer};
 use farside_wire::handshake::Role;
-use farside_wire::{Checksum, Class, JobId};
-use zerocopy::IntoBytes;
+use farside_wire::{Checksum, Class, Epoch, JobId, packing};
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::access::Access;
-use crate::dial::{dial, receive};
+use crate::dial::dial;
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::memory::Region;
@@ -33,7 +34,7 @@ use crate::state::State;
 
 /// Divides every slab's size, and stays in the cache until it is summed.
 const PIECE_BYTES: u32 = 512 << 10;
-const PIECES_IN_FLIGHT: u32 = 8;
+const PIECES_IN_FLIGHT: usize = 8;
 
 /// Starts the pull, or queues it. Its answer comes by post to the connection `asker` of `worker`.
 pub(crate) fn start(
@@ -48,7 +49,7 @@ pub(crate) fn start(
         let state = Arc::clone(state);
         move || {
             while let Some(pull) = state.pulls.pop(job, order.source) {
-                if let Some(copy) = pull.copy.upgrade() {
+                if let Some(copy) = pull.copy.upgrade().filter(|copy| copy.awaits(&pull.order)) {
                     let result = fill(&state, pull.worker, job, &pull.order, &copy);
                     finish(&state, job, &pull, copy, result);
                 }
@@ -101,30 +102,70 @@ fn receive_pieces(
     copy: &Replica<Region>,
 ) -> io::Result<()> {
     let pieces = u32::try_from(order.bytes / u64::from(PIECE_BYTES)).map_err(io::Error::other)?;
-    let (mut asked, mut data) = (*done_pieces, vec![0; PIECE_BYTES as usize]);
-    for piece in *done_pieces..pieces {
-        if copy.is_discarded() || state.is_stopping.load(Ordering::Acquire) {
+    let bytes_of = |piece: u32| (piece * PIECE_BYTES) as usize..((piece + 1) * PIECE_BYTES) as usize;
+    let mut lacking = (*done_pieces..pieces).filter(|&piece| !copy.fill().has(bytes_of(piece)));
+    let (mut asked, mut data, mut replies) = (VecDeque::new(), vec![0; PIECE_BYTES as usize], Replies::new());
+    loop {
+        if !copy.awaits(order) || state.is_stopping.load(Ordering::Acquire) {
             return Err(io::Error::other("the copy is no longer wanted"));
         }
-        while asked < pieces.min(piece + PIECES_IN_FLIGHT) {
-            let shape = Shape::range(false, asked * PIECE_BYTES, PIECE_BYTES);
-            let request = Request { slab: order.slab, epoch: order.epoch, tag: asked, class: Class::WriteBack, shape };
-            copy.fill().expect(shape.offset as usize..shape.offset as usize + data.len());
+        for piece in lacking.by_ref().take(PIECES_IN_FLIGHT - asked.len()) {
+            let shape = Shape { is_packed: true, ..Shape::range(false, piece * PIECE_BYTES, PIECE_BYTES) };
+            let (slab, epoch) = (order.slab, order.source_floor);
+            let request = Request { slab, epoch, tag: piece, class: Class::WriteBack, shape };
             stream.write_all(Header::new(&request).as_bytes())?;
-            asked += 1;
+            asked.push_back(piece);
         }
-        stream.read_exact(&mut data)?;
-        let reply = receive::<Trailer>(stream)?.decode(piece, Checksum::of(&data))?;
+        let Some(piece) = asked.pop_front() else { return Ok(()) };
+        let (trailer, packed_bytes) = replies.receive(stream, &mut data)?;
+        let reply = trailer.decode(piece, Checksum::of(&data))?;
         if reply.status != Status::Done {
             return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
         }
-        let store = storing(copy.memory(), (piece * PIECE_BYTES) as usize, &data).expect("within the slab");
-        copy.fill().land(store);
+        land(copy, order.epoch, bytes_of(piece).start, &data).expect("within the slab");
         *done_pieces = piece + 1;
         state.tallies[worker].written_bytes.add(PIECE_BYTES.into());
-        state.inbound.wait_to_carry(data.len());
+        state.inbound.wait_to_carry(packed_bytes);
     }
-    Ok(())
+}
+
+/// What has come from the source, and is not yet unpacked.
+struct Replies {
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+}
+
+impl Replies {
+    fn new() -> Self {
+        Self { buffer: vec![0; PIECE_BYTES as usize / 4], unread: 0..0 }
+    }
+
+    /// Unpacks the next reply into `data`. Returns its trailer, and its size on the way.
+    fn receive(&mut self, stream: &mut Stream, mut data: &mut [u8]) -> io::Result<(Trailer, usize)> {
+        let mut packed_bytes = 0;
+        loop {
+            let unread = &self.buffer[self.unread.clone()];
+            if !data.is_empty()
+                && let Some((block_bytes, data_bytes)) = packing::unpack_block(unread, data)?
+            {
+                self.unread.start += block_bytes;
+                (packed_bytes, data) = (packed_bytes + block_bytes, &mut data[data_bytes..]);
+            } else if data.is_empty()
+                && let Ok((trailer, _)) = Trailer::read_from_prefix(unread)
+            {
+                self.unread.start += size_of::<Trailer>();
+                return Ok((trailer, packed_bytes));
+            } else {
+                let kept_bytes = unread.len();
+                self.buffer.copy_within(self.unread.clone(), 0);
+                self.unread = match stream.read(&mut self.buffer[kept_bytes..]) {
+                    Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => 0..kept_bytes,
+                    read => 0..kept_bytes + read?,
+                };
+            }
+        }
+    }
 }
 
 /// Reads a piece for the job to carry.
@@ -138,18 +179,16 @@ pub(crate) fn fetch(copy: &Replica<Region>, place: Place) -> Option<Piece> {
 
 /// False if the piece is out of turn.
 pub(crate) fn deliver(copy: &Replica<Region>, place: Place, piece: &Piece) -> bool {
-    storing(copy.memory(), place.range().start, &*piece.0).is_some_and(|store| copy.land_carried(place, store))
+    let offset = place.range().start;
+    let is_next = copy.fill().has(0..offset);
+    is_next && land(copy, place.epoch, offset, &*piece.0).is_some()
 }
 
-/// What [`Fill::land`](crate::fill::Fill::land) needs to store a piece at `offset`. `None` if that is past the slab's end.
-fn storing(memory: &Region, offset: usize, data: &[u8]) -> Option<impl FnMut(Range<usize>)> {
-    let start = memory.open(offset as u64..(offset + data.len()) as u64)?;
-    Some(move |run: Range<usize>| {
-        #[cfg(feature = "regenerating")]
-        if let Some(regenerated) = &memory.regenerated {
-            return regenerated.store(offset + run.start, &data[run]);
-        }
-        // SAFETY: the piece was opened, and writes to an incomplete copy hold the lock under which it lands.
-        unsafe { start.add(offset + run.start).copy_from_nonoverlapping(data[run.clone()].as_ptr(), run.len()) };
-    })
+/// `None` if the piece reaches past the slab's end.
+fn land(copy: &Replica<Region>, epoch: Epoch, offset: usize, data: &[u8]) -> Option<()> {
+    let piece = Some(offset..offset + data.len()).filter(|piece| piece.end as u64 <= copy.bytes())?;
+    let shape = Shape::range(true, offset.try_into().ok()?, data.len().try_into().ok()?);
+    let body = Body { fields: None, parts: &[], offsets: &[], data, mask: None };
+    copy.land(epoch, piece, |run| Access::new(copy.memory(), &shape, &body, run).expect("within the slab").write());
+    Some(())
 }

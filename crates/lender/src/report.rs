@@ -94,8 +94,8 @@ pub struct CopyReport {
     pub epoch: Epoch,
     /// Its size.
     pub bytes: u64,
-    /// Its lender is about to drop it, so nobody may count on it.
-    pub is_doomed: bool,
+    /// Otherwise it is incomplete, or its lender is about to drop it. It then only shows that copies of earlier epochs are stale.
+    pub is_dependable: bool,
 }
 
 /// Asks a lender for its counters and copies, and gives up when it is silent for `timeout`. Another lender at its address
@@ -228,7 +228,7 @@ impl Report {
                 if copy.epoch > known.epoch {
                     (*known, *holders) = (copy, Vec::new());
                 }
-                holders.extend((copy.epoch == known.epoch && !copy.is_doomed).then_some((host, report.id)));
+                holders.extend((copy.epoch == known.epoch && copy.is_dependable).then_some((host, report.id)));
             }
         }
         newest
@@ -276,7 +276,7 @@ mod tests {
                 slab: SlabId(slab),
                 epoch: Epoch(epoch),
                 bytes: slab,
-                is_doomed: false,
+                is_dependable: true,
             })),
             holders: Vec::new(),
             abandoned: Vec::new(),
@@ -301,7 +301,7 @@ mod tests {
     #[test]
     fn a_doomed_copy_is_no_second_copy() {
         let mut reports = [report(&[(1, 0), (10, 0)]), report(&[(1, 0), (10, 0)])];
-        reports[0].copies[0].is_doomed = true;
+        reports[0].copies[0].is_dependable = false;
         assert_eq!(Report::risks(["a", "b"].into_iter().zip(&reports), || None).under_replicated_bytes, 1);
     }
 

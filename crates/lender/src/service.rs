@@ -19,7 +19,7 @@ use crate::access::Access;
 use crate::buffers::{Buffer, Buffers};
 use crate::credits::{Credits, Mark};
 use crate::inbox::{BATCH_BYTES, Inbox};
-use crate::ledger::{Ledger, WritePermit};
+use crate::ledger::WritePermit;
 use crate::memory::Region;
 use crate::outbox::Outbox;
 use crate::packed_write::{CHUNK_BYTES, Unpacked};
@@ -333,10 +333,16 @@ impl Task {
 
         // The copy is looked up anew for each piece, so that a client that stops reading cannot pin a freed slab.
         if self.status == Status::Done {
-            let admit = if queue == Queue::Pull(job) { Ledger::admit_pull } else { Ledger::admit_read };
             let (width, served_bytes) = (shape.width as usize, items.len() as u64 * u64::from(shape.width));
             let read = body.slabs(&self.request, items.clone()).try_for_each(|(slab, epoch, own)| {
-                let copy = admit(&turn.state.ledger.read(), job, slab, epoch)?;
+                let copy = if queue == Queue::Pull(job) {
+                    turn.state.ledger.read().admit_pull(job, slab, epoch)?
+                } else {
+                    turn.state
+                        .ledger
+                        .read()
+                        .admit_read(job, slab, epoch, |it| it.fill().can_serve(&shape, body, own.clone()))?
+                };
                 let first = (own.start - items.start) * width;
                 let data = if is_columnar { &mut *data } else { &mut data[first..][..own.len() * width] };
                 Access::new(copy.memory(), &shape, body, own).map(|access| access.read(data)).ok_or(Status::OutOfRange)

@@ -42,7 +42,7 @@ pub struct Config {
     pub job_bandwidth: Option<JobBandwidth>,
     /// Threads that serve requests. Each is quickest with a core to itself.
     pub workers: usize,
-    /// The most that each worker's buffers take, on top of the capacity.
+    /// The most that each worker's buffers take, on top of the capacity. Notes of writes to incomplete copies take up to a quarter as much again.
     pub buffer_bytes: usize,
     /// How long a job must have sent no command before the caretaker acts for it.
     pub job_silence: Duration,
@@ -130,10 +130,12 @@ impl State {
         let pool_bytes = capacity_bytes;
         #[cfg(feature = "regenerating")]
         let pool_bytes = if config.regenerates { 0 } else { pool_bytes };
+        let mut ledger = Ledger::new(capacity_bytes);
+        ledger.max_notes_bytes = config.workers * config.buffer_bytes / 4;
         Ok(Self {
             id: LenderId(u64::from_le_bytes(random_bytes()?)),
             pool: Pool::commit(pool_bytes)?,
-            ledger: RwLock::new(Ledger::new(capacity_bytes)),
+            ledger: RwLock::new(ledger),
             connected: Mutex::default(),
             inbound: Throttle::new(config.bandwidth_bytes_per_s),
             outbound: Throttle::new(config.bandwidth_bytes_per_s),
@@ -184,13 +186,12 @@ impl State {
         let counters = self.counters();
         let connected = self.connected.lock().keys().copied().collect();
         let ledger = self.ledger.read();
-        let copies = ledger.complete_copies();
-        let copies = copies.map(|(job, slab, copy)| CopyReport {
+        let copies = ledger.copies().map(|(job, slab, copy)| CopyReport {
             job,
             slab,
             epoch: copy.epoch(),
             bytes: copy.bytes(),
-            is_doomed: copy.is_doomed(),
+            is_dependable: copy.is_complete() && !copy.is_doomed(),
         });
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let standbys = ledger.sound_promises().collect();

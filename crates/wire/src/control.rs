@@ -25,8 +25,7 @@ const PADDING_BYTES: usize = 16 << 10;
 
 /// A job carries a copy in pieces that are no larger than a probe, so that they hold up no other answer for longer.
 pub const PIECE_BYTES: usize = PADDING_BYTES;
-/// The target of a carried copy expects this many pieces at its start, and one more for each that it has taken.
-/// The job must fetch no piece before it is expected, or that could undo a write.
+/// A carried copy has this many pieces on their way.
 pub const CARRIED_PIECES: u32 = 16;
 
 /// The most entries in one [`Outcome::News`].
@@ -134,7 +133,16 @@ pub enum Command {
         /// A copy in an earlier epoch than this may have missed writes, and counts as missing.
         floor: Epoch,
     },
-    /// Creates a copy from another lender's.
+    /// Keeps every write from a stale copy, which stays in its epoch, so that it can be a source. It is answered as a fence.
+    Freeze {
+        /// The slab.
+        slab: SlabId,
+        /// Comes back in the answer.
+        epoch: Epoch,
+        /// A copy in an earlier epoch than this counts as missing.
+        floor: Epoch,
+    },
+    /// Makes a copy from another lender's. An incomplete one that is here already is finished, and a stale one overwritten.
     Pull(Pull),
     /// Drops a copy, complete or not, if there is one.
     Free {
@@ -188,8 +196,8 @@ pub enum Command {
     Appeal(Help),
     /// Says that the job has done what it could about the appeals so far. It is answered as a ping.
     Helped,
-    /// Asks the source of a carried copy for a piece.
-    Fetch(Place),
+    /// Asks the source of a carried copy for a piece. The epoch is [`Pull::source_floor`].
+    Fetch(Place, Epoch),
     /// Gives the target its next piece. The last makes the copy complete.
     Deliver(Place, Piece),
     /// Says that the job has acted on the [`News`] up to this serial number, and asks for more.
@@ -205,6 +213,8 @@ pub struct News {
     pub slab: SlabId,
     /// The epoch of its copy, if it has a complete one. That holds every write which has completed in this epoch or before.
     pub copy: Option<Epoch>,
+    /// It has an incomplete one.
+    pub has_part: bool,
     /// The lenders against whose loss it has promised room for one.
     pub promises: Vec<LenderId>,
 }
@@ -297,8 +307,12 @@ impl Abandoned {
 pub struct Pull {
     /// The slab.
     pub slab: SlabId,
-    /// The epoch at which the source is fenced, and in which the new copy starts.
+    /// That of the new copy. The source takes no more writes of earlier ones.
     pub epoch: Epoch,
+    /// A copy in an earlier epoch than this may have missed writes.
+    pub floor: Epoch,
+    /// The source must be no older. It is below the floor only to finish a copy that has the writes which the source has missed.
+    pub source_floor: Epoch,
     /// The slab's size.
     pub bytes: u64,
     /// The lender to copy from.
@@ -367,13 +381,13 @@ pub enum Outcome {
     Fenced(SlabId, Epoch),
     /// There is no copy to fence, or none that is recent enough.
     Missing(SlabId, Epoch),
-    /// The new copy is being filled. It takes writes that its source has acknowledged.
+    /// The new copy is being filled. It takes writes.
     Pulling(SlabId, Epoch),
     /// The new copy is complete.
     Pulled(SlabId, Epoch),
     /// There is no room for the new copy.
     NoRoomToPull(SlabId, Epoch),
-    /// The source did not deliver. Nothing is left of the new copy.
+    /// The source did not deliver. What there is of the new copy stays until it is freed.
     NotPulled(SlabId, Epoch),
     /// There is no copy any more, unless the floor has kept it.
     Freed(SlabId),

@@ -73,7 +73,7 @@ impl<'a> Access<'a> {
             Pattern::Rows => shape.offset as usize + items.start * shape.stride as usize,
             Pattern::Elements => body.offsets[items.clone()].first().map_or(0, |offset| offset.get() as usize),
         };
-        // SAFETY: the first item has just been opened. Besides accesses only a pull uses a region, and before any read.
+        // SAFETY: the first item has just been opened. Nothing but accesses uses a region.
         let units = unsafe { region.layouts.hold(slab, shape, first, items.len()) };
         Some(Self {
             slab,

@@ -15,6 +15,8 @@
 //! 3. **A copy is dropped only when two others, on two hosts, are frozen and no older.** Its caretaker first *marks* it, and counts
 //!    the others in a later round, leaving out the marked ones of its own epoch. Of any caretakers that race, the last to mark
 //!    therefore counts two copies that remain. The job, for its part, drops a complete copy only if it is below the floor.
+//! 4. **A copy that the job has left half-made may have the only second copy of some writes.** Its caretaker freezes it, and finishes it
+//!    from any frozen copy that is no older than its base. It is dropped only once two hosts have those writes, or the slab is gone.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -94,6 +96,7 @@ impl Caretaker {
             }
             let sightings = Sighting::of_slabs_at(own, &sites);
             let mut planner = Planner::new(job, own, sites, owed_bytes, &mut self.tried, &mut self.rng);
+            planner.sees_all = stocks.len() >= self.members.len();
             sightings.iter().for_each(|sighting| planner.plan(sighting));
             (is_busy, owed_bytes) = (is_busy || planner.is_busy, planner.owed_bytes);
             for (lender, task) in planner.tasks {

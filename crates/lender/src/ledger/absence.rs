@@ -56,13 +56,17 @@ impl<M> Replica<M> {
         self.is_doomed.store(false, Ordering::Relaxed);
     }
 
-    fn freeze(&self) {
+    pub(super) fn freeze(&self) {
         self.is_frozen.store(true, Ordering::Relaxed);
     }
 
-    pub(super) fn condition(&self) -> Condition {
+    pub(super) fn is_half_made(&self) -> bool {
+        self.condition() == Condition::Filling
+    }
+
+    fn condition(&self) -> Condition {
         if !self.is_complete() {
-            if self.is_frozen() { Condition::Cloning } else { Condition::Filling }
+            if self.is_frozen() && self.making.lock().pull.is_some() { Condition::Cloning } else { Condition::Filling }
         } else if !self.is_frozen() || self.writers.load(Ordering::Acquire) > 0 {
             Condition::Open
         } else if self.is_marked.load(Ordering::Relaxed) {
@@ -85,7 +89,14 @@ impl<M> Account<M> {
         changes.sort_unstable();
         let news = |(serial, slab)| {
             let copy = self.copies.get(&slab).filter(|copy| copy.is_complete()).map(|copy| copy.epoch());
-            News { serial, slab, copy, promises: self.promises_for(slab).map(|promise| promise.against).collect() }
+            let has_part = copy.is_none() && self.copies.contains_key(&slab);
+            News {
+                serial,
+                slab,
+                copy,
+                has_part,
+                promises: self.promises_for(slab).map(|promise| promise.against).collect(),
+            }
         };
         changes.into_iter().take(MAX_NEWS).map(news).collect()
     }
@@ -113,12 +124,10 @@ impl<M> Ledger<M> {
         let account = self.accounts.get(&job);
         let silent = account.into_iter().filter(|account| account.is_silent());
         let copies = silent.clone().flat_map(|account| &account.copies);
-        let held = |(&slab, copy): (_, &Arc<Replica<M>>)| Held {
-            slab,
-            bytes: copy.bytes,
-            epoch: copy.epoch(),
-            condition: copy.condition(),
-            is_doomed: copy.is_doomed(),
+        let held = |(&slab, copy): (_, &Arc<Replica<M>>)| {
+            let (whole_in, condition, is_doomed) = (copy.whole_in(), copy.condition(), copy.is_doomed());
+            let base = copy.making.lock().base;
+            Held { slab, bytes: copy.bytes, epoch: copy.epoch(), base, whole_in, condition, is_doomed }
         };
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),
@@ -158,17 +167,11 @@ impl<M> Ledger<M> {
                 slab
             }
             Task::Drop(slab, epoch) => {
-                copy_in(slab, epoch).filter(|copy| copy.is_doomed() || copy.condition() == Condition::Filling)?;
+                copy_in(slab, epoch).filter(|copy| copy.is_doomed() || copy.is_half_made())?;
                 self.discard(job, slab);
                 slab
             }
-            Task::Clone(pull) => {
-                let room_bytes = self.room_for_copy(job, pull.slab, pull.claim);
-                let copy = self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate)?;
-                copy.freeze();
-                self.recount_hold(job);
-                return Some((pull, copy));
-            }
+            Task::Clone(pull) => return Some((pull, self.begin_clone(job, pull, allocate)?)),
             Task::StandBy(slab, promise) => self.promise(job, slab, promise).map(|()| slab)?,
             Task::StandDown(slab, against) => {
                 self.end_promise(job, slab, against);

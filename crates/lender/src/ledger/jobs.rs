@@ -1,7 +1,6 @@
 //! What the heaps of one job have in common: its hold, and its fate.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use farside_wire::JobId;
 use farside_wire::control::Abandoned;
@@ -70,7 +69,7 @@ impl<M> Ledger<M> {
         promised.into_iter().for_each(|(slab, against)| self.end_promise(heap, slab, against));
         let mut bytes = 0;
         for copy in self.accounts.remove(&heap).into_iter().flat_map(|account| account.copies.into_values()) {
-            copy.is_discarded.store(true, Ordering::Relaxed);
+            copy.end_pull();
             bytes += copy.bytes;
         }
         self.used_bytes -= bytes;

@@ -6,25 +6,26 @@
 //! fenced, nothing from an abandoned connection lands. And commands are taken only from a job's newest session, so a
 //! `Free` that lingered in an abandoned connection cannot drop a copy that was made after it.
 //!
-//! What may happen to a silent job's copies is in [`absence`]. Each heap has an account; what they have in common is in [`jobs`].
+//! What may happen to a silent job's copies is in [`absence`], and how copies are made in [`pulls`].
+//! Each heap has an account; what they have in common is in [`jobs`].
 
 mod absence;
 mod jobs;
+mod pulls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use absence::Absence;
-use farside_wire::control::{Answer, Books, CARRIED_PIECES, Claim, Command, Help, Outcome, Piece, Place, Pull, Room};
+use farside_wire::control::{Answer, Books, Claim, Command, Help, Outcome, Piece, Place, Pull, Room};
 use farside_wire::data::Status;
 use farside_wire::{Epoch, JobId, LenderId, Member, SlabId, is_slab_size};
 use parking_lot::{Mutex, MutexGuard};
+use pulls::Making;
 use rustc_hash::FxHashMap;
 
-use crate::caretaker::Condition;
 use crate::fill::Fill;
 use crate::slack::{Promise, Slack};
 
@@ -37,14 +38,14 @@ pub struct Replica<M> {
     // Changed only through `&mut Ledger`, which orders them. They are atomic because replicas are shared.
     epoch: AtomicU32,
     is_complete: AtomicBool,
-    is_discarded: AtomicBool,
-    /// See [`Condition`].
+    /// See [`Condition`](crate::caretaker::Condition).
     is_frozen: AtomicBool,
     is_marked: AtomicBool,
     is_doomed: AtomicBool,
     /// Writes that were admitted and are not yet wholly applied.
     writers: AtomicU32,
     fill: Mutex<Fill>,
+    making: Mutex<Making>,
 }
 
 impl<M> Replica<M> {
@@ -63,32 +64,14 @@ impl<M> Replica<M> {
         Epoch(self.epoch.load(Ordering::Relaxed))
     }
 
-    /// Whether the ledger has dropped it, so that filling it is pointless.
-    pub fn is_discarded(&self) -> bool {
-        self.is_discarded.load(Ordering::Relaxed)
-    }
-
-    /// The pieces on their way to it. Hold this while one lands.
+    /// The bytes that it has, while it is incomplete.
     pub fn fill(&self) -> MutexGuard<'_, Fill> {
         self.fill.lock()
     }
 
-    /// Lands a piece that the job has carried, as [`Fill::land`] does, and expects one more. False if it is out of turn.
-    pub fn land_carried(&self, place: Place, store: impl FnMut(Range<usize>)) -> bool {
-        let mut fill = self.fill();
-        let is_next = fill.is_next(&place.range());
-        if is_next {
-            fill.land(store);
-            let further = place.ahead(CARRIED_PIECES);
-            if further.is_within(self.bytes) {
-                fill.expect(further.range());
-            }
-        }
-        is_next
-    }
-
-    fn is_complete(&self) -> bool {
-        self.is_complete.load(Ordering::Relaxed)
+    /// Otherwise only the bytes in its [`Self::fill`] may be read.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete.load(Ordering::Acquire)
     }
 }
 
@@ -128,7 +111,7 @@ pub enum Step<M> {
     Pull(Pull, Arc<Replica<M>>),
     /// Read this piece of the copy, and answer [`Outcome::Fetched`].
     Fetch(Place, Arc<Replica<M>>),
-    /// Call [`Replica::land_carried`], and then [`Ledger::finish_piece`].
+    /// Call [`Replica::land`], and then [`Ledger::finish_piece`].
     Deliver(Place, Piece, Arc<Replica<M>>),
     /// The session is over. Close its connection.
     Close,
@@ -192,6 +175,9 @@ pub struct Ledger<M> {
     pub members: Vec<Member>,
     /// It has to be rid of all that it holds.
     pub is_draining: bool,
+    /// Incomplete copies take no writes while their [notes](Fill) take more memory than this.
+    pub max_notes_bytes: usize,
+    notes_bytes: Arc<AtomicUsize>,
 }
 
 impl<M> Ledger<M> {
@@ -212,6 +198,8 @@ impl<M> Ledger<M> {
             reclaimed_in_order,
             members: Vec::new(),
             is_draining: false,
+            max_notes_bytes: usize::MAX,
+            notes_bytes: Arc::default(),
         }
     }
 
@@ -269,11 +257,14 @@ impl<M> Ledger<M> {
         self.served_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// Every copy that can be read.
+    /// Every copy, complete or not.
+    pub fn copies(&self) -> impl Iterator<Item = (JobId, SlabId, &Replica<M>)> {
+        self.accounts.iter().flat_map(|(job, account)| account.copies.iter().map(|(id, copy)| (*job, *id, &**copy)))
+    }
+
+    /// Every copy that has all of its slab.
     pub fn complete_copies(&self) -> impl Iterator<Item = (JobId, SlabId, &Replica<M>)> {
-        let accounts = self.accounts.iter();
-        let copies = accounts.flat_map(|(job, account)| account.copies.iter().map(|(id, copy)| (*job, *id, &**copy)));
-        copies.filter(|(_, _, copy)| copy.is_complete())
+        self.copies().filter(|(_, _, copy)| copy.is_complete())
     }
 
     /// Whether there is a copy of the slab here, complete or not.
@@ -373,8 +364,8 @@ impl<M> Ledger<M> {
                     None => Outcome::Refused(slab),
                 }
             }
-            Command::Fence { slab, epoch, floor } => match self.complete_copy(job, slab) {
-                Ok(copy) if copy.epoch() >= floor => {
+            Command::Fence { slab, epoch, floor } => match self.copy(job, slab) {
+                Ok(copy) if copy.is_complete() && copy.epoch() >= floor => {
                     if copy.epoch.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0 {
                         copy.thaw();
                     }
@@ -385,31 +376,28 @@ impl<M> Ledger<M> {
                 }
                 _ => Outcome::Missing(slab, epoch),
             },
-            Command::Pull(pull) => {
-                let room_bytes = self.room_for_copy(job, pull.slab, pull.claim);
-                match self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate) {
-                    Some(copy) if pull.is_carried => {
-                        let first = Place { slab: pull.slab, epoch: pull.epoch, index: 0 };
-                        (0..CARRIED_PIECES).for_each(|index| copy.fill().expect(first.ahead(index).range()));
-                        Outcome::Pulling(pull.slab, pull.epoch)
+            Command::Freeze { slab, epoch, floor } => match self.copy(job, slab) {
+                Ok(copy) if copy.whole_in() >= Some(floor) => {
+                    // One that is being overwritten has been fenced for that.
+                    if copy.is_complete() {
+                        copy.freeze();
                     }
-                    Some(copy) => {
-                        self.recount_hold(job);
-                        return Step::Pull(pull, copy);
+                    if copy.writers.load(Ordering::Acquire) > 0 {
+                        return Step::Retry;
                     }
-                    None if pull.bytes > room_bytes => Outcome::NoRoomToPull(pull.slab, pull.epoch),
-                    None => Outcome::NotPulled(pull.slab, pull.epoch),
+                    Outcome::Fenced(slab, epoch)
                 }
-            }
-            Command::Fetch(place) => {
-                let copy = self.admit_pull(job, place.slab, place.epoch).ok();
+                _ => Outcome::Missing(slab, epoch),
+            },
+            Command::Pull(pull) => return self.begin_pull(job, pull, allocate),
+            Command::Fetch(place, floor) => {
+                let copy = self.admit_pull(job, place.slab, floor).ok();
                 let copy = copy.filter(|copy| place.is_within(copy.bytes));
                 return copy.map_or(Step::Close, |copy| Step::Fetch(place, copy));
             }
             Command::Deliver(place, piece) => {
                 let copy = account.copies.get(&place.slab);
-                let copy =
-                    copy.filter(|copy| copy.first_epoch == place.epoch && copy.condition() == Condition::Filling);
+                let copy = copy.filter(|copy| copy.epoch() == place.epoch && !copy.is_complete() && !copy.is_frozen());
                 return copy.map_or(Step::Close, |copy| Step::Deliver(place, piece, Arc::clone(copy)));
             }
             Command::Free { slab, floor } => {
@@ -439,53 +427,31 @@ impl<M> Ledger<M> {
         Step::Answer(self.answer(job, outcome))
     }
 
-    /// Tells the job that a pull's copy exists, and takes writes.
-    pub fn announce_pull(&self, job: JobId, pull: &Pull) -> Answer {
-        self.answer(job, Outcome::Pulling(pull.slab, pull.epoch))
-    }
-
-    /// Ends a pull. The copy becomes readable if it was filled and nobody has freed it meanwhile.
-    pub fn finish_pull(&mut self, job: JobId, pull: &Pull, copy: &Replica<M>, is_filled: bool) -> Answer {
-        let mut outcome = Outcome::NotPulled(pull.slab, pull.epoch);
-        if !copy.is_discarded() {
-            if is_filled {
-                copy.is_complete.store(true, Ordering::Relaxed);
-                outcome = Outcome::Pulled(pull.slab, pull.epoch);
-                if copy.is_frozen() {
-                    self.note(job, pull.slab);
-                }
-            } else {
-                self.discard(job, pull.slab);
-                self.recount_hold(job);
-            }
-        }
-        self.answer(job, outcome)
-    }
-
-    /// A carried piece has landed. With the last, the copy becomes readable.
-    pub fn finish_piece(&mut self, job: JobId, place: Place, copy: &Replica<M>) -> Answer {
-        copy.is_complete.fetch_or(!place.ahead(1).is_within(copy.bytes), Ordering::Relaxed);
-        self.answer(job, Outcome::Delivered(place))
-    }
-
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
     /// It may also be behind, if it was meant for this very copy: a fence takes nothing away from that.
     /// A frozen copy may have come here since the read was sent, and so vouches for no later epoch than its own.
-    pub fn admit_read(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<Arc<Replica<M>>, Status> {
-        let copy = self.complete_copy(job, slab)?;
+    /// An incomplete copy serves only if it `has` all that is asked for.
+    pub fn admit_read(
+        &self,
+        job: JobId,
+        slab: SlabId,
+        epoch: Epoch,
+        has: impl FnOnce(&Replica<M>) -> bool,
+    ) -> Result<Arc<Replica<M>>, Status> {
+        let copy = self.copy(job, slab)?;
+        if !copy.is_complete() && !has(copy) {
+            return Err(Status::UnknownSlab);
+        }
         let is_admitted = epoch >= copy.first_epoch && (epoch <= copy.epoch() || !copy.is_frozen());
         if is_admitted { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
     }
 
-    /// The copy to make another from, in `epoch`. It must have reached that epoch itself.
-    pub fn admit_pull(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<Arc<Replica<M>>, Status> {
-        let copy = self.admit_read(job, slab, epoch)?;
-        if epoch <= copy.epoch() { Ok(copy) } else { Err(Status::WrongEpoch) }
-    }
-
     /// The right to write, for a request that has wholly arrived. The copy need not be complete.
     pub fn admit_write(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<WritePermit<M>, Status> {
-        let copy = self.accounts.get(&job).and_then(|account| account.copies.get(&slab)).ok_or(Status::UnknownSlab)?;
+        let copy = self.copy(job, slab)?;
+        if !copy.is_complete() && self.notes_bytes.load(Ordering::Relaxed) > self.max_notes_bytes {
+            return Err(Status::UnknownSlab);
+        }
         if epoch != copy.epoch() || copy.is_frozen() {
             return Err(Status::WrongEpoch);
         }
@@ -593,9 +559,8 @@ impl<M> Ledger<M> {
         }
     }
 
-    fn complete_copy(&self, job: JobId, slab: SlabId) -> Result<&Arc<Replica<M>>, Status> {
-        let copy = self.accounts.get(&job).and_then(|account| account.copies.get(&slab));
-        copy.filter(|copy| copy.is_complete()).ok_or(Status::UnknownSlab)
+    fn copy(&self, job: JobId, slab: SlabId) -> Result<&Arc<Replica<M>>, Status> {
+        self.accounts.get(&job).and_then(|account| account.copies.get(&slab)).ok_or(Status::UnknownSlab)
     }
 
     /// A new, incomplete copy. One that exists already is never replaced: that would destroy data.
@@ -612,7 +577,7 @@ impl<M> Ledger<M> {
         if !is_slab_size(bytes) || bytes > room_bytes || account.copies.contains_key(&slab) {
             return None;
         }
-        let (is_complete, is_discarded, is_frozen, is_marked, is_doomed, writers, fill) = Default::default();
+        let (is_complete, is_frozen, is_marked, is_doomed, writers, making) = Default::default();
         let (first_epoch, epoch) = (epoch, AtomicU32::new(epoch.0));
         let copy = Arc::new(Replica {
             memory: allocate(bytes)?,
@@ -620,12 +585,12 @@ impl<M> Ledger<M> {
             first_epoch,
             epoch,
             is_complete,
-            is_discarded,
             is_frozen,
             is_marked,
             is_doomed,
             writers,
-            fill,
+            fill: Mutex::new(Fill::new(Arc::clone(&self.notes_bytes))),
+            making,
         });
         account.copies.insert(slab, Arc::clone(&copy));
         account.promises_for(slab).for_each(|promise| self.slack.remove(promise));
@@ -635,7 +600,7 @@ impl<M> Ledger<M> {
 
     fn discard(&mut self, job: JobId, slab: SlabId) {
         if let Some(copy) = self.accounts.get_mut(&job).and_then(|account| account.copies.remove(&slab)) {
-            copy.is_discarded.store(true, Ordering::Relaxed);
+            copy.end_pull();
             self.accounts[&job].promises_for(slab).for_each(|promise| self.slack.add(promise));
             self.used_bytes -= copy.bytes;
         }
@@ -656,6 +621,10 @@ mod tests {
             Step::Answer(answer) => Some(answer.outcome),
             _ => None,
         }
+    }
+
+    fn first_byte(copy: &Replica<()>) -> bool {
+        copy.fill().has(0..1)
     }
 
     fn ledger_with_slab(units: u64) -> Ledger<()> {
@@ -679,8 +648,19 @@ mod tests {
         let (slab, epoch, bytes) = (SlabId(slab), Epoch(1), SLAB_UNIT_BYTES);
         let claim = replaces.map(LenderId).map_or(Claim::Unpromised, Claim::Repair);
         let (source, address, patience) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
-        let pull =
-            Pull { slab, epoch, bytes, source, address, claim, patience, longest_silence: patience, is_carried: false };
+        let pull = Pull {
+            slab,
+            epoch,
+            floor: Epoch(0),
+            source_floor: Epoch(0),
+            bytes,
+            source,
+            address,
+            claim,
+            patience,
+            longest_silence: patience,
+            is_carried: false,
+        };
         run(ledger, Command::Pull(pull)).is_none()
     }
 
@@ -766,7 +746,11 @@ mod tests {
             assert!(!starts_pull(&mut ledger, 3, None) && !starts_pull(&mut ledger, 3, Some(1)));
             assert!(starts_pull(&mut ledger, 2, Some(1)));
             assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
-            assert_eq!(ledger.admit_read(JOB, SlabId(2), Epoch(1)).err(), Some(Status::UnknownSlab), "not filled yet");
+            assert_eq!(
+                ledger.admit_read(JOB, SlabId(2), Epoch(1), first_byte).err(),
+                Some(Status::UnknownSlab),
+                "not filled yet"
+            );
             // The promise outlives a pull that is called off.
             run(&mut ledger, Command::Free { slab: SlabId(2), floor: None });
         }
@@ -787,17 +771,17 @@ mod tests {
     fn a_read_survives_a_fence_but_is_not_served_by_a_later_copy() {
         let mut ledger = ledger_with_slab(1);
         run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0) });
-        assert!(ledger.admit_read(JOB, SLAB, Epoch(0)).is_ok());
+        assert!(ledger.admit_read(JOB, SLAB, Epoch(0), first_byte).is_ok());
         run(&mut ledger, Command::Free { slab: SLAB, floor: None });
         let copy = ledger.create(JOB, SLAB, SLAB_UNIT_BYTES, Epoch(2), u64::MAX, |_| Some(())).unwrap();
         copy.is_complete.store(true, Ordering::Relaxed);
-        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1)).err(), Some(Status::WrongEpoch));
+        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1), first_byte).err(), Some(Status::WrongEpoch));
     }
 
     #[test]
     fn old_sessions_other_jobs_and_reclaimed_jobs_get_nothing() {
         let mut ledger = ledger_with_slab(1);
-        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0)).err(), Some(Status::UnknownSlab));
+        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0), first_byte).err(), Some(Status::UnknownSlab));
         assert!(ledger.open_session(JOB, 2));
         assert_eq!(run(&mut ledger, Command::Free { slab: SLAB, floor: None }), None);
         assert_eq!(ledger.reclaim(JOB), SLAB_UNIT_BYTES);

@@ -11,7 +11,7 @@ use farside_lender::ledger::{Ledger, Replica, Step, WritePermit};
 use farside_wire::control::{Outcome, PIECE_BYTES, Piece, Place, Pull};
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
-use farside_wire::{Class, LenderId, Member, SlabId};
+use farside_wire::{Class, Epoch, LenderId, Member, SlabId};
 
 use super::model::{CELLS, Cells, Frame, Value};
 use super::network::{JOB, Network, ToJob, ToLender};
@@ -33,6 +33,11 @@ fn cell_at(place: Place, copy: &Replica<Memory>) -> Option<&Cell<Value>> {
     Some(&copy.memory().as_array_of_cells()[cell])
 }
 
+fn known_cells(copy: &Replica<Memory>) -> [Option<Value>; CELLS] {
+    let has = |cell| copy.is_complete() || copy.fill().has(byte_of(cell, copy));
+    std::array::from_fn(|cell| has(cell).then(|| copy.memory().get()[cell]))
+}
+
 fn fetch(place: Place, copy: &Replica<Memory>) -> Piece {
     let mut piece = Piece::default();
     piece.0[..Value::BYTES].copy_from_slice(&cell_at(place, copy).map(Cell::get).unwrap_or_default().to_bytes());
@@ -41,11 +46,12 @@ fn fetch(place: Place, copy: &Replica<Memory>) -> Piece {
 
 fn deliver(place: Place, piece: &Piece, copy: &Replica<Memory>, network: &mut Network) {
     let mut is_stored = false;
-    assert!(copy.land_carried(place, |run| is_stored |= run.start == 0), "a piece came out of turn");
-    if !is_stored {
-        network.count("carried piece kept a newer cell");
-    } else if let Some(cell) = cell_at(place, copy) {
-        cell.set(Value::from_bytes(&*piece.0));
+    assert!(copy.fill().has(0..place.range().start), "a piece came out of turn");
+    copy.land(place.epoch, place.range(), |run| is_stored |= run.start == 0);
+    match cell_at(place, copy) {
+        Some(cell) if is_stored => cell.set(Value::from_bytes(&*piece.0)),
+        Some(cell) if cell.get() != Value::from_bytes(&*piece.0) => network.count("carried piece kept a newer cell"),
+        _ => {}
     }
     if !place.ahead(1).is_within(copy.bytes()) {
         network.count("copy carried");
@@ -85,16 +91,17 @@ impl Pulling {
     fn advance(&mut self, original: &Cells, pull_time: Duration, network: &mut Network) {
         self.heard_at = network.now;
         if self.next_cell < CELLS && self.coming.len() < CELLS_IN_FLIGHT {
-            self.copy.fill().expect(byte_of(self.next_cell, &self.copy));
             let delay = if pull_time.is_zero() { pull_time } else { pull_time.mul_f64(network.rng.f64()) };
             self.coming.push_back((network.now + delay, original[self.next_cell]));
             self.next_cell += 1;
         }
         if let Some((_, value)) = self.coming.pop_front_if(|(due, _)| *due <= network.now) {
-            let cell = &self.copy.memory().as_array_of_cells()[self.next_cell - self.coming.len() - 1];
-            let mut is_stored = false;
-            self.copy.fill().land(|_| is_stored = true);
-            if is_stored { cell.set(value) } else { network.count("pull kept a newer cell") }
+            let index = self.next_cell - self.coming.len() - 1;
+            let cell = &self.copy.memory().as_array_of_cells()[index];
+            self.copy.land(self.order.epoch, byte_of(index, &self.copy), |_| cell.set(value));
+            if cell.get() != value && self.copy.awaits(&self.order) {
+                network.count("pull kept a newer cell");
+            }
         }
     }
 }
@@ -141,6 +148,16 @@ impl Lender {
         copies.find(|&(job, id, _)| (job, id) == (JOB, slab)).map(|(_, _, copy)| copy.memory().get())
     }
 
+    /// The cells that its copy has, complete or not.
+    pub fn known_cells(&self, slab: SlabId) -> Option<[Option<Value>; CELLS]> {
+        self.ledger.copies().find(|&(job, id, _)| (job, id) == (JOB, slab)).map(|(_, _, copy)| known_cells(copy))
+    }
+
+    /// What it would give to a pull.
+    pub fn source_cells(&self, slab: SlabId) -> Option<Cells> {
+        self.ledger.admit_pull(JOB, slab, Epoch(0)).ok().map(|copy| copy.memory().get())
+    }
+
     pub fn is_applying(&self, connection: u64) -> bool {
         self.is_alive && self.accepted.get(&connection).is_some_and(|accepted| accepted.applying.is_some())
     }
@@ -156,7 +173,7 @@ impl Lender {
                 let (memory, writes) = (permit.replica().memory(), frame.writes.unwrap());
                 if let Some(mut fill) = permit.fill() {
                     let written = (0..CELLS).filter(|&cell| writes[cell].is_some());
-                    written.for_each(|cell| fill.note_bytes(byte_of(cell, permit.replica())));
+                    written.for_each(|cell| fill.note(byte_of(cell, permit.replica())));
                     network.count("write to a copy being filled");
                 }
                 self.applied.insert(frame.token);
@@ -192,6 +209,9 @@ impl Lender {
                     match self.ledger.handle_command(job, session, command.clone(), |_| Some(Memory::default())) {
                         Step::Answer(answer) => network.send_to_job(id, ToJob::Answer(answer)),
                         Step::Pull(order, copy) => {
+                            if self.source_cells(order.slab).is_some() {
+                                network.count("stale copy overwritten");
+                            }
                             network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(job, &order)));
                             self.start_pull(Some(id), order, copy, network.now);
                         }
@@ -269,7 +289,13 @@ impl Lender {
     fn begin(&mut self, id: u64, frame: Frame, is_late: bool, network: &mut Network) {
         self.credits.handle_delay(Class::Demand, Duration::from_micros(network.rng.u64(..8000)));
         if frame.writes.is_none() {
-            let read = |(_, slab, epoch)| self.ledger.admit_read(JOB, slab, epoch).map(|copy| copy.memory().get());
+            let read = |(_, slab, epoch)| {
+                let copy = self.ledger.admit_read(JOB, slab, epoch, |copy| !known_cells(copy).contains(&None))?;
+                if !copy.is_complete() {
+                    network.count("read from a copy being filled");
+                }
+                Ok(copy.memory().get())
+            };
             let cells: Result<Vec<_>, _> = frame.each().into_iter().map(read).collect();
             if frame.parts.is_some() {
                 network.count(if cells.is_ok() { "bundle read" } else { "bundle refused" });
@@ -317,7 +343,7 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
             network.now < network.apart_until([source.machine, lenders[index].machine]).max(source.paused_until);
         let mut has_failed = !source.is_alive || network.now - pull.heard_at > pull.order.patience;
         if !has_failed && !is_silent {
-            match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.epoch) {
+            match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.source_floor) {
                 Ok(original) => pull.advance(&original.memory().get(), lenders[index].pull_time, network),
                 Err(_) => has_failed = true,
             }
@@ -325,6 +351,16 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
         if has_failed || (pull.next_cell == CELLS && pull.coming.is_empty()) {
             let answer = lenders[index].ledger.finish_pull(JOB, &pull.order, &pull.copy, !has_failed);
             network.count(if matches!(answer.outcome, Outcome::Pulled(..)) { "copy pulled" } else { "pull failed" });
+            let source = lenders.iter().find(|lender| lender.member.id == pull.order.source).unwrap();
+            let is_stale = source.ledger.admit_pull(JOB, pull.order.slab, pull.order.floor).is_err();
+            if is_stale && matches!(answer.outcome, Outcome::Pulled(..)) {
+                let by_job = pull.connection.is_some();
+                network.count(if by_job {
+                    "finished from a stale copy"
+                } else {
+                    "caretaker finished from a stale copy"
+                });
+            }
             if let Some(connection) = pull.connection {
                 network.send_to_job(connection, ToJob::Answer(answer));
             }

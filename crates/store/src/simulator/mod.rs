@@ -102,6 +102,21 @@ fn writes_go_on_during_slow_pulls_and_none_is_undone() {
 }
 
 #[test]
+fn writes_that_go_on_beside_a_repair_outlive_its_source_and_its_target() {
+    let mut tally = run_each(0..300, |seed| World::new(seed).run_with_broken_repairs());
+    add(&mut tally, run_each(0..100, |seed| World::new(seed).run_suspended_with_a_patch()));
+    let rare_events = [
+        "caretaker finished from a stale copy",
+        "finished from a stale copy",
+        "read from a copy being filled",
+        "stale copy overwritten",
+    ];
+    for event in rare_events {
+        assert!(tally.contains_key(event), "the seeds never got to \"{event}\": {tally:#?}");
+    }
+}
+
+#[test]
 fn repairs_and_drains_end_although_lenders_never_reach_each_other_again() {
     let tally = run_each(0..300, |seed| World::new(seed).run_apart());
     assert!(tally.contains_key("copy carried") && tally.contains_key("carried piece kept a newer cell"), "{tally:#?}");
@@ -249,6 +264,8 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_and_full()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_with_rounds()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_while_carrying()));
+    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_with_broken_repairs()));
+    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_with_a_patch()));
     for play in [
         capacity::run,
         capacity::run_sized,

@@ -2,6 +2,7 @@
 
 mod packing;
 mod proxy;
+mod repairs;
 mod tls;
 
 use std::sync::atomic::Ordering;
@@ -27,6 +28,15 @@ impl Heap {
         let slabs = store.reserve(&vec![SLAB_UNIT_BYTES; slabs], &mut Placement::new(0)).unwrap();
         let slabs = slabs.into_iter().map(|slab| (slab, vec![0; SLAB_BYTES])).collect();
         Self { channel: store.channel(), slabs, rng: Rng::with_seed(1) }
+    }
+
+    /// Makes its slabs take their whole size on the network when they are copied.
+    fn with_noise(mut self) -> Self {
+        for (slab, contents) in &mut self.slabs {
+            Rng::with_seed(slab.0.into()).fill(contents);
+            testing::write(&mut self.channel, *slab, 0, contents).unwrap();
+        }
+        self
     }
 
     /// Sends many overlapping writes, calls `meanwhile`, and waits for them.
@@ -454,7 +464,7 @@ fn heap_whose_repair_will_stand_still(slabs: usize) -> (LocalCluster, Arc<Store>
     let (address, source) = proxy::start(members[1].address, 0);
     members[1].address = address;
     store.set_members(members[..2].to_vec());
-    let mut heap = Heap::new(&store, slabs);
+    let mut heap = Heap::new(&store, slabs).with_noise();
     store.set_members(members);
     heap.write(|| ());
     source.holds_replies_after_bytes.store(400_000, Ordering::Relaxed);
@@ -473,11 +483,6 @@ fn outlives_the_source(slabs: usize, save: impl Fn(&Store, &mut Heap) + Send + S
     });
     cluster.kill(1);
     heap.check();
-}
-
-#[test]
-fn writes_complete_to_slabs_that_lost_a_copy_only_once_they_would_outlive_the_source() {
-    [1, 6].into_iter().for_each(|slabs| outlives_the_source(slabs, |_, heap| heap.write(|| ())));
 }
 
 #[test]
@@ -510,7 +515,7 @@ fn writes_complete_while_a_drain_stands_still() {
         mischief
     });
     store.set_members(members[..2].to_vec());
-    let mut heap = Heap::new(&store, 1);
+    let mut heap = Heap::new(&store, 1).with_noise();
     members[0].draining = true;
     store.set_members(members);
     // The source reads the first piece of the pull before the writes that follow, and it lands after them.
@@ -525,7 +530,7 @@ fn writes_complete_while_a_drain_stands_still() {
 
 /// It used to wait for 25 minutes, whatever the timeout. The limit here only turns that into a failure.
 #[test]
-fn a_write_fails_if_its_repair_shakes_hands_but_moves_no_data() {
+fn a_sync_and_then_a_write_fail_if_their_repair_shakes_hands_but_moves_no_data() {
     let mut cluster = LocalCluster::start(3, 4 << 20);
     let (unreachable_timeout, least_patience) = (Duration::from_secs(1), Duration::from_millis(50));
     let config = Config { unreachable_timeout, least_patience, ..cluster.config() };
@@ -535,9 +540,14 @@ fn a_write_fails_if_its_repair_shakes_hands_but_moves_no_data() {
         slabs = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(0)).ok();
         slabs.is_some()
     });
+    let (slab, mut noise) = (slabs.unwrap()[0], vec![0; SLAB_BYTES]);
+    Rng::with_seed(1).fill(&mut noise);
+    eventually(|| testing::write(&mut store.channel(), slab, 0, &noise).is_ok() && store.sync().is_ok());
+    eventually(|| cluster.used_bytes() == 2 * SLAB_UNIT_BYTES);
     mischief.iter().for_each(|proxy| proxy.holds_replies_after_bytes.store(400_000, Ordering::Relaxed));
     cluster.kill((0..3).find(|&index| cluster.lender(index).counters().used_bytes > 0).unwrap());
-    let write = std::thread::spawn(move || testing::write(&mut store.channel(), slabs.unwrap()[0], 0, &[1]));
+    let write =
+        std::thread::spawn(move || store.sync().or_else(|_| testing::write(&mut store.channel(), slab, 0, &[1])));
     eventually(|| write.is_finished());
     assert!(write.join().unwrap().is_err());
 }

@@ -382,8 +382,7 @@ impl Coordinator {
     /// Not if another lender that holds copies is lost already. Then the trouble may be the job's own, and this lender may
     /// have a last copy.
     fn can_do_without(&self, peer: Peer) -> bool {
-        let is_whole = |slab: &Replicas| slab.copies.len() >= 2 && slab.copies.iter().all(|&it| self.peers[it].is_up());
-        self.peers[peer].is_up() && self.slabs.iter().flatten().all(is_whole)
+        self.peers[peer].is_up() && !self.slabs.iter().flatten().any(|slab| slab.lacks_a_copy(&self.peers))
     }
 
     /// Takes a lender that moves no data for lost.

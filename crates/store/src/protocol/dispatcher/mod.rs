@@ -6,8 +6,7 @@
 //!
 //! A write goes either to each copy directly, or to one of two, which relays it. All writes to a slab that are in
 //! flight together take the same links, and so arrive in order. If one fails, it and every later write to its slab are
-//! parked, and go again in their first order once the slab is in a later epoch. While a new copy is being filled, a
-//! write goes to that one last, once the others have acknowledged it: its lender relies on that.
+//! parked, and go again in their first order once the slab is in a later epoch.
 //!
 //! The unreachable timeout measures a lack of progress, never a request's age. It runs while a request stays parked with
 //! nowhere to go, or while it keeps losing connections to a lender that replies neither to an older request nor to one like it:
@@ -81,8 +80,8 @@ struct Pending<P: Payload> {
     /// Of its latest try.
     epoch: Epoch,
     links: usize,
-    /// The copy that a write has yet to go to, after those links.
-    filling: Option<Peer>,
+    /// A lender has said that it lacks the data, so a copy that is being filled is not asked.
+    was_refused: bool,
     has_failed: bool,
     failures: u32,
     losses: Losses,
@@ -142,8 +141,6 @@ struct Writes {
     epoch: Epoch,
     /// The link that those are on, if they are relayed.
     relay: Option<LinkId>,
-    /// The copy that those go to last.
-    filling: Option<Peer>,
     parked: usize,
     /// A write of this epoch failed, so none may be sent until a later one.
     failed_in: Option<Epoch>,
@@ -246,7 +243,7 @@ impl<P: Payload> Dispatcher<P> {
     /// Returns the slot of a new request, which is neither on links nor parked yet.
     fn add(&mut self, token: u64, id: SlabId, class: Class, payload: P) -> usize {
         self.serial += 1;
-        let (epoch, links, filling, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
+        let (epoch, links, was_refused, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
         let serial = self.serial;
         self.pending.insert(Pending {
             payload,
@@ -256,7 +253,7 @@ impl<P: Payload> Dispatcher<P> {
             serial,
             epoch,
             links,
-            filling,
+            was_refused,
             has_failed,
             failures,
             losses,
@@ -292,6 +289,7 @@ impl<P: Payload> Dispatcher<P> {
         } else if !request.payload.is_write() && request.parts.is_empty() {
             // Usually the route has moved on, and this is ignored. If not, a fence finds out what the lender has.
             self.notices.push(Notice::Fence(request.id, request.epoch));
+            self.pending[slot].was_refused = true;
         }
         self.leave_link(slot, is_done);
     }
@@ -431,23 +429,21 @@ impl<P: Payload> Dispatcher<P> {
             if !(writing == Writing::Open && are_up && is_fenced && is_in_step) {
                 return if writing == Writing::Stuck { Try::Stuck } else { Try::Waiting };
             }
+            copies.extend(filling);
             if writes.on_links == 0 {
                 // A relay spares the job a send, and costs the write a hop.
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
                 let pair = pair.filter(|_| self.relays && request.class != Class::Demand);
                 writes.relay = pair.and_then(|pair| self.lenders.relay(pair, self.now));
-                writes.filling = filling;
             }
-            // Even if that copy is complete by now, or this write would overtake the earlier ones on the way to it.
-            copies.retain(|peer| Some(*peer) != writes.filling);
-            request.filling = writes.filling;
             (writes.on_links, writes.epoch, writes.failed_in) = (writes.on_links + 1, epoch, None);
             match writes.relay {
                 Some(relay) => links.push(relay),
                 None => links.extend(copies.iter().map(|&peer| LinkId::direct(Class::WriteBack, peer))),
             }
         } else {
-            let Some(peer) = self.lenders.choose(&copies, request.class, self.now) else { return Try::Stuck };
+            let part = filling.filter(|&peer| !request.was_refused && self.lenders.contact(peer).is_up);
+            let Some(peer) = self.lenders.choose(&copies, request.class, self.now).or(part) else { return Try::Stuck };
             links.push(LinkId::direct(request.class, peer));
         }
         self.tag = self.tag.wrapping_add(1);
@@ -483,17 +479,6 @@ impl<P: Payload> Dispatcher<P> {
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
-        if request.links == 0
-            && !request.has_failed
-            && let Some(peer) = request.filling.take()
-        {
-            // A lender that has gone down gets no link, and an earlier write that has failed must not be overtaken.
-            request.links = 1;
-            if !self.lenders.contact(peer).is_up || self.writes[&request.id].failed_in.is_some() {
-                return self.leave_link(slot, false);
-            }
-            return self.lenders.push(LinkId::direct(Class::WriteBack, peer), slot, request.payload.bytes().into());
-        }
         if request.payload.is_write() {
             let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
             if !is_done && writes.failed_in.replace(request.epoch).is_none() {
@@ -669,7 +654,16 @@ mod tests {
             Contact { id: LenderId(0), address, is_up: true, is_copying: false, relays: false, slowest_request: step };
         let route = |slab, epoch| {
             let (id, copies, writing) = (Slab(slab).id(1), peers.into_iter().collect(), Writing::Open);
-            Some(Route { id, bytes: 0, epoch: Epoch(epoch), copies, filling: None, writing, lacks_room: false })
+            Some(Route {
+                id,
+                bytes: 0,
+                epoch: Epoch(epoch),
+                copies,
+                filling: None,
+                stale: Vec::new(),
+                writing,
+                lacks_room: false,
+            })
         };
         let config = Config { unreachable_timeout: 10 * step, ..Config::new(JobId(1), Secret::from_bytes(b"")) };
         let (mut dispatcher, mut completions) = (Dispatcher::new(Arc::clone(&view), &config, 0), Vec::new());

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use farside_wire::{Epoch, Member, SLAB_UNIT_BYTES, SlabId};
 
+use super::repairs::patched;
 use super::{RECOVERY_LIMIT, World};
 use crate::protocol::Loss;
 use crate::simulator::Tally;
@@ -114,6 +115,24 @@ impl World {
             self.step(true);
         }
         self.network.severed.clear();
+        self.restart_all_in_its_absence();
+        self.settle();
+        self.network.tally
+    }
+
+    /// The job is suspended while writes go on beside a repair. The source crashes, and the lender that was lost returns.
+    pub fn run_suspended_with_a_patch(mut self) -> Tally {
+        self.wait_for_ever();
+        let source = loop {
+            self.lose_lenders_for_a_while();
+            match self.source_of_a_patch() {
+                Some(source) if self.network.one_in(30) => break source,
+                _ if self.network.now >= RESTLESS_TIME => return self.recover(),
+                _ => {}
+            }
+        };
+        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: true });
+        self.lenders[source].is_alive = false;
         self.restart_all_in_its_absence();
         self.settle();
         self.network.tally
@@ -252,16 +271,30 @@ impl World {
         }
         let hosts = if self.absence().awaits_repair { 1 } else { 2 };
         for model in self.live_models().into_iter().filter(|_| !self.is_reckless) {
-            self.check_hosts(model, &self.models[model].completed, hosts, |index| self.lenders[index].is_alive);
+            self.check_hosts(model, &self.models[model].completed, hosts, true, |index| self.lenders[index].is_alive);
         }
     }
 
     /// So many hosts have all of a slab's writes up to `floor`, on lenders that count.
-    pub(super) fn check_hosts(&self, model: usize, floor: &[u32; CELLS], hosts: usize, counts: impl Fn(usize) -> bool) {
+    pub(super) fn check_hosts(
+        &self,
+        model: usize,
+        floor: &[u32; CELLS],
+        hosts: usize,
+        may_patch: bool,
+        counts: impl Fn(usize) -> bool,
+    ) {
         let (model, tables) = (&self.models[model], self.view.read());
         let Some(route) = tables.routes[model.slab.index()].as_ref().filter(|_| model.is_checked) else { return };
         let lenders = self.lenders.iter().enumerate().filter(|&(index, _)| counts(index));
-        let holders = lenders.filter(|(_, it)| it.cells(route.id).is_some_and(|cells| model.accepts(&cells, floor)));
+        let is_whole = |it: &Lender| it.cells(route.id).is_some_and(|cells| model.accepts(&cells, floor));
+        // A patch counts if another lender has a stale copy to finish it from.
+        let is_patch = |it: &Lender| {
+            let stale = lenders.clone().filter(|(_, stale)| may_patch && !is_whole(stale));
+            stale.filter_map(|(_, stale)| patched(it, stale, route.id)).any(|cells| model.accepts(&cells, floor))
+        };
+        let holders =
+            lenders.clone().filter(|(_, it)| is_whole(it) || (it.ledger.holds(JOB, route.id) && is_patch(it)));
         let found: BTreeSet<_> = holders.map(|(_, lender)| &lender.member.host).collect();
         assert!(found.len() >= hosts, "only {found:?} hold {model:?}, on {route:?}");
     }
@@ -270,13 +303,13 @@ impl World {
     fn newest_copies(&self) -> BTreeMap<SlabId, Vec<usize>> {
         let mut newest = BTreeMap::<SlabId, (Epoch, Vec<usize>)>::new();
         for index in self.living() {
-            let copies = self.lenders[index].ledger.complete_copies();
+            let copies = self.lenders[index].ledger.copies();
             for (_, slab, copy) in copies.filter(|&(job, ..)| job == JOB) {
                 let (epoch, holders) = newest.entry(slab).or_default();
                 if copy.epoch() > *epoch {
                     (*epoch, *holders) = (copy.epoch(), Vec::new());
                 }
-                holders.extend((copy.epoch() == *epoch && !copy.is_doomed()).then_some(index));
+                holders.extend((copy.epoch() == *epoch && copy.is_complete() && !copy.is_doomed()).then_some(index));
             }
         }
         newest.into_iter().map(|(slab, (_, holders))| (slab, holders)).collect()

@@ -1,0 +1,321 @@
+//! A change of a slab's copies, from its start to its commit or its failure.
+
+use std::time::Duration;
+
+use farside_wire::Epoch;
+use farside_wire::control::{CARRIED_PIECES, Claim, Command, Outcome, Place, Pull};
+
+use super::{Change, Gap, HOPELESS_PULLS, NewCopy, Replicas, Stage};
+use crate::protocol::coordinator::peers::Peers;
+use crate::protocol::view::{Copies, Peer};
+
+/// How long a lender that failed to pull is not asked again.
+const SHUN_FOR: Duration = Duration::from_millis(500);
+/// Whatever is known of its lenders, one in so many tries for a slab is carried: one before its repair is hopeless.
+const TRIES_PER_CARRY: u32 = HOPELESS_PULLS - 1;
+/// A source may be silent for this many times the patience, and twice as long after each failure until it is hopeless.
+/// If it is silent for the job too, the pull is called off sooner.
+const PULL_PATIENCES: u32 = 2;
+/// A source that still shakes hands may be silent for at least this many times as long in all.
+const SILENCE_FACTOR: u32 = 4;
+/// A pull may hold writes. So after one has failed that was no repair, the next waits this many times as long as it took.
+const REST_FACTOR: u32 = 4;
+
+impl Replicas {
+    /// Whether writes could go to the `kept` copies and a new one on `target`, while that is being filled.
+    pub(super) fn may_write_beside(&self, kept: &[Peer], target: Peer, peers: &Peers) -> bool {
+        let span_two_hosts = |copies: &[Peer]| peers.one_per_host(copies.iter().copied()).len() >= 2;
+        match &self.gap {
+            _ if self.failed_pulls >= HOPELESS_PULLS && self.lacks_a_copy(peers) => false,
+            Some(gap) => gap.patch == Some(target) && !kept.is_empty(),
+            None if span_two_hosts(kept) => kept.len() == self.copies.len(),
+            // Otherwise lenders have moved the second copy, and the job is about to hear where.
+            None => span_two_hosts(&self.copies),
+        }
+    }
+
+    pub(super) fn let_writes_go_on(&mut self, peers: &Peers) {
+        let Some(Change { kept, unfenced, new: Some(new) }) = &self.change else { return };
+        if self.is_urgent
+            && new.stage == Stage::Begun
+            && unfenced.is_empty()
+            && self.may_write_beside(kept, new.target, peers)
+        {
+            let stale: Copies = self.copies.iter().copied().filter(|peer| !kept.contains(peer)).collect();
+            if !stale.is_empty() {
+                self.gap = Some(Gap { base: self.base(), stale, patch: Some(new.target) });
+            }
+            self.floor = self.epoch;
+            self.new_copy(self.epoch).into_iter().for_each(|new| new.stage = Stage::TakingWrites);
+        }
+    }
+
+    /// No complete copy is in reach. If the patch and a stale copy are, they make one.
+    pub(super) fn finish_patch(&mut self, peers: &mut Peers) {
+        let source = self.stale().iter().copied().find(|&peer| peers[peer].is_up());
+        let target = self.patch().filter(|&peer| peers[peer].is_up() && peers.now >= peers[peer].shunned_until);
+        let Some((source, target)) = source.zip(target) else { return };
+        let new = self.order(source, target, Claim::Unpromised, peers);
+        if !(new.is_carried && peers.detours.is_busy(self.is_urgent)) {
+            self.epoch = self.epoch.next();
+            // A write from before the repair may still be on its way there, and would complete.
+            peers.send(source, Command::Freeze { slab: self.id, epoch: self.epoch, floor: self.base() });
+            new.begin(peers);
+            self.change = Some(Change { kept: Copies::new(), unfenced: Copies::from_iter([source]), new: Some(new) });
+        }
+    }
+
+    /// Returns the bytes that were copied, if this completes a change.
+    pub fn handle_fenced(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) -> Option<u64> {
+        let change = self.change.as_mut().filter(|_| epoch == self.epoch)?;
+        change.unfenced.retain(|unfenced| *unfenced != peer);
+        if let Some(new) = change.new.filter(|new| new.source == peer) {
+            let pull = Pull {
+                slab: self.id,
+                epoch,
+                floor: self.floor,
+                source_floor: self.source_floor(),
+                bytes: self.bytes,
+                source: peers[peer].member.id,
+                address: peers[peer].member.address,
+                claim: new.claim,
+                patience: self.pull_patience(peers),
+                longest_silence: self.longest_silence(peer, peers),
+                is_carried: new.is_carried,
+            };
+            peers.send(new.target, Command::Pull(pull));
+        }
+        self.commit(peers)
+    }
+
+    pub fn handle_pulling(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) {
+        let (first, floor) = (Place { slab: self.id, epoch, index: 0 }, self.source_floor());
+        let Some(new) = self.new_copy(epoch).filter(|new| new.target == peer) else { return };
+        new.stage = Stage::Begun;
+        if new.is_carried {
+            (0..CARRIED_PIECES).for_each(|index| peers.send(new.source, Command::Fetch(first.ahead(index), floor)));
+        }
+    }
+
+    /// The lender that the piece should go to, if it is still wanted.
+    pub fn handle_fetched(&mut self, peer: Peer, place: Place) -> Option<Peer> {
+        self.new_copy(place.epoch).filter(|new| new.source == peer).map(|new| new.target)
+    }
+
+    /// Returns the bytes that were copied, if this completes a change.
+    pub fn handle_delivered(&mut self, peer: Peer, place: Place, peers: &mut Peers) -> Option<u64> {
+        let (bytes, further, floor) = (self.bytes, place.ahead(CARRIED_PIECES), self.source_floor());
+        let new = self.new_copy(place.epoch).filter(|new| new.target == peer)?;
+        if further.is_within(bytes) {
+            peers.send(new.source, Command::Fetch(further, floor));
+        } else if !place.ahead(1).is_within(bytes) {
+            new.stage = Stage::Complete;
+        }
+        self.commit(peers)
+    }
+
+    /// Returns the bytes that were copied, if this completes a change.
+    pub fn handle_pulled(&mut self, peer: Peer, epoch: Epoch, outcome: &Outcome, peers: &mut Peers) -> Option<u64> {
+        let new = self.new_copy(epoch).filter(|new| new.target == peer)?;
+        if matches!(outcome, Outcome::Pulled(..)) {
+            new.stage = Stage::Complete;
+        } else if matches!(outcome, Outcome::NoRoomToPull(..)) {
+            self.refusals.push(peer);
+            self.abort(peers);
+        } else {
+            let new = *new;
+            self.fail(new, peers);
+        }
+        self.commit(peers)
+    }
+
+    /// The session with a lender has ended, so what it was asked will not be answered.
+    pub fn handle_loss(&mut self, peer: Peer, peers: &mut Peers) {
+        self.standbys.handle_loss(peer, peers);
+        let involves = |new: NewCopy| [new.source, new.target].contains(&peer);
+        let takes_part = |change: &Change| change.kept.contains(&peer) || change.new.is_some_and(involves);
+        let is_carried_by = |new: &NewCopy| new.is_carried && involves(*new);
+        if let Some(new) = self.change.as_ref().and_then(|change| change.new).filter(is_carried_by) {
+            self.fail(new, peers);
+        } else if self.change.as_ref().is_some_and(takes_part) {
+            self.abort(peers);
+        }
+    }
+
+    /// The lender has said that it has no copy, or no good one. Its caretaker has moved that, and the others will tell where.
+    pub fn handle_missing(&mut self, peer: Peer, peers: &mut Peers) {
+        let place = self.copies.iter().position(|&copy| copy == peer);
+        if place.is_some() || self.change.as_ref().and_then(|change| change.new).is_some_and(|new| new.target == peer) {
+            self.abort(peers);
+        }
+        place.into_iter().for_each(|place| _ = self.copies.remove(place));
+        if self.is_in_gap(peer)
+            && let Some(gap) = &mut self.gap
+        {
+            gap.stale.retain(|stale| *stale != peer);
+            gap.patch.take_if(|patch| *patch == peer);
+            peers.free(peer, self.id, Some(self.floor));
+        } else if place.is_some() {
+            peers.forget(peer);
+        }
+    }
+
+    /// The lender has an incomplete copy, which its caretaker may have frozen.
+    pub fn handle_part(&mut self, peer: Peer, peers: &mut Peers) {
+        if self.is_in_gap(peer) { self.abort(peers) } else { self.handle_missing(peer, peers) }
+    }
+
+    /// The lender has a complete copy in `epoch`, which the job may not know of, or which may be frozen.
+    pub fn adopt(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) {
+        let is_stale = epoch < self.floor;
+        if epoch < self.base() || (is_stale && self.patch().is_none_or(|patch| patch == peer)) {
+            self.handle_missing(peer, peers);
+            return peers.send_surely(peer, Command::Free { slab: self.id, floor: Some(self.floor) });
+        }
+        self.abort(peers);
+        self.epoch = self.epoch.next();
+        if self.patch() == Some(peer) {
+            self.promote_patch(peers);
+        } else if !self.copies.contains(&peer) {
+            if self.copies.remaining_capacity() <= usize::from(self.patch().is_some()) {
+                let Some(place) = self.copies.iter().position(|&it| !peers[it].is_up() && !self.is_in_gap(it)) else {
+                    return peers.send_surely(peer, Command::Free { slab: self.id, floor: Some(self.epoch) });
+                };
+                peers.free(self.copies.remove(place), self.id, Some(self.floor));
+            }
+            peers.charge(peer, 0);
+            self.copies.push(peer);
+        }
+        if let Some(gap) = &mut self.gap {
+            gap.stale.retain(|stale| *stale != peer);
+            gap.stale.extend(is_stale.then_some(peer));
+        }
+        if !is_stale {
+            // So that it can be read, even if no change can begin. No write goes in this epoch.
+            self.fence(peer, peers);
+        }
+    }
+
+    pub fn release(mut self, peers: &mut Peers) {
+        self.abort(peers);
+        self.standbys.release(peers);
+        self.copies.iter().chain(&self.patch()).for_each(|&peer| peers.free(peer, self.id, None));
+    }
+
+    /// The patch is complete, and takes the place of the stale copies.
+    fn promote_patch(&mut self, peers: &mut Peers) {
+        let Some(Gap { stale, patch, .. }) = self.gap.take() else { return };
+        self.copies.retain(|peer| !stale.contains(peer));
+        self.copies.extend(patch);
+        stale.into_iter().for_each(|peer| peers.free(peer, self.id, Some(self.floor)));
+        self.needs_fence = true;
+    }
+
+    fn source_floor(&self) -> Epoch {
+        if self.change.as_ref().is_some_and(|change| change.kept.is_empty()) { self.base() } else { self.floor }
+    }
+
+    fn fence(&self, peer: Peer, peers: &mut Peers) {
+        peers.send(peer, Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor });
+    }
+
+    /// The one that is being made, if that was ordered in `epoch`.
+    fn new_copy(&mut self, epoch: Epoch) -> Option<&mut NewCopy> {
+        self.change.as_mut()?.new.as_mut().filter(|_| epoch == self.epoch)
+    }
+
+    /// The next try goes the other way: through the job after a pull, and by a pull after that.
+    fn fail(&mut self, NewCopy { source, target, is_carried, began, .. }: NewCopy, peers: &mut Peers) {
+        let took = peers.now - began;
+        if self.lacks_a_copy(peers) {
+            // One of the first may have gone well for a long time, and then met with an accident.
+            let is_early = self.failed_pulls < HOPELESS_PULLS;
+            self.hopeless_for += if is_early { took.min(self.longest_silence(source, peers)) } else { took };
+        } else {
+            self.rests_until = peers.now + took * REST_FACTOR;
+        }
+        self.failed_pulls += 1;
+        peers[target].shunned_until = peers.now + SHUN_FOR;
+        if is_carried {
+            [source, target].into_iter().for_each(|peer| peers.detours.forget(peer));
+        } else {
+            peers.detours.handle_failed_pull([source, target], took, peers.now);
+        }
+        self.abort(peers);
+    }
+
+    fn pull_patience(&self, peers: &Peers) -> Duration {
+        peers.patience * (PULL_PATIENCES << self.failed_pulls.min(HOPELESS_PULLS))
+    }
+
+    fn longest_silence(&self, source: Peer, peers: &Peers) -> Duration {
+        peers.failing_after.max(self.pull_patience(peers) * SILENCE_FACTOR) + peers[source].slowest_request
+    }
+
+    pub(super) fn order(&self, source: Peer, target: Peer, claim: Claim, peers: &Peers) -> NewCopy {
+        let is_carried = (self.failed_pulls + 1).is_multiple_of(TRIES_PER_CARRY)
+            || peers.detours.is_needed([source, target], peers.now);
+        NewCopy { source, target, claim, is_carried, began: peers.now, stage: Stage::Ordered }
+    }
+
+    pub(super) fn start(&mut self, kept: Copies, new: Option<NewCopy>, peers: &mut Peers) {
+        let route = kept.iter().copied().chain(new.map(|new| new.target));
+        assert!(peers.one_per_host(route).len() >= 2, "a route has copies on two hosts");
+        (self.epoch, self.needs_fence) = (self.epoch.next(), false);
+        kept.iter().for_each(|&peer| self.fence(peer, peers));
+        if let Some(new) = new {
+            new.begin(peers);
+            if !self.is_in_gap(new.target) {
+                peers.charge(new.target, self.bytes);
+            }
+        }
+        self.change = Some(Change { unfenced: kept.clone(), kept, new });
+    }
+
+    fn commit(&mut self, peers: &mut Peers) -> Option<u64> {
+        let is_ready = |change: &mut Change| {
+            change.unfenced.is_empty() && change.new.is_none_or(|new| new.stage == Stage::Complete)
+        };
+        let Change { mut kept, new, .. } = self.change.take_if(is_ready)?;
+        if let Some(new) = new {
+            new.end(peers);
+            kept.push(new.target);
+            self.failed_pulls = 0;
+        }
+        if kept.len() == 1 {
+            // The source that failed has not missed a write, and is kept in case it returns.
+            self.promote_patch(peers);
+        } else {
+            self.floor = self.epoch;
+            let dropped = self.copies.iter().copied().chain(self.patch()).filter(|peer| !kept.contains(peer));
+            dropped.for_each(|peer| peers.free(peer, self.id, Some(self.floor)));
+            (self.copies, self.gap, self.is_urgent) = (kept, None, false);
+        }
+        self.hopeless_for = Duration::ZERO;
+        Some(if new.is_some() { self.bytes } else { 0 })
+    }
+
+    fn abort(&mut self, peers: &mut Peers) {
+        self.needs_fence = true;
+        if let Some(new) = self.change.take().and_then(|change| change.new) {
+            new.end(peers);
+            if !self.is_in_gap(new.target) {
+                peers.free(new.target, self.id, Some(self.base()));
+            }
+        }
+    }
+}
+
+impl NewCopy {
+    fn begin(self, peers: &mut Peers) {
+        peers.detours.carried += usize::from(self.is_carried);
+        peers[self.source].pulls_out += 1;
+        peers[self.target].pulls_in += 1;
+    }
+
+    fn end(self, peers: &mut Peers) {
+        peers.detours.carried -= usize::from(self.is_carried);
+        peers[self.source].pulls_out -= 1;
+        peers[self.target].pulls_in -= 1;
+    }
+}

@@ -1,0 +1,120 @@
+//! Where a slab's next copy comes from, and where it goes.
+
+use std::cmp::Reverse;
+
+use farside_wire::control::Claim;
+
+use super::{Purpose, Replicas, Search};
+use crate::protocol::coordinator::peers::{Lender, Peers};
+use crate::protocol::view::{MAX_COPIES, Peer};
+
+/// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
+const MAX_PULLS_PER_LENDER: usize = 2;
+
+/// Which of a target's memory a new copy would take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Memory {
+    /// That of the patch, or of a stale copy.
+    TakenAlready,
+    Unpromised,
+    PromisedToThisSlab,
+    /// The last resort of a repair. It may be refused, as the job does not know against whose loss that was promised.
+    PromisedToOthers,
+}
+
+impl Replicas {
+    /// The memory that a lender seems to have for a new copy.
+    fn memory_on(&self, peer: Peer, purpose: Purpose, peers: &Peers) -> Option<Memory> {
+        let is_replaced = |copy: Peer| match purpose {
+            Purpose::Repair => !peers[copy].is_up(),
+            Purpose::Drain | Purpose::LastDrain(_) => peers[copy].member.draining,
+            Purpose::Speed => true,
+        };
+        let is_standby =
+            self.copies.iter().any(|&copy| is_replaced(copy) && self.standbys.lender_for(copy) == Some(peer));
+        let lender = &peers[peer];
+        if self.is_in_gap(peer) {
+            return (purpose == Purpose::Repair && lender.is_up()).then_some(Memory::TakenAlready);
+        }
+        let may_take_slack = matches!(purpose, Purpose::Repair | Purpose::LastDrain(_));
+        // A copy on a draining lender must move again, but is better than none.
+        if !(lender.takes_copies()
+            || (purpose == Purpose::Repair && lender.is_up() && (is_standby || lender.member.draining)))
+        {
+            return None;
+        }
+        if purpose == Purpose::Speed {
+            // A copy that is only for speed must not take memory that an allocation could need.
+            let has_spare = lender.room.bytes >= self.bytes + lender.member.capacity_bytes / 4;
+            (has_spare && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
+        } else if lender.room.bytes >= self.bytes {
+            Some(Memory::Unpromised)
+        } else if self.refusals.contains(&peer) {
+            None
+        } else if is_standby && (may_take_slack || !lender.room.is_overpromised) {
+            Some(Memory::PromisedToThisSlab)
+        } else {
+            (may_take_slack && lender.room.free_bytes >= self.bytes).then_some(Memory::PromisedToOthers)
+        }
+    }
+
+    /// Looks for a source among the copies to be `kept`, and a target for one more.
+    pub(super) fn search(
+        &self,
+        purpose: Purpose,
+        kept: &[Peer],
+        staying: &[Peer],
+        peers: &Peers,
+        rng: &mut fastrand::Rng,
+    ) -> Search {
+        if purpose != Purpose::Repair && peers.now < self.rests_until {
+            return Search::Busy;
+        }
+        let source =
+            kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
+        let Some(source) = source else { return Search::Busy };
+        // A new copy takes writes long before its turn to be filled, for which it waits at its lender.
+        let may_jump_the_queue = purpose == Purpose::Repair && self.is_urgent;
+        let is_source_busy = peers[source].pulls_out + usize::from(!self.is_urgent) >= MAX_PULLS_PER_LENDER;
+        if is_source_busy && !may_jump_the_queue {
+            return Search::Busy;
+        }
+        let others = if purpose == Purpose::Repair { kept } else { staying };
+        let candidates = peers.iter().filter(|&(peer, _)| {
+            (!self.copies.contains(&peer) || self.is_in_gap(peer))
+                && kept.len() < MAX_COPIES
+                && !others.iter().any(|&it| peers.share_a_host(it, peer))
+        });
+        let candidates =
+            candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
+        let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
+        let target = candidates.min_by_key(|&(peer, lender, memory)| {
+            // All the jobs on a hot lender move at once, and would make the emptiest one the next.
+            let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
+            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining);
+            let is_stranger = purpose != Purpose::Speed && !others.iter().any(|it| lender.partners.contains(it));
+            let is_new = (self.patch() != Some(peer), memory != Memory::TakenAlready);
+            (is_shunned(lender), is_new, is_last_resort, is_stranger, lender.pulls_in, Reverse(emptiness), rng.u32(..))
+        });
+        let must_queue = |target: Peer| {
+            (is_source_busy || peers[target].pulls_in >= MAX_PULLS_PER_LENDER)
+                && !(may_jump_the_queue && self.may_write_beside(kept, target, peers))
+        };
+        match target {
+            None => Search::NoRoom,
+            Some((target, lender, _)) if is_shunned(lender) || must_queue(target) => Search::Busy,
+            Some((target, _, memory)) => {
+                let id = |peer: Peer| peers[peer].member.id;
+                let claim = match (purpose, memory, self.lost(peers)) {
+                    (_, Memory::Unpromised, _) => Claim::Unpromised,
+                    (Purpose::Repair, _, Some(lost)) => Claim::Repair(id(lost)),
+                    (Purpose::LastDrain(left), Memory::PromisedToThisSlab, _) => Claim::Repair(id(left)),
+                    (Purpose::LastDrain(left), ..) => Claim::Shortfall(id(left)),
+                    _ => Claim::Unpromised,
+                };
+                let new = self.order(source, target, claim, peers);
+                if new.is_carried && peers.detours.is_busy(self.is_urgent) { Search::Busy } else { Search::Found(new) }
+            }
+        }
+    }
+}
