@@ -69,7 +69,7 @@ fn steal_from(lender: &Lender, call: impl FnOnce(Member) + Send) -> usize {
 fn a_stranger_at_a_dead_lenders_address_gets_nothing_from_a_living_one() {
     let lender = start(config());
     assert_eq!(steal_from(&lender, |dead| drop(query(dead.id, dead.address, &secret(), PATIENCE))), 0);
-    assert_eq!(steal_from(&lender, |dead| drop(hold(&dead, &secret(), NEIGHBOUR, 0, None, PATIENCE))), 0);
+    assert_eq!(steal_from(&lender, |dead| drop(hold(&dead, &secret(), NEIGHBOUR, 0, PATIENCE))), 0);
 }
 
 #[test]
