@@ -75,8 +75,10 @@ pub struct Report {
     pub abandoned: Vec<Abandoned>,
     /// The jobs that have a connection to it.
     pub connected: Vec<JobId>,
-    /// Its copies.
+    /// Its complete copies.
     pub copies: Vec<CopyReport>,
+    /// Those that are being filled. Each may have writes that all copies of earlier epochs have missed.
+    pub incomplete: Vec<(JobId, SlabId, Epoch)>,
     /// The slabs for whose repair it keeps room, each with the lender whose loss that is for.
     pub standbys: Vec<(JobId, SlabId, LenderId)>,
     /// All that it was to keep room for. If both copies of a slab are out of reach, this is the only sign of it.
@@ -94,8 +96,8 @@ pub struct CopyReport {
     pub epoch: Epoch,
     /// Its size.
     pub bytes: u64,
-    /// Otherwise it is incomplete, or its lender is about to drop it. It then only shows that copies of earlier epochs are stale.
-    pub is_dependable: bool,
+    /// Its lender is about to drop it, so nobody may count on it.
+    pub is_doomed: bool,
 }
 
 /// Asks a lender for its counters and copies, and gives up when it is silent for `timeout`. Another lender at its address
@@ -222,14 +224,19 @@ impl Report {
         reports: impl IntoIterator<Item = (&'a str, &'a Self)>,
     ) -> HashMap<(JobId, SlabId), (&'a CopyReport, Vec<Holder<'a>>)> {
         let mut newest = HashMap::<_, (&CopyReport, Vec<_>)>::new();
+        let mut incomplete = Vec::new();
         for (host, report) in reports {
+            incomplete.extend_from_slice(&report.incomplete);
             for copy in &report.copies {
                 let (known, holders) = newest.entry((copy.job, copy.slab)).or_insert((copy, Vec::new()));
                 if copy.epoch > known.epoch {
                     (*known, *holders) = (copy, Vec::new());
                 }
-                holders.extend((copy.epoch == known.epoch && copy.is_dependable).then_some((host, report.id)));
+                holders.extend((copy.epoch == known.epoch && !copy.is_doomed).then_some((host, report.id)));
             }
+        }
+        for (job, slab, epoch) in incomplete {
+            newest.entry((job, slab)).and_modify(|(known, holders)| holders.retain(|_| known.epoch >= epoch));
         }
         newest
     }
@@ -276,8 +283,9 @@ mod tests {
                 slab: SlabId(slab),
                 epoch: Epoch(epoch),
                 bytes: slab,
-                is_dependable: true,
+                is_doomed: false,
             })),
+            incomplete: Vec::new(),
             holders: Vec::new(),
             abandoned: Vec::new(),
             connected: Vec::new(),
@@ -301,8 +309,15 @@ mod tests {
     #[test]
     fn a_doomed_copy_is_no_second_copy() {
         let mut reports = [report(&[(1, 0), (10, 0)]), report(&[(1, 0), (10, 0)])];
-        reports[0].copies[0].is_dependable = false;
+        reports[0].copies[0].is_doomed = true;
         assert_eq!(Report::risks(["a", "b"].into_iter().zip(&reports), || None).under_replicated_bytes, 1);
+    }
+
+    #[test]
+    fn copies_that_are_older_than_an_incomplete_one_are_stale() {
+        let mut reports = [report(&[(1, 0), (10, 1)]), report(&[(1, 0), (10, 1)]), report(&[])];
+        reports[2].incomplete = [1, 10, 100].map(|slab| (reports[0].copies[0].job, SlabId(slab), Epoch(1))).into();
+        assert_eq!(Report::risks(["a", "b", "c"].into_iter().zip(&reports), || None).under_replicated_bytes, 1);
     }
 
     #[test]

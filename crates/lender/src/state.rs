@@ -186,13 +186,14 @@ impl State {
         let counters = self.counters();
         let connected = self.connected.lock().keys().copied().collect();
         let ledger = self.ledger.read();
-        let copies = ledger.copies().map(|(job, slab, copy)| CopyReport {
+        let copies = ledger.complete_copies().map(|(job, slab, copy)| CopyReport {
             job,
             slab,
             epoch: copy.epoch(),
             bytes: copy.bytes(),
-            is_dependable: copy.is_complete() && !copy.is_doomed(),
+            is_doomed: copy.is_doomed(),
         });
+        let incomplete = ledger.copies().filter(|(.., copy)| !copy.is_complete());
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let standbys = ledger.sound_promises().collect();
         let (holders, copies, promises) = (ledger.holders().collect(), copies.collect(), ledger.promises().collect());
@@ -205,6 +206,7 @@ impl State {
             abandoned: ledger.abandoned(),
             connected,
             copies,
+            incomplete: incomplete.map(|(job, slab, copy)| (job, slab, copy.epoch())).collect(),
             standbys,
             promises,
         }
