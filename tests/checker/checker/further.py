@@ -272,6 +272,4 @@ PLAIN += [outsiders.metrics_besieged, outsiders.impostor, outsiders.handshakes_d
 PLAIN += [outsiders.etcd_entries_forged, outsiders.etcd_entries_replayed, outsiders.etcd_talks_nonsense, outsiders.addresses_mixed_up]
 SCENARIOS = EXECS | {scenario.__name__.replace("_", "-"): scenario for scenario in PLAIN}
 
-# tests/bugs runs these, and expects them to fail.
-OPEN_BUGS = {"writes-during-a-repair"}
-SERIES = [[name] for name in SCENARIOS if name not in OPEN_BUGS] + [["tls-switched-on", "impostor", "handshakes-damaged"]]
+SERIES = [[name] for name in SCENARIOS] + [["tls-switched-on", "impostor", "handshakes-damaged"]]
