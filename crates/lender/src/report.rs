@@ -75,7 +75,7 @@ pub struct Report {
     pub abandoned: Vec<Abandoned>,
     /// The jobs that have a connection to it.
     pub connected: Vec<JobId>,
-    /// Its complete copies.
+    /// Its copies that have all of their slab, as of some epoch.
     pub copies: Vec<CopyReport>,
     /// Those that are being filled. Each may have writes that all copies of earlier epochs have missed.
     pub incomplete: Vec<(JobId, SlabId, Epoch)>,
@@ -96,7 +96,7 @@ pub struct CopyReport {
     pub epoch: Epoch,
     /// Its size.
     pub bytes: u64,
-    /// Its lender is about to drop it, so nobody may count on it.
+    /// Its lender is about to drop it, or is overwriting it, so nobody may count on it.
     pub is_doomed: bool,
 }
 

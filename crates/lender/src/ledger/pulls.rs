@@ -40,7 +40,7 @@ impl<M> Replica<M> {
     }
 
     /// The latest epoch of which it has all that was written.
-    pub(super) fn whole_in(&self) -> Option<Epoch> {
+    pub fn whole_in(&self) -> Option<Epoch> {
         if self.is_complete() { Some(self.epoch()) } else { self.making.lock().overwrites }
     }
 

@@ -21,24 +21,29 @@ pub fn run(is_chosen: &dyn Fn(&str) -> bool) {
     }
     if is_chosen("largest") {
         println!("\n| largest: each run | longest stall | restored after | written meanwhile |\n|---|---|---|---|");
-        (0..5).for_each(|_| write_through_a_repair());
+        [512, 512, 512, 32, 32].into_iter().for_each(write_through_a_repair);
     }
 }
 
 /// Three slabs of the largest size on four lenders with links of 25 Gbit/s, and a thread writing lines to each. It needs 12 GB.
-fn write_through_a_repair() {
+fn write_through_a_repair(written_lines: u32) {
     let config = farside_lender::Config::new(3 * MAX_SLAB_BYTES, Secret::from_bytes(b"only for the benchmark"));
     let config = farside_lender::Config { bandwidth_bytes_per_s: Some(25 * LINK_BYTES_PER_S), workers: 1, ..config };
     let mut cluster = LocalCluster::start_with(4, &config);
     let store = cluster.store();
     let slabs = store.reserve(&[MAX_SLAB_BYTES; 3], &mut Placement::new(0)).unwrap();
+    let mut noise = vec![0; MAX_PAYLOAD_BYTES];
+    fastrand::Rng::with_seed(1).fill(&mut noise);
+    for (&slab, line) in slabs.iter().flat_map(|slab| (0..written_lines).map(move |line| (slab, line))) {
+        testing::write(&mut store.channel(), slab, line << 21, &noise).unwrap();
+    }
     let (lost_bytes, fullest) = (0..4).map(|index| (cluster.lender(index).counters().used_bytes, index)).max().unwrap();
     let write = |slab: Slab| {
-        let (mut channel, line, mut stall) = (store.channel(), vec![7; MAX_PAYLOAD_BYTES], Duration::ZERO);
+        let (mut channel, mut stall) = (store.channel(), Duration::ZERO);
         let mut rng = fastrand::Rng::with_seed(slab.0.into());
         while store.stats().repaired_bytes < lost_bytes {
             let started_at = Instant::now();
-            testing::write(&mut channel, slab, rng.u32(..512) << 21, &line).unwrap();
+            testing::write(&mut channel, slab, rng.u32(..written_lines) << 21, &noise).unwrap();
             stall = stall.max(started_at.elapsed());
         }
         stall
@@ -50,7 +55,11 @@ fn write_through_a_repair() {
         cluster.kill(fullest);
         let stall = threads.into_iter().map(|thread| thread.join().unwrap()).max().unwrap();
         let written_mib = (store.stats().written_bytes - written_bytes) >> 20;
-        println!("| {} MiB lost | {stall:.0?} | {:.2?} | {written_mib} MiB |", lost_bytes >> 20, failed_at.elapsed());
+        println!(
+            "| {} MiB lost, {written_lines} of 512 lines in use | {stall:.0?} | {:.2?} | {written_mib} MiB |",
+            lost_bytes >> 20,
+            failed_at.elapsed()
+        );
     });
 }
 

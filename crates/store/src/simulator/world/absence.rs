@@ -312,7 +312,8 @@ impl World {
                 holders.extend((copy.epoch() == *epoch && copy.is_complete() && !copy.is_doomed()).then_some(index));
             }
         }
-        newest.retain(|&slab, _| self.living().into_iter().any(|index| self.lenders[index].cells(slab).is_some()));
+        newest
+            .retain(|&slab, _| self.living().into_iter().any(|index| self.lenders[index].source_cells(slab).is_some()));
         newest.into_iter().map(|(slab, (_, holders))| (slab, holders)).collect()
     }
 
