@@ -133,3 +133,16 @@ the rows land in the partition's own output, and overwrite up to 1.3 MB of it, w
 `repair-copies-columns-as-they-lie` make the same changes as before, to lines that have moved. A second reader found the same two bugs planted, and only an expected failure skipped.
 
 Strands only added tests, and changed one line of context in `twin-stores-in-place`. A second reader found nothing eased.
+
+## Writes during a repair, by patches
+
+[The design](store-patches.md) lets a write complete on a copy that is incomplete, so the tests that demanded that it wait had to change. They await a second reader.
+
+| Test | Change |
+|---|---|
+| `writes_complete_to_slabs_that_lost_a_copy_only_once…` | Replaced by `faults/repairs.rs`: the source is killed with the repair still held up, and the writes must be read. If the lost lender returns, so must every byte |
+| `a_write_fails_if_its_repair_shakes_hands…` | A sync must fail, and then a write. The first write used to fail, and now has two holders |
+| That, and the three others whose pulls a proxy holds after 400,000 bytes | Their slabs are first filled with noise, as zeros now pass within that limit |
+| The simulator's two copies on every route, and its two hosts at every step | A patch counts, if laid over a stale copy it has every completed write. That is checked for each stale copy. A sync still needs two complete copies |
+| The simulator's rule for the next crash | A dead lender that holds a stale copy or a patch counts as not yet repaired |
+| The plants `write-reaches-the-new-copy-first` and `carried-piece-is-fetched-too-soon` | Gone, as both orders are now right. Three new plants took their place, and `read-a-copy-that-missed-a-write` was written anew |

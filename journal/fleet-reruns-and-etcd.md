@@ -23,8 +23,7 @@ A first version parsed only when the mirror was marked as changed. The agent's w
 
 ## Writes during a repair
 
-These [still wait](bugs/writes-wait-for-a-repair.md) for their slab. To wait for 2 MiB only, the new copy must be able to finish from the stale lender if its source dies, and caretakers, which drop half-made copies, must do the same.
-That was weighed on paper only. To skip what was never written, a source should test its pieces for zeros: a mark that one path of writing forgot would lose data.
+These [go on again](store-patches.md).
 
 ## Attempts to break it
 

@@ -1,7 +1,6 @@
 # Writes go on while a slab is copied
 
-**For repairs this was [taken back](bugs/write-during-repair-has-one-copy.md):** such a write did not outlive the source. It still serves drains and the further copies
-of hot slabs, which keep two complete copies throughout. What follows is how it was built and measured.
+**This is the first design.** Its writes [did not outlive the source](bugs/write-during-repair-has-one-copy.md), and [patches](store-patches.md) have replaced it.
 
 **The problem.** A write to a slab that had lost a copy waited until the whole slab had been copied again. The largest slabs have 1 GiB,
 which takes a third of a second on a link of 25 Gbit/s that carries nothing else. The mark is 250 ms, and bytes may leave the job's memory only

@@ -1,0 +1,39 @@
+# Writes during a repair: the new copy is a patch
+
+**The problem.** A write to a slab that had lost a copy waited until the whole slab had been copied. A slab of 1 GiB takes 0.34 s on an idle link of 25 Gbit/s, and the mark is 250 ms.
+[A first design](store-writes-during-repair.md) let writes go on, but gave up the lost lender's copy. If that lender had only been cut off, and the source then died, the slab was lost to a single crash.
+
+**Chosen.** The new copy [notes which bytes it has](../crates/lender/src/fill.rs), written or pulled, and serves those. The lost lender's copy is kept, as *stale*. The new one, the *patch*, has every write that
+the stale one has missed, so the two together are a whole second copy. A write waits for two round trips, a fence and the order to pull, and for no data.
+
+| If this fails next | Then |
+|---|---|
+| The pull, or a session | The next pull goes on in the same copy, and so do writes |
+| The source | The patch serves what it has. If the lost lender returns, its copy is frozen, and the patch is finished from it |
+| The patch's lender | Writes wait for a whole new copy. If the lost lender has returned, that is made in the stale copy's memory, which remains a good source for the patch throughout |
+| The job, by a suspension | The patch's caretaker finishes it, from any copy that is no older than the patch's base |
+
+| Rejected, on paper | Why |
+|---|---|
+| A write waits for its own 2 MiB, and the copy keeps a bit for each | A scatter touches all of them, and nothing goes on while a pull stands still. The lender's workers would have to wait for its pulling threads. It needs the same recovery |
+| Slabs of 64 MiB at most | Sixteen threads that sweep wait for sixteen slabs from one source, which is 1 GiB again |
+| Give the patch up when its lender falls silent | Two false suspicions and one crash would lose a slab |
+| A bit for every byte | 128 MiB for each slab. Runs merge, so a sweep needs a few notes |
+
+As every written byte is noted, the source need no longer get a write first. That rule went, with its second hop, and writes to a new copy are relayed like any others.
+
+**Limits.** A scattered element takes a note of 32 bytes. A lender allows a quarter of its buffers' size for notes, 40 MiB for each thread, and beyond that writes wait for their slab as before; so do those during a drain.
+A lender that falls silent is noticed only after 400 ms. A slab that was written meanwhile must be copied even if the lender returns. If the source and the patch's lender both die within that repair,
+the slab is lost, where before the write would still have been waiting.
+
+## What was never written
+
+A pull asks for packed replies, in which a page of zeros takes a few bytes. The source tests the bytes themselves, so no path of writing has a mark to forget. A source with no time to pack still packs zeros.
+Pieces that have been written whole are not asked for.
+
+## What the simulator found
+
+- A patch that was left of a released slab kept a sleeping job under-replicated for ever, once `status` counted incomplete copies. Now they only show that older copies are stale.
+- That cure hid a slab of which only a patch and a half-overwritten stale copy were left, and the story's operator then stopped a lender.
+
+Both were faults of the report. No seed returned a wrong byte.
