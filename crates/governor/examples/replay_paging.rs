@@ -11,8 +11,8 @@ use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_governor::line::LinePolicy;
 use farside_governor::paging::ages::{Heat, Run, Runs};
 use farside_governor::paging::extents::{Extents, Look, PAGE_WORDS};
-use farside_governor::paging::fetch::{Direction, Habits, MAX_RUN_PAGES, Miss, to_unprotect, worth_skipping};
-use farside_governor::paging::ghosts::Ghosts;
+use farside_governor::paging::fetch::{Direction, Habits, MAX_RUN_PAGES, Miss, Repeats, to_unprotect, worth_skipping};
+use farside_governor::paging::ghosts::{Ghosts, Turnover};
 use farside_governor::paging::victims::{Need, Part, QueueEntry, Queues, Rank};
 use farside_governor::paging::{LINE_PAGES, PageSet};
 
@@ -30,6 +30,7 @@ struct Line {
     whole_since_ns: Option<u64>,
     runs: Runs,
     extents: Extents,
+    ghosts: Ghosts,
     policy: LinePolicy,
     entry: Option<QueueEntry>,
 }
@@ -37,7 +38,8 @@ struct Line {
 struct Memory {
     lines: Vec<Line>,
     queues: Queues<usize>,
-    ghosts: Ghosts,
+    turnover: Turnover,
+    repeats: Repeats,
     habits: HashMap<usize, Habits>,
     capacity_bytes: usize,
     now_ns: u64,
@@ -90,9 +92,18 @@ impl Memory {
         }
         let zeros = worth_skipping(PageSet::ALL.without(&line.stored));
         let available = if zeros.contains(page) { zeros } else { PageSet::ALL.without(&zeros) }.without(&line.mapped);
-        let (extent, heat) = (line.extents.from(page), self.ghosts.heat(index, page));
-        let miss = Miss { page, mapped: line.mapped, available, outside, extent, heat, is_local: false };
-        let fetch = miss.fetch(self.habits.entry(thread).or_default(), || {
+        let (extent, heat) = (line.extents.from(page), line.ghosts.heat(page, &self.turnover));
+        let miss = Miss {
+            page,
+            mapped: line.mapped,
+            available,
+            outside,
+            extent,
+            heat,
+            is_local: false,
+            capacity_pages: self.capacity_bytes / PAGE_BYTES,
+        };
+        let fetch = miss.fetch(self.habits.entry(thread).or_default(), &self.repeats, || {
             self.lone_faults += 1;
             line.policy.is_dense_after(self.lone_faults, self.capacity_bytes / LINE_BYTES)
         });
@@ -120,7 +131,8 @@ impl Memory {
                 _ => PageSet::ALL,
             };
             for (run, heat) in line.runs.iter().chain(whole).filter(|(run, _)| due.contains(run.start)) {
-                self.ghosts.note(victim.line, run, heat);
+                self.turnover.advance(run.len(), self.capacity_bytes / PAGE_BYTES);
+                line.ghosts.note(run, heat, &self.turnover);
             }
             let written = line.dirty.within(&due);
             let sent = written.without(&worth_skipping(written.without(&line.used).without(&line.stored)));
@@ -146,9 +158,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: replay_paging TRACE CAPACITY_MIB".into());
     };
     let (trace, capacity_bytes) = (std::fs::read(trace)?, mib.parse::<usize>()? << 20);
-    let (ghosts, (lines, queues, habits, now_ns, lone_faults, counts)) =
-        (Ghosts::new(capacity_bytes / PAGE_BYTES), Default::default());
-    let mut memory = Memory { lines, queues, ghosts, habits, capacity_bytes, now_ns, lone_faults, counts };
+    let (lines, queues, turnover, repeats, habits, now_ns, lone_faults, counts) = Default::default();
+    let mut memory = Memory { lines, queues, turnover, repeats, habits, capacity_bytes, now_ns, lone_faults, counts };
     let mut words = trace.as_chunks().0.iter().copied().map(usize::from_le_bytes);
     while let Some(word) = words.next() {
         let (first, kind, argument) = (word & 0xffff_ffff, word >> 32 & 7, word >> 35);

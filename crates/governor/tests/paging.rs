@@ -1,7 +1,7 @@
 //! Replays a trace of touches through the policy that chooses which runs leave.
 
 use farside_governor::paging::ages::{Heat, Runs};
-use farside_governor::paging::ghosts::Ghosts;
+use farside_governor::paging::ghosts::{Ghosts, Turnover};
 use farside_governor::paging::{LINE_PAGES, PageSet};
 
 const RUN_PAGES: usize = 32;
@@ -10,7 +10,8 @@ const BUDGET_PAGES: usize = 16 * LINE_PAGES;
 
 struct Memory {
     lines: Vec<(PageSet, Runs)>,
-    ghosts: Ghosts,
+    ghosts: [Ghosts; LINES],
+    turnover: Turnover,
     /// The faults so far.
     now: u64,
 }
@@ -24,7 +25,7 @@ impl Memory {
         }
         self.now += 1;
         mapped.insert(page..page + RUN_PAGES);
-        runs.push(page..page + RUN_PAGES, self.ghosts.heat(line, page), self.now);
+        runs.push(page..page + RUN_PAGES, self.ghosts[line].heat(page, &self.turnover), self.now);
         while self.lines.iter().map(|(mapped, _)| mapped.bytes() / 4096).sum::<usize>() > BUDGET_PAGES {
             self.evict();
         }
@@ -41,7 +42,8 @@ impl Memory {
         let due = runs.due(heat, self.now);
         runs.iter()
             .filter(|(run, _)| due.contains(run.start))
-            .for_each(|(run, heat)| self.ghosts.note(line, run, heat));
+            .for_each(|(run, heat)| self.ghosts[line].note(run, heat, &self.turnover));
+        self.turnover.advance(due.bytes() / 4096, BUDGET_PAGES);
         *mapped = mapped.without(&due);
         runs.keep(mapped);
     }
@@ -51,7 +53,8 @@ impl Memory {
 #[test]
 fn a_scan_soon_stops_pushing_out_the_table_among_its_pages() {
     let lines = std::iter::repeat_with(Default::default).take(LINES).collect();
-    let mut memory = Memory { lines, ghosts: Ghosts::new(BUDGET_PAGES), now: 0 };
+    let mut memory =
+        Memory { lines, ghosts: std::array::from_fn(|_| Ghosts::default()), turnover: Turnover::default(), now: 0 };
     let mut random = fastrand::Rng::with_seed(1);
     let table_faults = [(); 3].map(|()| {
         let scan = (0..LINES).flat_map(|line| (RUN_PAGES..LINE_PAGES).step_by(RUN_PAGES).map(move |page| (line, page)));

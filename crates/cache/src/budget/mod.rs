@@ -178,6 +178,11 @@ impl Budget {
         self.committed_bytes.load(Relaxed) <= capacity_bytes + hope_bytes
     }
 
+    /// Whether the rest of the process leaves less than lines and buffers must have.
+    pub fn overflows(&self) -> bool {
+        self.left_bytes.load(Relaxed) < self.ledger.lock().borrowed_bytes + MIN_LINE_BYTES
+    }
+
     pub fn note_shortage(&self) {
         if !self.was_short.load(Relaxed) {
             self.was_short.store(true, Relaxed);

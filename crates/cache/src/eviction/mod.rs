@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
-use farside_governor::paging::ghosts::Ghosts;
+use farside_governor::paging::ghosts::Turnover;
 use farside_governor::paging::victims::{LASTING_NS, Need, Part, Rank, Victim, reserve_bytes};
 use farside_store::{Class, Op, Unreachable};
 
@@ -28,7 +28,7 @@ use crate::config::Config;
 use crate::eviction::failures::Failures;
 use crate::eviction::returned::Returned;
 use crate::lanes::{LaneGuard, Lanes, Purpose};
-use crate::lines::{LineGuard, Lines};
+use crate::lines::{LineGuard, Lines, Record};
 use crate::protocol::{Backing, Event, State};
 use crate::stats::Counters;
 use crate::sys;
@@ -50,7 +50,8 @@ const OVERDRAFT_BYTES: usize = 2 * libc::UIO_MAXIOV as usize * PAGE_BYTES + LINE
 pub(crate) struct Evictor {
     pub(crate) returned: Returned,
     pub(crate) failures: Failures,
-    pub(crate) ghosts: Ghosts,
+    pub(crate) turnover: Turnover,
+    pub(crate) evicted_bytes: AtomicUsize,
     /// Metadata that has been announced, and for which no room has been made yet.
     expected_bytes: AtomicUsize,
     /// Since when stuck lines have left no room for a frame, or `u64::MAX`.
@@ -69,7 +70,8 @@ impl Evictor {
         Self {
             returned: Returned::default(),
             failures: Failures::default(),
-            ghosts: Ghosts::new(config.budget_bytes / PAGE_BYTES),
+            turnover: Turnover::default(),
+            evicted_bytes: AtomicUsize::new(0),
             expected_bytes: AtomicUsize::new(0),
             cramped_since_ns: AtomicU64::new(u64::MAX),
             config,
@@ -83,7 +85,8 @@ impl Evictor {
 
     /// Runs `fetch`, which brings a page in. If more room would have kept that page, the time is part of paged memory's stake.
     pub(crate) fn timing_regret<T>(&self, id: LineId, page: usize, fetch: impl FnOnce() -> T) -> T {
-        let since_ns = (self.ghosts.heat(id.index(), page) > Heat::default()).then(sys::now_ns);
+        let heat = self.lines.line_at(id.start()).map(|line| line.ghosts.heat(page, &self.turnover));
+        let since_ns = (heat > Some(Heat::default())).then(sys::now_ns);
         let result = fetch();
         since_ns.inspect(|since_ns| self.budget.grants.note_regret(sys::now_ns() - since_ns));
         result
@@ -243,10 +246,13 @@ impl Evictor {
     }
 
     /// Makes ghosts of the runs among `pages`, and returns those. Only ghosts show that a job is thrashing.
-    fn note_leaving(&self, line: &LineGuard, pages: PageSet) -> PageSet {
+    fn note_leaving(&self, line: &mut LineGuard, pages: PageSet) -> PageSet {
         let whole = matches!(line.state(), State::Clean | State::Dirty).then_some((0..LINE_PAGES, line.heat));
-        for (run, heat) in line.runs.iter().chain(whole).filter(|(run, _)| pages.contains(run.start)) {
-            self.ghosts.note(line.id.index(), run, heat);
+        let Record { runs, ghosts, .. } = &mut **line;
+        for (run, heat) in runs.iter().chain(whole).filter(|(run, _)| pages.contains(run.start)) {
+            self.turnover.advance(run.len(), self.budget.total_bytes() / PAGE_BYTES);
+            self.evicted_bytes.fetch_add(run.len() * PAGE_BYTES, Relaxed);
+            ghosts.note(run, heat, &self.turnover);
         }
         pages
     }
@@ -264,8 +270,9 @@ impl Evictor {
             return true;
         }
         drop(line);
-        let choose =
-            |line: &LineGuard| is_unchanged(line).then(|| self.note_leaving(line, leaving_pages(line, victim.part)));
+        let choose = |line: &mut LineGuard| {
+            is_unchanged(line).then(|| self.note_leaving(line, leaving_pages(line, victim.part)))
+        };
         if self.evict_pages(victim.line, choose) {
             return true;
         }
@@ -285,13 +292,13 @@ impl Evictor {
     }
 
     /// The same for the runs of a split line that the caller chooses.
-    fn evict_pages(&'static self, id: LineId, choose: impl FnOnce(&LineGuard) -> Option<PageSet>) -> bool {
+    fn evict_pages(&'static self, id: LineId, choose: impl FnOnce(&mut LineGuard) -> Option<PageSet>) -> bool {
         let mut lane = self.lanes.own().lock();
         let mut line = self.lines.line(id);
         let (was_whole, was_writing) = (matches!(line.state(), State::Clean | State::Dirty), line.machine().is_writing);
         // Not every caller heeds the window, and a lender may be slow to answer.
         let lacks_slots = line.state() == State::DirtyPages && self.budget.split_writes() >= SPARSE_SLOTS / 2;
-        if lacks_slots || !choose(&line).is_some_and(|pages| line.evict(pages)) {
+        if lacks_slots || !choose(&mut line).is_some_and(|pages| line.evict(pages)) {
             return false;
         }
         if was_whole {

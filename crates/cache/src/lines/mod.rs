@@ -22,6 +22,7 @@ use farside_abi::LINE_BYTES;
 use farside_governor::line::LinePolicy;
 use farside_governor::paging::ages::{Heat, Run, Runs};
 use farside_governor::paging::extents::Extents;
+use farside_governor::paging::ghosts::Ghosts;
 use farside_governor::paging::victims::{QueueEntry, Rank};
 use farside_store::Unreachable;
 
@@ -63,6 +64,7 @@ pub(crate) struct Record {
     /// Pages that a handler of faults is fetching.
     pub incoming: PageSet,
     pub extents: Extents,
+    pub ghosts: Ghosts,
     /// See [`zeros`].
     zeros: PageSet,
     /// A loop has asked for it since it was last fetched.
@@ -381,7 +383,7 @@ impl LineGuard<'_> {
         self.fingerprint.take_if(|_| !matches!(next.state, State::Staged | State::Clean));
         self.is_stuck &= matches!(next.state, State::Dirty | State::DirtyPages);
         if next.state == State::Vacant {
-            self.extents = Extents::default();
+            (self.extents, self.ghosts) = Default::default();
         }
         self.is_small &= next.state != State::Vacant;
         if !matches!(next.state, State::Clean | State::Dirty | State::DirtyPages) {

@@ -2,11 +2,12 @@
 //! asleep.
 
 use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use farside_abi::PAGE_BYTES;
-use farside_governor::paging::files::MappedFiles;
+use farside_governor::paging::files::{Files, MappedFiles, Pressure};
 use farside_governor::paging::victims::Need;
 
 use crate::budget::Budget;
@@ -128,14 +129,21 @@ impl Janitor {
     }
 
     fn page_out_files_if_due(&mut self, file_bytes: usize) {
-        let evicted_bytes = self.evictor.ghosts.evicted_pages() * PAGE_BYTES;
-        if self.files.are_due(file_bytes, evicted_bytes, self.budget.total_bytes()) {
-            let mapped_bytes = sys::page_out_data_files();
-            let left_bytes = self.size().file_bytes;
-            let gone_bytes = file_bytes.saturating_sub(left_bytes);
-            self.files.note_page_out(gone_bytes, left_bytes, mapped_bytes);
-            self.other.lower(gone_bytes);
+        let Some(due) = self.files.due(Pressure {
+            resident_bytes: file_bytes,
+            evicted_bytes: self.evictor.evicted_bytes.load(Relaxed),
+            budget_bytes: self.budget.total_bytes(),
+            overflows: self.budget.overflows(),
+        }) else {
+            return;
+        };
+        let mappings = sys::mappings_of(due);
+        mappings.iter().for_each(sys::page_out);
+        let left_bytes = self.size().file_bytes;
+        if due == Files::Data {
+            self.files.note_page_out(file_bytes, left_bytes, mappings.iter().map(Range::len).sum());
         }
+        self.other.lower(file_bytes.saturating_sub(left_bytes));
     }
 
     /// What our sockets hold, or held when they were last looked at.

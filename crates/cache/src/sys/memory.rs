@@ -105,8 +105,12 @@ pub(crate) unsafe fn drop_pages(range: &Range<usize>) {
     unsafe { advise(range, libc::MADV_DONTNEED_LOCKED) }.unwrap_or_else(|error| broken("unmap a line", &error));
 }
 
-/// Has the kernel reclaim what it can of `range`, as it would if memory were short.
-pub(super) fn page_out(range: &Range<usize>) {
+/// Has the kernel reclaim what it can of `range`, as it would if memory were short. It does so only for files that the process
+/// owns or may write to, and that no other process has mapped.
+///
+/// `MADV_DONTNEED` would leave them in the page cache. But it would also destroy a private page that has been written, or
+/// whatever the program has mapped there since we looked.
+pub(crate) fn page_out(range: &Range<usize>) {
     // SAFETY: the advice changes no byte.
     let _ = unsafe { advise(range, libc::MADV_PAGEOUT) };
 }

@@ -87,8 +87,12 @@ impl Drop for Far {
 
 /// The most that this process has had resident, as the kernel reports it.
 pub fn peak_resident_bytes() -> usize {
+    status_bytes("VmHWM:")
+}
+
+pub fn status_bytes(field: &str) -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
     line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
 }
 

@@ -15,7 +15,7 @@ const HEAT_FACTOR: u64 = 8;
 
 /// How many times in a row a run has been wanted straight back, up to a limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Heat(pub(super) u8);
+pub struct Heat(u8);
 
 impl Heat {
     /// From the coldest to the hottest.
@@ -33,11 +33,7 @@ impl Heat {
 
     /// Whether the run has come straight back so often that keeping it longer has not helped.
     pub fn is_highest(self) -> bool {
-        self.hotter() == self
-    }
-
-    pub(super) fn hotter(self) -> Self {
-        Self::ALL[(self.index() + 1).min(HEATS - 1)]
+        self.index() == HEATS - 1
     }
 }
 

@@ -6,8 +6,8 @@
 //!
 //! | A fault | Takes |
 //! |---|---|
-//! | on a page that keeps coming straight back, while such pages are most of what its thread fetches | that page: the job is thrashing, and more would push out what is in use |
-//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it; or the whole line, once half of that has come so, unless its thread's pages keep coming back |
+//! | on a page that has come straight back, while most of what the job fetches keeps doing so | that page: the job is thrashing, and more would push out what is in use |
+//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it; or the whole line, once half of that has come so, unless the job's pages keep coming back |
 //! | of a thread that mostly reads on from where it faults | the rest of its extent, of which all but the first run is mapped after the thread has woken |
 //! | any other | twice as many pages as lead up to it |
 
@@ -28,7 +28,6 @@ const FIRST_RUN_PAGES: usize = 32;
 const STREAM_PAGES: usize = 4;
 /// What a thread's [`Habits`] go by.
 const RECENT_FAULTS: usize = 16;
-const RECENT_PAGES: usize = 256 * MAX_RUN_PAGES;
 
 /// The way that a stream goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +112,8 @@ pub struct Miss {
     pub heat: Heat,
     /// Its bytes have not left the machine yet.
     pub is_local: bool,
+    /// The room for all paged memory.
+    pub capacity_pages: usize,
 }
 
 /// The pages to map for a [`Miss`].
@@ -136,19 +137,19 @@ impl Fetch {
 impl Miss {
     /// Chooses, and updates the `habits` of the thread that has faulted. If the fault stands alone, `is_dense` is called to
     /// [count it](crate::line::LinePolicy::is_dense_after).
-    pub fn fetch(&self, habits: &Habits, is_dense: impl FnOnce() -> bool) -> Fetch {
-        let fetch = self.choose(habits, is_dense);
-        habits.repeats.note(self.heat.is_highest(), fetch.now.len(), RECENT_PAGES);
+    pub fn fetch(&self, habits: &Habits, job: &Repeats, is_dense: impl FnOnce() -> bool) -> Fetch {
+        let fetch = self.choose(habits, job, is_dense);
+        job.0.note(self.heat.is_highest(), fetch.now.len() + fetch.ahead_pages, self.capacity_pages);
         fetch
     }
 
-    fn choose(&self, habits: &Habits, is_dense: impl FnOnce() -> bool) -> Fetch {
+    fn choose(&self, habits: &Habits, job: &Repeats, is_dense: impl FnOnce() -> bool) -> Fetch {
         let Self { page, mapped, available, outside, ref extent, .. } = *self;
         let continues = history(page, &mapped, outside).into_iter().any(|pages| pages >= STREAM_PAGES);
         let starts = extent.begins && extent.pages > 2 * STREAM_PAGES;
         habits.reads_on.note(continues || starts, 1, RECENT_FAULTS);
         let reads_on = habits.reads_on.is_above(4);
-        let is_thrashing = self.heat.is_highest() && habits.repeats.is_above(2);
+        let is_thrashing = self.heat > Heat::default() && job.0.is_above(2);
         let room = available.run_from(page);
 
         if is_thrashing && !continues {
@@ -161,7 +162,7 @@ impl Miss {
             // A thread that also reads extents is an engine's, whose lines hold a mixture.
             let is_random = !habits.reads_on.is_above(2 * RECENT_FAULTS);
             // Many cursors half fill their lines too, and would have all of each written again and again.
-            let fits = !habits.repeats.is_above(2 * RECENT_FAULTS);
+            let fits = !job.0.is_above(2 * RECENT_FAULTS);
             return Fetch { is_table: is_random && fits && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
         }
         let least = if self.is_local {
@@ -194,9 +195,12 @@ impl Miss {
 pub struct Habits {
     /// Faults that continued a stream, or began an extent.
     reads_on: Share,
-    /// Pages that keep coming straight back. By faults, the single pages that the guard fetches would keep it on.
-    repeats: Share,
 }
+
+/// How much of the last budget's worth of a job's fetches was for pages that keep coming straight back. If it counted faults, the
+/// single pages that the guard against thrashing fetches would keep it on.
+#[derive(Debug, Default)]
+pub struct Repeats(Share);
 
 /// A moving average of how much of something has counted.
 #[derive(Debug, Default)]
@@ -228,25 +232,35 @@ mod tests {
     fn miss(page: usize, mapped: PageSet) -> Miss {
         let (available, extent, heat) =
             (PageSet::ALL.without(&mapped), Extent { pages: LINE_PAGES - page, begins: false }, Heat::default());
-        Miss { page, mapped, available, outside: 0, extent, heat, is_local: false }
+        Miss { page, mapped, available, outside: 0, extent, heat, is_local: false, capacity_pages: 32 * LINE_PAGES }
     }
 
     #[test]
-    fn a_thread_whose_pages_keep_coming_back_makes_no_tables() {
-        let habits = Habits::default();
-        let is_table = |heat| Miss { heat, ..miss(400, (0..LINE_PAGES / 2).into()) }.fetch(&habits, || true).is_table;
+    fn a_job_whose_pages_keep_coming_back_makes_no_tables() {
+        let (habits, job) = Default::default();
+        let is_table =
+            |heat| Miss { heat, ..miss(400, (0..LINE_PAGES / 2).into()) }.fetch(&habits, &job, || true).is_table;
         assert!(is_table(Heat::default()));
         (0..RECENT_FAULTS).for_each(|_| _ = is_table(Heat::ALL[2]));
         assert!(!is_table(Heat::default()));
     }
 
     #[test]
+    fn thrashing_ends_within_a_budget_however_many_threads_share_in_it() {
+        let (threads, job): ([Habits; 8], _) = Default::default();
+        let miss = |heat| Miss { heat, capacity_pages: 8 * LINE_PAGES, ..miss(70, PageSet::default()) };
+        let runs = threads.iter().cycle().map(|habits| miss(Heat::ALL[2]).fetch(habits, &job, || true).now.len());
+        assert!(runs.take_while(|&pages| pages > 1).sum::<usize>() <= 8 * LINE_PAGES);
+        assert_eq!(Heat::ALL.map(|heat| miss(heat).choose(&threads[0], &job, || true).now.len()), [64, 1, 1]);
+    }
+
+    #[test]
     fn a_scan_takes_each_extent_and_no_more() {
-        let (habits, mut extents) = (Habits::default(), Extents::default());
+        let ((habits, job), mut extents) = (Default::default(), Extents::default());
         (0..LINE_PAGES)
             .for_each(|page| extents.note(page, Look([40, 60, 160].map(|end| u8::from(page >= end)).iter().sum())));
         let fetch =
-            |page| Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, || false);
+            |page| Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, &job, || false);
         (0..16).for_each(|_| _ = fetch(40));
         assert_eq!(fetch(40), Fetch::only(40..62));
         assert_eq!(fetch(59), Fetch { now: 59..123, ahead_pages: 39, is_table: false });
@@ -254,8 +268,8 @@ mod tests {
 
     #[test]
     fn a_dense_line_comes_in_long_runs_unless_they_keep_coming_back() {
-        let habits = Habits::default();
-        let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, || true).now;
+        let (habits, job) = Default::default();
+        let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, &job, || true).now;
         assert_eq!(Heat::ALL.map(fetch), [64..100, 64..100, 64..100]);
         assert_eq!([Heat::ALL[2]; 512].map(fetch)[511], 70..71);
         assert_eq!(fetch(Heat::default()), 64..100);
@@ -279,13 +293,13 @@ mod tests {
 
     #[test]
     fn a_thread_that_reads_blocks_takes_two_faults_for_each_until_it_turns_to_random_reads() {
-        let habits = Habits::default();
+        let (habits, job) = Default::default();
         let faults_for = |pages: Range<usize>| {
             let mut mapped = PageSet::default();
             let faults = pages.filter(|&page| {
                 let is_missing = !mapped.contains(page);
                 if is_missing {
-                    mapped.insert(miss(page, mapped).fetch(&habits, || false).now);
+                    mapped.insert(miss(page, mapped).fetch(&habits, &job, || false).now);
                 }
                 is_missing
             });

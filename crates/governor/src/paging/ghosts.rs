@@ -1,71 +1,69 @@
 //! Which pages were evicted lately, and how hot they were.
 //!
-//! It is a table with no locks and no chains, of a fixed size: a page that another has displaced is simply forgotten.
+//! Each line keeps its own, so that none is forgotten early. A job that thrashes is known by nothing else.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
 
-use super::LINE_PAGES;
+use super::PageSet;
 use super::ages::Heat;
 
 /// The clock ticks this often while one budget's worth of pages is evicted.
-const TICKS: u8 = 8;
-/// The table stops growing at 64 MiB. A budget of over 32 GiB then forgets more of its pages early.
-const MOST_ENTRIES: usize = 1 << 24;
+const TICKS: usize = 4;
+const FRACTION_BITS: u32 = 32;
 
-/// The pages that were evicted last: about two budgets' worth.
-pub struct Ghosts {
-    /// Each holds 16 bits of a hash of the line, the time, and one more than the heat.
-    entries: OnceLock<Box<[AtomicU32]>>,
-    evicted_pages: AtomicUsize,
-    budget_pages: usize,
+/// A job's clock of evictions. It counts in budgets, so it stays true when the budget moves.
+#[derive(Debug, Default)]
+pub struct Turnover(AtomicUsize);
+
+impl Turnover {
+    /// Counts evicted pages.
+    pub fn advance(&self, pages: usize, budget_pages: usize) {
+        self.0.fetch_add(((pages * TICKS) << FRACTION_BITS) / budget_pages.max(1), Relaxed);
+    }
+
+    fn tick(&self) -> usize {
+        self.0.load(Relaxed) >> FRACTION_BITS
+    }
+}
+
+/// The pages of one line that have been evicted within about one budget's worth of evictions.
+#[derive(Debug, Default)]
+pub struct Ghosts(Option<Box<Recent>>);
+
+#[derive(Debug, Default)]
+struct Recent {
+    /// When the latest left.
+    tick: usize,
+    /// Those that left then, and in each tick before.
+    by_age: [PageSet; TICKS],
+    /// Those that had some heat.
+    warm: PageSet,
 }
 
 impl Ghosts {
-    /// It takes a 512th of the budget, from the first eviction on.
-    pub fn new(budget_pages: usize) -> Self {
-        Self {
-            entries: OnceLock::new(),
-            evicted_pages: AtomicUsize::new(0),
-            budget_pages: budget_pages.max(LINE_PAGES),
-        }
-    }
-
-    /// Notes that some pages of a line have been evicted to make room.
-    pub fn note(&self, line: usize, pages: Range<usize>, heat: Heat) {
-        let make =
-            || std::iter::repeat_with(AtomicU32::default).take((2 * self.budget_pages).min(MOST_ENTRIES)).collect();
-        self.evicted_pages.fetch_add(pages.len(), Relaxed);
-        let (entries, [low, high]) = of_line(self.entries.get_or_init(make), line);
-        let value = u32::from_le_bytes([low, high, self.now(), heat.0 + 1]);
-        entries[pages].iter().for_each(|entry| entry.store(value, Relaxed));
+    /// Notes that some pages have been evicted to make room.
+    pub fn note(&mut self, pages: Range<usize>, heat: Heat, clock: &Turnover) {
+        let (recent, pages, now) = (self.0.get_or_insert_default(), PageSet::from(pages), clock.tick());
+        let elapsed = now.wrapping_sub(std::mem::replace(&mut recent.tick, now)).min(TICKS);
+        recent.by_age.rotate_right(elapsed);
+        recent.by_age[..elapsed].fill(PageSet::default());
+        recent.by_age[0] = recent.by_age[0].with(&pages);
+        recent.warm = if heat > Heat::default() { recent.warm.with(&pages) } else { recent.warm.without(&pages) };
     }
 
     /// The heat of a page that is wanted again: more than before if twice the budget would have kept it, and otherwise none.
-    pub fn heat(&self, line: usize, page: usize) -> Heat {
-        let Some((entries, check)) = self.entries.get().map(|all| of_line(all, line)) else { return Heat::default() };
-        let [low, high, time, heat] = entries[page].load(Relaxed).to_le_bytes();
-        let is_recent = [low, high] == check && self.now().wrapping_sub(time) < TICKS;
-        heat.checked_sub(1).filter(|_| is_recent).map_or(Heat::default(), |heat| Heat(heat).hotter())
+    pub fn heat(&self, page: usize, clock: &Turnover) -> Heat {
+        let [cold, warm, hot] = Heat::ALL;
+        let Some(recent) = &self.0 else { return cold };
+        let ticks = TICKS.saturating_sub(clock.tick().wrapping_sub(recent.tick));
+        match recent.by_age[..ticks].iter().any(|pages| pages.contains(page)) {
+            true if recent.warm.contains(page) => hot,
+            true => warm,
+            false => cold,
+        }
     }
-
-    /// How many pages have been noted.
-    pub fn evicted_pages(&self) -> usize {
-        self.evicted_pages.load(Relaxed)
-    }
-
-    fn now(&self) -> u8 {
-        (self.evicted_pages() / (self.budget_pages / usize::from(TICKS))).to_le_bytes()[0]
-    }
-}
-
-/// A line's entries, and what tells them from other lines'.
-fn of_line(entries: &[AtomicU32], line: usize) -> (&[AtomicU32], [u8; 2]) {
-    let hash = line.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
-    let [low, high, ..] = hash.to_le_bytes();
-    (&entries[(hash >> 16) % (entries.len() - LINE_PAGES + 1)..][..LINE_PAGES], [low, high])
 }
 
 #[cfg(test)]
@@ -74,13 +72,14 @@ mod tests {
 
     #[test]
     fn a_page_gains_heat_only_if_it_is_wanted_back_soon() {
-        let ([cold, warm, hot], ghosts) = (Heat::ALL, Ghosts::new(64 * LINE_PAGES));
-        for (before, after) in [(cold, warm), (warm, hot), (hot, hot)] {
-            ghosts.note(1, 3..5, before);
-            assert_eq!([2, 3, 4, 5].map(|page| ghosts.heat(1, page)), [cold, after, after, cold]);
+        let ([cold, warm, hot], mut ghosts, clock) = (Heat::ALL, Ghosts::default(), Turnover::default());
+        for (before, after) in [(cold, warm), (warm, hot), (hot, hot), (cold, warm)] {
+            ghosts.note(3..5, before, &clock);
+            clock.advance(32, 64);
+            assert_eq!([2, 3, 4, 5].map(|page| ghosts.heat(page, &clock)), [cold, after, after, cold]);
         }
-        assert!((2..1000).all(|line| ghosts.heat(line, 3) == cold));
-        (0..64).for_each(|_| ghosts.note(2, 0..LINE_PAGES, cold));
-        assert_eq!(ghosts.heat(1, 3), cold);
+        ghosts.note(9..10, cold, &clock);
+        clock.advance(512, 1024);
+        assert_eq!([3, 9].map(|page| ghosts.heat(page, &clock)), [cold, warm]);
     }
 }

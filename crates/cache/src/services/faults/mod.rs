@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
-use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES};
+use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES, Repeats};
 use farside_governor::paging::victims::Need;
 use farside_transport::Spinner;
 
@@ -47,6 +47,7 @@ pub(crate) struct Faults {
     /// Faults that were part of no stream: the clock by which lines count as dense.
     lone_faults: AtomicU64,
     habits: [Habits; THREAD_SLOTS],
+    repeats: Repeats,
     cores: usize,
     handlers: usize,
     config: &'static Config,
@@ -69,6 +70,7 @@ impl Faults {
         Self {
             lone_faults: AtomicU64::new(0),
             habits: std::array::from_fn(|_| Habits::default()),
+            repeats: Repeats::default(),
             cores,
             handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
@@ -230,7 +232,7 @@ impl Handler {
             }
             let machine = line.machine();
             if waiter.is_none() && may_go_whole && matches!(machine.state, State::WritingLine | State::Staged) {
-                line.heat = faults.evictor.ghosts.heat(access.line.index(), access.page);
+                line.heat = line.ghosts.heat(access.page, &faults.evictor.turnover);
                 // A few busy pages would keep it for ever, so now and then it must prove itself again.
                 line.policy.is_table &= !line.heat.is_highest();
             }

@@ -46,10 +46,11 @@ impl Handler {
             extent: if line.holes().contains(page) { Extents::default().from(page) } else { line.extents.from(page) },
             heat: self.heat_of(&line, page),
             is_local: line.has_spare(),
+            capacity_pages: faults.budget.capacity_bytes() / PAGE_BYTES,
         };
         let frames = faults.budget.capacity_bytes() / LINE_BYTES;
         let is_dense = || line.policy.is_dense_after(faults.lone_faults.fetch_add(1, Relaxed), frames);
-        let Fetch { now, ahead_pages, is_table } = match miss.fetch(access.habits, is_dense) {
+        let Fetch { now, ahead_pages, is_table } = match miss.fetch(access.habits, &faults.repeats, is_dense) {
             fetch if fetch.now.len() > 1 && faults.evictor.is_cramped() => Fetch::only(page..page + 1),
             fetch => fetch,
         };
@@ -80,7 +81,7 @@ impl Handler {
         if line.holes().contains(page) {
             Heat::default()
         } else {
-            self.faults.evictor.ghosts.heat(line.id.index(), page)
+            line.ghosts.heat(page, &self.faults.evictor.turnover)
         }
     }
 
