@@ -67,6 +67,7 @@ fn persist(members: &[Member], report: impl Fn() -> bool) {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::net::SocketAddr;
 
     use super::*;
 
