@@ -14,6 +14,8 @@ pub union BufferState {
     pub fields: FieldsState,
     /// Of a combining section or a partition.
     pub combining: CombiningState,
+    /// Of a growth log.
+    pub growth: GrowthState,
     /// Of a scatter.
     pub log: LogState,
     /// Of an [in-order](crate::Lookup::InOrder) gather.
@@ -59,6 +61,39 @@ pub struct CombiningState {
 pub struct Append {
     pub next: usize,
     pub base: usize,
+}
+
+/// See [`BufferState::growth`]. A store may be logged if it lies within one line, and that is claimed.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct GrowthState {
+    /// The log.
+    pub head: *mut GrowthHead,
+    /// A bit for each far line, which is set if the line is claimed.
+    pub claimed: *const u64,
+    /// The number of those bits.
+    pub lines: usize,
+}
+
+/// The head of a growth log. Each entry is a word with a store's width above its address, and then the bytes stored there.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct GrowthHead {
+    /// Where the next entry goes.
+    pub next: usize,
+    /// The log is full when `next` equals this.
+    pub end: usize,
+}
+
+impl GrowthHead {
+    /// No far address reaches this bit.
+    pub const WIDTH_SHIFT: u32 = crate::FAR_RANGE.end.ilog2() + 1;
+
+    /// The length of every entry, in a log whose widest store has this width.
+    #[inline]
+    pub const fn entry_bytes(widest: usize) -> usize {
+        size_of::<usize>() + widest.next_multiple_of(size_of::<usize>())
+    }
 }
 
 /// See [`BufferState::log`]. A store may be logged if `address - low < span`, and it lies within one line.

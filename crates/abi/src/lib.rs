@@ -24,6 +24,8 @@
 //! | `farside_poll(frame, *Nest, may_switch) -> frame` | Between iterations, when [`Header::countdown`] has run out. It may leave, let a signal in, and resume. Null, which only a loop that may switch gets, means that it has left and must enter again. |
 //! | `farside_acquire(frame)` | After such an atomic, instead of leaving and resuming, if the nest buffers no store. |
 //! | `farside_guard_block(frame, block)` | The allocator is about to free or move a far block, or has just filled one. |
+//! | `farside_log_copy(frame, to, from, bytes) -> bytes` | In a nest with a growth log, instead of a copy's guards. The copy then has the length that is returned. |
+//! | `farside_log_free(frame, block) -> block`, `farside_log_realloc(frame, block, bytes) -> block` | Likewise, instead of guarding a block that is to be freed or resized. The allocator is then called only if the result is null. |
 //! | `farside_reach(*AccessSlot, address, bytes)` | An access that always runs in place missed its view. It then runs unchanged. |
 //! | `farside_miss(*AccessSlot, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
 //! | `farside_validate(*AccessSlot, address) -> int` | An atomic load was served from a buffer. Zero means: use the address instead. |
@@ -112,6 +114,8 @@ pub const LINE_BYTES: usize = 2 << 20;
 pub const SECTOR_BYTES: usize = 64;
 /// The widest access that a section may buffer, and the widest gathered record, in bytes.
 pub const MAX_WIDTH: usize = 256;
+/// A nest keeps its frame, and so keeps signals waiting, over a copy, a fill or a comparison of up to so many bytes.
+pub const BRIEF_RANGE_BYTES: u64 = 1 << 20;
 
 /// How a far line is best reached. Using the address itself is right in any case.
 #[repr(u8)]

@@ -92,6 +92,8 @@ pub enum Kind {
     Partition = 8,
     /// From the known order of a long linked list. Only a slice's load of a link, which gets its value without a round.
     ListRanking = 9,
+    /// Into a log that also takes copies and frees. Plain stores of any widths. A nest has at most one such section.
+    Growth = 10,
 }
 
 /// How a gather's loop finds a record again.

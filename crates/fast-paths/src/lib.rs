@@ -13,6 +13,7 @@ use farside_abi::*;
 
 const SOURCE: &str = concat!(
     include_str!("nest.ll"),
+    include_str!("growth.ll"),
     include_str!("runahead.ll"),
     include_str!("hashed.ll"),
     include_str!("shared.ll"),
@@ -57,6 +58,7 @@ fn offset(name: &str) -> Option<usize> {
         AccessSlot: slice_view;
         Append: next base;
         GatherEntry: record place;
+        GrowthHead: next end;
         IndexHead: last_record last_base list len room low span;
         LogHead: next end published;
         Reaches: lines table;
@@ -67,6 +69,7 @@ fn offset(name: &str) -> Option<usize> {
     look_in_slot! {
         combining: cursors block_shift mask key;
         fields: marks;
+        growth: head claimed lines;
         hashed: index shift mask marks_distance;
         log: head low span;
         ordered: trace claimed_lines mask origin;
@@ -81,6 +84,7 @@ fn constant(name: &str) -> Option<usize> {
         "FAR_BASE" => FAR_BASE,
         "FAR_PREFIX" => FAR_BASE >> FAR_BITS,
         "FAR_BITS" => FAR_BITS as usize,
+        "GrowthHead.WIDTH_SHIFT" => GrowthHead::WIDTH_SHIFT as usize,
         "HISTORIES" => general::HISTORIES,
         "INDEX_FACTOR" => INDEX_FACTOR,
         "LINE_BITS" => LINE_BYTES.ilog2() as usize,

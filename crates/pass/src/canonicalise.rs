@@ -13,6 +13,7 @@ use farside_plan::SourceLine;
 
 use crate::analysis::{known::HASH_BYTES, loops::Loops, numbering::location};
 use crate::frames;
+use crate::growth::{self, rusts::GrowthPaths};
 use crate::ir::{Function, Value};
 use crate::module::{LlvmError, Module};
 
@@ -51,7 +52,7 @@ const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrin
 ///
 /// The result depends on the input alone, so an access has the same place in it every time. The calls of a function for whose
 /// name `is_idle` holds are left to LLVM.
-pub fn canonicalise(module: &Module, is_idle: impl Fn(&str) -> bool) -> Result<(), LlvmError> {
+pub fn canonicalise(module: &Module, paths: &GrowthPaths, is_idle: impl Fn(&str) -> bool) -> Result<(), LlvmError> {
     allow_optimisation(module);
     crate::sorts::stand_in(module.unit());
     frames::limit_frames(module);
@@ -70,9 +71,14 @@ pub fn canonicalise(module: &Module, is_idle: impl Fn(&str) -> bool) -> Result<(
         module.run_passes(INLINE)?;
         rounds += 1;
     }
-    if rounds > 0 {
+    if paths.mark_calls(module.unit()) {
+        module.run_passes(INLINE)?;
+        rounds += 1;
+    }
+    if growth::relocations::join(module.unit()) || rounds > 0 {
         module.run_passes(SIMPLIFY)?;
     }
+    growth::catch_new(module.unit());
     module.run_passes(FINISH)
 }
 
@@ -224,7 +230,7 @@ mod tests {
              }}"
         );
         let module = Module::parse(text.as_bytes()).unwrap();
-        canonicalise(&module, |_| false).unwrap();
+        canonicalise(&module, &GrowthPaths::default(), |_| false).unwrap();
         module.verify().unwrap();
         module.unit().function("caller").unwrap().instructions().into_iter().any(Value::is_call)
     }
@@ -250,7 +256,7 @@ mod tests {
     /// The sizes of the largest function and of the module, in canonical form.
     fn sizes(functions: impl Iterator<Item = String>) -> (usize, usize) {
         let module = Module::parse(functions.collect::<String>().as_bytes()).unwrap();
-        canonicalise(&module, |_| false).unwrap();
+        canonicalise(&module, &GrowthPaths::default(), |_| false).unwrap();
         let sizes = module.unit().definitions().into_iter().map(|function| function.instructions().len());
         (sizes.max().unwrap(), own_size(&module))
     }

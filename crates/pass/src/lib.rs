@@ -6,6 +6,7 @@ mod canonicalise;
 mod codegen;
 mod effort;
 mod frames;
+mod growth;
 mod instrument;
 pub mod ir;
 mod library;
@@ -18,6 +19,7 @@ mod sorts;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::{Cycles, keep_frames, plain::add_choices};
+pub use growth::rusts::GrowthPaths;
 pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
 pub use partition::Partition;

@@ -147,6 +147,9 @@ pub struct CallOutline {
     pub is_call: bool,
     /// The pass must assume that it releases.
     pub synchronises: bool,
+    /// It is `realloc`, or its like.
+    #[serde(default)]
+    pub resizes: bool,
     /// Where it is.
     pub location: Location,
 }

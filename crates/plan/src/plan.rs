@@ -146,6 +146,8 @@ pub enum Pattern {
         /// How many places one thread appended to in the profiled run. A larger input may have more, unless it is 1.
         count: u32,
     },
+    /// Appends to many vectors that grow meanwhile, and the copies by which they grow.
+    Growth,
     /// Random loads, or loads and stores, over a large range.
     Gather {
         /// The nest also stores to the object.
@@ -171,6 +173,7 @@ impl Pattern {
             Self::Stream { .. } => SectionKind::Stream,
             Self::Fields { .. } => SectionKind::Fields,
             Self::Combining { .. } => SectionKind::Combining,
+            Self::Growth => SectionKind::Growth,
             Self::Gather { .. } => SectionKind::Gather,
             Self::Scatter => SectionKind::Scatter,
             Self::Shared => SectionKind::Shared,
@@ -184,7 +187,7 @@ impl Pattern {
 
     fn is_valid(self) -> bool {
         match self {
-            Self::Guard | Self::Stream { .. } | Self::Scatter | Self::Shared => true,
+            Self::Guard | Self::Stream { .. } | Self::Growth | Self::Scatter | Self::Shared => true,
             Self::Tile { range_share, .. } => is_share(range_share),
             Self::Fields { stride } => stride > 0,
             Self::Combining { count } => count > 0,

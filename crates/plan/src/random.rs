@@ -55,6 +55,9 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
     let shared_share = *[0.0, 0.0, 0.1, 0.9].choose(rng).expect("it is not empty");
     planned.shares = rng.random_bool(shared_share);
 
+    // A growth log takes a copy only if it has the stores around that too.
+    let growth_share = *[0.0, 0.0, 0.3, 0.8].choose(rng).expect("it is not empty");
+
     let mut previous = None;
     for access in outline.accesses.iter().filter(|access| access.kind != AccessKind::BulkRead) {
         if rng.random_bool(0.1) {
@@ -64,6 +67,8 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
             previous.filter(|_| rng.random_bool(0.4)).unwrap_or_else(|| (pattern(access, rng), access.ordinal));
         let pattern = if rng.random_bool(shared_share) { Pattern::Shared } else { pattern };
         previous = Some((pattern, group));
+        let is_store = matches!(access.kind, AccessKind::Store | AccessKind::BulkWrite);
+        let pattern = if is_store && rng.random_bool(growth_share) { Pattern::Growth } else { pattern };
         let planned_access = AccessPlan {
             pattern,
             source_pattern: access

@@ -25,6 +25,7 @@ mod environment;
 mod exec;
 mod fork;
 mod glibc;
+mod growth;
 mod halting;
 mod ids;
 mod imitated;

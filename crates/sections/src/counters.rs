@@ -51,6 +51,7 @@ impl Counters {
             Kind::Stream => "stream",
             Kind::Fields => "fields",
             Kind::Combining | Kind::Partition => "combining",
+            Kind::Growth => "growth",
             Kind::Gather => "gather",
             Kind::Scatter => "scatter",
             Kind::ListRanking => "ranking",

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::ptr::NonNull;
 
 use farside_abi::{
-    Access, AccessSlot, CombiningState, Effect, GatherEntry, HashedState, Kind, LogState, Lookup, NO_RUNAHEAD, Section,
-    TraceHead, View,
+    Access, AccessSlot, CombiningState, Effect, GatherEntry, GrowthState, HashedState, Kind, LogState, Lookup,
+    NO_RUNAHEAD, Section, TraceHead, View,
 };
 
 /// What a slot without a buffer points to: a cursor that matches no far address, an empty index, or a full log.
@@ -38,6 +38,7 @@ pub(crate) fn close(slot: &mut AccessSlot, section: &Section) {
             buffer.combining = CombiningState { cursors: zeros.cast(), block_shift: 0, mask: 0, key: 0 };
         }
         (Kind::Scatter, _) => buffer.log = LogState { head: zeros.cast(), low: 0, span: 0 },
+        (Kind::Growth, _) => buffer.growth = GrowthState { head: zeros.cast(), claimed: zeros.cast(), lines: 0 },
         (Kind::Gather, Lookup::Hashed) => {
             buffer.hashed = HashedState { index: zeros.cast(), shift: 0, mask: 0, marks_distance: 0 };
         }

@@ -24,6 +24,19 @@ pub struct Config {
     pub local_pool: Range<usize>,
     /// Finds the program's blocks.
     pub block_around: BlockAround,
+    /// Grows and frees them.
+    pub heap: Blocks,
+}
+
+/// What a growth log asks of the program's heap, on the program's own thread.
+#[derive(Clone, Copy, Debug)]
+pub struct Blocks {
+    /// The size of the block that starts at an address. `None` if it is none of the heap's, or is an object of its own.
+    pub block_bytes: fn(usize) -> Option<usize>,
+    /// Finds room for such a block to grow to a size: the block itself, or a larger one to which nothing is copied. It may decline.
+    pub grow: fn(usize, usize) -> Option<usize>,
+    /// Frees one.
+    pub free: fn(usize),
 }
 
 pub(crate) struct Job {

@@ -25,6 +25,7 @@ use crate::shared::wants::Shared;
 use crate::stream::Stream;
 use crate::stream::rows::Shape;
 use crate::write::combining::CombiningBuffer;
+use crate::write::growth::GrowthLog;
 use crate::write::scatter::Scatter;
 
 /// The most rows in a fields section's view of memory in place. Its stores still mark their rows, in this many bytes of
@@ -118,6 +119,11 @@ impl Section {
     #[inline]
     pub fn is_group_prefetched(&self, shares: bool) -> bool {
         shares && self.takes_rounds() && !self.holds_arguments()
+    }
+
+    /// Whether its buffer serves pinned objects too. A growth log must, since a vector may move from one object to another.
+    pub fn buffers_pinned(&self) -> bool {
+        self.is_interleaved || self.spec.kind == Kind::Growth
     }
 
     fn intent(&self) -> Intent {
@@ -289,7 +295,8 @@ impl Section {
             return self.share(object.range());
         }
         // A random access that has no buffers for the moment would waste nearly all of each line.
-        if self.mode == Mode::Faulting || self.mode == Mode::Buffered && self.spec.density > 0.0 {
+        let is_random = self.spec.density > 0.0 || self.spec.kind == Kind::Growth;
+        if self.mode == Mode::Faulting || self.mode == Mode::Buffered && is_random {
             return object.range();
         }
         let (spec, intent) = (self.spec, self.intent());
@@ -335,6 +342,7 @@ fn create_buffers(
         Kind::Fields if !job.config.fields => return None,
         Kind::Fields => Box::new(Stream::new(job, Shape::fields(section.stride, handles)?, handles, counters())?),
         Kind::Combining | Kind::Partition => Box::new(CombiningBuffer::new(job, section.kind, handles, counters())?),
+        Kind::Growth => Box::new(GrowthLog::new(job, handles, counters())?),
         Kind::Gather if section.lookup == Lookup::Hashed => {
             Box::new(HashedGather::new(job, section, handles, counters())?)
         }

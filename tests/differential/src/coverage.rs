@@ -10,8 +10,9 @@ use object::{Object, ObjectSection};
 
 /// The kinds of section that move data, and the one rewrite that makes no section. A guard only checks.
 const KINDS: [&str; 8] = ["tile", "stream", "fields", "combining", "gather", "scatter", "shared", CHUNKS];
-/// Ranking runs in about one program of five, if the governor's timed trials favour it. So only a long campaign must have it.
-const RARE_KINDS: [&str; 1] = ["ranking"];
+/// Ranking runs in about one program of five, if the governor's timed trials favour it; and a growth log mostly in the
+/// programs of other shapes. So only a long campaign must have those.
+const RARE_KINDS: [&str; 2] = ["ranking", "growth"];
 const PROGRAMS_FOR_RARE_KINDS: u64 = 200;
 const CHUNKS: &str = "chunks";
 /// A generated program imports this only if the pass has lengthened its OpenMP chunks.

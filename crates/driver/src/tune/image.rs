@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farside_pass::{Cycles, Module, Partition};
+use farside_pass::{Cycles, GrowthPaths, Module, Partition};
 use farside_plan::{Code, FunctionId, Location, Outcome, Remark, Scope, Sketch};
 use rayon::prelude::*;
 
@@ -117,10 +117,15 @@ impl<'a> Image<'a> {
     pub fn canonicalise(&mut self, scope: Option<&Scope>, progress: &Progress) -> Result<Vec<(Functions, ColdParts)>> {
         progress.expect(self.units.len());
         let scope = scope.filter(|_| self.is_large);
-        let calls_of = |unit: &Unit| Ok((Vec::new(), Cycles::calls_of(&Module::parse(&unit.contents)?)));
-        let cycles = Cycles::new(&in_parallel(&self.units, calls_of)?.1);
+        let survey = |unit: &Unit| {
+            let module = Module::parse(&unit.contents)?;
+            Ok((Vec::new(), (Cycles::calls_of(&module), GrowthPaths::of(module)?)))
+        };
+        let (calls, paths): (Vec<_>, Vec<_>) = in_parallel(&self.units, survey)?.1.into_iter().unzip();
+        let (cycles, paths) = (Cycles::new(&calls), GrowthPaths::from_iter(paths));
         let (units, results): (_, Vec<_>) = in_parallel(&self.units, |unit| {
-            let (hot, cold) = rayon::join(|| self.hot_part(unit, scope, &cycles), || self.cold_parts(unit, scope));
+            let (hot, cold) =
+                rayon::join(|| self.hot_part(unit, scope, &cycles, &paths), || self.cold_parts(unit, scope));
             let (bitcode, code) = hot?;
             progress.advance();
             Ok((bitcode, (code, cold?)))
@@ -166,14 +171,20 @@ impl<'a> Image<'a> {
         Ok(module.into_object()?)
     }
 
-    fn hot_part(&self, unit: &Unit, scope: Option<&Scope>, cycles: &Cycles) -> Result<(Vec<u8>, Functions)> {
+    fn hot_part(
+        &self,
+        unit: &Unit,
+        scope: Option<&Scope>,
+        cycles: &Cycles,
+        paths: &GrowthPaths,
+    ) -> Result<(Vec<u8>, Functions)> {
         let module = Module::parse(&unit.contents)?;
         self.snapshot(unit, "0-input", &module)?;
         cycles.limit_frames(&module);
         if let Some(scope) = scope {
             self.cut(unit, scope, &module, 0, |name, _| scope.contains(name))?;
         }
-        farside_pass::canonicalise(&module, |name| scope.is_some_and(|scope| scope.is_idle(name)))?;
+        farside_pass::canonicalise(&module, paths, |name| scope.is_some_and(|scope| scope.is_idle(name)))?;
         Ok((module.to_bitcode(), module.code()))
     }
 

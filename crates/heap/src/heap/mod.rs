@@ -1,5 +1,6 @@
 //! The malloc family: which kind of block a request gets, and from which arena.
 
+mod growth;
 mod mappings;
 
 use std::io;

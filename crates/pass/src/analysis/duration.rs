@@ -5,11 +5,10 @@
 
 use super::{access::Access, cfg::Cfg, known::Known};
 use crate::ir::{Function, Value};
+use farside_abi::BRIEF_RANGE_BYTES;
 
 /// A brief call runs no more instructions than this, with those of its callees.
 const MOST_INSTRUCTIONS: usize = 4000;
-/// A copy, a fill or a comparison of up to so many bytes is brief.
-pub const BRIEF_RANGE_BYTES: u64 = 1 << 20;
 
 /// The maths library's functions. Each has a variant that ends in `f`, and one that ends in `l`.
 const MATHS: &str = "acos acosh asin asinh atan atan2 atanh cbrt ceil copysign cos cosh erf erfc exp exp10 exp2 expm1 fabs \

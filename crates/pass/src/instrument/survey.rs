@@ -66,6 +66,7 @@ impl Survey {
                     callee: callee.map(|callee| FunctionId::new(&callee.name())),
                     is_call: instruction.is_call(),
                     synchronises: matches!(effect, Effect::Synchronises | Effect::Opaque),
+                    resizes: effect == Effect::Allocator { frees: true, fills: true },
                     location: files.location(instruction),
                 });
                 calls.push(instruction);

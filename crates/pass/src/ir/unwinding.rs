@@ -20,6 +20,14 @@ impl Function {
     }
 }
 
+impl Value {
+    /// Whether a call promises that no earlier pointer reaches the memory that it returns.
+    pub fn returns_new_memory(self) -> bool {
+        let (kind, place) = (super::attribute_kind("noalias"), llvm_sys::LLVMAttributeReturnIndex);
+        !ffi!(LLVMGetCallSiteEnumAttribute(self.0, place, kind)).is_null()
+    }
+}
+
 impl Builder {
     /// Ends the block with a call that is never inlined, and goes on at `next`; or at `pad`, if there is one and the callee throws.
     pub fn call_or_unwind(&self, callee: Function, arguments: &[Value], next: Block, pad: Option<Block>) {
@@ -38,6 +46,22 @@ impl Builder {
             callee.attributes(place).into_iter().for_each(|one| ffi!(LLVMAddCallSiteAttribute(call.0, place, one)));
         }
         call.add_call_attribute("noinline");
+    }
+
+    /// Ends the block with a copy of `call` that goes on at `next`, or at `pad` if it throws, and erases `call`.
+    pub fn invoke_in_place_of(&self, call: Value, next: Block, pad: Block) {
+        self.locate_at(call);
+        let mut raw: Vec<_> = call.arguments().iter().map(|argument| argument.0).collect();
+        let (ty, callee, length, name) = (call.call_type().0, call.called_value().0, count(raw.len()), c"".as_ptr());
+        let invoke = ffi!(LLVMBuildInvoke2(self.0, ty, callee, raw.as_mut_ptr(), length, next.0, pad.0, name));
+        ffi!(LLVMSetInstructionCallConv(invoke, LLVMGetInstructionCallConv(call.0)));
+        for place in (0..=length).chain([llvm_sys::LLVMAttributeFunctionIndex]) {
+            let mut attributes = vec![null_mut(); ffi!(LLVMGetCallSiteAttributeCount(call.0, place)) as usize];
+            ffi!(LLVMGetCallSiteAttributes(call.0, place, attributes.as_mut_ptr()));
+            attributes.into_iter().for_each(|one| ffi!(LLVMAddCallSiteAttribute(invoke, place, one)));
+        }
+        call.replace_uses_with(Value(invoke));
+        call.erase();
     }
 
     /// Fills a block with a landing pad that does `clean_up`, and lets the exception go on.

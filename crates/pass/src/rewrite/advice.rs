@@ -37,7 +37,9 @@ impl Advice {
                 } else {
                     (Some(planned.pattern), planned.group.into())
                 };
-                let Some(pattern) = pattern else { continue };
+                // A growth log serves both halves of a copy that is not turned into a load and a store.
+                let is_logged = planned.pattern == Pattern::Growth && !access.is_narrow();
+                let Some(pattern) = pattern.filter(|_| access.writes() || !is_logged) else { continue };
                 let found = PlannedAccess { ordinal, pattern, object, count: planned.count, density: planned.density };
                 by_operand.insert((access.instruction, access.operand), found);
             }

@@ -42,6 +42,8 @@ pub struct Layout {
     pub checks: Vec<Check>,
     /// The frees and zeroing allocations that are guarded. They change a whole block, round the buffers.
     pub allocator_guards: Vec<(Value, Effect)>,
+    /// The copies that are offered to the growth log. They have no checks.
+    pub logged_copies: Vec<Value>,
     /// The nest calls the allocator, which may give it a block that another thread has written since the last acquire.
     pub allocates: bool,
     /// For each access that has a check: which, and its distance from the first byte that is checked.
@@ -84,6 +86,7 @@ impl Layout {
             sections,
             checks: Vec::new(),
             allocator_guards: Vec::new(),
+            logged_copies: Vec::new(),
             allocates,
             places: HashMap::new(),
             copies: HashMap::new(),
@@ -113,6 +116,11 @@ impl Layout {
     /// Whether a store may wait in a buffer.
     pub fn buffers_stores(&self) -> bool {
         self.sections.iter().any(|section| section.is_buffered() && section.stores())
+    }
+
+    /// Whether it has a growth log.
+    pub fn logs_growth(&self) -> bool {
+        self.sections.iter().any(|section| section.kind == Kind::Growth)
     }
 
     /// The pointers that get no guard, because the nest runs untouched if any of them is far.
@@ -206,6 +214,12 @@ impl Layout {
             if guards_allocator && matches!(effect, Effect::Allocator { frees, fills } if frees || fills) {
                 self.allocator_guards.push((instruction, effect));
             }
+            let is_logged =
+                |access: &Access| planned.get(&key(access)).is_some_and(|&at| self.sections[at].kind == Kind::Growth);
+            if instruction.is_call() && Access::of(instruction).iter().any(is_logged) {
+                self.logged_copies.push(instruction);
+                continue;
+            }
             for access in Access::of(instruction) {
                 let may_be_far = access.may_be_far() && !local.contains(&split_offset(unit, access.address()).0);
                 let is_guarded = may_be_far && if access.writes() { guards_stores } else { guards_loads };
@@ -246,7 +260,7 @@ impl Layout {
         self.close(open, |run, of| match of.kind {
             Kind::Guard | Kind::Tile | Kind::Shared => is_buffered,
             Kind::Stream | Kind::Gather if !of.stores() => access.direction != Direction::Read || !access.is_plain(),
-            Kind::Combining | Kind::Scatter => !joins(run),
+            Kind::Combining | Kind::Scatter | Kind::Growth => !joins(run),
             _ => true,
         });
         let Some(section) = section else { return };
@@ -264,7 +278,9 @@ impl Layout {
                 |access: &Access| self.member(run.section, access).map_or(0, |member| i64::from(member.offset));
             let shift = |(access, start): &(Access, i64)| start.wrapping_sub(offset_of(access));
             let can_share = match section.kind {
-                Kind::Combining | Kind::Scatter => run.is_gapless() && run.parts.iter().all(|part| part.0.is_plain()),
+                Kind::Combining | Kind::Scatter | Kind::Growth => {
+                    run.is_gapless() && run.parts.iter().all(|part| part.0.is_plain())
+                }
                 // The line must hold the whole run.
                 Kind::Gather if section.aligned => run.parts.len() == 1,
                 // An atomic load is validated where it stands.

@@ -46,6 +46,8 @@ pub struct Shape {
     is_hashed: bool,
     stores: Value,
     width: Value,
+    /// The most that any check of its section has.
+    widest: Value,
     /// Gathers: the bytes of a line, and how far into one a traced access starts.
     line: Value,
     offset: Value,
@@ -61,11 +63,13 @@ impl Shape {
         let section = &layout.sections[check.section];
         let stride = u64::from(section.stride.unsigned_abs().max(1));
         let twos = stride.trailing_zeros();
+        let widths = layout.checks.iter().filter(|other| other.section == check.section).map(|other| other.width);
         Self {
             kind: section.kind,
             is_hashed: section.aligned,
             stores: unit.int(1).constant(check.stores.into()),
             width: unit.i64(check.width.into()),
+            widest: unit.i64(widths.max().unwrap_or(0).into()),
             line: unit.i64(section.line_bytes.into()),
             offset: unit.i64(check.offset.into()),
             row: [unit.i64(inverse(stride >> twos)), unit.i64(twos.into())],
@@ -79,6 +83,7 @@ impl Shape {
             Kind::Stream => ("farside.stream", Vec::new()),
             Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
             Kind::Combining => ("farside.append", vec![self.width]),
+            Kind::Growth => ("farside.log_append", vec![self.width, self.widest]),
             Kind::Gather if self.is_hashed => ("farside.hashed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
             Kind::Scatter => ("farside.scatter", vec![self.width]),

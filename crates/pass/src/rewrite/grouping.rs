@@ -7,7 +7,7 @@
 use super::advice::Advice;
 use super::sections::{Member, Section, is_random, measure};
 use super::write::fills;
-use super::{gather, list_ranking, shared};
+use super::{gather, growth, list_ranking, shared};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
@@ -27,7 +27,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
         offset: 0,
     });
     let same_purpose = |left: &Member, right: &Member| {
-        left.planned.object == right.planned.object
+        (left.planned.object == right.planned.object || left.planned.pattern == Pattern::Growth)
             && discriminant(&left.planned.pattern) == discriminant(&right.planned.pattern)
             && is_random(left.planned.pattern) == is_random(right.planned.pattern)
     };
@@ -36,7 +36,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
     let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, advice, group)).collect();
     let objects: Vec<_> = sections.iter().map(|section| section.members[0].planned.object).collect();
     for (section, object) in sections.iter_mut().zip(&objects) {
-        let is_alone = objects.iter().filter(|&other| other == object).count() == 1;
+        let is_alone = objects.iter().filter(|&other| other == object).count() == 1 && section.kind != Kind::Growth;
         if let Some(local) = fills::recognise(loops, nest, advice, section, defines).filter(|_| is_alone) {
             *section =
                 Section { fill: Some(local), ..Section::new(Kind::Combining, std::mem::take(&mut section.members)) };
@@ -102,6 +102,15 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
     }
     if pattern == Pattern::Shared {
         return vec![Section::new(Kind::Shared, group)];
+    }
+    if pattern == Pattern::Growth {
+        // The others get guards.
+        let is_fit = |Member { access, .. }: &Member| {
+            access.writes() && if access.is_narrow() { access.is_plain() } else { growth::is_copy(access.instruction) }
+        };
+        let fit: Vec<_> = group.iter().filter(|&member| is_fit(member)).cloned().collect();
+        let has_store = fit.iter().any(|member| member.access.is_plain());
+        return if has_store { vec![Section::new(Kind::Growth, fit)] } else { tiles(group, None) };
     }
     let only_reads = !group.iter().any(|member| member.access.writes());
     let unfitness = |member: &Member| unfitness(loops, nest, member, only_reads);

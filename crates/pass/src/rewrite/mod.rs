@@ -25,6 +25,7 @@ mod fast_paths;
 mod gather;
 mod general;
 mod grouping;
+mod growth;
 mod handover;
 mod list_ranking;
 mod nests;
@@ -41,6 +42,7 @@ mod strip;
 mod version;
 mod write;
 
+pub use growth::is_copy as is_plain_copy;
 pub use net::{Spoilt, rewrite};
 pub use rounding::{has_licence, is_loose};
 pub use standalone::fit_for_library;

@@ -12,11 +12,11 @@
 use super::checks::Layout;
 use super::protocol::Frame;
 use crate::analysis::address::Linear;
-use crate::analysis::duration::{BRIEF_RANGE_BYTES, long_range_bytes};
+use crate::analysis::duration::long_range_bytes;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, induction, induction::Countdown, loops::Loop, loops::Loops};
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
-use farside_abi::PAGE_BYTES;
+use farside_abi::{BRIEF_RANGE_BYTES, PAGE_BYTES};
 
 /// The most iterations of a loop without a poll for which the frame is held. More are worth the cost of draining its stores.
 const MOST_UNPOLLED_ITERATIONS: u64 = 1 << 16;

@@ -11,6 +11,7 @@
 
 use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
+use super::growth;
 use super::handover::Handover;
 use super::sections::Section;
 use super::version::{self, General, Progress, Switch};
@@ -92,13 +93,18 @@ impl Frame {
         }
         for &(allocator, effect) in &layout.allocator_guards {
             let guard = |builder: Builder, block| call(&builder, "farside.guard_block", &[self.holder, block]);
-            if matches!(effect, Effect::Allocator { frees: true, .. }) {
+            let is_idle = layout.logs_growth().then(|| growth::offer_block(self.holder, allocator)).flatten();
+            if matches!(effect, Effect::Allocator { frees: true, .. }) && is_idle.is_none() {
                 guard(Builder::before(allocator), allocator.operand(0));
             }
             if matches!(effect, Effect::Allocator { fills: true, .. }) {
-                guard(Builder::after(allocator), allocator);
+                let builder = Builder::after(allocator);
+                let filled =
+                    is_idle.map_or(allocator, |is_idle| builder.select(is_idle, allocator.ty().zero(), allocator));
+                guard(builder, filled);
             }
         }
+        layout.logged_copies.iter().for_each(|&copy| growth::offer_copy(self.holder, copy));
         calls
     }
 

@@ -60,6 +60,7 @@ pub fn section(section: &Section) -> Option<SectionRemark> {
         Kind::Stream => SectionKind::Stream,
         Kind::Fields => SectionKind::Fields,
         Kind::Combining | Kind::Partition => SectionKind::Combining,
+        Kind::Growth => SectionKind::Growth,
         Kind::Gather => SectionKind::Gather,
         Kind::Scatter => SectionKind::Scatter,
         Kind::Shared if section.holds_arguments => return None,

@@ -131,7 +131,7 @@ impl Section {
 
     /// Whether a load may be served from a buffer, which an acquire would make stale.
     pub fn buffers_loads(&self) -> bool {
-        self.is_buffered() && !matches!(self.kind, Kind::Combining | Kind::Partition | Kind::Scatter)
+        self.is_buffered() && !matches!(self.kind, Kind::Combining | Kind::Partition | Kind::Scatter | Kind::Growth)
     }
 
     /// Whether any of its accesses writes.

@@ -225,6 +225,9 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
             format!("appends at about {count} places are sent on, and nothing is fetched")
         }
         (SectionKind::Combining, _) => "appends are sent on, and nothing is fetched".to_owned(),
+        (SectionKind::Growth, _) => {
+            "appends are stored in batches, and vectors that grow are moved in batches".to_owned()
+        }
         (SectionKind::Gather, _) if section.obstacle.is_some() => {
             "pinned if it fits, else fetched one record at a time".to_owned()
         }

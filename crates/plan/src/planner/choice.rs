@@ -231,7 +231,7 @@ impl<'a> Choice<'a> {
 const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
 
 /// A short copy of a constant length counts, for the pass can turn it into a load and a store. It can also cut a random row into such.
-fn can_buffer(access: &FarAccess) -> bool {
+pub fn can_buffer(access: &FarAccess) -> bool {
     access.outline.is_row && matches!(access.shape, Shape::Random { .. })
         || !access.outline.kind.is_atomic() && access.outline.width.is_some_and(|width| width <= MAX_LINE_BYTES)
 }

@@ -7,7 +7,7 @@
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
-//! Then `sharing` finds a way for what is left to fault, and `copies` sees to the copies of those loops that did not run.
+//! Then `growth` serves appends to vectors that grow, `sharing` finds a way for what is left to fault, and `copies` sees to the copies of those loops that did not run.
 //! Last, `general` chooses the code that the general tier can take over, should any of this be wrong.
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
@@ -16,6 +16,7 @@ mod batches;
 mod choice;
 mod copies;
 mod general;
+mod growth;
 mod layers;
 mod nests;
 mod program;
@@ -63,6 +64,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
                 insert(&mut planned, access, &choice, number);
             }
         }
+        growth::log(&mut planned, function, &nests, &accesses, &sites);
         let often = function.profile.accesses.iter().filter(|(_, access)| access.count >= u64::from(FEWEST_SAMPLES));
         planned.local_accesses = often.map(|(&index, _)| function.outline.accesses[index].ordinal).collect();
         accesses.iter().for_each(|far| _ = planned.local_accesses.remove(&far.outline.ordinal));

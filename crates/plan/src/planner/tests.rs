@@ -49,6 +49,7 @@ impl Case {
             callee: None,
             is_call: true,
             synchronises,
+            resizes: false,
             location: at("/job/main.c", ordinal),
         };
         let outline = FunctionOutline {
@@ -245,8 +246,15 @@ fn a_small_site_stays_untagged() {
 fn a_site_is_the_users_call_and_not_the_librarys() {
     let mut case = Case::new().word(Load, 0, sweep(8));
     let location = at("/usr/include/c++/vector", 99);
-    let calls =
-        vec![CallOutline { ordinal: 0, within: None, callee: None, is_call: true, synchronises: false, location }];
+    let calls = vec![CallOutline {
+        ordinal: 0,
+        within: None,
+        callee: None,
+        is_call: true,
+        synchronises: false,
+        resizes: false,
+        location,
+    }];
     let grow = FunctionOutline { symbol: "grow".into(), calls, ..FunctionOutline::default() };
     case.profile.functions.insert(grow.id(), FunctionProfile { entries: 2, counters: vec![2], accesses: [].into() });
     case.profile.contexts.iter_mut().for_each(|context| context.calls.insert(0, grow.call_key(0)));

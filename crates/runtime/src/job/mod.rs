@@ -117,6 +117,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
         governing,
         local_pool: pool.clone(),
         block_around: |address, reach_bytes| HEAP.get()?.block_around(address, reach_bytes),
+        heap: crate::growth::BLOCKS,
     };
     farside_sections::start(cache, config);
     let config = farside_heap::Config {

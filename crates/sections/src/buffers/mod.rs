@@ -55,10 +55,27 @@ pub(crate) trait Buffer {
         None
     }
 
+    /// Itself, if it is a growth log.
+    fn growth_log(&mut self) -> Option<&mut dyn Growing> {
+        None
+    }
+
     /// The part of it that an earlier loop's slice fills, if there is one.
     fn forecast(&mut self) -> Option<&mut dyn Batched> {
         None
     }
+}
+
+/// What can put off the copies and the frees by which vectors grow.
+pub(crate) trait Growing {
+    /// Logs a copy between two claimed ranges that do not overlap.
+    fn copy(&mut self, from: usize, to: usize, bytes: usize);
+
+    /// Counts a block that the program has freed.
+    fn note_free(&mut self, bytes: usize);
+
+    /// How many of the blocks that were freed last must not go back to the heap yet.
+    fn held_frees(&self) -> usize;
 }
 
 /// What a runahead slice fills, a batch of iterations at a time.

@@ -9,6 +9,7 @@
 //!
 //! All but the shortest answers are worked out on the runtime's own stack, and runahead slices run there too.
 
+mod growth;
 pub mod mutexes;
 pub mod shared;
 

@@ -7,11 +7,13 @@
 //! it serves the load.
 
 mod access_ahead;
+mod growth;
 mod look_ahead;
 mod polls;
 mod runaheads;
 mod takeover;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::ptr::NonNull;
 
@@ -42,6 +44,8 @@ pub(crate) struct Frame {
     sections: Vec<Section>,
     claims: Claims<Object>,
     watch: EpochWatch,
+    /// The blocks that the program has freed, and that the growth log has kept from the heap so far; the oldest first.
+    freed: VecDeque<usize>,
     /// The first shared section that has a slice.
     sharing: Option<usize>,
     /// A shared section has met an object that is not pinned.
@@ -94,6 +98,7 @@ impl Frame {
             sections,
             claims: Claims::new(),
             watch: EpochWatch::new(),
+            freed: VecDeque::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.runahead != NO_RUNAHEAD),
             is_sharing: false,
             runaheads,
@@ -191,6 +196,9 @@ impl Frame {
     pub fn leave(&mut self) {
         self.release();
         self.watch.hold(None);
+        if !self.freed.is_empty() {
+            self.return_freed(usize::MAX);
+        }
         if self.sharing.is_some() {
             crate::shared::alarm::set(None);
         }
@@ -322,7 +330,7 @@ impl Frame {
                 Some(pointer)
             }
             // Only this store straddles two lines. With a view of the object, all later ones would run in place too.
-            Served::Refused if self.sections[section].spec.kind == Kind::Scatter => {
+            Served::Refused if matches!(self.sections[section].spec.kind, Kind::Scatter | Kind::Growth) => {
                 self.make_way(&(address..address + handle.width()), true, None);
                 Some(address)
             }
@@ -392,7 +400,7 @@ impl Frame {
         let intent = if writes { Intent::Write } else { Intent::Read };
         if !range.contains(&address)
             || self.job.cache.restrictions.is_restricted(address, intent)
-            || !section.holds_arguments() && section.pin(self.job, object) && !section.is_interleaved
+            || !section.holds_arguments() && section.pin(self.job, object) && !section.buffers_pinned()
             || !section.prepare_buffers(self.job)
         {
             return None;

@@ -40,7 +40,7 @@ impl Mode {
             Kind::Tile => &[Self::Mapped, Self::Faulting],
             Kind::Shared | Kind::ListRanking => &[Self::Buffered],
             // Faults map a line whole if it is hot. Otherwise a random access would waste nearly all of it.
-            Kind::Gather | Kind::Scatter => &[Self::Buffered, Self::Faulting],
+            Kind::Gather | Kind::Scatter | Kind::Growth => &[Self::Buffered, Self::Faulting],
             _ => &[Self::Buffered, Self::Mapped, Self::Faulting],
         }
     }

@@ -13,7 +13,9 @@ use farside_abi::{
 /// Starts the job's sections with every mechanism on, and with no allocator.
 pub fn start_sections(cache: &'static farside_cache::Cache, governing: farside_launch::Governing) {
     let block_around = |_, _| None;
-    let config = farside_sections::Config { prefetch: true, fields: true, governing, local_pool: 0..0, block_around };
+    let heap = farside_sections::Blocks { block_bytes: |_| None, grow: |_, _| None, free: drop };
+    let config =
+        farside_sections::Config { prefetch: true, fields: true, governing, local_pool: 0..0, block_around, heap };
     farside_sections::start(cache, config);
 }
 
@@ -50,6 +52,8 @@ fast_paths! {
     "field" fn field(Slot, usize, u64, u64, bool) -> usize;
     "append" fn append(Slot, usize, usize) -> usize;
     "append_keyed" fn append_keyed(Slot, usize, usize, usize) -> usize;
+    "log_append" fn log_append(Slot, usize, usize, usize) -> usize;
+    "log_copy" fn log_copy(&Slot, usize, usize, usize) -> usize;
     "scatter" fn scatter(Slot, usize, usize) -> usize;
     "gather" fn gather(Slot, usize, usize) -> usize;
     "hashed" fn hashed(Slot, usize, usize, usize, bool) -> usize;
@@ -223,6 +227,12 @@ impl Loop {
         (AtomicU64::from_ptr(word as *mut u64).load(SeqCst), word != address)
     }
 
+    /// A `memmove` that is first offered to the growth log.
+    #[allow(dead_code, reason = "only the model copies")]
+    pub unsafe fn copy(&self, from: usize, to: usize, bytes: usize) {
+        std::ptr::copy(from as *const u8, to as *mut u8, log_copy(&self.frame, to, from, bytes));
+    }
+
     /// Where an access finds its bytes.
     pub unsafe fn pointer(&self, index: usize, address: usize) -> *mut u8 {
         let (access, slot) = (self.accesses[index], self.frame.add(index));
@@ -235,6 +245,11 @@ impl Loop {
             (Kind::Fields, _) => field(slot, address, inverse(section), twos(section), stores),
             (Kind::Combining, _) => append(slot, address, width),
             (Kind::Partition, _) => append_keyed(slot, address, width, key(address)),
+            (Kind::Growth, _) => {
+                let widths =
+                    self.accesses.iter().filter(|other| other.section == access.section).map(|other| other.width);
+                log_append(slot, address, width, widths.max().unwrap() as usize)
+            }
             (Kind::Scatter, _) => scatter(slot, address, width),
             (Kind::Gather, Lookup::InOrder) => gather(slot, address, access.offset as usize),
             (Kind::Gather, Lookup::Hashed) => hashed(slot, address, width, section.record_bytes as usize, stores),

@@ -37,6 +37,11 @@ impl Memory {
         (self.mirrors[object] + address - self.objects[object]) as *mut u8
     }
 
+    fn rest_of_stripe(&self, address: usize) -> usize {
+        let start = self.objects.iter().filter(|&&start| start <= address).max().unwrap();
+        STRIPE_BYTES - (address - start) % STRIPE_BYTES
+    }
+
     fn stripe(&self, object: usize, owner: usize, rng: &mut Rng) -> Range<usize> {
         let stripe = owner + THREADS * rng.usize(..OBJECT_BYTES / STRIPE_BYTES / THREADS);
         let start = self.objects[object] + stripe * STRIPE_BYTES;
@@ -56,6 +61,7 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
             Kind::Gather,
             Kind::Scatter,
             Kind::Partition,
+            Kind::Growth,
         ];
         let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
         let aligned = writes || rng.bool();
@@ -85,11 +91,15 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
         match kind {
             Kind::Stream => (0..2).for_each(|_| add(false, 0)),
             Kind::Combining | Kind::Scatter | Kind::Partition => add(true, 0),
+            Kind::Growth => (0..2).for_each(|_| add(true, 0)),
             Kind::Fields => {
                 [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at))
             }
             Kind::Gather if !aligned => [0, 16].into_iter().for_each(|offset| add(false, offset)),
             _ => [false, writes].into_iter().for_each(|stores| add(stores, 0)),
+        }
+        if kind == Kind::Growth && writes {
+            accesses.last_mut().unwrap().width += 3;
         }
         if is_rich && kind == Kind::Gather && !aligned {
             accesses.push(Access { forecaster: 1 - runahead, ..accesses[accesses.len() - 2] });
@@ -133,7 +143,7 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
             (&nest.sections[section as usize], &mut cursors[section as usize]);
         let cursor = rng.usize(..cursors.len());
         let (at, stripe) = &mut cursors[cursor];
-        let is_random = matches!(kind, Kind::Gather | Kind::Scatter | Kind::Shared);
+        let is_random = matches!(kind, Kind::Gather | Kind::Scatter | Kind::Growth | Kind::Shared);
         let address = *at + offset as usize + if is_random { rng.usize(..spread) } else { 0 };
         if address < stripe.start || address + width as usize > stripe.end || rng.u32(..jump_odds) == 0 {
             cursors[cursor] = start(rng, *object);
@@ -178,6 +188,13 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, is_rich: bool, r
             with_shared(address, width as usize, effect != Effect::Load, access);
         } else {
             access(pointer);
+        }
+        if !opaque && nest.sections[section as usize].kind == Kind::Growth && rng.u8(..16) == 0 {
+            let (_, from) = steps[at.saturating_sub(rng.usize(..50))];
+            let most_bytes = 2 << rng.u8(..if at % 64 == 0 { 20 } else { 8 });
+            let bytes = rng.usize(..most_bytes).min(memory.rest_of_stripe(from)).min(memory.rest_of_stripe(address));
+            nest.copy(from, address, bytes);
+            std::ptr::copy(memory.mirror(from), memory.mirror(address), bytes);
         }
         if opaque {
             // The call changes what look-ahead has fetched.

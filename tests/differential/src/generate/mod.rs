@@ -7,11 +7,12 @@
 //! Then it makes two new arrays, for what has gone wrong before: loops that take [turns] at sectors, [hazards](hazard) for
 //! runahead slices, [exits](exit) from the middle of a loop, and [flags](flag) that another thread waits for.
 //!
-//! A second family of programs is shorter, and is C and C++ at once. Its phases have other [shapes](shape), and it ends with some [tables](table) and a [sort].
+//! A second family of programs is shorter, and is C and C++ at once. Its phases have other [shapes](shape), and it ends with some [tables](table), a [sort] and vectors that [grow](growth).
 
 mod dialect;
 mod exit;
 mod flag;
+mod growth;
 mod hazard;
 mod idiom;
 mod index;
@@ -89,6 +90,7 @@ pub fn program_of_shapes(seed: u64, is_cpp: bool) -> String {
     }
     table::write(&mut rng, &mut lines, &mut main);
     sort::write(&mut rng, &mut lines, &mut main);
+    growth::write(&mut rng, &mut lines, &mut main);
     main.extend(["digest(0), digest(1);", "return 0;"].map(str::to_owned));
     let [open, close] = dialect.main().map(str::to_owned);
     lines.extend([open].into_iter().chain(main).chain([close]));

@@ -95,12 +95,13 @@ pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section>
         return Vec::new();
     };
     let (shares, hottest) = (hottest.pattern == Pattern::Shared, PlannedAccess { pattern: Pattern::Shared, ..hottest });
+    let logs_growth = advice.planned_in(&nest.blocks).iter().any(|(_, planned)| planned.pattern == Pattern::Growth);
     let locks = |call: Value| MutexCall::of(call) == Some(MutexCall::Lock);
     let follows = |&call: &Value| {
         if !shares && !reads_picked_string(call, nest, advice) {
             return false;
         }
-        let moves_block = Effect::of(call, defines) == Effect::Allocator { frees: true, fills: true };
+        let moves_block = !logs_growth && Effect::of(call, defines) == Effect::Allocator { frees: true, fills: true };
         let is_followed = moves_block || advice.call_shares(call) || !strings_read(call).is_empty();
         (is_followed || locks(call)) && advice.call_count(call) > hottest.count / RARE_CALL_RATIO
     };

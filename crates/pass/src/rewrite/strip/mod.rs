@@ -38,10 +38,14 @@ pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: D
         access.is_atomic_load()
             && advice.planned(access).is_some_and(|planned| matches!(planned.pattern, Pattern::Gather { .. }))
     };
+    // The quick copy cannot log a store.
+    let is_logged = |access: &Access| advice.planned(access).is_some_and(|planned| planned.pattern == Pattern::Growth);
     let is_simple = |instruction: Value| match Effect::of(instruction, defines) {
         _ if instruction.is_terminator() => matches!(instruction.opcode(), Some(Opcode::LLVMBr | Opcode::LLVMSwitch)),
         Effect::None | Effect::Local => instruction.opcode() != Some(Opcode::LLVMAlloca),
-        Effect::Accesses => Access::of(instruction).iter().all(|access| access.is_narrow() && !is_validated(access)),
+        Effect::Accesses => Access::of(instruction)
+            .iter()
+            .all(|access| access.is_narrow() && !is_validated(access) && !is_logged(access)),
         _ => false,
     };
     let suits = |inner: &&Loop| {

@@ -44,7 +44,7 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
         Kind::Fields => stride == i64::from(section.stride),
         // The entry is moved on when the strip ends, so it must be plain how many appends there were by then.
         Kind::Combining => stride == i64::from(check.width) && is_certain,
-        Kind::Gather | Kind::Scatter | Kind::Partition | Kind::ListRanking => false,
+        Kind::Gather | Kind::Scatter | Kind::Growth | Kind::Partition | Kind::ListRanking => false,
     };
     (is_usual && fits).then_some(Motion { form, steady, stride })
 }
