@@ -127,6 +127,12 @@ pub fn is_critical() -> bool {
     State::is_deep()
 }
 
+/// Whether a signal is waiting for the end of this thread's section.
+#[inline]
+pub fn is_signal_waiting() -> bool {
+    State::has_postponed()
+}
+
 /// If the thread was interrupted where the program's handlers must not run, blocks signals until they may, and says so.
 /// The caller then sends its signal to this thread again, and returns.
 ///

@@ -93,6 +93,15 @@ impl EpochWatch {
     }
 }
 
+impl Reading {
+    /// Whether a signal, or a thread that is restricting memory, waits for the end of this call.
+    #[inline]
+    pub fn is_awaited(&self) -> bool {
+        // SAFETY: the frame is alive, and so is its announcement.
+        farside_critical::is_signal_waiting() || unsafe { self.0.as_ref() }.epoch.load(Relaxed) != EPOCH.load(Relaxed)
+    }
+}
+
 impl Drop for Reading {
     #[inline]
     fn drop(&mut self) {

@@ -47,3 +47,32 @@ fn independent_chains_are_followed_side_by_side_however_long() {
     let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
     assert!(stats.faults + stats.fetch_rounds < HOPS / 16, "{} faults, {} rounds", stats.faults, stats.fetch_rounds);
 }
+
+fn crowd() -> (Program, std::path::PathBuf) {
+    let program = Program::compile("speculation/crowd.c", &[]);
+    let tuned = program.tune(&["32", "2", "20000", "16", "0"]);
+    (program, tuned)
+}
+
+#[test]
+fn the_strands_of_many_threads_stay_within_the_budget() {
+    let ((program, tuned), cluster) = (crowd(), Cluster::start(4, "320MiB"));
+    let arguments = ["256", "64", "20000", "4", "0"];
+    let mut job = cluster.run(&["--local-memory", "128MiB", "--governor", "general"], &tuned);
+    assert_eq!(job.args(arguments).finish().success_within(128), program.stock_output(&arguments));
+}
+
+/// A tick is due many times over in each round trip, and a trip carries two rounds at most.
+#[test]
+fn a_signal_waits_for_one_round_of_a_long_chain() {
+    let ((program, tuned), folder) = (crowd(), scratch());
+    let cluster = Cluster::with_options(4, &["--capacity", "320MiB", "--latency", "4ms"], false);
+    let (arguments, stats) = (["256", "1", "200", "60", "500"], folder.path().join("stats.json"));
+    let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", stats.to_str().unwrap()];
+    let run = cluster.run(&options, &tuned).args(arguments).finish();
+    let ticks: u64 = run.stderr.lines().find_map(|line| line.strip_prefix("ticks ")?.parse().ok()).unwrap();
+    assert_eq!(run.success(), program.stock_output(&arguments));
+
+    let Stats { fetch_rounds, .. } = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(3 * ticks > fetch_rounds, "{ticks} ticks in {fetch_rounds} rounds");
+}

@@ -9,6 +9,7 @@ use farside_abi::general::{Answer, Episode, Library, Pace, Twin, TwinOf};
 use farside_critical::Critical;
 use farside_sampler::Cost;
 
+use super::episode::Outcome;
 use super::pass::{Launch, Pass};
 use super::stacks::{SUSPEND, suspendable};
 use super::{episode, library, registry};
@@ -63,16 +64,22 @@ unsafe extern "C" fn farside_run_ahead(
     // SAFETY: compiled code passes that many bytes on its stack, and its own thread's pace.
     let (values, list) = unsafe { (from_raw_parts(values, bytes), std::mem::take(&mut (*pace.as_ptr()).list)) };
     let launch = Launch { twin, entry, values, stack_pointer, list };
-    let has_run = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| {
+    let run = |pause| {
+        let job = Job::current().filter(|_| !stack::is_unfit())?;
         farside_critical::run(|| {
             let _call = Call::new(Cost::LookAheadTime);
-            // SAFETY: compiled code passes its own thread's pace, and a twin that the pass has built.
-            unsafe { episode::run_ahead(job, pace, &launch) }
+            // SAFETY: compiled code passes its own thread's pace, and a twin that the pass has built. After a pause it is
+            // used only in the thread that has paused.
+            unsafe { episode::run_ahead(job, pace, &launch, pause) }
         })
-    });
-    if has_run.is_none() {
+    };
+    let mut outcome = run(None);
+    if outcome.is_none() {
         // SAFETY: as above.
         unsafe { (*pace.as_ptr()).countdown = farside_abi::general::PATIENCE_STEPS };
+    }
+    while let Some(Outcome::Paused(pause)) = outcome {
+        outcome = run(Some(pause));
     }
 }
 

@@ -9,15 +9,16 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_abi::general::{PATIENCE_STEPS, Pace};
 
 use super::pass::{End, Launch, Pass, Reach};
-use super::registry::Recent;
+use super::registry::{self, Recent};
 use super::windows::{MOST_PASSES, MOST_STEPS, Window};
 use crate::governing::meter::Stopwatch;
 use crate::job::Job;
-use crate::restrictions::EpochWatch;
+use crate::restrictions::{EpochWatch, Reading};
 use crate::{faults, thread};
 
 /// The countdown of a thread that waits for misses before it runs ahead again.
@@ -67,6 +68,7 @@ struct Speculation {
     /// That of the last pass.
     reach: Reach,
     restrictions: EpochWatch,
+    unloadings: u64,
     /// By the address of the twin that an episode starts in; and the last of those.
     windows: BTreeMap<usize, Window>,
     twin: usize,
@@ -74,14 +76,50 @@ struct Speculation {
     granted: i64,
     has_paid: bool,
     waited_misses: i64,
+    /// That of the last episode, and its pause if it has not ended.
+    progress: Progress,
+    pause: Option<Pause>,
 }
 
-/// Runs an episode if one is worth running, and sets the countdown. `None` if the thread cannot run one now.
+/// What an episode has done so far.
+#[derive(Default)]
+struct Progress {
+    passes: u32,
+    /// The last of those has not finished.
+    is_in_pass: bool,
+    /// Later passes take more steps for the same iterations, as they know their way.
+    first: Option<Reach>,
+    window_steps: i64,
+    saved_misses: u64,
+    fullness: f64,
+    /// Of all passes, and of the last.
+    cycles: u64,
+    pass_cycles: u64,
+}
+
+/// An episode has paused, to let signals and restrictions in. It goes on unless another has begun in its thread, or twins have been unloaded.
+/// The number is unique in the job, as a handler may move its caller to another thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Pause(u64);
+
+/// What has become of a call to [`run_ahead`].
+pub(super) enum Outcome {
+    /// The countdown is set.
+    Paced,
+    Paused(Pause),
+}
+
+/// Runs an episode if one is worth running, or goes on with that which has made this `pause`. `None` if the thread cannot run one now.
 ///
 /// # Safety
 ///
 /// `pace` must be this thread's, and the twin one that the pass has built. The thread must be in a critical section.
-pub(super) unsafe fn run_ahead(job: &'static Job, pace: NonNull<Pace>, launch: &Launch) -> Option<()> {
+pub(super) unsafe fn run_ahead(
+    job: &'static Job,
+    pace: NonNull<Pace>,
+    launch: &Launch,
+    pause: Option<Pause>,
+) -> Option<Outcome> {
     let stack = Some(farside_critical::own_stack())
         .filter(|stack| stack.contains(&faults::stack_pointer()) && job.config.prefetch)?;
     // The frames from here to a twin take less than the room that this leaves them.
@@ -92,10 +130,11 @@ pub(super) unsafe fn run_ahead(job: &'static Job, pace: NonNull<Pace>, launch: &
         speculation.pass.memory.overlay.episode.stack_limit = stack.start.midpoint(stack.end);
         speculation.pass.base = base;
         let stopwatch = Stopwatch::start();
+        let mut outcome = None;
         // SAFETY: the caller's.
-        thread::with_any_reader(job, |reader| unsafe { speculation.pace(reader, pace, launch) })?;
+        thread::with_any_reader(job, |reader| outcome = unsafe { speculation.pace(reader, pace, launch, pause) })?;
         stopwatch.charge_shared_cache();
-        Some(())
+        outcome
     };
     SPECULATION.try_with(run).ok()?
 }
@@ -110,13 +149,25 @@ impl Speculation {
             restrictions: EpochWatch::new(),
             windows: BTreeMap::new(),
             twin: 0,
+            unloadings: 0,
             granted: 0,
             has_paid: false,
             waited_misses: 1,
+            progress: Progress::default(),
+            pause: None,
         })
     }
 
-    unsafe fn pace(&mut self, reader: &crate::readable::Reader, mut pace: NonNull<Pace>, launch: &Launch) {
+    unsafe fn pace(
+        &mut self,
+        reader: &crate::readable::Reader,
+        mut pace: NonNull<Pace>,
+        launch: &Launch,
+        pause: Option<Pause>,
+    ) -> Option<Outcome> {
+        if self.pause.take() != pause && pause.is_some() {
+            return None;
+        }
         let (paid, miss_cycles) = MISSES.with(|misses| {
             misses.pace.set(Some(pace));
             (misses.paid.take(), misses.cycles.get())
@@ -124,74 +175,120 @@ impl Speculation {
         // SAFETY: it is this thread's, and no access is made before the last use of the reference.
         let pace = unsafe { pace.as_mut() };
         let real_steps = self.granted.saturating_sub(pace.countdown).saturating_sub(paid).clamp(0, MOST_STEPS);
-        let (steps, misses) = if paid == 0 && !self.has_paid {
+        let (steps, misses) = if pause.is_none() && paid == 0 && !self.has_paid {
             (RESTING_STEPS, self.waited_misses)
         } else {
-            if self.granted != RESTING_STEPS {
-                self.windows.entry(self.twin).or_default().review(real_steps, self.granted);
+            let (_stacks, reading) = (reader.runahead(), self.begin_reading());
+            if std::mem::replace(&mut self.unloadings, registry::unloadings()) != self.unloadings {
+                self.pass.twins = Recent::new();
+                pause.is_none().then_some(())?;
             }
-            let _stacks = reader.runahead();
-            // SAFETY: passed on to the caller.
-            let (steps, misses) = unsafe { self.episode(launch, miss_cycles) };
+            if pause.is_none() {
+                self.begin_episode(launch, real_steps);
+            }
+            // SAFETY: passed on to the caller. A twin that is unloaded later waits for the reading.
+            if unsafe { self.run_passes(launch, miss_cycles, &reading) }.is_none() {
+                static PAUSES: AtomicU64 = AtomicU64::new(0);
+                // A handler's own general code is not to begin another episode.
+                (pace.countdown, self.granted) = (RESTING_STEPS, RESTING_STEPS);
+                MISSES.with(|state| state.toll.set(RESTING_STEPS / MOST_WAITED_MISSES));
+                self.pause = Some(Pause(PAUSES.fetch_add(1, Relaxed)));
+                return self.pause.map(Outcome::Paused);
+            }
             pace.floor = launch.stack_pointer + usize::from(self.reach.end.is_none());
-            (steps, misses)
+            self.end_episode(miss_cycles)
         };
         (pace.countdown, self.granted) = (steps, steps);
         MISSES.with(|state| state.toll.set(steps / misses + 1));
+        Some(Outcome::Paced)
+    }
+
+    fn begin_reading(&mut self) -> Reading {
+        self.pass.memory.forget_readable();
+        loop {
+            if let Some(reading) = self.restrictions.begin() {
+                return reading;
+            }
+        }
+    }
+
+    /// The real run has taken so many steps since the last one.
+    fn begin_episode(&mut self, launch: &Launch, real_steps: i64) {
+        if self.granted != RESTING_STEPS {
+            self.windows.entry(self.twin).or_default().review(real_steps, self.granted);
+        }
+        self.pass.memory.tables.begin_episode();
+        self.twin = launch.twin as usize;
+        self.progress =
+            Progress { window_steps: self.windows.entry(self.twin).or_default().steps, ..Progress::default() };
+    }
+
+    /// `None` if it has paused.
+    unsafe fn run_passes(&mut self, launch: &Launch, miss_cycles: u64, reading: &Reading) -> Option<()> {
+        loop {
+            let (stopwatch, progress) = (Stopwatch::start(), &mut self.progress);
+            if !progress.is_in_pass {
+                // Once a window is known to be worth it, later passes go through all of it.
+                let idle_misses = if progress.saved_misses > 0 {
+                    u64::MAX
+                } else if self.has_paid {
+                    16
+                } else {
+                    2
+                };
+                let idle_cycles = miss_cycles.saturating_mul(idle_misses);
+                (progress.passes, progress.pass_cycles) = (progress.passes + 1, 0);
+                // SAFETY: passed on to the caller.
+                unsafe { self.pass.begin(launch, progress.window_steps, idle_cycles, miss_cycles) };
+            }
+            // SAFETY: passed on to the caller.
+            let (reach, cycles) = (unsafe { self.pass.finish(reading) }, stopwatch.cycles());
+            (progress.cycles, progress.pass_cycles) = (progress.cycles + cycles, progress.pass_cycles + cycles);
+            progress.is_in_pass = reach.is_none();
+            self.reach = reach?;
+            if !self.needs_another_pass(miss_cycles) {
+                return Some(());
+            }
+            if reading.is_awaited() {
+                return None;
+            }
+        }
+    }
+
+    /// Takes in what the last pass has done.
+    fn needs_another_pass(&mut self, miss_cycles: u64) -> bool {
+        let (window, far) = (self.windows.entry(self.twin).or_default(), &self.pass.memory.far);
+        let (progress, reach) = (&mut self.progress, self.reach);
+        progress.first.get_or_insert(reach);
+        progress.fullness = reach.fullness.max(progress.fullness + far.fullness());
+        progress.saved_misses += far.saved_misses();
+        if reach.end.is_some_and(|end| end != End::Lost) {
+            progress.window_steps = reach.real_steps.min(MOST_STEPS);
+        }
+        if progress.fullness >= 2.0 || progress.passes >= MOST_PASSES {
+            return false;
+        }
+        // Only another pass can tell whether a walk's guesses were right.
+        if far.pointers.has_walked() {
+            return true;
+        }
+        // What a later pass finds beyond the first one's end, the next episode would have fetched anyway.
+        let own_share = if progress.passes > 1 { 1.0 - reach.overrun } else { 1.0 };
+        if far.saved_misses().saturating_mul(miss_cycles) as f64 * own_share < progress.pass_cycles as f64 {
+            window.note_waste(progress.passes);
+            return false;
+        }
+        // A spine that has returned or is lost may have guessed its way there, and get further next time.
+        progress.passes < window.passes || matches!(reach.end, None | Some(End::Lost)) || reach.has_widened
     }
 
     /// Returns the steps until the next episode, and the misses that bring it on sooner.
-    unsafe fn episode(&mut self, launch: &Launch, miss_cycles: u64) -> (i64, i64) {
-        let _reading = loop {
-            match self.restrictions.begin() {
-                Some(reading) => break reading,
-                None => self.pass.twins = Recent::new(),
-            }
-        };
-        self.pass.memory.begin_episode();
-        let (stopwatch, mut fetched, mut passes, mut fullness) = (Stopwatch::start(), 0, 0, 0.0_f64);
-        self.twin = launch.twin as usize;
-        let window = self.windows.entry(self.twin).or_default();
-        let (mut window_steps, mut pass_cycles) = (window.steps, 0);
-        // Later passes take more steps for the same iterations, as they know their way.
-        let mut first = None;
-        while passes < MOST_PASSES {
-            let pass_stopwatch = Stopwatch::start();
-            // Once a window is known to be worth it, later passes go through all of it.
-            let idle_cycles =
-                if fetched > 0 { u64::MAX } else { miss_cycles.saturating_mul(if self.has_paid { 16 } else { 2 }) };
-            // SAFETY: passed on to the caller.
-            self.reach = unsafe { self.pass.run(launch, window_steps, idle_cycles, miss_cycles) };
-            first.get_or_insert(self.reach);
-            let far = &self.pass.memory.far;
-            (pass_cycles, fullness) = (pass_stopwatch.cycles(), self.reach.fullness.max(fullness + far.fullness()));
-            (fetched, passes) = (fetched + far.saved_misses(), passes + 1);
-            if self.reach.end.is_some_and(|end| end != End::Lost) {
-                window_steps = self.reach.real_steps.min(MOST_STEPS);
-            }
-            if fullness >= 2.0 {
-                break;
-            }
-            // Only another pass can tell whether a walk's guesses were right.
-            if far.pointers.has_walked() {
-                continue;
-            }
-            // What a later pass finds beyond the first one's end, the next episode would have fetched anyway.
-            let own_share = if passes > 1 { 1.0 - self.reach.overrun } else { 1.0 };
-            if far.saved_misses().saturating_mul(miss_cycles) as f64 * own_share < pass_cycles as f64 {
-                window.note_waste(passes);
-                break;
-            }
-            // A spine that has returned or is lost may have guessed its way there, and get further next time.
-            let is_whole = !matches!(self.reach.end, None | Some(End::Lost));
-            if passes >= window.passes && is_whole && !self.reach.has_widened {
-                break;
-            }
-        }
+    fn end_episode(&mut self, miss_cycles: u64) -> (i64, i64) {
+        let Progress { first, fullness, saved_misses, cycles, pass_cycles, .. } = self.progress;
         if let Some(Reach { end: Some(End::Window | End::Full), spine_steps, .. }) = first {
-            window.fit(spine_steps, fullness);
+            self.windows.entry(self.twin).or_default().fit(spine_steps, fullness);
         }
-        self.has_paid = fetched.saturating_mul(miss_cycles) > stopwatch.cycles();
+        self.has_paid = saved_misses.saturating_mul(miss_cycles) > cycles;
         let misses = i64::try_from(pass_cycles / miss_cycles.max(1) / 2).unwrap_or(1).clamp(1, MOST_WAITED_MISSES);
         if self.has_paid
             || self.pass.memory.far.pointers.is_walk_paying()

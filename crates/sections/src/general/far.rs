@@ -10,6 +10,7 @@ use super::overlay::{Sector, view_number};
 use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::Sweeps;
 use crate::job::Job;
+use crate::restrictions::Reading;
 
 /// What a sector that was never written holds.
 pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
@@ -88,7 +89,11 @@ impl Far {
         }
     }
 
-    pub fn begin_pass(&mut self) {
+    pub fn forget_mapped(&mut self) {
+        self.mapped = [0; MAPPED_LINES];
+    }
+
+    pub fn begin_pass(&mut self, sectors: usize) {
         // The index costs a miss in the processor's cache, but it knows the sectors that this thread has forgotten.
         if self.lacked + self.found_by_index > 0 {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
@@ -97,7 +102,7 @@ impl Far {
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
         self.tickets.clear();
-        (self.wanted, self.room, self.received) = (0, self.most_sectors(), 0);
+        (self.wanted, self.room, self.received) = (0, sectors, 0);
     }
 
     /// How many sectors the thread can count on keeping until it uses them.
@@ -129,12 +134,6 @@ impl Far {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.wanted * 2 * SECTOR_BYTES
-    }
-
-    /// Evicts lines for memory that the pass takes from the runtime's heap.
-    #[cold]
-    pub fn expect_memory(&self, bytes: usize) {
-        self.cache.space.expect_metadata(bytes);
     }
 
     /// How many of so many strands may go on: all until the room is used, and none once it has been used twice.
@@ -305,13 +304,16 @@ impl Far {
     }
 
     /// Fetches what a pass has wanted, and what seems likely to follow.
-    pub fn end_pass(&mut self) {
+    pub fn end_pass(&mut self, reading: &Reading) {
         self.send();
         self.pointers.end_pass(self.job, self.most_sectors() / 2);
         while let Some(wants) = self.pointers.guess(self.job) {
             self.guessed += self.cache.shared.fetch_sectors(&wants, &mut self.tickets);
             self.receive();
             self.pointers.scan(self.job);
+            if reading.is_awaited() {
+                break;
+            }
         }
         self.receive();
     }

@@ -96,23 +96,39 @@ impl Memory {
         }
     }
 
-    /// Forgets which local memory was readable.
-    pub fn begin_episode(&mut self) {
+    /// Forgets which memory was readable.
+    pub fn forget_readable(&mut self) {
         self.local.in_place.clear();
         self.local.pages.clear();
-        self.tables.begin_episode();
+        self.far.forget_mapped();
     }
 
-    /// Forgets the last pass's stores, and all that it has seen.
-    pub fn begin_pass(&mut self) {
+    /// Forgets the last pass's stores, and all that it has seen. The next is meant to want so many sectors.
+    pub fn begin_pass(&mut self, sectors: usize) {
         self.overlay.begin_spine();
-        self.far.begin_pass();
+        self.far.begin_pass(sectors);
         (self.overlay.episode.variables, self.next_block, self.is_blocked) = (PRIVATE.start, FIRST_BLOCK, false);
     }
 
     /// How much the pass has used of the overlay, or of its share of the shared cache.
     pub fn fullness(&self) -> f64 {
-        self.overlay.fullness(self.far.room).max(self.far.fullness()).max(self.tables.are_enough(&self.far).into())
+        self.overlay.fullness().max(self.far.fullness()).max(self.tables.are_enough(&self.far).into())
+    }
+
+    /// What this pass's log and fetches take.
+    pub fn bytes(&self) -> usize {
+        self.overlay.bytes() + self.far.bytes()
+    }
+
+    /// The same, with what is left of longer logs.
+    #[inline]
+    pub fn kept_bytes(&self) -> usize {
+        self.overlay.kept_bytes() + self.far.bytes()
+    }
+
+    /// Frees that, between passes.
+    pub fn free(&mut self) {
+        self.overlay.free();
     }
 
     /// The address of a new block of zeros.

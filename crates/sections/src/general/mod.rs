@@ -19,6 +19,7 @@ mod overlay;
 mod pass;
 mod pointers;
 mod registry;
+mod room;
 mod stacks;
 mod sweeps;
 mod tables;

@@ -39,6 +39,8 @@ pub(super) struct Overlay {
     /// Views point into this and into `own`, so neither ever grows beyond its first capacity.
     log: Vec<Private>,
     versions: Vec<Version>,
+    /// The most that earlier logs have touched.
+    earlier_bytes: usize,
     /// An open-addressed table of the position of each sector's first version.
     index: Box<[u16; 1 << INDEX_BITS]>,
     /// A bit for each place in that which is taken. It stays in the processor's first cache.
@@ -95,6 +97,7 @@ impl Overlay {
             episode,
             log: Vec::with_capacity(LOG_COPIES),
             versions: Vec::new(),
+            earlier_bytes: 0,
             index: Box::new([0; 1 << INDEX_BITS]),
             taken: [0; (1 << INDEX_BITS) / 64],
             frozen: 0,
@@ -108,6 +111,7 @@ impl Overlay {
     /// Forgets all stores, and all that has been seen.
     pub fn begin_spine(&mut self) {
         self.close_views();
+        self.earlier_bytes = self.kept_bytes();
         self.log.clear();
         self.versions.clear();
         self.taken.fill(0);
@@ -135,15 +139,26 @@ impl Overlay {
         }
     }
 
-    /// How much is used of a log that goes with a window of so many sectors.
-    pub fn fullness(&self, sectors: usize) -> f64 {
-        self.log.len() as f64 / (2 * sectors).clamp(VIEWS, LOG_COPIES) as f64
+    /// How much of the log is used.
+    pub fn fullness(&self) -> f64 {
+        self.log.len() as f64 / (LOG_COPIES - VIEWS) as f64
     }
 
-    /// The memory that it uses now, beside its own fields.
+    /// The memory of the log.
     #[inline]
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.index) + size_of_val(&self.log[..]) + self.versions.capacity() * size_of::<Version>()
+        self.log.len() * (size_of::<Private>() + size_of::<Version>())
+    }
+
+    /// That of the longest log since it was last [freed](Self::free).
+    #[inline]
+    pub fn kept_bytes(&self) -> usize {
+        self.bytes().max(self.earlier_bytes)
+    }
+
+    pub fn free(&mut self) {
+        self.begin_spine();
+        (self.log, self.versions, self.earlier_bytes) = (Vec::with_capacity(LOG_COPIES), Vec::new(), 0);
     }
 
     /// Saves what a strand that forks now is to see: its own copies, and the length of the log, which is returned.

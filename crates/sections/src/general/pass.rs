@@ -6,6 +6,8 @@
 //! strand, and no step is taken twice, however long the chains of dependent loads are. Half of the strands run while the sectors of the
 //! other half are on their way.
 //!
+//! A pass *pauses* between two rounds if a signal or an `mprotect` is waiting, and forgets what was readable.
+//!
 //! What is run on guesses after a fork is a *tail*. Strands have tails too when they are too few to fill a round.
 
 use std::collections::VecDeque;
@@ -19,20 +21,20 @@ use super::library::note_table;
 use super::memory::Memory;
 use super::overlay::Private;
 use super::registry::Recent;
+use super::room::Share;
 use super::{addresses, stacks};
 use crate::faults;
 use crate::governing::meter::Stopwatch;
 use crate::job::Job;
+use crate::restrictions::Reading;
 
 /// The spine calls the runtime after so many steps.
 const FUEL_STEPS: i64 = 64;
 pub(super) const FEWEST_STEPS: i64 = 256;
 /// About what a twin's step takes.
 const STEP_CYCLES: u64 = 64;
-/// Signals wait for a pass, so long chains are cut off.
-const MOST_ROUNDS: usize = 256;
-/// The strands of a thread may take this much memory for each sector that it may fetch.
-const STRAND_BYTES_PER_SECTOR: usize = 256;
+/// The memory that a window is meant to take for each sector that it may fetch. One that turns out too long may take twice as much.
+const BYTES_PER_SECTOR: usize = 512;
 
 /// A place in general code, and the values that are live there.
 pub(super) struct Launch<'a> {
@@ -90,7 +92,7 @@ struct Strand {
 
 impl Strand {
     fn bytes(&self) -> usize {
-        self.stack.capacity() + self.copies.capacity() * size_of::<Private>()
+        size_of::<Self>() + self.stack.capacity() + self.copies.capacity() * size_of::<Private>()
     }
 }
 
@@ -123,11 +125,14 @@ pub(super) struct Pass {
     /// Their memory is used again by later passes. This one has used the first `forks`.
     strands: Vec<Strand>,
     forks: usize,
-    /// The memory of those that this pass has used, and the most that it may be.
+    /// The memory of those that this pass has used, and of the others.
     strand_bytes: usize,
-    most_strand_bytes: usize,
-    /// The memory that passes have taken and kept, as far as the budget has been told.
-    announced_bytes: usize,
+    spare_bytes: usize,
+    /// What all of its window is meant to take.
+    window_bytes: usize,
+    share: Share,
+    /// How many of the strands it can afford to go on with.
+    kept: usize,
     /// Positions in `strands`. `None` runs the spine.
     running: Option<usize>,
     /// Each with the part of the fetches that it waits for.
@@ -136,6 +141,8 @@ pub(super) struct Pass {
 
 impl Pass {
     pub fn new(job: &'static Job) -> Self {
+        // Its tables on the heap take about twice as much as its fields.
+        job.cache.space.expect_metadata(3 * size_of::<Self>());
         Self {
             memory: Memory::new(job),
             twins: Recent::new(),
@@ -155,25 +162,28 @@ impl Pass {
             strands: Vec::new(),
             forks: 0,
             strand_bytes: 0,
-            most_strand_bytes: 0,
-            announced_bytes: 0,
+            spare_bytes: 0,
+            window_bytes: 0,
+            share: Share::new(job),
+            kept: 0,
             running: None,
             waiting: VecDeque::new(),
         }
     }
 
-    /// Runs the spine and its strands, and waits for all that they have lacked.
+    /// Runs the spine.
     ///
     /// # Safety
     /// The twin must be one that the pass has built, and [`Self::base`] fit for [`stacks::start`].
-    pub unsafe fn run(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64, miss_cycles: u64) -> Reach {
-        self.memory.begin_pass();
+    pub unsafe fn begin(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64, miss_cycles: u64) {
+        self.fit_memory();
+        self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1));
+        self.waiting.clear();
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
         (self.progress, self.fuelled_steps, self.sure_since) = ((Stopwatch::start(), 0), 0, Some(0));
-        (self.forks, self.strand_bytes, self.running, self.lacked_within) = (0, 0, None, 0);
+        (self.forks, self.running, self.lacked_within) = (0, None, 0);
         self.miss_steps = (miss_cycles / STEP_CYCLES).cast_signed().clamp(FEWEST_STEPS, FEWEST_STEPS * FUEL_STEPS);
         (self.turn_steps, self.fruitless_steps) = (2 * self.miss_steps, 0);
-        self.most_strand_bytes = self.memory.far.most_sectors() * STRAND_BYTES_PER_SECTOR;
         note_table(&mut self.memory, launch.list);
         let (boundary, episode) = (self.boundaries.begin(launch.twin as usize), &mut self.memory.overlay.episode);
         (episode.fuel, episode.boundary) = (0, boundary);
@@ -192,31 +202,54 @@ impl Pass {
         self.reach.has_widened = self.boundaries.end(launch.twin as usize) > boundary;
         self.memory.overlay.close_views();
         self.memory.far.pointers.end_spine();
+        self.kept = self.forks;
+    }
+
+    /// Frees the strands that the last pass had no use for, or all that it has if its grant has shrunk.
+    fn fit_memory(&mut self) {
+        let most_bytes = 2 * self.memory.far.most_sectors() * BYTES_PER_SECTOR;
+        self.window_bytes = self.share.ask(most_bytes).min(most_bytes) / 2;
+        self.spare_bytes += std::mem::take(&mut self.strand_bytes);
+        let kept = (2 * self.forks.max(self.strands.len() * 7 / 16)).min(self.strands.len());
+        self.spare_bytes -= self.strands.drain(kept..).map(|strand| strand.bytes()).sum::<usize>();
+        if self.share.is_overdrawn() || !self.has_memory() {
+            (self.strands, self.spare_bytes) = (Vec::new(), 0);
+            self.memory.free();
+            self.share.give_back();
+        }
+    }
+
+    /// Runs the strands, and waits for all that they have lacked. `None` if it has paused, and is to be called again.
+    ///
+    /// # Safety
+    /// No twin has been unloaded since [`Self::begin`], and [`Self::base`] is the same.
+    pub unsafe fn finish(&mut self, reading: &Reading) -> Option<Reach> {
+        let _floats = QuietX87::begin();
+        assert!(faults::stack_pointer() > self.base + farside_abi::PAGE_BYTES);
         // SAFETY: passed on to the caller.
-        unsafe { self.run_strands() };
+        unsafe { self.run_strands(reading) }?;
+        if self.kept < self.forks {
+            self.reach.real_steps = self.reach.real_steps * signed(self.kept) / signed(self.forks);
+        }
         if self.forks < 2 && self.reach.end != Some(End::Lost) {
             self.reach.real_steps = self.reach.spine_steps;
         }
         self.reach.fullness = self.fullness();
-        let kept = (2 * self.forks.max(self.strands.len() * 7 / 16)).min(self.strands.len());
-        let freed_bytes = self.strands.drain(kept..).map(|strand| strand.bytes()).sum();
-        self.announced_bytes = self.announced_bytes.saturating_sub(freed_bytes);
-        self.memory.far.end_pass();
+        self.memory.far.end_pass(reading);
         self.memory.tables.fetch(&mut self.memory.far);
-        self.reach
+        Some(self.reach)
     }
 
-    unsafe fn run_strands(&mut self) {
-        let (mut kept, mut sent) = (self.forks, 0);
+    unsafe fn run_strands(&mut self, reading: &Reading) -> Option<()> {
+        let mut sent = self.memory.far.last_lack().1;
         // One alone would take a round trip for each miss, as the real run does.
         while self.waiting.len() >= 2
-            && sent < MOST_ROUNDS
             && let Some((position, part)) = self.waiting.pop_front()
         {
             let Memory { far, tables, overlay, .. } = &mut self.memory;
             // If the window turns out too long, its start is finished at the cost of its end.
-            kept = kept.min(far.affordable(self.forks));
-            if position >= kept {
+            self.kept = self.kept.min(far.affordable(self.forks));
+            if position >= self.kept {
                 continue;
             }
             if tables.walkers() > self.waiting.len() {
@@ -238,6 +271,10 @@ impl Pass {
             // A fetch may have shared a line that was in place, and a fault on it would undo that.
             if std::mem::replace(&mut sent, far.last_lack().1) != sent {
                 overlay.close_views();
+                if reading.is_awaited() {
+                    self.waiting.push_front((position, part));
+                    return None;
+                }
             }
             overlay.resume(&strand.copies, strand.visible);
             overlay.episode.variables = strand.variables;
@@ -250,24 +287,17 @@ impl Pass {
             self.begin_tail();
             self.barren.note(site, (self.memory.far.wanted == wanted).then(|| self.steps() - began));
         }
-        self.waiting.clear();
-        if kept < self.forks {
-            self.reach.real_steps = self.reach.real_steps * signed(kept) / signed(self.forks);
-        }
+        Some(())
     }
 
     fn fullness(&self) -> f64 {
-        self.memory.fullness().max(self.strand_bytes as f64 / self.most_strand_bytes as f64)
+        self.memory.fullness().max((self.strand_bytes + self.memory.bytes()) as f64 / self.window_bytes as f64)
     }
 
-    /// The threads of a loop all grow their windows at once, and by more than the budget's slack between two of its measures.
+    /// Whether the budget covers all that it has now.
     #[inline]
-    fn announce_growth(&mut self) {
-        let Memory { far, overlay, .. } = &self.memory;
-        let bytes = size_of::<Self>() + self.strand_bytes + overlay.bytes() + far.bytes();
-        if bytes > self.announced_bytes {
-            far.expect_memory(bytes - std::mem::replace(&mut self.announced_bytes, bytes));
-        }
+    fn has_memory(&mut self) -> bool {
+        self.share.covers(self.strand_bytes + self.spare_bytes + self.memory.kept_bytes())
     }
 
     /// All that have been taken in this pass.
@@ -302,7 +332,7 @@ impl Pass {
         // SAFETY: the caller's.
         let site = unsafe { stacks::site(stack_pointer) };
         let steps_left = self.barren.steps_left(site);
-        if steps_left.is_some() || self.strand_bytes > 2 * self.most_strand_bytes {
+        if steps_left.is_some() || self.strand_bytes > self.window_bytes * 3 / 2 || !self.has_memory() {
             self.reach.real_steps += steps_left.unwrap_or(0);
             return self.running.map_or((), |_| self.end_turn());
         }
@@ -313,8 +343,11 @@ impl Pass {
             Some(position) => position,
             None => {
                 self.forks += 1;
-                self.strands.resize_with(self.strands.len().max(self.forks), Strand::default);
-                self.strand_bytes += size_of::<Strand>() + self.strands[self.forks - 1].bytes();
+                match self.strands.get(self.forks - 1) {
+                    Some(spare) => self.spare_bytes -= spare.bytes(),
+                    None => self.strands.push(Strand::default()),
+                }
+                self.strand_bytes += self.strands[self.forks - 1].bytes();
                 self.strands.get(self.forks + 4..self.forks + 5).inspect(|later| prefetch(later));
                 self.strands.get(self.forks + 1).inspect(|later| prefetch(&later.stack));
                 self.forks - 1
@@ -331,7 +364,6 @@ impl Pass {
         (strand.call, strand.site, strand.lacked) = (call, site, lacked);
         self.strand_bytes += strand.bytes();
         self.waiting.push_back((position, part));
-        self.announce_growth();
         if self.running.is_some() {
             self.fuel_tail();
         }
@@ -385,11 +417,10 @@ impl Pass {
             }
             None => self.fruitless_steps += if is_tail { FUEL_STEPS } else { 0 },
         }
-        self.announce_growth();
         self.reach.end = match () {
             _ if self.memory.is_blocked => Some(End::Blocked),
             _ if self.fruitless_steps > 4 * FEWEST_STEPS => Some(End::Lost),
-            _ if self.fullness() >= 1.0 => Some(End::Full),
+            _ if self.fullness() >= 1.0 || !self.has_memory() => Some(End::Full),
             _ if self.steps() > self.window_steps => Some(End::Window),
             _ if self.steps() > FEWEST_STEPS && self.progress.0.cycles() > self.idle_cycles => Some(End::Idle),
             _ => None,

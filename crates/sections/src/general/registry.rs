@@ -1,6 +1,7 @@
 //! The twin of each function that a twin may reach through a pointer, or in another module.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use farside_abi::general::{BASIC_INSTRUCTION_SET, Twin, TwinOf};
 use parking_lot::RwLock;
@@ -11,6 +12,7 @@ const REMEMBERED: usize = 512;
 type Entry = (Twin, u64);
 
 static TWINS: RwLock<BTreeMap<usize, Entry>> = RwLock::new(BTreeMap::new());
+static UNLOADINGS: AtomicU64 = AtomicU64::new(0);
 
 pub(super) fn add(rows: &[TwinOf]) {
     TWINS.write().extend(rows.iter().map(|row| (row.function, (row.twin, row.instruction_set))));
@@ -19,10 +21,16 @@ pub(super) fn add(rows: &[TwinOf]) {
 /// Returns when no twin of these rows is running, or will run again.
 pub(super) fn remove(rows: &[TwinOf]) {
     TWINS.write().retain(|_, &mut (twin, _)| rows.iter().all(|row| row.twin as usize != twin as usize));
+    UNLOADINGS.fetch_add(1, SeqCst);
     crate::restrictions::quiesce();
 }
 
-/// One thread's latest answers. They must be forgotten after each new restriction.
+/// How often twins have been removed. A twin that is found after this call stays until the count has moved on and the caller's reading has ended.
+pub(super) fn unloadings() -> u64 {
+    UNLOADINGS.load(SeqCst)
+}
+
+/// One thread's latest answers. They must be forgotten after each [unloading](unloadings).
 pub(super) struct Recent([(usize, Option<Entry>); REMEMBERED]);
 
 impl Recent {
