@@ -34,7 +34,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         let table = &self.sectors.table;
         self.sectors.note_use();
         let predicted =
-            is_in_one_sector(address, into.len()).then(|| table.predict(own_predictor(), address)).flatten();
+            if is_in_one_sector(address, into.len()) { table.follow(own_predictor(), address, false) } else { None };
         let Some((way, _)) = predicted else { return false };
         way.read(address, into)
     }
@@ -123,7 +123,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         let table = &self.sectors.table;
         self.sectors.note_use();
         let predicted =
-            is_in_one_sector(address, from.len()).then(|| table.predict(own_predictor(), address)).flatten();
+            if is_in_one_sector(address, from.len()) { table.follow(own_predictor(), address, true) } else { None };
         // Without closures, so that a constant width reaches the write.
         let (Some((way, _)), critical) = (predicted, Critical::begin()) else { return false };
         let Some(mut sector) = way.lock_if(&critical, |tag| tag.is_for(address)) else { return false };
@@ -163,25 +163,20 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     ///
     /// # Safety
     /// The program may write the bytes, of which there are as many as in both slices.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn exchange(&self, address: usize, old: &[u8], new: &[u8]) -> bool {
-        let (table, offset) = (&self.sectors.table, address % SECTOR_BYTES);
-        let exchange = |way: &Way| {
-            edit(
-                way,
-                address,
-                || self.is_shared(address),
-                |sector| {
-                    let holds = sector.holds(offset, old);
-                    if holds && old.iter().ne(new) {
-                        sector.write(offset, new);
-                    }
-                    holds
-                },
-            )
+        let predicted = self.sectors.table.follow(own_predictor(), address, true).map(|(way, _)| way);
+        let way = predicted.filter(|way| way.tag().is_for(address)).or_else(|| self.find_way(address));
+        // Without closures, so that a constant width reaches the write.
+        let (Some(way), critical) = (way.filter(|_| is_in_one_sector(address, new.len())), Critical::begin()) else {
+            return false;
         };
-        let predicted = || exchange(table.predict(own_predictor(), address)?.0);
-        is_in_one_sector(address, new.len()) && predicted().or_else(|| exchange(self.find_way(address)?)) == Some(true)
+        let Some(mut sector) = way.lock_if(&critical, |tag| tag.is_for(address)) else { return false };
+        let holds = self.is_shared(address) && sector.holds(address % SECTOR_BYTES, old);
+        if holds && old.iter().ne(new) {
+            sector.write(address % SECTOR_BYTES, new);
+        }
+        holds
     }
 
     /// Fetches the sectors of a range that is about to be read, as far as they are worth fetching at once.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::index::{Index, Set};
-use crate::predictor::Predictors;
+use crate::predictor::{MOST_BUCKETS, Predictors};
 use crate::primitives::Quad;
 use crate::ring::{BLOCK_WAYS, Ring, WAY_BITS, Way};
 use crate::table::Table;
@@ -16,8 +16,6 @@ const MOST_SETS: usize = 1 << ((1 << WAY_BITS) / WAYS_PER_SET.end).ilog2();
 const MOST_SETS_PER_CORE: usize = 8 << 10;
 /// Threads come and go, and two that are busy should seldom have the same predictor.
 const PREDICTORS_PER_CORE: usize = 2;
-/// A larger predictor would not stay in its core's cache.
-const MOST_BUCKETS: usize = 8 << 10;
 
 /// The sizes of a shared cache.
 #[derive(Clone, Copy)]
@@ -33,7 +31,7 @@ impl Layout {
     pub fn new(bytes: usize, cores: usize) -> Self {
         let fitting = bytes / (size_of::<Set>() + WAYS_PER_SET.start * size_of::<Way>());
         let sets = 1 << fitting.min(MOST_SETS_PER_CORE * cores).clamp(FEWEST_SETS, MOST_SETS).ilog2();
-        let fitting = bytes.saturating_sub(sets * size_of::<Set>()) / (size_of::<Way>() + size_of::<Quad>());
+        let fitting = bytes.saturating_sub(sets * size_of::<Set>()) / (size_of::<Way>() + 2 * size_of::<Quad>());
         let ways = fitting.clamp(WAYS_PER_SET.start * sets, WAYS_PER_SET.end * sets) / BLOCK_WAYS * BLOCK_WAYS;
         // A predictor bounds its thread's batches, so in a small cache threads share some that are large enough.
         let predictors = (ways / (MOST_BUCKETS / 2)).clamp(PREDICTORS_PER_CORE, PREDICTORS_PER_CORE * cores);
@@ -47,21 +45,26 @@ impl Layout {
 
     /// The size of the predictors and the ways. Their memory may go back to zeros while every way is vacant.
     pub fn data_bytes(self) -> usize {
-        self.predictors * self.buckets_each * size_of::<Quad>() + self.ways * size_of::<Way>()
+        2 * self.predictors * self.buckets_each * size_of::<Quad>() + self.ways * size_of::<Way>()
     }
 
     /// # Safety
     /// As for [`Sectors::new`](crate::Sectors::new).
     pub(crate) unsafe fn table(self, index: usize, data: usize) -> Table {
         let count = self.predictors * self.buckets_each;
-        // SAFETY: passed on to the caller. All three types consist of atomic integers.
-        let (sets, buckets, ways) = unsafe {
+        // SAFETY: passed on to the caller. All these types consist of atomic integers.
+        let (sets, buckets, trails, ways) = unsafe {
             (
                 std::slice::from_raw_parts(index as *const Set, self.sets),
                 std::slice::from_raw_parts(data as *const Quad, count),
-                std::slice::from_raw_parts((data as *const Quad).add(count).cast::<Way>(), self.ways),
+                std::slice::from_raw_parts((data as *const Quad).add(count).cast(), 4 * count),
+                std::slice::from_raw_parts((data as *const Quad).add(2 * count).cast::<Way>(), self.ways),
             )
         };
-        Table { ring: Ring::new(ways), index: Index(sets), predictors: Predictors::new(buckets, self.buckets_each) }
+        Table {
+            ring: Ring::new(ways),
+            index: Index(sets),
+            predictors: Predictors::new(buckets, trails, self.buckets_each),
+        }
     }
 }

@@ -94,7 +94,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     /// at any time, but the sector is marked as referenced.
     #[inline(always)]
     pub fn peek_predicted(&self, context: PeekContext, address: usize) -> Option<&'static SectorBytes> {
-        let (way, prediction) = self.sectors.table.predict(context.predictor, address)?;
+        let (way, prediction) = self.sectors.table.follow(context.predictor, address, false)?;
         (way.tag().is_for(address) && way.is_whole()).then(|| {
             self.sectors.table.ring.reference(prediction.way(), context.hand);
             &way.bytes
@@ -141,17 +141,21 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         let mut missing = sectors.spares.take(table.ring);
         let PeekContext { predictor, hand } = self.peek_context();
         let mut first = None;
+        let prefetch = |later: &Want| {
+            table.index.prefetch(later.address());
+            table.predictors.prefetch(predictor, later.address());
+        };
+        wants.iter().take(2 * AHEAD_SECTORS).for_each(prefetch);
         for (index, &want) in wants.iter().enumerate() {
-            if let Some(later) = wants.get(index + AHEAD_SECTORS) {
-                table.index.prefetch(later.address());
-                table.predictors.prefetch(predictor, later.address());
-            }
+            wants.get(index + 2 * AHEAD_SECTORS).into_iter().for_each(prefetch);
+            wants.get(index + AHEAD_SECTORS).inspect(|later| table.prefetch_way(predictor, later.address()));
             let address = want.address();
             if let Some((way, prediction)) = table.predict(predictor, address)
                 && way.tag().is_for(address)
                 && (!want.fetches() || way.is_whole() || prediction.was_requested() && !want.insists())
             {
                 table.ring.reference(prediction.way(), hand);
+                table.predictors.record(predictor, address, prediction.way(), prediction.was_requested());
                 continue;
             }
             let Some(sector) = sectors.find_or_add(&self.lines, address) else { continue };

@@ -180,7 +180,7 @@ impl Sector<'_> {
     }
 
     /// Whether the bytes at `offset` are valid, and equal to `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn holds(&self, offset: usize, bytes: &[u8]) -> bool {
         let (bits, mut own) = (Self::bits(offset, bytes.len()), [0; SECTOR_BYTES]);
         self.bytes.read(offset, &mut own[..bytes.len()]);

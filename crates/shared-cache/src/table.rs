@@ -37,6 +37,26 @@ impl Table {
         self.predictors.find(predictor, address).map(|prediction| (self.ring.way(prediction.way()), prediction))
     }
 
+    /// The same for a use of the sector. The processor prefetches one that will be used soon, in the same way.
+    #[inline(always)]
+    pub fn follow(&self, predictor: Predictor, address: usize, writes: bool) -> Option<(&'static Way, Prediction)> {
+        let (way, prediction) = self.predict(predictor, address)?;
+        match writes {
+            true => self.ring.prefetch_to_write(self.predictors.later(predictor, prediction, AHEAD / 2)),
+            false => self.ring.prefetch(self.predictors.later(predictor, prediction, AHEAD)),
+        }
+        Some((way, prediction))
+    }
+
+    /// Has the processor prefetch the way of an address's sector, if it seems to have one.
+    #[inline(always)]
+    pub fn prefetch_way(&self, predictor: Predictor, address: usize) {
+        let predicted = self.predictors.find(predictor, address).map(Prediction::way);
+        predicted
+            .or_else(|| self.index.set_of(address).candidates(address).next())
+            .inspect(|&way| self.ring.prefetch(way));
+    }
+
     /// The way and the tag of an address's sector, unless the sector is just coming or leaving.
     #[inline]
     pub fn find(&self, address: usize) -> Option<(u32, Tag)> {

@@ -80,7 +80,7 @@ fn leak<T: Default>(count: usize) -> &'static [T] {
 
 /// Two ways, one set and one bucket, so that everything collides.
 fn table() -> Table {
-    Table { ring: Ring::new(leak(2)), index: Index(leak(1)), predictors: Predictors::new(leak(1), 1) }
+    Table { ring: Ring::new(leak(2)), index: Index(leak(1)), predictors: Predictors::new(leak(1), leak(4), 1) }
 }
 
 /// Finds a sector, or puts it in `way`.

@@ -231,10 +231,21 @@ unsafe fn store_in_pieces(address: usize, from: &[u8]) {
     }
 }
 
+/// Has an expression compiled apart for the usual widths of atomics.
+macro_rules! by_width {
+    ($width:ident, $work:expr) => {
+        match $width {
+            $width @ 8 => $work,
+            $width @ 4 => $work,
+            _ => $work,
+        }
+    };
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache_for(address).filter(|_| first_bytes(address, width) == width) else { return 0 };
-    let loaded = cache.shared.try_load_shared(address, &mut old[..width])
+    let loaded = by_width!(width, cache.shared.try_load_shared(address, &mut old[..width]))
         || slowly(|| cache.shared.load_sector(address, &mut old[..width]));
     *new = *old;
     loaded.into()
@@ -244,7 +255,8 @@ extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut
 unsafe extern "C" fn farside_exchange(address: usize, width: usize, [new, old]: &[[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache() else { return 0 };
     // SAFETY: the program writes these bytes.
-    farside_critical::run(|| unsafe { cache.shared.exchange(address, &old[..width], &new[..width]) }).into()
+    farside_critical::run(|| unsafe { by_width!(width, cache.shared.exchange(address, &old[..width], &new[..width])) })
+        .into()
 }
 
 #[unsafe(no_mangle)]
