@@ -6,6 +6,7 @@ use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
 use super::addresses::prefetch;
+use super::dense::Dense;
 use super::overlay::{Sector, view_number};
 use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::Sweeps;
@@ -52,6 +53,7 @@ pub(super) struct Far {
     /// For each view, a copy of the last sector that it has shown of a split line.
     split: Vec<Sector>,
     sweeps: Sweeps,
+    dense: Dense,
     pub pointers: Pointers,
     /// The lines that sweeps will come to next.
     expected: Vec<usize>,
@@ -83,6 +85,7 @@ impl Far {
             mapped: [0; MAPPED_LINES],
             split: vec![ZEROS; farside_abi::general::VIEWS],
             sweeps,
+            dense: Dense::new(),
             pointers: Pointers::default(),
             expected,
             swept: [0; MOST_SWEEPS],
@@ -159,6 +162,15 @@ impl Far {
         self.cache.shared.prefetch_prediction(self.peek_context, sector);
     }
 
+    /// A strand has needed another turn for the sector that it has just lacked.
+    #[inline]
+    pub fn note_turn(&mut self) {
+        if let Some(range) = self.dense.note(self.last_lacked).filter(|_| self.wanted < self.room) {
+            self.wanted = (self.wanted + range.len() / SECTOR_BYTES).min(2 * self.room);
+            self.wants.extend(range.step_by(SECTOR_BYTES).map(Want::fetch));
+        }
+    }
+
     /// Wants the old block of a `realloc`, if that is in sectors, and says whether it is.
     pub fn want_block(&mut self, start: usize, bytes: usize) -> bool {
         let Some(block) = (self.job.config.block_around)(start, 0).filter(|_| self.cache.shared.wants_sector(start))
@@ -206,7 +218,7 @@ impl Far {
         }
         if place.is_some() {
             self.pointers.note_hit(sector);
-        } else if self.wanted < 2 * self.room {
+        } else if self.wanted < 2 * self.room && (reads || self.wants.last() != Some(&Want::room(sector))) {
             self.wanted += 1;
             if reads {
                 self.last_lacked = sector;

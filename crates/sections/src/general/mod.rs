@@ -7,9 +7,9 @@
 //! **Invariant:** an episode writes only its own memory, and reads only what a runahead slice may read.
 
 mod addresses;
-mod barren;
 mod boundaries;
 mod calls;
+mod dense;
 mod episode;
 mod far;
 mod input;
@@ -20,6 +20,7 @@ mod pass;
 mod pointers;
 mod registry;
 mod room;
+mod sites;
 mod stacks;
 mod sweeps;
 mod tables;

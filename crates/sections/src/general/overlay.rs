@@ -7,6 +7,8 @@
 use farside_abi::general::{Episode, HISTORIES, VALUES_BYTES, VIEWS, View};
 use farside_abi::{INDEX_FACTOR, SECTOR_BYTES};
 
+use super::addresses::prefetch;
+
 pub(super) type Sector = [u8; SECTOR_BYTES];
 
 /// The most copies in the log, and in one strand. A store that needs another is dropped.
@@ -52,8 +54,9 @@ pub(super) struct Overlay {
     own: Vec<Private>,
     /// A bit for each sector number, modulo 64, that is among those.
     own_filter: u64,
-    /// The views that are right only for this strand, or for this iteration of the spine; a bit for each.
-    passing: [u64; VIEWS / 64],
+    /// The views that are right only for this strand, or for this iteration of the spine, and some that were. If there are too many, all are.
+    passing: [u16; VIEWS],
+    passing_count: usize,
 }
 
 /// What the overlay has of a sector.
@@ -89,7 +92,12 @@ impl Overlay {
             stack_limit: 0,
             values: [0; VALUES_BYTES],
             sink: [0; SECTOR_BYTES],
-            views: [View { readable: 0, writable: 0, shift: 0, unknown: 0 }; VIEWS],
+            views: std::array::from_fn(|view| View {
+                readable: foreign(view),
+                writable: foreign(view),
+                shift: 0,
+                unknown: 0,
+            }),
             histories: [0; HISTORIES],
             boundary: 0,
         };
@@ -104,7 +112,8 @@ impl Overlay {
             visible: None,
             own: Vec::with_capacity(OWN_COPIES),
             own_filter: 0,
-            passing: [0; VIEWS / 64],
+            passing: [0; VIEWS],
+            passing_count: 0,
         }
     }
 
@@ -122,20 +131,24 @@ impl Overlay {
     /// Forgets where all sectors are. The spine must end with this.
     pub fn close_views(&mut self) {
         self.freeze();
-        self.passing = [u64::MAX; VIEWS / 64];
+        self.passing_count = usize::MAX;
         self.close_passing_views();
     }
 
     /// Ends a strand's turn, or an iteration of the spine.
     #[inline]
     pub fn close_passing_views(&mut self) {
-        for (word, bits) in self.passing.iter_mut().enumerate() {
-            let mut bits = std::mem::take(bits);
-            while bits != 0 {
-                let number = 64 * word + bits.trailing_zeros() as usize;
-                let view = &mut self.episode.views[number];
-                (view.readable, view.writable, bits) = (foreign(number), foreign(number), bits & (bits - 1));
+        let close = |number: usize| {
+            let view = &mut self.episode.views[number % VIEWS];
+            if self.visible.is_none() && view.writable != foreign(number) {
+                // SAFETY: a writable view shows a copy, and copies never move.
+                unsafe { (*(view.writable.wrapping_add(view.shift) as *mut Private)).unknown = view.unknown };
             }
+            (view.readable, view.writable) = (foreign(number), foreign(number));
+        };
+        match self.passing.get(..std::mem::take(&mut self.passing_count)).filter(|listed| listed.len() < VIEWS) {
+            Some(listed) => listed.iter().map(|&number| number.into()).for_each(close),
+            None => (0..VIEWS).for_each(close),
         }
     }
 
@@ -184,6 +197,14 @@ impl Overlay {
         self.frozen
     }
 
+    /// Has the processor prefetch the newest copies that a strand sees.
+    #[inline]
+    pub fn prefetch_log(&self, visible: usize) {
+        let end = self.log.as_ptr().wrapping_add(visible).addr();
+        (0..4).for_each(|line| prefetch(end - 1 - 64 * line));
+        prefetch(self.versions.as_ptr().wrapping_add(visible).addr());
+    }
+
     /// Shows what [`Self::fork`] has saved.
     #[inline]
     pub fn resume(&mut self, copies: &[Private], visible: usize) {
@@ -219,6 +240,7 @@ impl Overlay {
         }
         self.versions.push(Version { address: copy.address, later: u16::MAX, found: position });
         self.log.push(copy);
+        [0, 64].into_iter().for_each(|line| prefetch(self.log.as_ptr_range().end.wrapping_add(8).addr() + line));
         Some(self.log.as_mut_ptr().wrapping_add(position.into()))
     }
 
@@ -318,8 +340,8 @@ impl Overlay {
     #[inline(always)]
     fn replace_view(&mut self, view: View, is_passing: bool) {
         let number = view_number(view.readable);
-        self.passing[number / 64] |= u64::from(is_passing) << (number % 64);
-        self.passing[number / 64] &= !(u64::from(!is_passing) << (number % 64));
+        self.passing[self.passing_count % VIEWS] = number.try_into().expect("there are few views");
+        self.passing_count += usize::from(is_passing);
         let old = std::mem::replace(&mut self.episode.views[number], view);
         if old.writable != foreign(number) {
             // SAFETY: a writable view shows a copy, and copies never move.

@@ -8,20 +8,21 @@
 //!
 //! A pass *pauses* between two rounds if a signal or an `mprotect` is waiting, and forgets what was readable.
 //!
-//! What is run on guesses after a fork is a *tail*. Strands have tails too when they are too few to fill a round.
+//! What is run on guesses after a fork is a *tail*. Strands have tails too [where those pay](super::sites). A spine's tail that has stopped finding
+//! misses may *hurry*: it leaves every inner loop and skips every call, until it comes to the next iteration.
 
 use std::collections::VecDeque;
 
 use farside_abi::general::Twin;
 use farside_shelter::floats::QuietX87;
 
-use super::barren::Barren;
 use super::boundaries::Boundaries;
 use super::library::note_table;
 use super::memory::Memory;
 use super::overlay::Private;
 use super::registry::Recent;
 use super::room::Share;
+use super::sites::{Sites, TURN_STEPS};
 use super::{addresses, stacks};
 use crate::faults;
 use crate::governing::meter::Stopwatch;
@@ -75,6 +76,7 @@ pub(super) struct Reach {
     pub overrun: f64,
     /// The next pass will make strands of a loop further out.
     pub has_widened: bool,
+    pub has_hurried: bool,
 }
 
 #[derive(Default)]
@@ -96,6 +98,20 @@ impl Strand {
     }
 }
 
+/// The turn of the strand that is running.
+#[derive(Default)]
+struct Turn {
+    /// Where it has begun, and how many sectors had been wanted then.
+    site: usize,
+    wanted: usize,
+    /// The steps that had been taken, and the sectors wanted, when it went quiet.
+    quiet: Option<(i64, usize)>,
+    /// The site at which its tail began, the steps that had been taken, and the sectors that had been lacked.
+    tail: Option<(usize, i64, usize)>,
+    /// It has been cut short, and so shows nothing.
+    is_pruned: bool,
+}
+
 #[repr(C)]
 pub(super) struct Pass {
     /// It comes first, as twins pass its address for the whole.
@@ -104,7 +120,7 @@ pub(super) struct Pass {
     /// Where twins' stacks start.
     pub base: usize,
     boundaries: Boundaries,
-    barren: Barren,
+    sites: Sites,
     reach: Reach,
     window_steps: i64,
     /// When the spine last lacked a sector, how many it had lacked then, and how long it may go without.
@@ -120,8 +136,15 @@ pub(super) struct Pass {
     fuelled_steps: i64,
     /// `None` in a tail.
     sure_since: Option<i64>,
-    /// How far the spine's tail has gone since it last lacked a sector.
+    /// How far the spine's tail has gone since it last lacked a sector, and how far it may go before it hurries.
     fruitless_steps: i64,
+    patient_steps: i64,
+    /// The steps that had been taken when it was last given fuel.
+    fuelled_at: i64,
+    /// The sectors that had been lacked when a tail was last given fuel, and the steps at which the spine is next checked.
+    tail_lacked: usize,
+    next_check: i64,
+    turn: Turn,
     /// Their memory is used again by later passes. This one has used the first `forks`.
     strands: Vec<Strand>,
     forks: usize,
@@ -148,7 +171,7 @@ impl Pass {
             twins: Recent::new(),
             base: 0,
             boundaries: Boundaries::default(),
-            barren: Barren::new(),
+            sites: Sites::new(),
             reach: Reach::default(),
             window_steps: 0,
             progress: (Stopwatch::start(), 0),
@@ -157,6 +180,11 @@ impl Pass {
             miss_steps: 0,
             turn_steps: 0,
             fruitless_steps: 0,
+            patient_steps: 0,
+            fuelled_at: 0,
+            tail_lacked: 0,
+            next_check: 0,
+            turn: Turn::default(),
             fuelled_steps: 0,
             sure_since: None,
             strands: Vec::new(),
@@ -175,7 +203,15 @@ impl Pass {
     ///
     /// # Safety
     /// The twin must be one that the pass has built, and [`Self::base`] fit for [`stacks::start`].
-    pub unsafe fn begin(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64, miss_cycles: u64) {
+    pub unsafe fn begin(
+        &mut self,
+        launch: &Launch,
+        (window_steps, hurries): (i64, bool),
+        idle_cycles: u64,
+        miss_cycles: u64,
+    ) {
+        self.patient_steps = if hurries { TURN_STEPS } else { i64::MAX };
+        (self.fuelled_at, self.tail_lacked, self.next_check) = (0, 0, 0);
         self.fit_memory();
         self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1));
         self.waiting.clear();
@@ -265,6 +301,7 @@ impl Pass {
                 prefetch(&strand.stack);
                 prefetch(&strand.copies);
                 far.prefetch(strand.lacked);
+                overlay.prefetch_log(strand.visible);
             }
             let strand = &self.strands[position];
             far.receive_part(part);
@@ -279,15 +316,32 @@ impl Pass {
             overlay.resume(&strand.copies, strand.visible);
             overlay.episode.variables = strand.variables;
             let (stack, bytes, call, base) = (strand.stack.as_ptr(), strand.stack.len(), strand.call, self.base);
-            let (site, wanted, began) = (strand.site, far.wanted, self.steps());
+            self.turn = Turn { site: strand.site, wanted: far.wanted, ..Turn::default() };
+            let began = self.steps();
             (self.running, self.sure_since) = (Some(position), Some(began));
-            self.give_fuel(self.turn_steps);
+            self.give_fuel(TURN_STEPS);
             // SAFETY: `fork` has saved that stack in this pass.
             unsafe { stacks::resume(std::ptr::from_mut(self).cast(), stack, bytes, call, base) };
             self.begin_tail();
-            self.barren.note(site, (self.memory.far.wanted == wanted).then(|| self.steps() - began));
+            self.learn_from_turn(began);
         }
         Some(())
+    }
+
+    #[inline]
+    fn learn_from_turn(&mut self, began: i64) {
+        let (Turn { site, wanted, quiet, tail, is_pruned }, far, steps) = (&self.turn, &self.memory.far, self.steps());
+        if !is_pruned {
+            let (site, fruitless) =
+                (self.sites.get(*site), |(began, wanted)| (far.wanted == wanted).then_some(steps - began));
+            site.from_miss.note(fruitless((began, *wanted)));
+            quiet.inspect(|&quiet| site.from_quiet.note(fruitless(quiet)));
+        }
+        if let &Some((site, began, lacked)) = tail {
+            // Each miss that it has found saves a turn, and this strand's part of a round trip.
+            let worth = TURN_STEPS / 2 + self.miss_steps / signed(self.waiting.len().max(1));
+            self.sites.get(site).note_tail(signed(far.lacked - lacked) * worth - (steps - began) - 1);
+        }
     }
 
     fn fullness(&self) -> f64 {
@@ -308,7 +362,8 @@ impl Pass {
 
     #[inline]
     fn give_fuel(&mut self, steps: i64) {
-        (self.fuelled_steps, self.memory.overlay.episode.fuel) = (self.steps() + steps, steps);
+        self.fuelled_at = self.steps();
+        (self.fuelled_steps, self.memory.overlay.episode.fuel) = (self.fuelled_at + steps, steps);
     }
 
     #[inline]
@@ -331,11 +386,28 @@ impl Pass {
         self.begin_tail();
         // SAFETY: the caller's.
         let site = unsafe { stacks::site(stack_pointer) };
-        let steps_left = self.barren.steps_left(site);
-        if steps_left.is_some() || self.strand_bytes > self.window_bytes * 3 / 2 || !self.has_memory() {
-            self.reach.real_steps += steps_left.unwrap_or(0);
-            return self.running.map_or((), |_| self.end_turn());
+        match self.sites.get(site).from_miss.steps_left() {
+            Some(steps) => self.reach.real_steps += steps,
+            None if self.strand_bytes > self.window_bytes * 3 / 2 || !self.has_memory() => {}
+            // SAFETY: the caller's.
+            None => unsafe { self.suspend(stack_pointer, call, site) },
         }
+        let lacked = self.memory.far.lacked;
+        if self.running.is_some() {
+            self.memory.far.note_turn();
+            if !self.sites.get(site).has_tail() {
+                self.end_turn();
+            }
+            self.turn.tail = Some((site, self.steps(), lacked));
+        } else if self.steps() >= self.next_check {
+            self.check_spine();
+        }
+        self.tail_lacked = lacked;
+        self.give_fuel(TURN_STEPS);
+    }
+
+    #[inline]
+    unsafe fn suspend(&mut self, stack_pointer: usize, call: usize, site: usize) {
         let (lacked, part) = self.memory.far.last_lack();
         let position = match self.running {
             // Its fetch has failed, or its line could not be shared.
@@ -364,19 +436,6 @@ impl Pass {
         (strand.call, strand.site, strand.lacked) = (call, site, lacked);
         self.strand_bytes += strand.bytes();
         self.waiting.push_back((position, part));
-        if self.running.is_some() {
-            self.fuel_tail();
-        }
-    }
-
-    /// The tails of a round may together go without a miss for as long as its trip takes.
-    #[inline]
-    fn fuel_tail(&mut self) {
-        if signed(self.waiting.len()) * FUEL_STEPS / 2 > self.miss_steps {
-            self.end_turn();
-        }
-        self.progress.1 = self.memory.far.lacked;
-        self.give_fuel(FUEL_STEPS / 2);
     }
 
     #[inline]
@@ -400,44 +459,73 @@ impl Pass {
 
     /// Gives the twin more fuel, or ends its turn. False if it is to leave its loop.
     pub fn refuel(&mut self) -> bool {
-        let (has_lacked, is_tail) = (self.memory.far.lacked > self.progress.1, self.sure_since.is_none());
-        match self.running {
-            Some(_) if has_lacked && is_tail => {
-                self.fuel_tail();
-                return true;
-            }
-            Some(_) => {
-                if self.sure_since.take().is_some() {
-                    self.turn_steps = (self.turn_steps / 2).max(FUEL_STEPS);
-                }
-                self.end_turn()
-            }
-            None if has_lacked => {
-                (self.progress, self.fruitless_steps) = ((Stopwatch::start(), self.memory.far.lacked), 0)
-            }
-            None => self.fruitless_steps += if is_tail { FUEL_STEPS } else { 0 },
+        let has_lacked = std::mem::replace(&mut self.tail_lacked, self.memory.far.lacked) != self.tail_lacked;
+        match (self.running, self.sure_since) {
+            (Some(_), Some(_)) => self.prolong_turn(),
+            (Some(_), None) if has_lacked => self.give_fuel(TURN_STEPS),
+            (Some(_), None) => self.end_turn(),
+            (None, sure_since) => return self.refuel_spine(sure_since.is_none() && !has_lacked),
+        }
+        true
+    }
+
+    fn prolong_turn(&mut self) {
+        if self.turn.quiet.is_some() {
+            (self.sure_since, self.turn_steps) = (None, (self.turn_steps / 2).max(TURN_STEPS));
+            self.end_turn();
+        }
+        if let Some(steps) = self.sites.get(self.turn.site).from_quiet.steps_left() {
+            (self.reach.real_steps, self.turn.is_pruned) = (self.reach.real_steps + steps, true);
+            self.end_turn();
+        }
+        self.turn.quiet = Some((self.steps(), self.memory.far.wanted));
+        self.give_fuel(self.turn_steps);
+    }
+
+    fn refuel_spine(&mut self, is_fruitless: bool) -> bool {
+        self.fruitless_steps = if is_fruitless { self.fruitless_steps + self.steps() - self.fuelled_at } else { 0 };
+        let is_due = self.steps() >= self.next_check;
+        if is_due {
+            self.check_spine();
+        }
+        let hurries = self.fruitless_steps >= self.patient_steps;
+        self.reach.has_hurried |= hurries;
+        self.give_fuel(if hurries {
+            0
+        } else if self.sure_since.is_some() {
+            FUEL_STEPS
+        } else {
+            TURN_STEPS
+        });
+        // Its guesses may have led it into a loop that never ends.
+        !(hurries || is_due && self.fruitless_steps >= FEWEST_STEPS)
+    }
+
+    /// Ends the spine if it has gone far enough.
+    fn check_spine(&mut self) {
+        let steps = self.steps();
+        if self.memory.far.lacked > self.progress.1 {
+            self.progress = (Stopwatch::start(), self.memory.far.lacked);
         }
         self.reach.end = match () {
             _ if self.memory.is_blocked => Some(End::Blocked),
             _ if self.fruitless_steps > 4 * FEWEST_STEPS => Some(End::Lost),
             _ if self.fullness() >= 1.0 || !self.has_memory() => Some(End::Full),
-            _ if self.steps() > self.window_steps => Some(End::Window),
-            _ if self.steps() > FEWEST_STEPS && self.progress.0.cycles() > self.idle_cycles => Some(End::Idle),
+            _ if steps > self.window_steps => Some(End::Window),
+            _ if steps > FEWEST_STEPS && self.progress.0.cycles() > self.idle_cycles => Some(End::Idle),
             _ => None,
         };
         if self.reach.end.is_some() {
             self.end_turn();
         }
-        if self.steps() < self.window_steps - self.window_steps / 16 {
+        if steps < self.window_steps - self.window_steps / 16 {
             self.lacked_within = self.memory.far.lacked;
         }
-        self.give_fuel(FUEL_STEPS);
-        if (self.steps()..self.fuelled_steps + 1).contains(&(self.window_steps / 2)) {
+        if (self.next_check - FUEL_STEPS..steps).contains(&(self.window_steps / 2)) {
             self.memory.far.send_early();
             self.memory.overlay.close_views();
         }
-        // Its guesses may have led it into a loop that never ends.
-        self.fruitless_steps < FEWEST_STEPS
+        self.next_check = steps + FUEL_STEPS;
     }
 }
 

@@ -1,5 +1,7 @@
 //! How long a twin's next window is, and how many passes go over it.
 
+use farside_governor::backoff::Backoff;
+
 use super::pass::FEWEST_STEPS;
 
 pub(super) const MOST_STEPS: i64 = 1 << 20;
@@ -13,17 +15,25 @@ pub(super) struct Window {
     pub passes: u32,
     /// How many windows the real run has got through since it was last cut short.
     steady: u32,
+    /// Whether its spines hurry. They may skip what the next iteration depends on, which shows only in the real run.
+    pub hurry: Backoff,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { steps: FEWEST_STEPS, passes: 1, steady: 0 }
+        Self { steps: FEWEST_STEPS, passes: 1, steady: 0, hurry: Backoff::default() }
     }
 }
 
 impl Window {
     /// The real run has taken so many of the steps that the last episode had `granted`.
-    pub fn review(&mut self, real_steps: i64, granted: i64) {
+    pub fn review(&mut self, real_steps: i64, granted: i64, has_hurried: bool) {
+        if has_hurried {
+            match real_steps < granted / 2 {
+                true => return self.hurry.fail(),
+                false => self.hurry.succeed(),
+            }
+        }
         if real_steps < granted / 2 {
             // Misses have cut it short, so its passes did not get deep enough, or went astray.
             (self.passes, self.steady) = ((self.passes + 1).min(MOST_PASSES), 0);
