@@ -49,6 +49,8 @@ def on_arrays(name: str, kind: str, size: int) -> Work:
         "add_at": lambda: (np.add.at(table, at, values), table)[1],
         "bincount": lambda: np.bincount(at),
         "argsort": lambda: at.argsort(kind="stable"),
+        "quick_argsort": lambda: at.argsort(),
+        "unique": lambda: np.unique(at),
         "searchsorted": lambda: table.searchsorted(at[: count // 4]),
         "sweep": lambda: table + at,
     }

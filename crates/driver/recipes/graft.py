@@ -1,9 +1,9 @@
 """Rebuilds a few functions of a wheel's library, and leaves all the others as the wheel's own machine code.
 
-Usage: graft.py LIBRARY BUILD-FOLDER FILES FUNCTIONS
+Usage: graft.py LIBRARY BUILD-FOLDER FILES FUNCTIONS PLAIN-FILES
 
 FILES is a pattern for the names of source files in the folder's compile_commands.json, and FUNCTIONS for the external functions to take from them.
-Three libraries are left in $OUT:
+Those that match PLAIN-FILES are compiled without bitcode, and so are never tuned. Three libraries are left in $OUT:
 
     LIBRARY          those functions. As it is loaded, it makes the wheel's functions of the same names jump to them
     wheel_MODULE.so  a copy of $SITE/LIBRARY, where Python finds the module
@@ -19,11 +19,12 @@ import subprocess
 import sys
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 
 HIDDEN = '__attribute__((visibility("hidden")))'
 # In preprocessed source, a definition up to where its body or its value begins.
-HEAD = re.escape(HIDDEN) + r"(?P<type>[^;{}=]*?)\b(?P<name>\w+)\s*"
+HEAD = "(?<!inline )" + re.escape(HIDDEN) + r"(?P<type>[^;{}=]*?)\b(?P<name>\w+)\s*"
 FUNCTION = re.compile(HEAD + r"\((?!\()[^;{}]*\{")
 VARIABLE = re.compile(HEAD + "=")
 
@@ -59,13 +60,13 @@ def only(functions: str, source: str) -> str:
     return source.replace(HIDDEN, "")
 
 
-def compile_part(entry: dict[str, str], functions: str, number: int) -> Path:
+def compile_part(entry: dict[str, str], functions: str, is_plain: bool, number: int) -> Path:
     # Both Meson and CMake end a command with its outputs and its input.
     flags = shlex.split(re.split(" -MD | -o ", entry["command"])[0])[1:]
     compiler, suffix = (os.environ["CC"], "i") if entry["file"].endswith(".c") else (os.environ["CXX"], "ii")
     source = Path(f"graft{number}.{suffix}")
     source.write_text(only(functions, run(compiler, *flags, "-E", entry["file"], folder=entry["directory"])), encoding="utf-8")
-    run(compiler, *flags, "-w", "-Qunused-arguments", "-fvisibility=hidden", "-c", source)
+    run(os.environ["PLAIN_CXX"] if is_plain else compiler, *flags, "-w", "-Qunused-arguments", "-fvisibility=hidden", "-c", source)
     return source.with_suffix(".o")
 
 
@@ -74,7 +75,7 @@ def symbols(*arguments: object) -> list[list[str]]:
     return [line.split() for line in run(os.environ["NM"], "--portability", *arguments).splitlines() if line and not line.endswith(":")]
 
 
-def link(objects: list[Path], installed: Path, library: Path) -> None:
+def link(objects: list[Path], functions: str, installed: Path, library: Path) -> None:
     module = library.name.split(".")[0]
     anchor, wheel, names = f"PyInit_{module}", library.with_name(f"wheel_{module}.so"), library.with_name(f"names_{module}.so")
     library.parent.mkdir(parents=True, exist_ok=True)
@@ -91,7 +92,7 @@ def link(objects: list[Path], installed: Path, library: Path) -> None:
 
     defined = {name: kind for name, kind, *_ in symbols("--defined-only", "--extern-only", *objects)}
     assert set(defined.values()) <= set("TWV"), f"a variable of the wheel's would have a twin: {defined}"
-    ours = [name for name, kind in defined.items() if kind == "T" and name in places]
+    ours = [name for name, kind in defined.items() if kind == "T" and name in places and re.fullmatch(functions, name)]
     assert all(starts.isdisjoint(range(at + 1, at + JUMP_BYTES)) for name in ours for at in places[name]), "no room for a jump"
     needed = {name for name, *_ in symbols("--undefined-only", *objects) if name in places and name not in defined}
     print("grafts", *ours, "\nrefers to the wheel's", *sorted(needed))
@@ -110,14 +111,19 @@ def link(objects: list[Path], installed: Path, library: Path) -> None:
     run(os.environ["CXX"], "-O3", "-shared", *objects, "patcher.o", *beside, f"-l:{names.name}", "-o", library)
 
 
-def main(library: str, build: str, files: str, functions: str) -> None:
+def main(library: str, build: str, files: str, functions: str, plain_files: str) -> None:
+    def is_among(pattern: str, entry: dict[str, str]) -> bool:
+        return bool(re.fullmatch(pattern, Path(entry["file"]).name.split(".")[0]))
+
     entries = json.loads(Path(build, "compile_commands.json").read_text())
-    entries = [entry for entry in entries if re.fullmatch(files, Path(entry["file"]).name.split(".")[0])]
+    entries = [entry for entry in entries if is_among(f"{files}|{plain_files}", entry)]
     generated = run("ninja", "-t", "inputs", *(entry["output"] for entry in entries), folder=build)
     print(run("ninja", *shlex.split(generated), folder=build))
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        objects = list(pool.map(lambda number: compile_part(entries[number], functions, number), range(len(entries))))
-    link(objects, Path(os.environ["SITE"], library), Path(os.environ["OUT"], library))
+        objects = list(
+            pool.map(lambda entry, number: compile_part(entry, functions, is_among(plain_files, entry), number), entries, count())
+        )
+    link(objects, functions, Path(os.environ["SITE"], library), Path(os.environ["OUT"], library))
 
 
 if __name__ == "__main__":

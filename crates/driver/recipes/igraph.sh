@@ -34,6 +34,12 @@ igraph_error_t igraph_vector_int_pair_order(
 END
     # An edge is compared with the first one of the last vertex, which is found in the loop's own output. The edge before has that vertex too.
     sed -i 's/EDGE(i) - EDGE(VECTOR(\*res)\[idx\])/EDGE(i) - EDGE(i - 1)/' vendor/source/igraph/src/graph/type_indexededgelist.c
+
+    prpack=vendor/source/igraph/src/centrality/prpack
+    cp igraph_components.hpp $prpack
+    sed -i '1i #include "igraph_components.hpp"
+        s/for (int root = 0; root < num_vs; ++root) {/num_comps = farside::Components(num_vs, bg->num_es, bg->tails, bg->heads).list(decoding, cs1 + num_vs - 1);\
+        for (int root = num_comps ? num_vs : 0; root < num_vs; ++root) {/' $prpack/prpack_preprocessed_scc_graph.cpp
 fi
 
 # Tuning inlines across files by itself. Without these features, the build would lack what the wheel has.

@@ -19,12 +19,34 @@ sed -i '/^    if (index_type == HAS_FANCY && index_num == 1) {$/i\
         goto finish;\
     }' numpy/_core/src/multiarray/mapping.c
 
+sorts=numpy/_core/src/npysort
+cp numpy_orders.hpp $sorts
+sed -i -E '0,/^#include <.*/s//&\n#include "numpy_orders.hpp"/
+    s/return a(timsort_|quicksort_)<(npy::\w+)>\((\(.*\))?(v+), tosort, (\w+)\);/if (farside::sort_keyed<\2>(\4, tosort, \5,\
+        [](auto items, npy_intp count) { return \1<farside::Keyed<\2>>(items, count); })) return 0; &/
+    /^binsearch\(/,/^}/s/^    last_key_val = \*/if (farside::search_together<Tag, side_to_cmp<Tag, side>::value>(\
+        {arr, arr_str}, arr_len, {key, key_str}, {ret, ret_str}, key_len)) return; &/' $sorts/timsort.cpp $sorts/quicksort.cpp $sorts/binsearch.cpp
+sed -i '1i #define FARSIDE_DEFINES_PAIR_UP' $sorts/binsearch.cpp
+# It must follow the vectorised sort move by move, and that changes between versions.
+plain='timsort|quicksort|unique'
+if grep -q '^Version: 2\.4\.' PKG-INFO; then
+    plain="$plain|x86_simd_argsort"
+    cp numpy_argsort.cpp $sorts/x86_simd_argsort.dispatch.cpp
+fi
+
+# `unique` fills a hash set of linked nodes, and then sorts what it found. If this declines, it sorts to begin with.
+find numpy/_core/src/multiarray -name unique.cpp -exec sed -i 's/^std::.* unique_funcs = /static &/
+    s/if (unique_funcs.find(type) == unique_funcs.end()/\
+    PyObject *callers = PyArray_ISINTEGER(arr) \&\& PyArray_ISNOTSWAPPED(arr) \&\& PyArray_SIZE(arr) > 1 << 16 ? PyEval_GetLocals() : NULL;\
+    & || (callers \&\& PyDict_GetItemString(callers, "sorted") == Py_True \&\& PyDict_GetItemString(callers, "ar") == (PyObject *)arr)/' {} +
+
 # Inlined, `take` has a loop for each common size, as it has under GCC.
 CFLAGS="$CFLAGS -Xclang=-mllvm -Xclang=-force-attribute=npy_fasttake_impl:alwaysinline"
 python vendored-meson/meson/meson.py setup build -Dbuildtype=release -Db_ndebug=true -Dblas=none -Dlapack=none -Dallow-noblas=true
 
-files='mapping|item_selection|lowlevel_strided_loops|compiled_base|binsearch|timsort|loops|loops_arithm_fp|loops_minmax'
+files='mapping|item_selection|lowlevel_strided_loops|compiled_base|binsearch|radixsort|loops|loops_arithm_fp|loops_minmax'
 moves='array_subscript|PyArray_(TakeFrom|PutTo)|mapiter_(trivial_)?[gs]et'
-orders='get_(arg)?binsearch_func|atimsort_(u?(int|long)|float|double|datetime)'
+orders='get_(arg)?binsearch_func|atimsort_(u?(int|long)|float|double|datetime|timedelta)|aquicksort_(datetime|timedelta)|aradixsort_(byte|short)'
+orders="$orders|.*ArgQSort.*|array__unique_hash"
 updates='arr_bincount|(U?(BYTE|SHORT|INT|LONG|LONGLONG)|FLOAT|DOUBLE)_(add|subtract|multiply|minimum|maximum)_indexed.*'
-python graft.py "$1" build "$files" "$moves|$orders|$updates"
+python graft.py "$1" build "$files" "$moves|$orders|$updates" "$plain"

@@ -47,10 +47,23 @@ def updates(kind: str) -> None:
 
 
 def orders(kind: str) -> None:
-    keys = rng.permutation(COUNT).astype(kind)
+    keys = at[: COUNT // 2].astype(kind)
     show(f"argsort {kind}", np.argsort(keys))
-    show(f"stable argsort {kind}", np.argsort(keys, kind="stable"))
-    show(f"searchsorted {kind}", [np.arange(COUNT, dtype=kind).searchsorted(keys[: COUNT // 4], side) for side in ("left", "right")])
+    show(f"lexsort {kind}", np.lexsort([keys, keys[::-1], keys[::-1]]))
+    show(f"searchsorted {kind}", [np.sort(at.astype(kind)).searchsorted(keys, side) for side in ("left", "right")])
+
+
+def ties(kind: str) -> None:
+    """Arrays that are long enough for our own sorts and searches."""
+    ends = [-np.inf, -0.0, 0.0, np.inf] if "f" in kind else [np.iinfo(kind).min, np.iinfo(kind).max] if "M" not in kind else ["NaT"]
+    for distinct in 3, 1000, COUNT:
+        keys = (at[: COUNT // 3] % distinct).astype(kind)
+        for name, rare in ("none", keys[:1]), ("ends", ends), ("NaN", [np.nan] if "f" in kind else []):
+            keys.put(at[:1000] // 3, np.array(rare, kind))
+            show(f"ties of {distinct} and {name} {kind}", [keys.argsort(), keys.argsort(kind="stable"), np.sort(keys).argsort()])
+            places = [table.searchsorted(keys, side) for table in (keys, np.sort(keys)[distinct % 7 :: 2]) for side in ("left", "right")]
+            show(f"places among {distinct} and {name} {kind}", places)
+        show(f"unique of {distinct} {kind}", np.unique(keys))
 
 
 def elementwise(kind: str) -> list[tuple[str, Any]]:
@@ -109,8 +122,11 @@ for width in 3, 80:
 for kind in "i4", "i8", "f4", "f8":
     updates(kind)
     orders(kind)
+orders("i2")
 show("bincount", [np.bincount(at), np.bincount(at, at / 7)])
 if "FARSIDE_PROFILE" not in os.environ:
+    for kind in "i4", "u4", "i8", "u8", "f4", "f8", "M8[s]":
+        ties(kind)
     with np.errstate(all="ignore"):
         for kind in "f2", "f4", "f8", "c8", "c16":
             rounding(kind)

@@ -14,8 +14,13 @@ const HOPELESS: [(&str, &str); 3] = [
     ("pyarrow", "its source distribution lacks the C++ library that does the work"),
 ];
 
-/// Files that every recipe finds beside the unpacked source, by name.
-pub const AIDS: [(&str, &str); 1] = [("graft.py", include_str!("../../recipes/graft.py"))];
+macro_rules! by_name {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!("../../recipes/", $name)))),*] };
+}
+
+/// Files that every recipe finds in the unpacked source.
+pub const AIDS: [(&str, &str); 4] =
+    by_name!("graft.py", "numpy_orders.hpp", "numpy_argsort.cpp", "igraph_components.hpp");
 
 pub struct Recipe {
     name: &'static str,
