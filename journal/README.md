@@ -7,7 +7,7 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 
 1. [study-random-access](study-random-access.md) and [study-streams-and-faults](study-streams-and-faults.md): the measurements from which the design follows.
 2. [main-job](main-job.md): the headline's history, and where the time goes.
-3. [sections-gathers](sections-gathers.md), [pass-scouts](pass-scouts.md) and [sections-suspended-scouts](sections-suspended-scouts.md): the hardest problem, random access, and the designs that lost.
+3. [sections-gathers](sections-gathers.md), [pass-scouts](pass-scouts.md) and [sections-suspended-scouts](sections-suspended-scouts.md): the hardest problem, random access, and the designs that lost. [sections-tangles](sections-tangles.md) has loops that work in place against their plan.
 4. [sections-claims](sections-claims.md): why a wrong plan cannot give a wrong answer.
 5. [store-fencing-and-repair](store-fencing-and-repair.md): why a failed lender cannot either, and [lender-caretakers](lender-caretakers.md): even while the job is suspended.
 6. [what-each-technique-is-worth](what-each-technique-is-worth.md): each mechanism, switched off in turn.

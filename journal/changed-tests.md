@@ -146,3 +146,7 @@ Strands only added tests, and changed one line of context in `twin-stores-in-pla
 | The simulator's two copies on every route, and its two hosts at every step | A patch counts, if laid over a stale copy it has every completed write. That is checked for each stale copy. A sync still needs two complete copies |
 | The simulator's rule for the next crash | A dead lender that holds a stale copy or a patch counts as not yet repaired |
 | The plants `write-reaches-the-new-copy-first` and `carried-piece-is-fetched-too-soon` | Gone, as both orders are now right. Three new plants took their place, and `read-a-copy-that-missed-a-write` was written anew |
+
+## The fuzzer's rows no longer hide a partition's stores
+
+Before it moves rows, a generated program now adds a digest of the whole view to its sum. So every byte that the rows overwrite has been judged. No statement was removed.

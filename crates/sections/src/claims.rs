@@ -1,7 +1,7 @@
 //! Which objects a frame's sections are buffering.
 //!
 //! Any number of sections may read an object. A section that writes one is alone with it: no other access of the
-//! frame, buffered or not, may touch it. A thread's view of its own stores rests on that.
+//! frame, buffered or not, may touch it. A thread's view of its own stores rests on that, or else on the frame's *tangle*.
 
 use std::ops::Range;
 
@@ -28,9 +28,8 @@ impl<O> Claims<O> {
         self.0.iter()
     }
 
-    /// Adds a claim. The caller has ended every claim that conflicts with it.
+    /// Adds a claim. The caller has ended every claim that conflicts with it, unless the object is tangled.
     pub fn add(&mut self, claim: Claim<O>) {
-        debug_assert!(self.rivals(&claim.range, claim.writes).all(|rival| rival.section == claim.section));
         let place = self.0.partition_point(|other| other.range.start <= claim.range.start);
         self.0.insert(place, claim);
     }

@@ -26,7 +26,8 @@
 //!    survive. Appends to an object that no buffer has read yet are only sent; whoever next uses them waits for the rest.
 //! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no access slot of the frame ever
 //!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
-//!    When the allocator frees or fills a block, that is a store to all of the block's object.
+//!    When the allocator frees or fills a block, that is a store to all of the block's object. Where claims would
+//!    end at every iteration, the frame tells conflicts by the sector instead.
 //! 3. **Runahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.
 //!
 //! A nest runs as a critical section, so a signal handler never finds a buffer half written: the loop [`polls`], and

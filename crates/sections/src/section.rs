@@ -56,6 +56,8 @@ pub(crate) struct Section {
     turns: (usize, u32),
     /// It alternates between objects so often that a view of one is no use, so its buffer serves pinned objects too.
     pub is_interleaved: bool,
+    /// Its frame has a tangle, so its buffers are never shown to compiled code.
+    pub is_tangled: bool,
     /// A range that holds every object that it has reached through sectors.
     shared: Option<Range<usize>>,
     /// It can have no buffers for the moment, whatever its mode. It asks again when it is renewed.
@@ -83,6 +85,7 @@ impl Section {
             claimed: 0..0,
             turns: (0, 0),
             is_interleaved: false,
+            is_tangled: false,
             shared: None,
             is_starved: false,
             tile: None,
@@ -158,12 +161,29 @@ impl Section {
     /// Makes the buffers if there are none yet. False if there can be none.
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && self.may_buffer() {
-            self.buffers = create_buffers(job, self.spec, &self.handles);
+            let is_hidden = self.is_tangled && !self.writes;
+            self.buffers = create_buffers(job, self.spec, if is_hidden { &[] } else { &self.handles });
             if self.buffers.is_none() {
                 self.do_without_buffers();
             }
         }
         self.may_buffer()
+    }
+
+    /// Whether it can buffer an object that others use too.
+    pub fn may_tangle(&self) -> bool {
+        let only_loads = self.spec.kind == Kind::Gather && !self.writes && self.forecaster.is_none();
+        // Compiled code publishes an atomic store through its slot.
+        let are_plain = || self.handles.iter().all(|handle| handle.access.effect != Effect::AtomicStore);
+        (only_loads || self.spec.kind == Kind::Scatter && are_plain()) && self.may_buffer()
+    }
+
+    /// Begins or ends a tangle. It has been cleared.
+    pub fn set_tangled(&mut self, is_tangled: bool) {
+        if self.is_tangled || is_tangled && self.may_tangle() {
+            self.do_without_buffers();
+            (self.is_tangled, self.is_starved) = (is_tangled, false);
+        }
     }
 
     /// Drains and forgets what is buffered.

@@ -21,6 +21,13 @@ fn rows_of_any_length_are_gathered_and_scattered() {
 }
 
 #[test]
+fn rows_that_the_profile_moved_between_two_matrices_move_within_one() {
+    let stats = run("rewrites/tangles.c", &["32", "apart", "320"], &["96", "within", "3", "12", "100", "320", "4097"]);
+    // There are 1.3 million copies, in five million pieces.
+    assert!(stats.fetch_rounds < 100_000, "{} rounds", stats.fetch_rounds);
+}
+
+#[test]
 fn a_loop_for_another_type_has_its_siblings_plan() {
     let stats = run("rewrites/siblings.cpp", &["64", "long"], &["96", "short"]);
     assert!(stats.sections.iter().any(|section| section.kind == "gather" && section.fetched_bytes > 0));

@@ -12,6 +12,7 @@ mod look_ahead;
 mod polls;
 mod runaheads;
 mod takeover;
+mod tangles;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -26,6 +27,7 @@ use farside_governor::traffic::Traffic;
 pub(crate) use self::look_ahead::look_ahead;
 use self::polls::Departure;
 use self::runaheads::{Runaheads, SliceState};
+use self::tangles::Tangle;
 use crate::buffers::{Miss, Served};
 use crate::claims::{Claim, Claims};
 use crate::governing::meter::{Meter, Stopwatch};
@@ -43,6 +45,7 @@ pub(crate) struct Frame {
     handles: Vec<AccessHandle>,
     sections: Vec<Section>,
     claims: Claims<Object>,
+    tangle: Tangle,
     watch: EpochWatch,
     /// The blocks that the program has freed, and that the growth log has kept from the heap so far; the oldest first.
     freed: VecDeque<usize>,
@@ -97,6 +100,7 @@ impl Frame {
             handles,
             sections,
             claims: Claims::new(),
+            tangle: Tangle::default(),
             watch: EpochWatch::new(),
             freed: VecDeque::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.runahead != NO_RUNAHEAD),
@@ -234,7 +238,7 @@ impl Frame {
             self.sections[section].rest();
         }
         self.runaheads.slices.iter_mut().for_each(SliceState::rest);
-        self.is_sharing = false;
+        (self.is_sharing, self.tangle) = (false, Tangle::default());
         self.watch.hold(None);
     }
 
@@ -315,11 +319,26 @@ impl Frame {
     #[inline]
     fn serve(&mut self, handle: AccessHandle, address: usize) -> Option<usize> {
         let (_reading, section) = (self.begin_reading(), handle.access.section as usize);
+        if self.tangle.is_due()
+            && (self.sections[section].is_tangled || self.sections[section].may_tangle())
+            && self.pass_through_tangle(
+                Some(section),
+                &(address..address.saturating_add(handle.width())),
+                handle.stores(),
+            )
+            && self.claim(section, address).is_none()
+        {
+            self.set_tangle(0..0);
+        }
         let order = Order::of(
             self.sections[section].runahead().map_or(0, |runahead| self.runaheads.slices[runahead].iteration()),
         );
         let object = self.claim(section, address)?;
-        match self.sections[section].buffers.as_mut()?.access(&Miss { handle, address, object, order }) {
+        let served = self.sections[section].buffers.as_mut()?.access(&Miss { handle, address, object, order });
+        if self.sections[section].is_tangled && handle.stores() {
+            self.sections[section].handles.iter().for_each(|handle| handle.close());
+        }
+        match served {
             Served::At(pointer) => Some(pointer),
             Served::Unpredicted(pointer) => {
                 self.sections[section]
@@ -341,8 +360,11 @@ impl Frame {
     /// Prepares for an access in place, and widens its view as far as the claims allow.
     fn reach(&mut self, index: usize, address: usize, bytes: usize) {
         let (handle, bytes) = (self.handles[index], address..address.saturating_add(bytes.max(1)));
+        if self.tangle.is_due() && self.pass_through_tangle(None, &bytes, handle.stores()) {
+            return;
+        }
         self.make_way(&bytes, handle.stores(), None);
-        let gap = self.claims.gap(address, handle.stores());
+        let gap = self.tangle.beside(self.claims.gap(address, handle.stores()), address);
         let nest_lines = self.tile_lines();
         let section = &mut self.sections[handle.access.section as usize];
         let hinted = match self.job.cache.object_at(address) {
@@ -398,7 +420,9 @@ impl Frame {
         let object = self.job.cache.object_at(address).filter(|_| section.may_buffer())?;
         let (range, writes) = (object.range(), section.writes);
         let intent = if writes { Intent::Write } else { Intent::Read };
+        let is_tangled = is_private && self.tangle.overlaps(&range);
         if !range.contains(&address)
+            || is_tangled && !(section.is_tangled && range == self.tangle.range)
             || self.job.cache.restrictions.is_restricted(address, intent)
             || !section.holds_arguments() && section.pin(self.job, object) && !section.buffers_pinned()
             || !section.prepare_buffers(self.job)
@@ -418,7 +442,9 @@ impl Frame {
             Kind::ListRanking => return Some(range),
             _ => {}
         }
-        self.make_way(&range, writes, Some(index));
+        if !is_tangled {
+            self.make_way(&range, writes, Some(index));
+        }
         // Views of memory in place may cover the object.
         self.handles.iter().for_each(|handle| handle.close_views());
         // The version comes first, as a later restriction moves it on.
@@ -444,7 +470,11 @@ impl Frame {
     pub fn make_way(&mut self, range: &Range<usize>, writes: bool, spared: Option<usize>) {
         loop {
             let rival = self.claims.rivals(range, writes).find(|claim| Some(claim.section) != spared);
-            let Some(section) = rival.map(|claim| claim.section) else { return };
+            let Some((section, address)) = rival.map(|claim| (claim.section, claim.range.start)) else { return };
+            if self.sections[section].may_tangle() {
+                let countdown = self.header().countdown;
+                self.tangle.note_eviction(address, countdown);
+            }
             let stopwatch = Stopwatch::start();
             self.clear(section);
             self.sections[section].cycles += stopwatch.cycles();

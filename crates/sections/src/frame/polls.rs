@@ -57,6 +57,9 @@ impl Frame {
     /// The nest is entered from outside, which is a chance to switch too.
     #[inline]
     pub fn note_entry(&mut self) {
+        if self.tangle.is_due() {
+            self.set_tangle(0..0);
+        }
         self.meter.has_left = true;
         self.departure.chances = self.departure.chances.saturating_add(1);
         if self.meter.is_outdated() {

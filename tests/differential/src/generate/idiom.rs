@@ -46,6 +46,8 @@ impl Phase<'_> {
         let Some(room) = bytes.checked_sub(2 * longest).filter(|&room| room > 0) else { return };
         let start = self.dialect.address(&self.record_at(view, "0"), 0);
         let start = self.bind("start", &self.dialect.cast(&start, 64));
+        // The rows may land on a wrong store, and would hide it.
+        self.line(format!("sum += peek(pointer({start}), {bytes});"));
         let seed = self.rng.u16(..);
         let length = self.bind("length", &format!("mix(salt + round + {seed}) % {longest}"));
         self.counted(MOST_TRIPS / 16 / self.threads, |phase| {
