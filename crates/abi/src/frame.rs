@@ -110,6 +110,8 @@ pub struct Runahead {
     pub set_aside: i64,
     /// The runtime's own: an access has missed in the shared cache since the last call.
     pub has_missed: bool,
+    /// Set by the loop: its strips prefetch all its random accesses, so the slice is of no use while their objects are pinned.
+    pub strips_prefetch: bool,
 }
 
 const _: () = assert!(size_of::<AccessSlot>() == SLOT_BYTES && size_of::<Runahead>() == SLOT_BYTES);

@@ -62,7 +62,7 @@ fn offset(name: &str) -> Option<usize> {
         IndexHead: last_record last_base list len room low span;
         LogHead: next end published;
         Reaches: lines table;
-        Runahead: countdown limit at paused fuel end past_end contexts contexts_end waiting waiting_end;
+        Runahead: countdown limit at paused fuel end past_end contexts contexts_end waiting waiting_end strips_prefetch;
         TraceHead: cursor len room low span orders;
         View: low span base pitch;
     }

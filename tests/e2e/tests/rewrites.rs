@@ -55,6 +55,16 @@ fn a_loop_sees_what_the_handler_of_its_fault_has_changed() {
 }
 
 #[test]
+fn a_partition_sees_its_own_stores_to_the_variables_that_it_reloads() {
+    let program = Program::compile("rewrites/changing_partition.c", &["-fno-strict-aliasing"]);
+    let tuned = program.tune(&["16"]);
+    for side in ["below", "above"] {
+        let stats = run(&program, &tuned, &["--without", "governor"], &["64", side]);
+        assert!(stats.sections.iter().any(|section| section.kind == "combining" && section.site.ends_with(":23")));
+    }
+}
+
+#[test]
 fn a_strip_reads_no_key_from_a_guard_page() {
     let program = Program::compile("rewrites/guarded_keys.c", &[]);
     let stats = run(&program, &program.tune(&["12"]), &["--without", "governor"], &["96"]);

@@ -242,9 +242,7 @@ fn rewrite_nest(
     let mut heads = HashMap::new();
     for inner in stripped {
         let runahead = runaheads.iter_mut().find(|runahead| runahead.header == inner.header);
-        let head = strip::add(&checked, inner, runahead.as_ref().map(|runahead| runahead.slot));
-        runahead.into_iter().for_each(|runahead| runahead.header = head);
-        heads.insert(inner.header, head);
+        heads.insert(inner.header, strip::add(&checked, inner, runahead));
     }
     for place in &polls.places {
         let head = *heads.get(place).unwrap_or(place);

@@ -92,6 +92,7 @@ look:
   store ptr %table, ptr %11, align 8
   %12 = getelementptr i8, ptr %1, i64 24
   store i64 %last, ptr %12, align 8
+  call void @farside.note_strips_prefetch(ptr %8)
   call void @farside.look_ahead(ptr %8, ptr @farside.slice, ptr %1)
   br label %head
 head:

@@ -111,6 +111,7 @@ look37:
   store ptr %a, ptr %25, align 8
   %26 = getelementptr i8, ptr %0, i64 24
   store i64 %last, ptr %26, align 8
+  call void @farside.note_strips_prefetch(ptr %22)
   call void @farside.look_ahead(ptr %22, ptr @farside.slice.6, ptr %0)
   br label %head
 head:

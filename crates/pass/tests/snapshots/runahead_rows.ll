@@ -81,6 +81,7 @@ look:
   store i64 %e, ptr %11, align 8
   %12 = getelementptr i8, ptr %0, i64 16
   store ptr %a, ptr %12, align 8
+  call void @farside.note_strips_prefetch(ptr %9)
   call void @farside.look_ahead(ptr %9, ptr @farside.slice, ptr %0)
   br label %head
 head:

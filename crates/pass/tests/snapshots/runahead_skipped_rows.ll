@@ -119,6 +119,7 @@ look39:
   store ptr %a, ptr %26, align 8
   %27 = getelementptr i8, ptr %0, i64 24
   store i64 %last, ptr %27, align 8
+  call void @farside.note_strips_prefetch(ptr %23)
   call void @farside.look_ahead(ptr %23, ptr @farside.slice.6, ptr %0)
   br label %head
 head:

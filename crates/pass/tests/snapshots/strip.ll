@@ -62,6 +62,7 @@ look:
   store ptr %a, ptr %9, align 8
   %10 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %10, align 8
+  call void @farside.note_strips_prefetch(ptr %6)
   call void @farside.look_ahead(ptr %6, ptr @farside.slice, ptr %0)
   br label %strip
 checked:

@@ -2,6 +2,7 @@
 ; holds: farside.steps_inside
 ; holds: farside.is_next_of
 ; holds: !alias.scope
+; holds: farside.cut_out
 
 define void @f(ptr %input, ptr %out, ptr %ends, i64 %n) {
 entry:
@@ -44,15 +45,17 @@ before:
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %.149 = phi ptr [ null, %before ], [ %.149, %switch ], [ %.3, %switch36 ]
-  %2 = phi i64 [ 0, %before ], [ %15, %switch ], [ %i, %switch36 ]
+  %.153 = phi ptr [ null, %before ], [ %.153, %switch ], [ %.3, %switch37 ]
+  %.150 = phi ptr [ null, %before ], [ %.150, %switch ], [ %.251, %switch37 ]
+  %2 = phi i64 [ 0, %before ], [ %15, %switch ], [ %i, %switch37 ]
   %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %entry
 entry:
   %4 = call i1 @farside.is_far(ptr %input)
-  br label %switch36
-switch36:
-  %.3 = phi ptr [ %.149, %entry ], [ %.3, %end24 ], [ %.048, %loop ]
+  br label %switch37
+switch37:
+  %.3 = phi ptr [ %.153, %entry ], [ %.3, %end24 ], [ %.052, %loop ]
+  %.251 = phi ptr [ %.150, %entry ], [ %.251, %end24 ], [ %.049, %loop ]
   %i = phi i64 [ %2, %entry ], [ %next, %loop ], [ %next22, %end24 ]
   %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %5, label %choose, label %strip, !prof !0
@@ -63,46 +66,47 @@ checked:
   %at = getelementptr i64, ptr %base, i64 %i
   %7 = load ptr, ptr %frame, align 8
   %8 = getelementptr i8, ptr %7, i64 128
-  br label %checked34
-checked34:
-  %.147 = phi i64 [ %108, %end27 ], [ %i, %checked ]
-  %.045 = phi ptr [ %base14, %end27 ], [ %base, %checked ]
-  %.044 = phi ptr [ %at15, %end27 ], [ %at, %checked ]
-  %.043 = phi ptr [ %110, %end27 ], [ %8, %checked ]
-  %9 = call ptr @farside.stream(ptr %.043, ptr %.044)
+  br label %checked35
+checked35:
+  %.148 = phi i64 [ %109, %end27 ], [ %i, %checked ]
+  %.046 = phi ptr [ %110, %end27 ], [ %base, %checked ]
+  %.045 = phi ptr [ %at15, %end27 ], [ %at, %checked ]
+  %.044 = phi ptr [ %112, %end27 ], [ %8, %checked ]
+  %9 = call ptr @farside.stream(ptr %.044, ptr %.045)
   %value = load i64, ptr %9, align 1
   %bin = and i64 %value, 255
   %counter = getelementptr i64, ptr %ends, i64 %bin
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 256
-  br label %checked35
-checked35:
-  %.250 = phi ptr [ %.3, %end29 ], [ %.045, %checked34 ]
-  %.2 = phi i64 [ %108, %end29 ], [ %.147, %checked34 ]
-  %.142 = phi i64 [ %value16, %end29 ], [ %value, %checked34 ]
-  %.1 = phi i64 [ %bin17, %end29 ], [ %bin, %checked34 ]
-  %.039 = phi ptr [ %counter18, %end29 ], [ %counter, %checked34 ]
-  %.038 = phi ptr [ %116, %end29 ], [ %11, %checked34 ]
-  call void @farside.mapped(ptr %.038, ptr %.039, i64 8)
-  %end = load i64, ptr %.039, align 8
+  br label %checked36
+checked36:
+  %.254 = phi ptr [ %.3, %end29 ], [ %.046, %checked35 ]
+  %.2 = phi i64 [ %109, %end29 ], [ %.148, %checked35 ]
+  %.143 = phi i64 [ %value16, %end29 ], [ %value, %checked35 ]
+  %.1 = phi i64 [ %bin17, %end29 ], [ %bin, %checked35 ]
+  %.040 = phi ptr [ %counter18, %end29 ], [ %counter, %checked35 ]
+  %.039 = phi ptr [ %118, %end29 ], [ %11, %checked35 ]
+  call void @farside.mapped(ptr %.039, ptr %.040, i64 8)
+  %end = load i64, ptr %.040, align 8
   %longer = add i64 %end, 1
-  store i64 %longer, ptr %.039, align 8
+  store i64 %longer, ptr %.040, align 8
   %place = getelementptr i64, ptr %out, i64 %end
   %12 = load ptr, ptr %frame, align 8
   %13 = getelementptr i8, ptr %12, i64 384
   br label %loop
 loop:
-  %.048 = phi ptr [ %.3, %end31 ], [ %.250, %checked35 ]
-  %.046 = phi i64 [ %108, %end31 ], [ %.2, %checked35 ]
-  %.041 = phi i64 [ %value16, %end31 ], [ %.142, %checked35 ]
-  %.040 = phi i64 [ %bin17, %end31 ], [ %.1, %checked35 ]
-  %.037 = phi ptr [ %place21, %end31 ], [ %place, %checked35 ]
-  %.0 = phi ptr [ %119, %end31 ], [ %13, %checked35 ]
-  %14 = call ptr @farside.append_keyed(ptr %.0, ptr %.037, i64 8, i64 %.040)
-  store i64 %.041, ptr %14, align 1
-  %next = add i64 %.046, 1
+  %.052 = phi ptr [ %.3, %end31 ], [ %.254, %checked36 ]
+  %.049 = phi ptr [ %.251, %end31 ], [ %.040, %checked36 ]
+  %.047 = phi i64 [ %109, %end31 ], [ %.2, %checked36 ]
+  %.042 = phi i64 [ %value16, %end31 ], [ %.143, %checked36 ]
+  %.041 = phi i64 [ %bin17, %end31 ], [ %.1, %checked36 ]
+  %.038 = phi ptr [ %place21, %end31 ], [ %place, %checked36 ]
+  %.0 = phi ptr [ %121, %end31 ], [ %13, %checked36 ]
+  %14 = call ptr @farside.append_keyed(ptr %.0, ptr %.038, i64 8, i64 %.041)
+  store i64 %.042, ptr %14, align 1
+  %next = add i64 %.047, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %switch36, label %exit
+  br i1 %more, label %switch37, label %exit
 exit:
   call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
@@ -187,92 +191,104 @@ strip12:
   %81 = load i64, ptr %80, align 8
   %82 = getelementptr i8, ptr %1, i64 56
   store i64 %81, ptr %82, align 8
-  %83 = load ptr, ptr %frame, align 8
-  %84 = getelementptr i8, ptr %83, i64 384
-  %85 = load i64, ptr %84, align 8
-  store i64 %85, ptr %0, align 8
-  %86 = getelementptr i8, ptr %84, i64 8
-  %87 = load i64, ptr %86, align 8
-  %88 = getelementptr i8, ptr %0, i64 8
-  store i64 %87, ptr %88, align 8
-  %89 = getelementptr i8, ptr %84, i64 16
-  %90 = load i64, ptr %89, align 8
-  %91 = getelementptr i8, ptr %0, i64 16
-  store i64 %90, ptr %91, align 8
-  %92 = getelementptr i8, ptr %84, i64 24
-  %93 = load i64, ptr %92, align 8
-  %94 = getelementptr i8, ptr %0, i64 24
-  store i64 %93, ptr %94, align 8
-  %95 = getelementptr i8, ptr %84, i64 32
-  %96 = load i64, ptr %95, align 8
-  %97 = getelementptr i8, ptr %0, i64 32
-  store i64 %96, ptr %97, align 8
-  %98 = getelementptr i8, ptr %84, i64 40
-  %99 = load i64, ptr %98, align 8
-  %100 = getelementptr i8, ptr %0, i64 40
-  store i64 %99, ptr %100, align 8
-  %101 = getelementptr i8, ptr %84, i64 48
-  %102 = load i64, ptr %101, align 8
-  %103 = getelementptr i8, ptr %0, i64 48
-  store i64 %102, ptr %103, align 8
-  %104 = getelementptr i8, ptr %84, i64 56
-  %105 = load i64, ptr %104, align 8
-  %106 = getelementptr i8, ptr %0, i64 56
-  store i64 %105, ptr %106, align 8
-  %107 = icmp ne i64 %length, 0
-  br i1 %107, label %quick28, label %checked, !prof !1
+  %83 = freeze ptr %.251
+  call void @farside.cut_out(ptr %1, ptr %83, i64 8, ptr %frame, i64 8)
+  call void @farside.cut_out(ptr %1, ptr %83, i64 8, ptr %input, i64 8)
+  call void @farside.cut_out(ptr %1, ptr %83, i64 8, ptr %frame, i64 8)
+  call void @farside.cut_out(ptr %1, ptr %83, i64 8, ptr %frame, i64 8)
+  call void @farside.cut_out(ptr %1, ptr %83, i64 8, ptr %frame, i64 8)
+  %84 = load ptr, ptr %frame, align 8
+  %85 = getelementptr i8, ptr %84, i64 384
+  %86 = load i64, ptr %85, align 8
+  store i64 %86, ptr %0, align 8
+  %87 = getelementptr i8, ptr %85, i64 8
+  %88 = load i64, ptr %87, align 8
+  %89 = getelementptr i8, ptr %0, i64 8
+  store i64 %88, ptr %89, align 8
+  %90 = getelementptr i8, ptr %85, i64 16
+  %91 = load i64, ptr %90, align 8
+  %92 = getelementptr i8, ptr %0, i64 16
+  store i64 %91, ptr %92, align 8
+  %93 = getelementptr i8, ptr %85, i64 24
+  %94 = load i64, ptr %93, align 8
+  %95 = getelementptr i8, ptr %0, i64 24
+  store i64 %94, ptr %95, align 8
+  %96 = getelementptr i8, ptr %85, i64 32
+  %97 = load i64, ptr %96, align 8
+  %98 = getelementptr i8, ptr %0, i64 32
+  store i64 %97, ptr %98, align 8
+  %99 = getelementptr i8, ptr %85, i64 40
+  %100 = load i64, ptr %99, align 8
+  %101 = getelementptr i8, ptr %0, i64 40
+  store i64 %100, ptr %101, align 8
+  %102 = getelementptr i8, ptr %85, i64 48
+  %103 = load i64, ptr %102, align 8
+  %104 = getelementptr i8, ptr %0, i64 48
+  store i64 %103, ptr %104, align 8
+  %105 = getelementptr i8, ptr %85, i64 56
+  %106 = load i64, ptr %105, align 8
+  %107 = getelementptr i8, ptr %0, i64 56
+  store i64 %106, ptr %107, align 8
+  %108 = icmp ne i64 %length, 0
+  br i1 %108, label %strip33, label %checked, !prof !1
 quick28:
-  %done13 = phi i64 [ %122, %quick26 ], [ 0, %strip12 ]
-  %108 = phi i64 [ %next22, %quick26 ], [ %i, %strip12 ]
-  %base14 = load ptr, ptr %input, align 8, !noalias !2
-  %at15 = getelementptr i64, ptr %base14, i64 %108
-  %109 = load ptr, ptr %frame, align 8, !noalias !2
-  %110 = getelementptr i8, ptr %109, i64 128
-  %111 = freeze ptr %base14
-  %112 = icmp eq ptr %111, %33
-  br i1 %112, label %quick30, label %end27, !prof !5
+  %done13 = phi i64 [ %124, %quick26 ], [ 0, %strip33 ]
+  %109 = phi i64 [ %next22, %quick26 ], [ %i, %strip33 ]
+  %110 = freeze ptr %base34
+  %at15 = getelementptr i64, ptr %110, i64 %109
+  %111 = freeze ptr %126
+  %112 = getelementptr i8, ptr %111, i64 128
+  %113 = freeze ptr %110
+  %114 = icmp eq ptr %113, %33
+  br i1 %114, label %quick30, label %end27, !prof !2
 quick30:
-  %113 = mul i64 8, %done13
-  %114 = getelementptr i8, ptr %44, i64 %113
-  %value16 = load i64, ptr %114, align 1, !noalias !2
+  %115 = mul i64 8, %done13
+  %116 = getelementptr i8, ptr %44, i64 %115
+  %value16 = load i64, ptr %116, align 1, !noalias !3
   %bin17 = and i64 %value16, 255
   %counter18 = getelementptr i64, ptr %ends, i64 %bin17
-  %115 = load ptr, ptr %frame, align 8, !noalias !2
-  %116 = getelementptr i8, ptr %115, i64 256
-  %117 = call i1 @farside.in_view(ptr %1, ptr %counter18)
-  br i1 %117, label %quick32, label %end29, !prof !5
+  %117 = freeze ptr %127
+  %118 = getelementptr i8, ptr %117, i64 256
+  %119 = call i1 @farside.in_view(ptr %1, ptr %counter18)
+  br i1 %119, label %quick32, label %end29, !prof !2
 quick32:
-  %end19 = load i64, ptr %counter18, align 8, !noalias !2
+  %end19 = load i64, ptr %counter18, align 8, !noalias !3
   %longer20 = add i64 %end19, 1
-  store i64 %longer20, ptr %counter18, align 8, !noalias !2
+  store i64 %longer20, ptr %counter18, align 8, !noalias !3
   %place21 = getelementptr i64, ptr %out, i64 %end19
-  %118 = load ptr, ptr %frame, align 8, !noalias !2
-  %119 = getelementptr i8, ptr %118, i64 384
-  %120 = call i1 @farside.is_next_of(ptr %0, ptr %place21, i64 8, i64 %bin17)
-  br i1 %120, label %quick26, label %end31, !prof !5
+  %120 = freeze ptr %128
+  %121 = getelementptr i8, ptr %120, i64 384
+  %122 = call i1 @farside.is_next_of(ptr %0, ptr %place21, i64 8, i64 %bin17)
+  br i1 %122, label %quick26, label %end31, !prof !2
 quick26:
-  %121 = call ptr @farside.append_next_of(ptr %0, ptr %place21, i64 8, i64 %bin17), !alias.scope !2
-  store i64 %value16, ptr %121, align 1, !alias.scope !2
-  %next22 = add i64 %108, 1
+  %123 = call ptr @farside.append_next_of(ptr %0, ptr %place21, i64 8, i64 %bin17), !alias.scope !3
+  store i64 %value16, ptr %123, align 1, !alias.scope !3
+  %next22 = add i64 %109, 1
   %more23 = icmp ult i64 %next22, %n
-  %122 = add i64 %done13, 1
-  %123 = icmp ne i64 %122, %length
-  br i1 %123, label %quick28, label %quick
+  %124 = add i64 %done13, 1
+  %125 = icmp ne i64 %124, %length
+  br i1 %125, label %quick28, label %quick
 quick:
   br i1 %more23, label %end24, label %end25
 end24:
   call void @farside.count_iterations(ptr %countdown, i64 %done13)
-  br label %switch36
+  br label %switch37
 end25:
   call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %exit
 end27:
   call void @farside.count_iterations(ptr %countdown, i64 %done13)
-  br label %checked34
+  br label %checked35
 end29:
   call void @farside.count_iterations(ptr %countdown, i64 %done13)
-  br label %checked35
+  br label %checked36
 end31:
   call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %loop
+strip33:
+  %base34 = load ptr, ptr %input, align 8
+  %126 = load ptr, ptr %frame, align 8
+  %127 = load ptr, ptr %frame, align 8
+  %128 = load ptr, ptr %frame, align 8
+  br label %quick28
 }

@@ -5,6 +5,8 @@ use super::phase::Phase;
 
 /// Each trip may cost a fault.
 const MOST_TRIPS: u64 = 30_000;
+/// A partition's stores onto one word among so many bytes come every few dozen trips.
+const NEAR_BYTES: u64 = 512;
 
 impl Phase<'_> {
     /// One of them, if a view suits it.
@@ -18,6 +20,23 @@ impl Phase<'_> {
         let (cursors, limit) = (self.pick(&[30, 64, 700]), (view.extent / 2).min(MOST_TRIPS / self.threads));
         let apart = (view.extent - limit) / cursors;
         let spacing = self.pick(&[apart, apart, apart, limit / cursors / 2, 0]).min(apart);
+        self.deal(&view, [cursors, spacing, limit], None);
+        self.rows(&view, cursors);
+        // The rest of the program does not depend on this part.
+        let rng = self.rng.clone();
+        let has_words = |other: &View| other.extent * self.arrays[other.array].record_bytes() >= 2 * NEAR_BYTES;
+        let others = self.views.iter().filter(|other| other.role.owns_whole_records() && has_words(other));
+        if let Some(other) = others.max_by_key(|other| other.array != view.array).cloned() {
+            let near = self.dialect.address(&self.record_at(&other, "0"), 0);
+            let near = self.bind("near", &self.dialect.cast(&near, 64));
+            self.deal(&view, [cursors, spacing, limit], Some(&near));
+        }
+        self.rng.seed(rng.get_seed());
+        Some(())
+    }
+
+    /// The loops of a partition. With an address `near`, the keys depend on a word there, onto which the loop sometimes stores.
+    fn deal(&mut self, view: &View, [cursors, spacing, limit]: [u64; 3], near: Option<&str>) {
         let ends = self.name("ends");
         self.declarations.push(self.dialect.declare_zeros(&ends, cursors));
         self.count("0", &self.dialect.number(cursors), cursors, |phase| {
@@ -28,15 +47,17 @@ impl Phase<'_> {
             if phase.rng.bool() {
                 phase.load();
             }
-            let (value, counter) = (phase.value(), phase.counter().name);
+            let (mut value, counter) = (phase.value(), phase.counter().name);
+            if let Some(near) = near {
+                phase.line(format!("store_word(pointer({near} + mix({counter}) % {NEAR_BYTES}), {counter});"));
+                value += &format!(" + load_word(pointer({near} + salt % {NEAR_BYTES}))");
+            }
             let key = phase.bind("key", &format!("mix({value} + {counter}) % {cursors}"));
             let end = phase.dialect.element(&ends, &key);
             let at = phase.bind("at", &end);
             phase.line(format!("{end} = {at} + 1;"));
-            phase.fill(&view, &phase.record_at(&view, &at));
+            phase.fill(view, &phase.record_at(view, &at));
         });
-        self.rows(&view, cursors);
-        Some(())
     }
 
     /// Moves rows of one length, which the compiler does not know, between random places. Some overlap themselves.

@@ -107,6 +107,7 @@ pub fn runahead(loops: &Loops, spec: &SliceSpec, layout: &Layout, slot_index: us
         fans_out,
         takes_over_from,
         is_skipped_by_outer,
+        strips_prefetch: false,
     }
 }
 

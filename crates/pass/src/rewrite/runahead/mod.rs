@@ -42,6 +42,8 @@ pub struct Runahead {
     pub header: Block,
     /// Its place in the frame.
     pub slot: usize,
+    /// See [`farside_abi::Runahead::strips_prefetch`].
+    pub strips_prefetch: bool,
     /// What the slice starts from, each with its offset among the arguments.
     arguments: Vec<(Value, i64)>,
     argument_bytes: u64,
@@ -95,6 +97,9 @@ impl Runahead {
         builder.move_to_end(looking);
         for &(value, offset) in &self.arguments {
             builder.store(value, shift(&builder, arguments, offset)).aligned(8);
+        }
+        if self.strips_prefetch {
+            call(&builder, "farside.note_strips_prefetch", &[slot]);
         }
         call(&builder, "farside.look_ahead", &[slot, self.describe(), arguments]);
         builder.jump(self.header);

@@ -8,7 +8,9 @@
 //! The quick copy calls nothing, so no view changes while it runs. An access whose address moves by an exact
 //! stride is inside its view if the strip's first and last are. An array's base that the loop reloads is tested for
 //! being the same, and any other access for being in its view. If a test fails, the copy hands the rest of the iteration to the checked loop.
+//! Where those tests can keep the stores off the loop's variables, the variables are [loaded once](fixed).
 
+mod fixed;
 mod prefetch;
 mod track;
 
@@ -16,6 +18,7 @@ use super::advice::Advice;
 use super::checks::Layout;
 use super::fast_paths::call;
 use super::protocol::Frame;
+use super::runahead::Runahead;
 use super::version::copy_instructions;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::Loops};
@@ -86,12 +89,14 @@ struct Quick<'a> {
     tracks: HashMap<usize, Track>,
     blocks: HashMap<Block, Block>,
     twins: HashMap<Value, Value>,
+    /// The loop's loads that the strip makes only once.
+    fixed: Vec<Value>,
     /// How many iterations of the strip came before this one.
     done: Value,
 }
 
 /// Gives a loop its quick copy, if that would spare it any check. Returns the block that now has the loop's phis.
-pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>) -> Block {
+pub fn add(nest: &Checked, inner: &Loop, slice: Option<&mut Runahead>) -> Block {
     let checks: Vec<_> =
         inner.instructions().into_iter().filter_map(|call| Some((call, *nest.calls.get(&call)?))).collect();
     let motions: Vec<_> = checks.iter().map(|&(call, index)| track::motion(nest, inner, call, index)).collect();
@@ -116,10 +121,22 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>) -> Block {
     let tracks: HashMap<_, _> = tracks.collect();
     let blocks: HashMap<_, _> = inner.blocks.iter().map(|&block| (block, function.add_block("quick"))).collect();
     let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
-    let mut quick = Quick { nest, inner, runahead, checks: &checks, tracks, blocks, twins: HashMap::new(), done };
+    let runahead = slice.as_ref().map(|slice| slice.slot);
+    let mut quick = Quick {
+        nest,
+        inner,
+        runahead,
+        checks: &checks,
+        tracks,
+        blocks,
+        twins: HashMap::new(),
+        fixed: Vec::new(),
+        done,
+    };
+    quick.fixed = fixed::loads(&quick);
 
     copy_instructions(&inner.blocks, &quick.blocks, &mut quick.twins, Some(inner.header));
-    let margin = prefetch::insert(&quick);
+    let (margin, prefetches_all) = prefetch::insert(&quick);
 
     let mut limits: Vec<_> =
         checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();
@@ -131,18 +148,19 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>) -> Block {
     let least = |left, right| call(&builder, "farside.least", &[left, right]);
     let length = limits.into_iter().reduce(least).expect("there is a track").named("length");
     quick.connect(length, countdown.is_some());
-    let misses = quick.settle_checks(&builder);
+    let misses = quick.settle_checks(&builder, &mut last_seen);
     quick.set_appends_apart();
+    let entry = function.add_block("strip");
+    fixed::hoist(&mut quick, entry);
 
     // Only now does the checked loop change, so that all of the above could analyse it.
     for (call, index) in &checks {
-        quick.tracks.get(index).into_iter().for_each(|track| last_seen.record(*call, track));
+        last_seen.record(*call, quick.tracks.get(index));
     }
     let head = Block::split_before(inner.header.first_insertion_point(), "head");
     Builder::at_end(head).jump(first);
     quick.require_pinned(&Builder::at_end(first), measuring);
     let any = builder.compare(Predicate::LLVMIntNE, length, unit.i64(0));
-    let entry = function.add_block("strip");
     builder.branch(any, entry, inner.header).set_branch_weights(&[200, 1]);
     quick.enter_from(entry, head);
     for &(check, _) in &misses {
@@ -155,6 +173,7 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>) -> Block {
     if !misses.is_empty() {
         originals.into_iter().filter(|value| !value.ty().is_void()).for_each(|value| quick.share(value));
     }
+    slice.into_iter().for_each(|slice| (slice.header, slice.strips_prefetch) = (head, prefetches_all));
     head
 }
 
@@ -253,7 +272,7 @@ impl Quick<'_> {
 
     /// Replaces each check of the copy by its track, or by a test. Returns the checks that are tested, each with the
     /// unfinished block that its test leads to on a miss.
-    fn settle_checks(&mut self, start: &Builder) -> Vec<(Value, Block)> {
+    fn settle_checks(&mut self, start: &Builder, last_seen: &mut LastSeen) -> Vec<(Value, Block)> {
         let mut misses = Vec::new();
         for &(original, index) in self.checks {
             let twin = self.twins[&original];
@@ -268,6 +287,9 @@ impl Quick<'_> {
                 track.access(&Builder::before(twin), self.done)
             } else {
                 let (kind, slot) = (self.kind(index), track::copy_view(start, self.nest.frame.slot(start, index)));
+                if fixed::stores_in_view(self, original, index) {
+                    fixed::cut_out(self, start, (original, index), slot, last_seen);
+                }
                 let hits = track::hits(&Builder::before(twin), kind, slot, twin);
                 misses.push((original, self.leave_unless(hits, original)));
                 // A field is found as usual; after the test, the optimiser sees that it cannot miss.

@@ -15,10 +15,10 @@ use farside_abi::Kind;
 /// Enough iterations of a tight loop to cover a miss to main memory.
 const AHEAD: u64 = 48;
 
-/// Adds the prefetches to the copy. Returns how many iterations ahead they read.
-pub fn insert(quick: &Quick) -> u64 {
+/// Adds the prefetches to the copy. Returns how many iterations ahead they read, and whether every random access has one.
+pub fn insert(quick: &Quick) -> (u64, bool) {
     let layout = quick.nest.layout;
-    let mut seen = Vec::new();
+    let (mut seen, mut covers_all) = (Vec::new(), true);
     for &(fast_path, index) in quick.checks {
         let (address, is_random) =
             (fast_path.operand(1), layout.sections[layout.checks[index].section].wants_runahead());
@@ -27,8 +27,9 @@ pub fn insert(quick: &Quick) -> u64 {
             call(&builder, "farside.prefetch", &[later(quick, &builder, address)]);
             seen.push(address);
         }
+        covers_all &= !is_random || seen.contains(&address);
     }
-    if seen.is_empty() { 0 } else { AHEAD }
+    if seen.is_empty() { (0, false) } else { (AHEAD, covers_all) }
 }
 
 /// The check whose track a load follows, and the load's distance from it.
