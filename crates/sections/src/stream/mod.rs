@@ -10,6 +10,7 @@ pub mod lead_time;
 pub mod rows;
 pub mod run;
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Instant;
@@ -56,6 +57,8 @@ pub(crate) struct Stream {
     shape: Shape,
     run: Run,
     lead_time: LeadTime,
+    /// How far a slice has read ahead of the loop in this run. The lead counts from there.
+    slice_rows: usize,
     /// In the order in which the loop will reach them. Those that it has reached come first.
     chunks: VecDeque<Chunk>,
     reached_chunks: usize,
@@ -71,8 +74,9 @@ pub(crate) struct Stream {
     unversioned: bool,
     /// For an access that straddles two chunks.
     joined: Box<[u8; MAX_WIDTH]>,
-    /// Last, so that it outlives the chunks' requests.
-    _memory: BufferMemory,
+    buffer_bytes: usize,
+    /// The ring, and as much again if it has been lengthened. Last, so that it outlives the chunks' requests.
+    memory: (BufferMemory, OnceCell<Option<BufferMemory>>),
 }
 
 impl Stream {
@@ -94,6 +98,7 @@ impl Stream {
             handles: handles.to_vec(),
             run: Run::new(fewest_rows, most_rows),
             lead_time: LeadTime::new(Instant::now()),
+            slice_rows: 0,
             chunks: VecDeque::new(),
             reached_chunks: 0,
             leaving: VecDeque::new(),
@@ -105,7 +110,8 @@ impl Stream {
             unversioned: false,
             joined: Box::new([0; MAX_WIDTH]),
             shape,
-            _memory: memory,
+            buffer_bytes,
+            memory: (memory, OnceCell::new()),
         })
     }
 
@@ -145,13 +151,26 @@ impl Stream {
         // Two chunks at a time, since a send costs as much as 40 KiB.
         self.reclaim_buffers();
         if self.job.config.prefetch && (self.free_buffers.len() >= 2 || self.chunks.len() <= 3) {
-            let lead_rows = self.lead_time.rows();
+            let lead_rows = self.lead_rows();
             while self.run.wants_more(lead_rows) && !self.free_buffers.is_empty() && self.extend(Class::Prefetch, None)
             {
             }
         }
         self.job.cache.lane().flush();
         Some(position)
+    }
+
+    fn lead_rows(&self) -> usize {
+        self.lead_time.rows().saturating_add(self.slice_rows)
+    }
+
+    /// Doubles the ring, once. The chunks between the loop and its slice would leave too few ahead of the slice.
+    fn lengthen_ring(&mut self) {
+        self.memory.1.get_or_init(|| {
+            let memory = BufferMemory::new(self.job, RING_CHUNKS * self.buffer_bytes)?;
+            self.free_buffers.extend((0..RING_CHUNKS).map(|buffer| memory.address() + buffer * self.buffer_bytes));
+            Some(memory)
+        });
     }
 
     /// Whether the next chunk would hold `row`.
@@ -182,7 +201,7 @@ impl Stream {
         }
         self.clear();
         self.run.restart();
-        self.object = object.clone();
+        (self.object, self.slice_rows) = (object.clone(), 0);
         self.frontier = match (self.shape.is_whole(), self.backwards) {
             (false, _) => row,
             (true, false) => row & !(START_BYTES - 1),
@@ -215,7 +234,7 @@ impl Stream {
     /// Requests the chunk at the frontier. False at a boundary or the object's end, or if every buffer holds a chunk.
     fn extend(&mut self, class: Class, needs: Option<usize>) -> bool {
         let rows =
-            if class == Class::Prefetch { self.run.next_rows_of(self.lead_time.rows()) } else { self.run.next_rows() };
+            if class == Class::Prefetch { self.run.next_rows_of(self.lead_rows()) } else { self.run.next_rows() };
         let most = rows.min(self.rows_to_boundary(needs));
         let Some((first, count)) =
             (most > 0).then(|| self.shape.cut(self.frontier, most, self.backwards, &self.object)).flatten()
@@ -325,7 +344,13 @@ impl Buffer for Stream {
             if stream.is_next(row, object) {
                 stream.extend(Class::Demand, None);
             }
-            stream.find(row)
+            let position = stream.find(row)?;
+            let passed = stream.chunks.range(stream.reached_chunks.min(position)..=position);
+            stream.slice_rows = stream.slice_rows.max(passed.map(|chunk| chunk.rows.count).sum());
+            if position > RING_CHUNKS / 2 {
+                stream.lengthen_ring();
+            }
+            Some(position)
         };
         self.serve(handle, Side::Runahead, address, locate).map_or(Ahead::Full, Ahead::At)
     }
