@@ -38,6 +38,10 @@ const MOST_TURNS: u32 = 32;
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub handles: Vec<AccessHandle>,
+    /// All the sections of its nest.
+    nest: &'static [farside_abi::Section],
+    /// When it first bid for a pin.
+    first_bid: Option<Duration>,
     pub writes: bool,
     pub mode: Mode,
     /// The time that it has taken since the frame's last report.
@@ -70,9 +74,15 @@ pub(crate) struct Section {
 }
 
 impl Section {
-    pub fn new(spec: &'static farside_abi::Section, handles: Vec<AccessHandle>) -> Self {
+    pub fn new(
+        spec: &'static farside_abi::Section,
+        handles: Vec<AccessHandle>,
+        nest: &'static [farside_abi::Section],
+    ) -> Self {
         Self {
             spec,
+            nest,
+            first_bid: None,
             writes: handles.iter().any(|handle| handle.stores()),
             forecaster: handles.iter().find_map(|handle| handle.forecaster()),
             mode: Mode::all(spec.kind)[0],
@@ -93,6 +103,11 @@ impl Section {
             refused: (0, Duration::ZERO),
             scrap: Vec::new(),
         }
+    }
+
+    /// How many gathers its nest has.
+    pub fn gathers(&self) -> usize {
+        self.nest.iter().filter(|spec| spec.kind == Kind::Gather).count()
     }
 
     pub fn runahead(&self) -> Option<usize> {
@@ -162,7 +177,7 @@ impl Section {
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && self.may_buffer() {
             let is_hidden = self.is_tangled && !self.writes;
-            self.buffers = create_buffers(job, self.spec, if is_hidden { &[] } else { &self.handles });
+            self.buffers = create_buffers(job, self.spec, if is_hidden { &[] } else { &self.handles }, self.gathers());
             if self.buffers.is_none() {
                 self.do_without_buffers();
             }
@@ -212,7 +227,7 @@ impl Section {
     pub fn rest(&mut self) {
         self.handles.iter().for_each(|handle| handle.close());
         let (mode, takes_forecasts) = (self.mode, self.takes_forecasts);
-        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.handles)) };
+        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.handles), self.nest) };
     }
 
     /// How it reaches a random object that is not pinned. This goes by its kind and not by its mode, or a trial of page
@@ -257,6 +272,15 @@ impl Section {
         }
     }
 
+    /// A section that has no buffers would push this one's object out again, after all of that had been fetched.
+    fn lets_others_bid_first(&mut self, now: Duration) -> bool {
+        let is_needier =
+            |spec: &farside_abi::Section| matches!(spec.kind, Kind::Shared | Kind::Tile) && spec.density > 0.0;
+        self.spec.kind == Kind::Gather
+            && now < *self.first_bid.get_or_insert(now) + PERIOD
+            && self.nest.iter().any(is_needier)
+    }
+
     /// Pins `object` if it is pinned for another section already, or if `bid` wins.
     fn bid(&mut self, job: &Job, object: Object, bid: Option<Bid>) -> bool {
         let (start, now) = (object.range().start, job.now());
@@ -264,6 +288,7 @@ impl Section {
         if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_pinned() {
             return false;
         }
+        let bid = bid.filter(|bid| bid.fallback != Fallback::Buffers || !self.lets_others_bid_first(now));
         let Some(pin) = PINNED.admit(job.cache, object, bid, now) else {
             self.refused = (start, now);
             return false;
@@ -354,6 +379,7 @@ fn create_buffers(
     job: &'static Job,
     section: &farside_abi::Section,
     handles: &[AccessHandle],
+    gathers: usize,
 ) -> Option<Box<dyn Buffer>> {
     let counters = || Counters::of_buffers(section);
     Some(match section.kind {
@@ -366,7 +392,7 @@ fn create_buffers(
         Kind::Gather if section.lookup == Lookup::Hashed => {
             Box::new(HashedGather::new(job, section, handles, counters())?)
         }
-        Kind::Gather => Box::new(OrderedGather::new(job, section, handles, counters())?),
+        Kind::Gather => Box::new(OrderedGather::new(job, section, handles, gathers, counters())?),
         Kind::Shared => Box::new(Shared::new(job, handles, counters())),
         Kind::ListRanking => Box::new(ListRanking::new(job, section, counters())?),
         Kind::Scatter => Box::new(Scatter::new(job, handles, counters())?),

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Intent, Object};
-use farside_governor::budget::{Bid, Budget, Fallback, Pinned};
+use farside_governor::budget::{Bid, Budget, FORGOTTEN, Fallback, Pinned};
 use parking_lot::Mutex;
 
 use super::prefetch::prefetch;
@@ -56,8 +56,14 @@ impl Pin {
 }
 
 /// All that the job has pinned.
-pub(crate) static PINNED: PinnedObjects =
-    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0) };
+pub(crate) static PINNED: PinnedObjects = PinnedObjects {
+    pins: Mutex::new(Vec::new()),
+    line_fetch_ns: AtomicU64::new(0),
+    rests_until_ms: AtomicU64::new(0),
+    random_bytes: AtomicUsize::new(0),
+    refused_bytes: AtomicUsize::new(0),
+    refused_until_ms: AtomicU64::new(0),
+};
 
 pub(crate) struct PinnedObjects {
     pins: Mutex<Vec<Arc<Pin>>>,
@@ -65,12 +71,40 @@ pub(crate) struct PinnedObjects {
     line_fetch_ns: AtomicU64,
     /// See [`MANY_PINS`].
     rests_until_ms: AtomicU64,
+    /// The size of the pinned objects that are used at random.
+    random_bytes: AtomicUsize,
+    /// The size of the last object that only buffers have kept out, and until when that counts.
+    refused_bytes: AtomicUsize,
+    refused_until_ms: AtomicU64,
 }
 
 impl PinnedObjects {
+    /// The room that objects which are used at random need. One that no buffer can stand in for counts even if it has been
+    /// refused, or buffers would keep its place for good.
+    pub fn needed_bytes(&self, now: Duration) -> usize {
+        let is_recent = millis(now) < self.refused_until_ms.load(Relaxed);
+        self.random_bytes.load(Relaxed) + if is_recent { self.refused_bytes.load(Relaxed) } else { 0 }
+    }
+
+    fn count_random(&self, pins: &[Arc<Pin>]) {
+        let random = pins.iter().filter(|pin| pin.bid.fallback != Fallback::Sweeps);
+        self.random_bytes.store(random.map(|pin| pin.object.committed_bytes()).sum(), Relaxed);
+    }
+
+    fn note_refusal(&self, cache: &Cache, bytes: usize, fallback: Fallback, now: Duration) {
+        let most_bytes = Budget::most_pinned_bytes(cache.budget_bytes(), fallback);
+        if fallback > Fallback::Buffers && self.random_bytes.load(Relaxed) + bytes <= most_bytes {
+            self.refused_bytes.store(bytes, Relaxed);
+            self.refused_until_ms.store(millis(now + FORGOTTEN), Relaxed);
+        }
+    }
+
     /// Unpins the objects that the budget can no longer hold, or that no loop has used for a long time.
     pub fn expire(&self, cache: &Cache, now: Duration) {
-        self.pins.try_lock().into_iter().for_each(|mut pins| prune(&mut pins, cache, now));
+        if let Some(mut pins) = self.pins.try_lock() {
+            prune(&mut pins, cache, now);
+            self.count_random(&pins);
+        }
     }
 
     /// The object's pin, if it has one or `bid` wins it one.
@@ -117,6 +151,8 @@ impl PinnedObjects {
         cache.pager.pin(object, leaving.is_some());
         // Without hints nothing can be kept, and a pin would load the whole object again at every miss.
         if !object.is_pinned() {
+            self.count_random(pins);
+            self.note_refusal(cache, object.committed_bytes(), bid.fallback, now);
             return None;
         }
         let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));
