@@ -262,7 +262,8 @@ impl Frame {
     /// Requests what a round wanted, for the loop to wait for. False if it wanted nothing.
     fn send(&mut self, runahead: usize) -> bool {
         let is_gathered = |section: &Section| section.takes_rounds() && !section.claimed.is_empty();
-        if !self.sections.iter().any(is_gathered) {
+        // A slice that only prefetches comes here every hundred iterations, and must make no system call.
+        if self.fed_by(runahead).next().is_none() || !self.sections.iter().any(is_gathered) {
             return false;
         }
         let _signals = SignalMask::block();

@@ -8,7 +8,7 @@
 
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 
-use farside_abi::{GatherEntry, Order, TRACE_AHEAD, TraceHead};
+use farside_abi::{GatherEntry, Order, PAGE_BYTES, TRACE_AHEAD, TraceHead};
 
 use crate::buffers::span;
 
@@ -225,6 +225,11 @@ impl Trace {
 /// Moves [`NEAR_ENTRIES`] items up. `copy_within` would be a call.
 #[inline(always)]
 fn move_block<T: Copy>(items: &mut [T], first: usize, distance: usize) {
+    let earlier = items.as_ptr().wrapping_add(first).wrapping_byte_sub(PAGE_BYTES / 2);
+    for line in (0..size_of::<[T; NEAR_ENTRIES]>()).step_by(64) {
+        // SAFETY: a prefetch never faults. The trace has left the processor's cache, and is passed backwards.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(earlier.wrapping_byte_add(line).cast()) };
+    }
     let block = *items[first..].first_chunk::<NEAR_ENTRIES>().expect("the block lies among the items");
     *items[first + distance..].first_chunk_mut().expect("so does its new place") = block;
 }
