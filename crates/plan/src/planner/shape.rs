@@ -3,7 +3,7 @@
 use super::program::Function;
 use super::sites::Sites;
 use super::whole;
-use crate::scales::{FEWEST_SAMPLES, TINY_SHARE};
+use crate::scales::{FEWEST_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessOutline, AccessProfile, Layout, SiteId};
 use std::collections::BTreeMap;
 
@@ -123,7 +123,26 @@ impl<'a> FarAccess<'a> {
         let mut access =
             Self { index, outline, profile, site, touches, site_bytes, shape: Shape::Still, is_harmless: false };
         access.shape = access.classify(sites.peak_bytes());
+        // A long list passes for a sweep. But if the next lies anywhere, a tile would fetch a whole line for each.
+        if let Shape::Sweep { run_bytes, .. } = access.shape
+            && sites.all()[site.index()].is_shuffled
+            && access.layout().is_none()
+            && profile.lone_misses as f64 * f64::from(NEGLIGIBLE_RATIO) > access.moves()
+            && outline.width.is_some()
+        {
+            access.shape = Shape::Random { run_bytes };
+        }
         Some(access)
+    }
+
+    /// Whether it appends to the blocks of an arena in turns, and so writes much of its site.
+    pub fn fills_many_blocks(&self) -> bool {
+        let motion = &self.profile.motion;
+        self.outline.kind.writes()
+            && self.layout().is_none()
+            && matches!(self.shape, Shape::Cursors { .. } | Shape::Random { .. })
+            && motion.forward < (1.0 - RUN_SHARE) * motion.touches
+            && self.touches * self.width() * SPARSE_RECORDS > self.site_bytes
     }
 
     pub fn is_hot(&self) -> bool {

@@ -5,9 +5,9 @@
 
 use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
-use super::shape::FarAccess;
+use super::shape::{FarAccess, Shape};
 use super::sites::Sites;
-use crate::scales::{NEGLIGIBLE_RATIO, TINY_SHARE};
+use crate::scales::{FEWEST_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Pattern, Plan, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +21,8 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
         let accesses = FarAccess::all(function, sites);
         let nests = Nests::new(function, &accesses);
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
-            let shared = share_nest(plan, function, &accesses, nest);
+            let shared =
+                share_nest(plan, function, &accesses, nest, &picked_by_callees(program, sites, function, nest));
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
@@ -55,8 +56,39 @@ fn is_random(pattern: Pattern) -> bool {
     matches!(pattern, Pattern::Tile { random: true, .. } | Pattern::Gather { .. } | Pattern::Scatter | Pattern::Shared)
 }
 
+/// How often the short functions that a nest calls touch each site at random, as the sort of a list of row numbers does. Those
+/// can neither run ahead nor see the nest's buffers, but they can use the sectors that the nest's slice has fetched.
+fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: usize) -> BTreeMap<SiteId, f64> {
+    let mut picked = BTreeMap::new();
+    let inside = (0..owner.outline.calls.len()).filter(|&call| owner.encloses(nest, owner.outline.calls[call].within));
+    // Each call has the share of its runs that happen during the nest.
+    let mut pending: Vec<_> = inside.map(|call| (owner, call, 1.0)).collect();
+    let mut reached = BTreeSet::from([owner.id]);
+    while let Some((caller, call, share)) = pending.pop() {
+        let callee = caller.outline.calls[call].callee.filter(|&id| caller.calls(call) > 0 && reached.insert(id));
+        let Some(callee) = callee.and_then(|id| program.function(id)) else { continue };
+        let (accesses, entries) = (FarAccess::all(callee, sites), callee.profile.entries.max(1) as f64);
+        let share = share * (caller.calls(call) as f64 / entries).min(1.0);
+        if caller.calls(call) >= owner.iterations(nest) / OWN_NEST_ITERATIONS
+            && caller.calls(call) >= FEWEST_SAMPLES.into()
+        {
+            for access in accesses.iter().filter(|access| matches!(access.shape, Shape::Random { .. })) {
+                *picked.entry(access.site).or_default() += share * access.touches;
+            }
+            pending.extend((0..callee.outline.calls.len()).map(|call| (callee, call, share)));
+        }
+    }
+    picked
+}
+
 /// Returns the sites that the nest now shares.
-fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest: usize) -> BTreeSet<SiteId> {
+fn share_nest(
+    plan: &mut Plan,
+    function: &Function,
+    accesses: &[FarAccess],
+    nest: usize,
+    picked: &BTreeMap<SiteId, f64>,
+) -> BTreeSet<SiteId> {
     let Some(planned) = plan.functions.get_mut(&function.id) else { return BTreeSet::new() };
     let inside: Vec<_> = accesses.iter().filter(|access| function.encloses(nest, access.outline.within)).collect();
     let calls = function.outline.calls.iter().filter(|call| function.encloses(nest, call.within));
@@ -68,7 +100,10 @@ fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest
         let allocations: u64 = calls.iter().filter(|call| call.site == Some(access.site)).map(|call| call.count).sum();
         match pattern(&planned.accesses, access) {
             Some(Pattern::Tile { random, .. }) => random,
-            Some(Pattern::Gather { .. } | Pattern::Scatter) => allocations > access.profile.count / ACCESSES_PER_DRAIN,
+            Some(Pattern::Gather { .. } | Pattern::Scatter) => {
+                let most = access.profile.count / ACCESSES_PER_DRAIN;
+                allocations > most || picked.get(&access.site).is_some_and(|&touches| touches > most as f64)
+            }
             _ => false,
         }
     };

@@ -51,7 +51,14 @@ pub fn take(
             blocks.push(Whole { pointer, access, check: usize::MAX });
         }
     }
-    targets.retain(|target| blocks.iter().all(|block| Some(block.pointer) != pointer_of(target)));
+    let is_in_block = |target: &Access| blocks.iter().any(|block| Some(block.pointer) == pointer_of(target));
+    // A sort of row numbers reads the rows that the scan after it does, but in an order that the slice cannot follow.
+    let stage = |target: &Access| region.covered.children.iter().find(|&&id| loops.get(id).defines(target.instruction));
+    let shuffles: Vec<_> = targets.iter().filter(|target| target.writes() && is_in_block(target)).map(stage).collect();
+    targets.retain(|target| !is_in_block(target));
+    if targets.iter().any(|target| may_go(target) && stage(target).is_some() && !shuffles.contains(&stage(target))) {
+        targets.retain(|target| !may_go(target) || stage(target).is_none() || !shuffles.contains(&stage(target)));
+    }
     blocks
 }
 

@@ -17,6 +17,7 @@ mod emit;
 mod forecast;
 mod gaps;
 mod gathered;
+mod hindsight;
 mod lag;
 mod lists;
 mod region;

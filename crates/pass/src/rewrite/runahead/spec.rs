@@ -7,6 +7,7 @@ use super::blocks::{self, Whole};
 use super::detours::{DETOUR_RATIO, is_detour, is_on_detour};
 use super::gaps;
 use super::gathered::{is_gathered, reads, section_of, waits};
+use super::hindsight;
 use super::lag;
 use super::lists::List;
 use super::region::Region;
@@ -20,7 +21,7 @@ use farside_abi::Kind;
 use farside_plan::Obstacle;
 use farside_plan::scales::BATCH_ITERATIONS;
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 /// Each value that is tried as the reason why a slice must wait costs an analysis of the whole loop.
 const MOST_SUSPECTS: usize = 32;
@@ -133,6 +134,7 @@ pub fn choose<'a>(
             choices[index] = Some(outer);
         }
     }
+    chooser.follow_feeders(&mut choices);
     let mut specs = Vec::new();
     let mut runaheads = vec![None; choices.len()];
     for covered in loops.all() {
@@ -204,6 +206,28 @@ impl<'a> Chooser<'a, '_> {
             (!member.access.reads(), is_in_walk(member) || is_aside(member), std::cmp::Reverse(member.planned.count))
         });
         members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
+    }
+
+    /// A gather belongs to one slice. So a section whose addresses come from a gather that a loop further out serves moves out too,
+    /// however much it has to fetch in its own loop: a walk of two hops needs each neighbour's header for that neighbour's list.
+    fn follow_feeders(&self, choices: &mut [Option<(&'a Loop, bool)>]) {
+        let feeders = |(section, choice): (&Section, &Option<(&Loop, bool)>)| {
+            let region = self.surveyed[&choice.as_ref()?.0.header].get()?.as_ref()?;
+            let slice = self.predict(region, &section.hottest()?.access)?;
+            let loads = slice.iter().filter(|&load| is_gathered(self.layout, load)).flat_map(Access::of);
+            Some(loads.filter_map(|access| self.layout.section_of(&access)).collect::<BTreeSet<_>>())
+        };
+        let feeders: Vec<_> = self.layout.sections.iter().zip(&*choices).map(feeders).collect();
+        let pairs = feeders.iter().enumerate().flat_map(|(fed, all)| all.iter().flatten().map(move |&one| [fed, one]));
+        let lies_outside = |inner: Option<(&Loop, bool)>, outer: Option<(&Loop, bool)>| {
+            inner.zip(outer).is_some_and(|((inner, _), (outer, _))| {
+                outer.id != inner.id && outer.contains(inner.header) && !self.walks(inner)
+            })
+        };
+        while let Some([fed, feeder]) = pairs.clone().find(|&[fed, feeder]| lies_outside(choices[fed], choices[feeder]))
+        {
+            choices[fed] = choices[feeder];
+        }
     }
 
     fn loop_to_predict(&self, hottest: &Member) -> Option<(&'a Loop, bool)> {
@@ -377,7 +401,7 @@ impl<'a> Chooser<'a, '_> {
             !covered.defines(*access) || between.all(|inner| self.advice.runs(inner).entries >= fewest_entries)
         };
         let sought: &[Value] = &sought.iter().copied().filter(is_usual).collect::<Vec<_>>();
-        let unlagged = |stuck: &[Value]| {
+        let barring = |stuck: &[Value]| {
             // An exchange in place is a lock or a claim, whose outcome will have changed by the time that it is made.
             let is_fickle =
                 |value: Value| value.opcode() == Some(Opcode::LLVMAtomicCmpXchg) && !is_gathered(self.layout, value);
@@ -396,7 +420,7 @@ impl<'a> Chooser<'a, '_> {
             };
             let aliases = handovers.iter().map(|handover| (handover.load, handover.value)).collect();
             Region::new(
-                &self.loops.cfg,
+                self.loops,
                 covered,
                 self.advice,
                 sought,
@@ -405,7 +429,10 @@ impl<'a> Chooser<'a, '_> {
                 is_barred,
             )
         };
-        let plain = unlagged(&[])?;
+        let plain = barring(&[])?;
+        let hindsight = hindsight::find(self.loops, self.layout, &plain, sought, barring);
+        let unlagged = |stuck: &[Value]| barring(&[stuck, &hindsight].concat());
+        let plain = if hindsight.is_empty() { plain } else { unlagged(&[])? };
         let lag = lag::find(self.loops, &plain, &self.stuck_state(&plain), sought);
         let without = |stuck: &[Value]| {
             let mut region = unlagged(stuck)?;

@@ -165,7 +165,7 @@ pub fn fresh_fields(cfg: &Cfg, covered: &Loop) -> Vec<(Value, Value)> {
 }
 
 /// Where a plain load or store goes.
-fn place(instruction: Value) -> Option<Cell> {
+pub(super) fn place(instruction: Value) -> Option<Cell> {
     let access = Access::of(instruction).pop().filter(Access::is_plain)?;
     let (base, offset) = split_offset(instruction.block()?.function().unit(), access.address());
     let ty = if instruction.is_store() { instruction.operand(0).ty() } else { instruction.ty() };

@@ -5,11 +5,12 @@
 //! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
 
 mod fixed;
+mod reloads;
 
 pub use self::fixed::Cell;
 use self::fixed::{Fixed, fresh_fields};
 use crate::analysis::access::{Access, is_hash, strings_read};
-use crate::analysis::{cfg::Cfg, effects::Effect, induction::are_alike, loops::Loop};
+use crate::analysis::{cfg::Cfg, effects::Effect, induction::are_alike, loops::Loop, loops::Loops};
 use crate::effort;
 use crate::ir::{Block, Function, Opcode, Predicate, Value};
 use crate::rewrite::advice::Advice;
@@ -57,7 +58,7 @@ impl<'a> Region<'a> {
     /// `sought` are the accesses worth predicting, and the slice may not load what `is_barred`. It starts with
     /// these `aliases`.
     pub fn new(
-        cfg: &Cfg,
+        loops: &Loops,
         covered: &'a Loop,
         advice: &Advice,
         sought: &[Value],
@@ -68,6 +69,7 @@ impl<'a> Region<'a> {
         if effort::is_spent() {
             return None;
         }
+        let cfg = &loops.cfg;
         let sought: HashSet<_> = sought.iter().filter_map(|access| access.block()).collect();
         let rare_count = advice.runs(covered).iterations.div_ceil(RARE);
         let is_rare_call = |call: Value| {
@@ -117,6 +119,7 @@ impl<'a> Region<'a> {
         region.fixed = Fixed::find(cfg, &region, is_gathered);
         region.aliases.extend(region.fixed.aliases.drain());
         region.find_aliases();
+        region.alias_reloads(loops);
         region.find_swaps();
         (!region.blocks.is_empty()).then_some(region)
     }
