@@ -12,6 +12,7 @@ use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::Sweeps;
 use crate::job::Job;
 use crate::restrictions::Reading;
+use crate::shared::residents::Visits;
 
 /// What a sector that was never written holds.
 pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
@@ -54,6 +55,7 @@ pub(super) struct Far {
     split: Vec<Sector>,
     sweeps: Sweeps,
     dense: Dense,
+    visits: Visits,
     pub pointers: Pointers,
     /// The lines that sweeps will come to next.
     expected: Vec<usize>,
@@ -86,6 +88,7 @@ impl Far {
             split: vec![ZEROS; farside_abi::general::VIEWS],
             sweeps,
             dense: Dense::new(),
+            visits: Visits::default(),
             pointers: Pointers::default(),
             expected,
             swept: [0; MOST_SWEEPS],
@@ -101,6 +104,7 @@ impl Far {
         if self.lacked + self.found_by_index > 0 {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
         }
+        self.visits.hand_in(self.cache);
         self.pointers.begin_pass();
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
@@ -206,6 +210,7 @@ impl Far {
         {
             // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
             prefetch(sector + 8 * SECTOR_BYTES);
+            self.visits.note(sector);
             return Some(sector);
         }
         if !self.cache.shared.is_shared(sector) && !self.is_for_sectors(sector) {
@@ -309,6 +314,7 @@ impl Far {
         let (is_wanted, parts) = (!self.wants.is_empty(), self.tickets.len() + 1);
         if is_wanted {
             self.fetched += self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets);
+            self.visits.note_wants(&self.wants);
             self.wants.clear();
         }
         self.tickets.resize(parts, Ticket::DONE);
