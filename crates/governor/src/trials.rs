@@ -17,7 +17,8 @@
 //! - A trial that loses is followed by a pause of [`PAUSE_FACTOR`] times the loss. So trials of the plan's rivals take
 //!   a bounded share of the time, even when all of them are hopeless.
 //! - A trial that wins by chance is undone by the next trial of the plan's own mode, which never waits for that pause.
-//! - A trial whose reports are [passed over](Governor::passes_over) cannot be judged. It ends after a period, on the side of the plan.
+//! - A trial whose reports are [passed over](Governor::passes_over) cannot be judged. It ends after a period, on the side of the plan;
+//!   but a plan that has lost to its [last resort](Curiosity::Patient) is waited for, and returns only by winning.
 //! - When a mode that lost once would now be far cheaper, the program has changed its behaviour. That mode's price starts
 //!   again from the lowest.
 
@@ -194,6 +195,8 @@ struct Trial {
     /// How long it goes on even if it looks hopeless.
     least_length: f64,
     is_warm: bool,
+    /// For how much longer it may do without a falling cost.
+    grace: f64,
     /// The cost of its last period, if it goes on for as long as that falls.
     earlier_cost: Option<f64>,
     /// How many more timed periods it must win. A mode that leads away from the plan needs two, so that luck seldom does it.
@@ -287,12 +290,15 @@ impl Governor {
         if excuse == Excuse::Congestion && self.choices.iter().zip(&self.modes).any(has_left_plan) {
             return false;
         }
+        let is_patient = |&(choice, _): &(usize, u8)| self.choices[choice].curiosity == Curiosity::Patient;
         let is_over = |trial: &mut Trial| {
             trial.unjudged.add(report);
-            trial.unjudged.elapsed >= trial.length
+            let periods = if trial.changed.iter().any(is_patient) { SLOW_START_PERIODS.powi(2) } else { 1.0 };
+            trial.unjudged.elapsed >= periods * trial.length
         };
+        let is_undone = |change @ &(choice, earlier): &(usize, u8)| earlier < self.modes[choice] || is_patient(change);
         match self.trial.take_if(is_over) {
-            Some(Trial { changed, .. }) if changed.iter().any(|&(choice, earlier)| earlier < self.modes[choice]) => {
+            Some(Trial { changed, .. }) if changed.iter().any(is_undone) => {
                 self.set(changed);
             }
             // The usual cost was that of the modes that it has left.
@@ -349,7 +355,12 @@ impl Governor {
             if candidate.last_cost.is_some_and(|last_cost| CLEARLY * last_cost < usual_cost) {
                 candidate.trials = 0;
             }
-            candidate.credit += period.elapsed * (curiosity + blame + regret).min(1.0);
+            // The way back from a last resort costs more than its trial shows, so a plan that has lost by much is in no hurry.
+            let lost_cost = candidate
+                .last_cost
+                .filter(|_| is_nearer && self.choices[candidate.choice].curiosity == Curiosity::Patient);
+            let hope = lost_cost.map_or(1.0, |cost| (usual_cost / cost).clamp(1.0 / CLEARLY, 1.0).powi(2));
+            candidate.credit += period.elapsed * hope * (curiosity + blame + regret).min(1.0);
             candidate.suffered += period.elapsed * (1.0 - period.own_time / period.time);
             let is_patient =
                 is_nearer && !is_keen || self.pause <= 0.0 && (is_keen || candidate.credit >= self.first_price);
@@ -407,6 +418,7 @@ impl Governor {
             length: (PERIOD.as_secs_f64() * (price(trials, self.age) / price(0, 0.0)).sqrt()).max(least_length),
             least_length,
             is_warm: false,
+            grace: if mode > current { suffered / 2.0 } else { 0.0 },
             earlier_cost: starts_slowly.then_some(f64::INFINITY),
             periods_left: if mode < current { 1 } else { 2 },
             baseline,
@@ -421,7 +433,11 @@ impl Governor {
     fn judge(&mut self, mut trial: Trial, period: &Period) {
         let cost = period.cost();
         trial.loss += period.elapsed * (1.0 - trial.baseline / cost);
-        if cost >= trial.mark && trial.earlier_cost.is_some_and(|earlier| cost < FALLING * earlier) {
+        // A last resort that hardly gets to run the program is still taking its data over. Waiting for it costs little, if the plan is as bad.
+        let is_starting = period.time > CLEARLY * URGENT_OVERHEAD * period.own_time && cost < CLEARLY * trial.baseline;
+        trial.grace -= period.elapsed;
+        let is_warming = |earlier| cost < FALLING * earlier || is_starting && trial.grace > 0.0;
+        if cost >= trial.mark && trial.earlier_cost.is_some_and(is_warming) {
             self.trial = Some(Trial { is_warm: true, earlier_cost: Some(cost), ..trial });
             return;
         }

@@ -200,3 +200,40 @@ fn congestion_keeps_no_nest_from_returning_to_its_plan() {
     }
     assert_eq!(governor.modes(), [0]);
 }
+
+/// The share of ten seconds that a nest spends in its last resort. `behave` takes the mode and the time since that was chosen. It gives
+/// the microseconds of an iteration, of which one is the program's own, and an excuse.
+fn share_of_last_resort(behave: impl Fn(u8, Duration) -> (u32, Option<Excuse>)) -> f64 {
+    let choice = Choice { modes: 2, curiosity: Curiosity::Patient, family: 0 };
+    let (mut governor, time, mut chosen) =
+        (Governor::new(vec![choice], Duration::ZERO), Duration::from_millis(1), (0, 0));
+    let in_last_resort = (1..=10_000).map(|tick| {
+        if governor.generation() != chosen.0 {
+            chosen = (governor.generation(), tick);
+        }
+        let (cost, excuse) = behave(governor.modes()[0], (tick - chosen.1) * time);
+        let (own_time, overheads) = (time / cost, vec![Some(time - time / cost)]);
+        let report = Report { now: tick * time, time, work: (1000 / cost).into(), own_time, overheads };
+        if !excuse.is_some_and(|excuse| governor.passes_over(&report, excuse)) {
+            governor.report(&report);
+        }
+        f64::from(governor.modes()[0])
+    });
+    in_last_resort.sum::<f64>() / 10_000.0
+}
+
+#[test]
+fn a_failed_plan_does_not_return_just_because_it_pins_an_object() {
+    let pins = |age| (age < Duration::from_millis(100)).then_some(Excuse::Loading);
+    let share = share_of_last_resort(|mode, age| if mode == 0 { (100, pins(age)) } else { (4, None) });
+    assert!(share > 0.9, "{share}");
+}
+
+#[test]
+fn a_last_resort_gets_time_to_take_over_from_a_hopeless_plan() {
+    let share = share_of_last_resort(|mode, age| match mode {
+        0 => (100, None),
+        _ => (if age < Duration::from_millis(160) { 200 } else { 4 }, None),
+    });
+    assert!(share > 0.8, "{share}");
+}

@@ -42,7 +42,8 @@ impl Sweeps {
         let (low, high) = (run.low.min(sector), run.high.max(sector));
         let sectors = run.sectors + usize::from(high - low > bytes);
         *run = Run { low, high, sectors, strength: (run.strength + 2).min(WATCHED) };
-        (bytes < SWEEP_BYTES && (SWEEP_BYTES..=sectors * SPARSEST * SECTOR_BYTES).contains(&(high - low))).then_some(next)
+        (bytes < SWEEP_BYTES && (SWEEP_BYTES..=sectors * SPARSEST * SECTOR_BYTES).contains(&(high - low)))
+            .then_some(next)
     }
 }
 
