@@ -6,10 +6,9 @@ use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
 use super::addresses::prefetch;
-use super::dense::Dense;
 use super::overlay::{Sector, view_number};
 use super::pointers::{EARNED_CREDIT, Pointers};
-use super::sweeps::Sweeps;
+use super::sweeps::{Crowds, Sweeps};
 use crate::job::Job;
 use crate::restrictions::Reading;
 use crate::shared::residents::Visits;
@@ -62,7 +61,9 @@ pub(super) struct Far {
     /// For each view, a copy of the last sector that it has shown of a split line.
     split: Vec<Sector>,
     sweeps: Sweeps,
-    dense: Dense,
+    crowds: Crowds,
+    /// The sector that the running strand has waited for.
+    pub awaited: usize,
     visits: Visits,
     pub pointers: Pointers,
     /// The lines that sweeps will come to next.
@@ -80,7 +81,7 @@ impl Far {
             cache,
             peek_context,
             wanted: 0,
-            room: 0,
+            room: 1,
             yields: false,
             cold: 0,
             warm: [0; WARM_SECTORS],
@@ -99,7 +100,8 @@ impl Far {
             mapped: [0; MAPPED_LINES],
             split: vec![ZEROS; farside_abi::general::VIEWS],
             sweeps,
-            dense: Dense::new(),
+            crowds: Crowds::new(),
+            awaited: 0,
             visits: Visits::default(),
             pointers: Pointers::default(),
             expected,
@@ -118,6 +120,7 @@ impl Far {
         }
         self.visits.hand_in(self.cache);
         self.pointers.begin_pass();
+        self.crowds.fade(self.fullness());
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
         self.tickets.clear();
@@ -211,9 +214,10 @@ impl Far {
     /// A strand has needed another turn for the sector that it has just lacked.
     #[inline]
     pub fn note_turn(&mut self) {
-        if let Some(range) = self.dense.note(self.last_lacked).filter(|_| self.wanted < self.room) {
-            self.wanted = (self.wanted + range.len() / SECTOR_BYTES).min(2 * self.room);
-            self.wants.extend(range.step_by(SECTOR_BYTES).map(Want::fetch));
+        if self.crowds.note(self.last_lacked) {
+            let line = self.last_lacked / LINE_BYTES;
+            self.wants.retain(|want| want.address() / LINE_BYTES != line);
+            self.map(self.last_lacked);
         }
     }
 
@@ -257,7 +261,7 @@ impl Far {
             return self.find_in_place(sector);
         }
         let mut place = self.cache.shared.peek_predicted(self.peek_context, sector);
-        if place.is_none() && self.uses_index {
+        if place.is_none() && (self.uses_index || sector == self.awaited) {
             place = self.cache.shared.peek(self.peek_context, sector);
             self.found_by_index += usize::from(place.is_some());
         }

@@ -9,7 +9,6 @@
 mod addresses;
 mod boundaries;
 mod calls;
-mod dense;
 mod episode;
 mod far;
 mod input;

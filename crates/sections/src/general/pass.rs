@@ -334,6 +334,7 @@ impl Pass {
                     return None;
                 }
             }
+            far.awaited = strand.lacked;
             overlay.resume(&strand.copies, strand.visible);
             overlay.episode.variables = strand.variables;
             let (stack, bytes, call, base) = (strand.stack.as_ptr(), strand.stack.len(), strand.call, self.base);

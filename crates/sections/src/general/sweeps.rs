@@ -19,6 +19,37 @@ struct Run {
     strength: usize,
 }
 
+/// Mapping a line costs about as much as fetching this many of its sectors.
+const CROWDED_SECTORS: usize = LINE_BYTES / SECTOR_BYTES / SPARSEST / 2;
+
+/// Finds the lines that draw so many of a thread's misses within about two windows, in whatever order, that they are cheaper whole.
+/// A loop over a graph's communities drifts through its edges in that way.
+pub(super) struct Crowds([(usize, usize); WATCHED]);
+
+impl Crowds {
+    pub fn new() -> Self {
+        Self([(0, 0); WATCHED])
+    }
+
+    /// A pass has used this much of its room.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is a part of the count")]
+    pub fn fade(&mut self, fullness: f64) {
+        let kept = 1.0 / (1.0 + fullness);
+        self.0.iter_mut().for_each(|(_, misses)| *misses = (*misses as f64 * kept) as usize);
+    }
+
+    /// Notes a miss, and says whether to map its line.
+    #[inline]
+    pub fn note(&mut self, sector: usize) -> bool {
+        let (line, misses) = &mut self.0[sector / LINE_BYTES % WATCHED];
+        if *misses == 0 {
+            *line = sector / LINE_BYTES;
+        }
+        *misses = if *line == sector / LINE_BYTES { *misses + 1 } else { *misses - 1 };
+        *misses >= CROWDED_SECTORS && std::mem::take(misses) > 0
+    }
+}
+
 pub(super) struct Sweeps([Run; WATCHED]);
 
 impl Sweeps {
