@@ -103,24 +103,20 @@ unsafe extern "C" fn fork(episode: *mut Episode, stack_pointer: usize, call: usi
 unsafe extern "C" fn load(episode: *mut Episode, address: usize, bytes: usize) -> Answer {
     // SAFETY: the caller's.
     let pass = unsafe { pass(episode) };
-    let (lacked, answer) = (pass.memory.far.misses(), pass.memory.load(address, bytes));
-    if pass.memory.far.misses() != lacked && pass.may_fork() {
-        Answer { is_unknown: SUSPEND, ..answer }
-    } else {
-        answer
-    }
+    let (lacked, answer) = (pass.memory.far.lacked, pass.memory.load(address, bytes));
+    if pass.memory.far.lacked != lacked && pass.may_fork() { Answer { is_unknown: SUSPEND, ..answer } } else { answer }
 }
 
 unsafe extern "C" fn imitate(episode: *mut Episode, function: Library, a: usize, b: usize, c: usize) -> Answer {
     // SAFETY: the caller's.
     let pass = unsafe { pass(episode) };
-    let (lacked, may_fork) = (pass.memory.far.misses(), pass.may_fork());
+    let (lacked, may_fork) = (pass.memory.far.lacked, pass.may_fork());
     // A move must not be made twice, so it waits for its source before it begins.
     if function == Library::Copy && may_fork && !pass.memory.only_shifts(a, b) && pass.memory.lacks(b, c) {
         return Answer { value: 0, is_unknown: SUSPEND };
     }
     let result = library::imitate(&mut pass.memory, function, [a, b, c]);
-    let suspends = may_fork && pass.memory.far.misses() != lacked && library::only_reads(function);
+    let suspends = may_fork && pass.memory.far.lacked != lacked && library::only_reads(function);
     Answer { value: result.unwrap_or(0), is_unknown: if suspends { SUSPEND } else { result.is_none().into() } }
 }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_abi::general::{PATIENCE_STEPS, Pace};
 
-use super::pass::{End, Launch, Pass, Reach, Shortcuts};
+use super::pass::{End, Launch, Pass, Reach};
 use super::registry::{self, Recent};
 use super::windows::{MOST_PASSES, MOST_STEPS, Window};
 use crate::governing::meter::Stopwatch;
@@ -90,7 +90,7 @@ struct Progress {
     /// Later passes take more steps for the same iterations, as they know their way.
     first: Option<Reach>,
     window_steps: i64,
-    shortcuts: Shortcuts,
+    hurries: bool,
     saved_misses: u64,
     fullness: f64,
     /// Of all passes, and of the last.
@@ -216,15 +216,13 @@ impl Speculation {
     /// The real run has taken so many steps since the last one.
     fn begin_episode(&mut self, launch: &Launch, real_steps: i64) {
         if self.granted != RESTING_STEPS {
-            self.windows.entry(self.twin).or_default().review(real_steps, self.granted, self.reach.shortcuts);
+            self.windows.entry(self.twin).or_default().review(real_steps, self.granted, self.reach.has_hurried);
         }
         self.pass.memory.tables.begin_episode();
         self.twin = launch.twin as usize;
         let window = self.windows.entry(self.twin).or_default();
-        let mut shortcuts = window.shortcuts();
-        // A spine that yields cannot tell that there is nothing to fetch.
-        shortcuts.yields &= self.has_paid;
-        self.progress = Progress { window_steps: window.steps, shortcuts, ..Progress::default() };
+        self.progress =
+            Progress { window_steps: window.steps, hurries: window.hurry.take_chance(), ..Progress::default() };
     }
 
     /// `None` if it has paused.
@@ -243,9 +241,7 @@ impl Speculation {
                 let idle_cycles = miss_cycles.saturating_mul(idle_misses);
                 (progress.passes, progress.pass_cycles) = (progress.passes + 1, 0);
                 // SAFETY: passed on to the caller.
-                unsafe {
-                    self.pass.begin(launch, (progress.window_steps, progress.shortcuts), idle_cycles, miss_cycles)
-                };
+                unsafe { self.pass.begin(launch, (progress.window_steps, progress.hurries), idle_cycles, miss_cycles) };
             }
             // SAFETY: passed on to the caller.
             let (reach, cycles) = (unsafe { self.pass.finish(reading) }, stopwatch.cycles());
@@ -266,9 +262,9 @@ impl Speculation {
         let (window, far) = (self.windows.entry(self.twin).or_default(), &self.pass.memory.far);
         let (progress, reach) = (&mut self.progress, self.reach);
         progress.first.get_or_insert(reach);
-        let has_failed = !matches!(reach.end, Some(End::Window | End::Full)) && reach.fullness < 1.0 / 8.0;
-        if has_failed && window.blames(reach.shortcuts) {
-            progress.shortcuts = Shortcuts::default();
+        if reach.has_hurried && !matches!(reach.end, Some(End::Window | End::Full)) && reach.fullness < 1.0 / 8.0 {
+            window.hurry.fail();
+            progress.hurries = false;
         }
         progress.fullness = reach.fullness.max(progress.fullness + far.fullness());
         progress.saved_misses += far.saved_misses();

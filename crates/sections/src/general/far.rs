@@ -24,8 +24,6 @@ const MOST_SWEEPS: usize = 8;
 const CLUSTERED_PER_MISS: usize = 16;
 const NEIGHBOURHOODS: usize = 512;
 const MAPPED_LINES: usize = 256;
-/// So many sectors of mapped lines are taken to be in the processor's cache.
-const WARM_SECTORS: usize = 4096;
 
 pub(super) struct Far {
     job: &'static Job,
@@ -45,14 +43,8 @@ pub(super) struct Far {
     guessed: usize,
     uses_index: bool,
     found_by_index: usize,
-    /// Whether a load of a mapped sector that is *cold* in the processor's cache is treated as a miss, so that strands overlap such
-    /// waits too; how many have been; and a few bits of the warm sectors' addresses, by a hash.
-    pub yields: bool,
-    pub cold: usize,
-    warm: [u16; WARM_SECTORS],
-    /// The sector that it has missed last, and whether that was only cold.
+    /// The sector that it has lacked last.
     last_lacked: usize,
-    was_cold: bool,
     /// One for each *part* of its wants that it has sent; and how many of those have come.
     tickets: Vec<Ticket>,
     received: usize,
@@ -82,11 +74,7 @@ impl Far {
             peek_context,
             wanted: 0,
             room: 1,
-            yields: false,
-            cold: 0,
-            warm: [0; WARM_SECTORS],
             last_lacked: 0,
-            was_cold: false,
             received: 0,
             wants,
             lacked: 0,
@@ -124,7 +112,7 @@ impl Far {
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
         self.tickets.clear();
-        (self.wanted, self.room, self.received, self.cold) = (0, sectors, 0, 0);
+        (self.wanted, self.room, self.received) = (0, sectors, 0);
     }
 
     /// How many sectors the thread can count on keeping until it uses them.
@@ -137,7 +125,6 @@ impl Far {
         if self.wants.last() == Some(&Want::fetch(address)) {
             return None;
         }
-        self.note_warm(address - address % SECTOR_BYTES);
         let (within, place) = (address % SECTOR_BYTES, self.find(address, true));
         // SAFETY: what was found can be read.
         place.map(|place| unsafe { ((place + within) as *const usize).read_volatile() })
@@ -165,39 +152,10 @@ impl Far {
         if self.wanted <= self.room { strands } else { strands * (2 * self.room - self.wanted) / self.room }
     }
 
-    /// The loads that have found nothing in this pass.
+    /// The sector that has just been lacked, and the part in which it will be sent.
     #[inline]
-    pub fn misses(&self) -> usize {
-        self.lacked + self.cold
-    }
-
-    /// The part in which the next wants will be sent.
-    #[inline]
-    pub fn part(&self) -> usize {
-        self.tickets.len()
-    }
-
-    /// The sector that has just been missed, and its part unless it is only cold.
-    #[inline]
-    pub fn last_miss(&self) -> (usize, Option<usize>) {
-        (self.last_lacked, (!self.was_cold).then(|| self.part()))
-    }
-
-    /// A sector's place among the warm ones, and what that holds if it is warm.
-    #[inline(always)]
-    fn warmth(&mut self, sector: usize) -> (&mut u16, u16) {
-        let [.., a, b, c, d] = sector.wrapping_mul(INDEX_FACTOR).to_le_bytes();
-        (
-            &mut self.warm[usize::from(u16::from_le_bytes([c, d])) * WARM_SECTORS >> u16::BITS],
-            u16::from_le_bytes([a, b]),
-        )
-    }
-
-    /// The processor has prefetched a mapped sector.
-    #[inline]
-    pub fn note_warm(&mut self, sector: usize) {
-        let (place, mark) = self.warmth(sector);
-        *place = mark;
+    pub fn last_lack(&self) -> (usize, usize) {
+        (self.last_lacked, self.tickets.len())
     }
 
     /// Has the processor prefetch a sector that is about to be found.
@@ -248,14 +206,16 @@ impl Far {
     #[inline(always)]
     pub fn find(&mut self, address: usize, reads: bool) -> Option<usize> {
         let sector = address - address % SECTOR_BYTES;
-        let is_in_run = self.sweeps.continues(sector);
         if reads && let Some(next) = self.sweeps.touch(sector) {
             self.follow_sweep(sector, next);
         }
         if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES
             && !self.cache.shared.wants_sector(sector)
         {
-            return self.find_mapped(sector, reads, is_in_run);
+            // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
+            prefetch(sector + 8 * SECTOR_BYTES);
+            self.visits.note(sector);
+            return Some(sector);
         }
         if !self.cache.shared.is_shared(sector) && !self.is_for_sectors(sector) {
             return self.find_in_place(sector);
@@ -270,7 +230,7 @@ impl Far {
         } else if self.wanted < 2 * self.room && (reads || self.wants.last() != Some(&Want::room(sector))) {
             self.wanted += 1;
             if reads {
-                (self.last_lacked, self.was_cold) = (sector, false);
+                self.last_lacked = sector;
                 self.pointers.note_miss(address);
                 let number = sector / NEIGHBOURHOOD_BYTES;
                 let recent = &mut self.neighbourhoods
@@ -281,28 +241,6 @@ impl Far {
             self.wants.push(if reads { Want::fetch(sector) } else { Want::room(sector) });
         }
         place.map(|bytes| std::ptr::from_ref(bytes) as usize)
-    }
-
-    #[inline(always)]
-    fn find_mapped(&mut self, sector: usize, reads: bool, is_in_run: bool) -> Option<usize> {
-        let (place, mark) = self.warmth(sector);
-        if *place == mark {
-            return Some(sector);
-        }
-        if reads {
-            *place = mark;
-        }
-        self.visits.note(sector);
-        if is_in_run || !self.yields {
-            // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
-            prefetch(sector + if is_in_run { 8 * SECTOR_BYTES } else { 0 });
-            return Some(sector);
-        }
-        prefetch(sector);
-        if reads {
-            (self.cold, self.last_lacked, self.was_cold) = (self.cold + 1, sector, true);
-        }
-        None
     }
 
     /// For a line that is not shared yet.

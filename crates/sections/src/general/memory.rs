@@ -214,11 +214,11 @@ impl Memory {
     /// Looks for the sectors of a range, and says whether it has newly lacked any.
     #[inline]
     pub fn lacks(&mut self, start: usize, bytes: usize) -> bool {
-        let (lacked, first) = (self.far.misses(), start - start % SECTOR_BYTES);
+        let (lacked, first) = (self.far.lacked, start - start % SECTOR_BYTES);
         if FAR_RANGE.contains(&start) && bytes > 0 {
             (first..start + bytes.min(MOST_BYTES)).step_by(SECTOR_BYTES).for_each(|at| _ = self.readable_view(at));
         }
-        self.far.misses() != lacked
+        self.far.lacked != lacked
     }
 
     /// Whether a move shifts records along a far node or vector. It is not made: they are seldom read again soon, and would take up the overlay.

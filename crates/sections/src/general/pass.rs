@@ -62,14 +62,6 @@ pub(super) enum End {
     Blocked,
 }
 
-/// Ways for a spine to save time, which may skip what its next iteration depends on. That shows only in the real run.
-#[derive(Clone, Copy, Default, Debug)]
-pub(super) struct Shortcuts {
-    pub hurries: bool,
-    /// See [`Far::yields`](super::far::Far::yields).
-    pub yields: bool,
-}
-
 /// How far a pass has got.
 #[derive(Clone, Copy, Default, Debug)]
 pub(super) struct Reach {
@@ -84,8 +76,7 @@ pub(super) struct Reach {
     pub overrun: f64,
     /// The next pass will make strands of a loop further out.
     pub has_widened: bool,
-    /// Those that its spine has taken.
-    pub shortcuts: Shortcuts,
+    pub has_hurried: bool,
 }
 
 #[derive(Default)]
@@ -154,8 +145,6 @@ pub(super) struct Pass {
     tail_lacked: usize,
     next_check: i64,
     turn: Turn,
-    /// The misses that may lead to wanted sectors. They count as wants for the turns that have come to them.
-    followed: usize,
     /// Their memory is used again by later passes. This one has used the first `forks`.
     strands: Vec<Strand>,
     forks: usize,
@@ -169,8 +158,8 @@ pub(super) struct Pass {
     kept: usize,
     /// Positions in `strands`. `None` runs the spine.
     running: Option<usize>,
-    /// Each with the part of the fetches that it waits for, if any.
-    waiting: VecDeque<(usize, Option<usize>)>,
+    /// Each with the part of the fetches that it waits for.
+    waiting: VecDeque<(usize, usize)>,
 }
 
 impl Pass {
@@ -196,7 +185,6 @@ impl Pass {
             tail_lacked: 0,
             next_check: 0,
             turn: Turn::default(),
-            followed: 0,
             fuelled_steps: 0,
             sure_since: None,
             strands: Vec::new(),
@@ -218,11 +206,10 @@ impl Pass {
     pub unsafe fn begin(
         &mut self,
         launch: &Launch,
-        (window_steps, Shortcuts { hurries, yields }): (i64, Shortcuts),
+        (window_steps, hurries): (i64, bool),
         idle_cycles: u64,
         miss_cycles: u64,
     ) {
-        self.memory.far.yields = yields;
         self.patient_steps = if hurries { TURN_STEPS } else { i64::MAX };
         (self.fuelled_at, self.tail_lacked, self.next_check) = (0, 0, 0);
         self.fit_memory();
@@ -246,12 +233,11 @@ impl Pass {
         self.reach.end = self.reach.end.or((self.fruitless_steps >= FEWEST_STEPS).then_some(End::Lost));
         self.reach.spine_steps = self.steps();
         if self.reach.end == Some(End::Window) {
-            self.reach.overrun = 1.0 - self.lacked_within as f64 / self.memory.far.misses().max(1) as f64;
+            self.reach.overrun = 1.0 - self.lacked_within as f64 / self.memory.far.lacked.max(1) as f64;
         }
         self.reach.has_widened = self.boundaries.end(launch.twin as usize) > boundary;
         self.memory.overlay.close_views();
         self.memory.far.pointers.end_spine();
-        self.reach.shortcuts.yields = self.memory.far.cold > 0;
         self.kept = self.forks;
     }
 
@@ -291,9 +277,9 @@ impl Pass {
     }
 
     unsafe fn run_strands(&mut self, reading: &Reading) -> Option<()> {
-        let mut sent = self.memory.far.part();
+        let mut sent = self.memory.far.last_lack().1;
         // One alone would take a round trip for each miss, as the real run does.
-        while (self.waiting.len() >= 2 || self.waiting.front().is_some_and(|(_, part)| part.is_none()))
+        while self.waiting.len() >= 2
             && let Some((position, part)) = self.waiting.pop_front()
         {
             let Memory { far, tables, overlay, .. } = &mut self.memory;
@@ -305,7 +291,7 @@ impl Pass {
             if tables.walkers() > self.waiting.len() {
                 tables.fetch(far);
             }
-            if self.waiting.get(self.waiting.len() / 2).is_some_and(|&(_, part)| part == Some(far.part())) {
+            if self.waiting[self.waiting.len() / 2].1 == far.last_lack().1 {
                 far.send_early();
             }
             let later = |turns: usize| self.waiting.get(turns).map(|&(position, _)| &self.strands[position]);
@@ -314,20 +300,13 @@ impl Pass {
             if let Some(strand) = later(2) {
                 prefetch(&strand.stack);
                 prefetch(&strand.copies);
-                if self.waiting[2].1.is_some() {
-                    far.prefetch(strand.lacked)
-                } else {
-                    addresses::prefetch(strand.lacked)
-                }
+                far.prefetch(strand.lacked);
                 overlay.prefetch_log(strand.visible);
             }
             let strand = &self.strands[position];
-            match part {
-                Some(part) => far.receive_part(part),
-                None => far.note_warm(strand.lacked),
-            }
+            far.receive_part(part);
             // A fetch may have shared a line that was in place, and a fault on it would undo that.
-            if std::mem::replace(&mut sent, far.part()) != sent {
+            if std::mem::replace(&mut sent, far.last_lack().1) != sent {
                 overlay.close_views();
                 if reading.is_awaited() {
                     self.waiting.push_front((position, part));
@@ -338,7 +317,7 @@ impl Pass {
             overlay.resume(&strand.copies, strand.visible);
             overlay.episode.variables = strand.variables;
             let (stack, bytes, call, base) = (strand.stack.as_ptr(), strand.stack.len(), strand.call, self.base);
-            self.turn = Turn { site: strand.site, wanted: far.wanted + self.followed, ..Turn::default() };
+            self.turn = Turn { site: strand.site, wanted: far.wanted, ..Turn::default() };
             let began = self.steps();
             (self.running, self.sure_since) = (Some(position), Some(began));
             self.give_fuel(TURN_STEPS);
@@ -354,16 +333,15 @@ impl Pass {
     fn learn_from_turn(&mut self, began: i64) {
         let (Turn { site, wanted, quiet, tail, is_pruned }, far, steps) = (&self.turn, &self.memory.far, self.steps());
         if !is_pruned {
-            let (site, fruitless) = (self.sites.get(*site), |(began, wanted)| {
-                (far.wanted + self.followed == wanted).then_some(steps - began)
-            });
+            let (site, fruitless) =
+                (self.sites.get(*site), |(began, wanted)| (far.wanted == wanted).then_some(steps - began));
             site.from_miss.note(fruitless((began, *wanted)));
             quiet.inspect(|&quiet| site.from_quiet.note(fruitless(quiet)));
         }
         if let &Some((site, began, lacked)) = tail {
             // Each miss that it has found saves a turn, and this strand's part of a round trip.
             let worth = TURN_STEPS / 2 + self.miss_steps / signed(self.waiting.len().max(1));
-            self.sites.get(site).note_tail(signed(far.misses() - lacked) * worth - (steps - began) - 1);
+            self.sites.get(site).note_tail(signed(far.lacked - lacked) * worth - (steps - began) - 1);
         }
     }
 
@@ -409,19 +387,14 @@ impl Pass {
         self.begin_tail();
         // SAFETY: the caller's.
         let site = unsafe { stacks::site(stack_pointer) };
-        let streak = &mut self.sites.get(site).from_miss;
-        self.followed += usize::from(!streak.is_barren());
-        match streak.steps_left() {
+        match self.sites.get(site).from_miss.steps_left() {
             Some(steps) => self.reach.real_steps += steps,
             None if self.strand_bytes > self.window_bytes * 3 / 2 || !self.has_memory() => {}
             // SAFETY: the caller's.
             None => unsafe { self.suspend(stack_pointer, call, site) },
         }
-        let lacked = self.memory.far.misses();
+        let lacked = self.memory.far.lacked;
         if self.running.is_some() {
-            if self.memory.far.last_miss().1.is_none() {
-                self.end_turn();
-            }
             self.memory.far.note_turn();
             if !self.sites.get(site).has_tail() {
                 self.end_turn();
@@ -436,7 +409,7 @@ impl Pass {
 
     #[inline]
     unsafe fn suspend(&mut self, stack_pointer: usize, call: usize, site: usize) {
-        let (lacked, part) = self.memory.far.last_miss();
+        let (lacked, part) = self.memory.far.last_lack();
         let position = match self.running {
             // Its fetch has failed, or its line could not be shared.
             Some(position) if self.strands[position].lacked == lacked => self.end_turn(),
@@ -463,11 +436,7 @@ impl Pass {
         (strand.visible, strand.variables) = (overlay.fork(&mut strand.copies), overlay.episode.variables);
         (strand.call, strand.site, strand.lacked) = (call, site, lacked);
         self.strand_bytes += strand.bytes();
-        match (self.running, part) {
-            // It goes on as soon as the processor has the sector, while its own stack is still in the nearest cache.
-            (Some(_), None) => self.waiting.insert(self.waiting.len().min(2), (position, part)),
-            _ => self.waiting.push_back((position, part)),
-        }
+        self.waiting.push_back((position, part));
     }
 
     #[inline]
@@ -491,7 +460,7 @@ impl Pass {
 
     /// Gives the twin more fuel, or ends its turn. False if it is to leave its loop.
     pub fn refuel(&mut self) -> bool {
-        let has_lacked = std::mem::replace(&mut self.tail_lacked, self.memory.far.misses()) != self.tail_lacked;
+        let has_lacked = std::mem::replace(&mut self.tail_lacked, self.memory.far.lacked) != self.tail_lacked;
         match (self.running, self.sure_since) {
             (Some(_), Some(_)) => self.prolong_turn(),
             (Some(_), None) if has_lacked => self.give_fuel(TURN_STEPS),
@@ -510,7 +479,7 @@ impl Pass {
             (self.reach.real_steps, self.turn.is_pruned) = (self.reach.real_steps + steps, true);
             self.end_turn();
         }
-        self.turn.quiet = Some((self.steps(), self.memory.far.wanted + self.followed));
+        self.turn.quiet = Some((self.steps(), self.memory.far.wanted));
         self.give_fuel(self.turn_steps);
     }
 
@@ -521,7 +490,7 @@ impl Pass {
             self.check_spine();
         }
         let hurries = self.fruitless_steps >= self.patient_steps;
-        self.reach.shortcuts.hurries |= hurries;
+        self.reach.has_hurried |= hurries;
         self.give_fuel(if hurries {
             0
         } else if self.sure_since.is_some() {
@@ -536,8 +505,8 @@ impl Pass {
     /// Ends the spine if it has gone far enough.
     fn check_spine(&mut self) {
         let steps = self.steps();
-        if self.memory.far.misses() > self.progress.1 {
-            self.progress = (Stopwatch::start(), self.memory.far.misses());
+        if self.memory.far.lacked > self.progress.1 {
+            self.progress = (Stopwatch::start(), self.memory.far.lacked);
         }
         self.reach.end = match () {
             _ if self.memory.is_blocked => Some(End::Blocked),
@@ -551,7 +520,7 @@ impl Pass {
             self.end_turn();
         }
         if steps < self.window_steps - self.window_steps / 16 {
-            self.lacked_within = self.memory.far.misses();
+            self.lacked_within = self.memory.far.lacked;
         }
         if (self.next_check - FUEL_STEPS..steps).contains(&(self.window_steps / 2)) {
             self.memory.far.send_early();

@@ -23,16 +23,12 @@ pub(super) struct Streak {
 }
 
 impl Streak {
-    #[inline]
-    pub fn is_barren(&self) -> bool {
-        self.turns >= SAMPLED && self.turns + self.steps / TURN_STEPS >= BARREN_TURNS
-    }
-
     /// If a turn is not to go on from there, the steps that its iteration has left.
     #[inline]
     pub fn steps_left(&mut self) -> Option<i64> {
         self.chances += 1;
-        (self.is_barren() && self.chances % SAMPLED > 0).then(|| (self.steps + self.turns / 2) / self.turns)
+        let is_barren = self.turns >= SAMPLED && self.turns + self.steps / TURN_STEPS >= BARREN_TURNS;
+        (is_barren && self.chances % SAMPLED > 0).then(|| (self.steps + self.turns / 2) / self.turns)
     }
 
     /// Notes a turn, with its steps if it wanted no sector.

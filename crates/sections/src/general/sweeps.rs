@@ -57,13 +57,6 @@ impl Sweeps {
         Self([Run::default(); WATCHED])
     }
 
-    /// Whether a sector lies in or near a run that has some length.
-    #[inline(always)]
-    pub fn continues(&self, sector: usize) -> bool {
-        let run = &self.0[sector / LINE_BYTES % WATCHED];
-        run.sectors > SPARSEST && sector.wrapping_sub(run.low - PAGE_BYTES) <= run.high - run.low + 2 * PAGE_BYTES
-    }
-
     /// Notes a touch. If that makes a sweep, returns the address of the line that the sweep will come to next.
     #[inline(always)]
     pub fn touch(&mut self, sector: usize) -> Option<usize> {

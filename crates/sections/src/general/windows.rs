@@ -2,7 +2,7 @@
 
 use farside_governor::backoff::Backoff;
 
-use super::pass::{FEWEST_STEPS, Shortcuts};
+use super::pass::FEWEST_STEPS;
 
 pub(super) const MOST_STEPS: i64 = 1 << 20;
 pub(super) const MOST_PASSES: u32 = 32;
@@ -15,36 +15,24 @@ pub(super) struct Window {
     pub passes: u32,
     /// How many windows the real run has got through since it was last cut short.
     steady: u32,
-    /// For each of the [`Shortcuts`].
-    hurrying: Backoff,
-    yielding: Backoff,
+    /// Whether its spines hurry. They may skip what the next iteration depends on, which shows only in the real run.
+    pub hurry: Backoff,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { steps: FEWEST_STEPS, passes: 1, steady: 0, hurrying: Backoff::default(), yielding: Backoff::default() }
+        Self { steps: FEWEST_STEPS, passes: 1, steady: 0, hurry: Backoff::default() }
     }
 }
 
 impl Window {
-    /// Those that the next episode may take.
-    pub fn shortcuts(&mut self) -> Shortcuts {
-        Shortcuts { hurries: self.hurrying.take_chance(), yields: self.yielding.take_chance() }
-    }
-
-    /// Blames one of the shortcuts that a failed pass has taken, if it has taken any.
-    pub fn blames(&mut self, taken: Shortcuts) -> bool {
-        let both = [(taken.yields, &mut self.yielding), (taken.hurries, &mut self.hurrying)];
-        both.into_iter().find(|one| one.0).map(|(_, backoff)| backoff.fail()).is_some()
-    }
-
     /// The real run has taken so many of the steps that the last episode had `granted`.
-    pub fn review(&mut self, real_steps: i64, granted: i64, taken: Shortcuts) {
-        if real_steps >= granted / 2 {
-            let both = [(taken.yields, &mut self.yielding), (taken.hurries, &mut self.hurrying)];
-            both.into_iter().filter(|one| one.0).for_each(|(_, backoff)| backoff.succeed());
-        } else if self.blames(taken) {
-            return;
+    pub fn review(&mut self, real_steps: i64, granted: i64, has_hurried: bool) {
+        if has_hurried {
+            match real_steps < granted / 2 {
+                true => return self.hurry.fail(),
+                false => self.hurry.succeed(),
+            }
         }
         if real_steps < granted / 2 {
             // Misses have cut it short, so its passes did not get deep enough, or went astray.
