@@ -12,7 +12,6 @@
 //! | [`grants`] | how the rest is divided between paged memory and other keepers of data | the time that each has at stake |
 //! | [`line`](mod@line) | whether a line is served by pages, whole, or by sectors | its faults, and how soon such a choice was undone |
 //! | [`trips`] | which shared lines are mapped after all | their share of the small round trips |
-//! | [`residents`] | which lines that are used at random stay mapped | samples of runahead's visits |
 //! | [`paging`] | which pages a fault takes, and which leave first | what they look like, their ages, and how soon they were wanted back |
 //! | [`runs`] | how much an unpredicted miss fetches | the last few misses |
 //! | [`allowance`] | how much time packing may take | time spent waiting |
@@ -30,7 +29,6 @@ pub mod congestion;
 pub mod grants;
 pub mod line;
 pub mod paging;
-pub mod residents;
 pub mod runs;
 pub mod traffic;
 pub mod trials;

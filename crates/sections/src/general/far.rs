@@ -11,7 +11,6 @@ use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::{Crowds, Sweeps};
 use crate::job::Job;
 use crate::restrictions::Reading;
-use crate::shared::residents::Visits;
 
 /// What a sector that was never written holds.
 pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
@@ -56,7 +55,6 @@ pub(super) struct Far {
     crowds: Crowds,
     /// The sector that the running strand has waited for.
     pub awaited: usize,
-    visits: Visits,
     pub pointers: Pointers,
     /// The lines that sweeps will come to next.
     expected: Vec<usize>,
@@ -90,7 +88,6 @@ impl Far {
             sweeps,
             crowds: Crowds::new(),
             awaited: 0,
-            visits: Visits::default(),
             pointers: Pointers::default(),
             expected,
             swept: [0; MOST_SWEEPS],
@@ -106,7 +103,6 @@ impl Far {
         if self.lacked + self.found_by_index > 0 {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
         }
-        self.visits.hand_in(self.cache);
         self.pointers.begin_pass();
         self.crowds.fade(self.fullness());
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
@@ -214,7 +210,6 @@ impl Far {
         {
             // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
             prefetch(sector + 8 * SECTOR_BYTES);
-            self.visits.note(sector);
             return Some(sector);
         }
         if !self.cache.shared.is_shared(sector) && !self.is_for_sectors(sector) {
@@ -318,7 +313,6 @@ impl Far {
         let (is_wanted, parts) = (!self.wants.is_empty(), self.tickets.len() + 1);
         if is_wanted {
             self.fetched += self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets);
-            self.visits.note_wants(&self.wants);
             self.wants.clear();
         }
         self.tickets.resize(parts, Ticket::DONE);

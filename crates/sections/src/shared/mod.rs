@@ -6,6 +6,5 @@
 //! may have gone wrong.
 
 pub mod alarm;
-pub mod residents;
 pub mod trips;
 pub mod wants;

@@ -6,16 +6,14 @@
 //! A look at the cache's index is a miss of the processor's. The slice therefore finds only the sectors that its thread
 //! remembers, and waits a round for any other. As a batch holds no bytes, the slice can run a batch ahead for nothing.
 
-use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
-use farside_abi::{AccessSlot, Effect, FAR_RANGE, LINE_BYTES, MAX_WIDTH, SECTOR_BYTES, View};
+use farside_abi::{AccessSlot, Effect, FAR_RANGE, MAX_WIDTH, SECTOR_BYTES, View};
 use farside_cache::{Cache, Intent, PeekContext, SectorBytes, Ticket, Want};
 
-use super::residents::Visits;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
@@ -65,9 +63,6 @@ pub(crate) struct Shared {
     /// The sector that was found last in this batch, and its place. A record's fields each ask for it.
     last: (usize, usize),
     tickets: Vec<Ticket>,
-    visits: Visits,
-    /// Lines that this batch has found mapped, by their low bits.
-    mapped: [usize; 256],
     /// Where the pieces of an access that straddles sectors are put together.
     joined: [u8; MAX_WIDTH],
 }
@@ -90,8 +85,6 @@ impl Shared {
             peek_context,
             last,
             tickets,
-            visits: Visits::default(),
-            mapped: [0; _],
             joined,
         };
         shared.begin_batch(0);
@@ -106,18 +99,11 @@ impl Shared {
         }
     }
 
-    #[inline(always)]
-    fn mapped_line(&mut self, address: usize) -> &mut usize {
-        &mut self.mapped[address / LINE_BYTES % self.mapped.len()]
-    }
-
     /// Where a byte is, if it is here.
     #[inline(always)]
     fn find(&mut self, address: usize) -> Option<usize> {
         let cache = self.cache;
         if !cache.shared.wants_sector(address) || cache.table.is_in_split_page(address) {
-            self.visits.note(address);
-            *self.mapped_line(address) = address / LINE_BYTES;
             return (!cache.restrictions.is_restricted(address, Intent::Read)).then_some(address);
         }
         let mut place = cache.shared.peek_predicted(self.peek_context, address).map(place_of);
@@ -223,19 +209,8 @@ pub(crate) unsafe fn access_ahead_quickly(slot: &mut AccessSlot, address: usize)
     // SAFETY: the frame closes its slots before it drops their buffers.
     let shared = unsafe { slot.shared.cast::<Shared>().as_mut() }?;
     let (cache, width, within) = (shared.cache, slot.shared_bytes, address % SECTOR_BYTES);
-    if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 {
+    if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.shared.is_shared(address) {
         return None;
-    }
-    if !cache.shared.is_shared(address) {
-        let is_known =
-            *shared.mapped_line(address) == address / LINE_BYTES && address % LINE_BYTES + width <= LINE_BYTES;
-        let is_mapped = is_known && FAR_RANGE.contains(&address) && !cache.shared.wants_sector(address);
-        return (is_mapped && !cache.restrictions.is_restricted(address, Intent::Read)).then(|| {
-            shared.visits.note(address);
-            // SAFETY: a prefetch accesses nothing.
-            unsafe { _mm_prefetch(address as *const i8, _MM_HINT_T1) };
-            address
-        });
     }
     if width == 0 {
         shared.want(Want::room(address));
@@ -329,8 +304,7 @@ impl Batched for Shared {
         self.looks = !std::mem::take(&mut self.is_busy);
         self.room.set(self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).max(1));
         self.peek_context = self.cache.shared.peek_context();
-        (self.last, self.mapped) = ((0, 0), [0; _]);
-        self.visits.hand_in(self.cache);
+        self.last = (0, 0);
         self.wants.clear();
         self.handles.iter().for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
     }
@@ -340,7 +314,6 @@ impl Batched for Shared {
         let any = !self.wants.is_empty();
         if any {
             self.counters.fetched(SECTOR_BYTES * self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets));
-            self.visits.note_wants(&self.wants);
             self.looks = self.wants.len() < FEW_WANTS;
             self.is_busy |= !self.looks;
         }
