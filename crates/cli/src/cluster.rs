@@ -139,6 +139,14 @@ pub fn rejection(member: &Member, error: &io::Error) -> Option<String> {
     }
 }
 
+/// The message for a lender that jobs find slow, if any do.
+pub fn slowness(address: SocketAddr, report: &Report) -> Option<String> {
+    let jobs = Some(report.slowed_jobs).filter(|&jobs| jobs > 0)?;
+    Some(format!(
+        "lender {address} is far slower than the others for {jobs} of the jobs. Check its link and its load, or drain it"
+    ))
+}
+
 /// The message for a lender that answers, but holds no lease.
 pub fn without_lease(address: SocketAddr) -> String {
     format!("lender {address} answers, but has no lease, so new jobs do not use it. Check that it reaches etcd")

@@ -267,6 +267,9 @@ fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duratio
             if member.draining {
                 return Good(format!("{address} is drained and takes no slabs; it answered in {took:.1?}"));
             }
+            if let Some(text) = cluster::slowness(address, report) {
+                return Warning(text);
+            }
             let text = format!("{address} has {} free, and answered in {took:.1?}", show_size(free_bytes));
             if free_bytes == 0 { Warning(format!("{text}. Add lenders, or end jobs")) } else { Good(text) }
         }

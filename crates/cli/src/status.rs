@@ -161,7 +161,8 @@ impl LenderStatus {
         };
         let (id, up, error) = (member.id.to_string(), answer.is_ok(), answer.as_ref().err().map(ToString::to_string));
         let warning = match answer {
-            Ok(_) => members.iter().all(|it| it.id != member.id).then(|| cluster::without_lease(member.address)),
+            Ok(_) if members.iter().all(|it| it.id != member.id) => Some(cluster::without_lease(member.address)),
+            Ok(report) => cluster::slowness(member.address, report),
             Err(error) => cluster::rejection(&member, error),
         };
         let (Member { address, host, draining, .. }, tls) = (member, answer.as_ref().is_ok_and(|report| report.tls));

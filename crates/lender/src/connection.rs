@@ -187,7 +187,8 @@ impl Connection {
     }
 
     pub fn answer(&mut self, answer: Answer, state: &State, buffers: &Rc<Buffers>) {
-        let answer = Answer { slowest_request: state.slowest.get(Instant::now()), ..answer };
+        let written_bytes = state.tallies.iter().map(|tally| tally.written_bytes.get()).sum();
+        let answer = Answer { written_bytes, slowest_request: state.slowest.get(Instant::now()), ..answer };
         self.outbox.push(buffers.copy(&control::encode(&answer)));
     }
 

@@ -75,6 +75,8 @@ pub struct Report {
     pub abandoned: Vec<Abandoned>,
     /// The jobs that have a connection to it.
     pub connected: Vec<JobId>,
+    /// How many heaps find it far slower than the other lenders.
+    pub slowed_jobs: u64,
     /// Its copies that have all of their slab, as of some epoch.
     pub copies: Vec<CopyReport>,
     /// Those that are being filled. Each may have writes that all copies of earlier epochs have missed.
@@ -289,6 +291,7 @@ mod tests {
             holders: Vec::new(),
             abandoned: Vec::new(),
             connected: Vec::new(),
+            slowed_jobs: 0,
             standbys: Vec::new(),
             promises: Vec::new(),
         }

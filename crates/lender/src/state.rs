@@ -202,6 +202,7 @@ impl State {
             holders,
             abandoned: ledger.abandoned(),
             connected,
+            slowed_jobs: ledger.slowed_jobs(),
             copies,
             incomplete: incomplete.map(|(job, slab, copy)| (job, slab, copy.epoch())).collect(),
             standbys,

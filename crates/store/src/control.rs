@@ -109,7 +109,7 @@ impl Shared {
 
     pub fn post(&self, order: Order) {
         // Counts of traffic can wait until the thread wakes anyway.
-        let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_)));
+        let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_) | Notice::Waited(..)));
         self.desk().orders.push(order);
         if is_urgent && let Err(error) = rustix::io::write(&self.bell, &1_u64.to_ne_bytes()) {
             farside_shelter::say(&format!("farside: cannot wake the store's thread: {error}; the job ends here\n"));

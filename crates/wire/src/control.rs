@@ -202,6 +202,8 @@ pub enum Command {
     Deliver(Place, Piece),
     /// Says that the job has acted on the [`News`] up to this serial number, and asks for more.
     CatchUp(u64),
+    /// Whether the job finds this lender far slower than the others, for operators to see. It is answered as a ping.
+    FindSlow(bool),
 }
 
 /// What a lender has of a slab on which it has acted without the job.
@@ -338,6 +340,8 @@ pub struct Answer {
     pub room: Room,
     /// All that it has served so far, to any job. From this a job tells which lenders are hot.
     pub served_bytes: u64,
+    /// Likewise, all that has been written to it.
+    pub written_bytes: u64,
     /// How long the slowest of the requests that are still moving, of any job, has lately been waited for. A connection
     /// that has been quiet for no longer than that may just be waiting its turn.
     pub slowest_request: Duration,

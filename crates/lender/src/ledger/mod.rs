@@ -135,6 +135,8 @@ struct Account<M> {
     has_said_goodbye: bool,
     /// See [`Command::LetGo`].
     has_let_go: bool,
+    /// See [`Command::FindSlow`].
+    finds_slow: bool,
     absence: Absence,
 }
 
@@ -257,6 +259,11 @@ impl<M> Ledger<M> {
         self.served_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
+    /// How many heaps find it slow.
+    pub fn slowed_jobs(&self) -> u64 {
+        self.accounts.values().filter(|account| account.finds_slow).count() as u64
+    }
+
     /// Every copy, complete or not.
     pub fn copies(&self) -> impl Iterator<Item = (JobId, SlabId, &Replica<M>)> {
         self.accounts.iter().flat_map(|(job, account)| account.copies.iter().map(|(id, copy)| (*job, *id, &**copy)))
@@ -303,6 +310,7 @@ impl<M> Ledger<M> {
             commands,
             has_said_goodbye,
             has_let_go: false,
+            finds_slow: false,
             absence: Absence::default(),
         };
         let account = self.accounts.entry(job).or_insert(new);
@@ -343,6 +351,10 @@ impl<M> Ledger<M> {
             }
             Command::LetGo(has_let_go) => {
                 account.has_let_go = has_let_go;
+                Outcome::Pong
+            }
+            Command::FindSlow(finds_slow) => {
+                account.finds_slow = finds_slow;
                 Outcome::Pong
             }
             Command::Reclaim => {
@@ -461,7 +473,13 @@ impl<M> Ledger<M> {
 
     /// An answer with the room as it is now.
     pub fn answer(&self, job: JobId, outcome: Outcome) -> Answer {
-        Answer { outcome, room: self.room(job), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
+        Answer {
+            outcome,
+            room: self.room(job),
+            served_bytes: self.served_bytes(),
+            written_bytes: 0,
+            slowest_request: Duration::ZERO,
+        }
     }
 
     fn free_bytes(&self) -> u64 {

@@ -79,7 +79,7 @@ pub(crate) struct Contact {
     pub address: SocketAddr,
     /// It answered when it was last asked.
     pub is_up: bool,
-    /// One of this job's slabs is being copied from it or to it, which fills its link.
+    /// One of this job's slabs is being copied from it or to it, which fills its link. Or it is slow anyway.
     pub is_copying: bool,
     /// Writes may be relayed from it and to it.
     pub relays: bool,
@@ -145,6 +145,15 @@ impl View {
     }
 }
 
+/// How long a lender had requests of a channel's to answer, and the size of those that it answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Wait {
+    pub time: Duration,
+    pub bytes: u64,
+    /// Some of that time may be due to another lender of a relay.
+    pub is_shared: bool,
+}
+
 /// What a dispatcher tells the coordinator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Notice {
@@ -164,4 +173,6 @@ pub(crate) enum Notice {
     Read(SlabId, u32),
     /// The slab is being written.
     Written(SlabId),
+    /// Since the channel last said so.
+    Waited(Peer, Wait),
 }

@@ -149,6 +149,13 @@ fn the_room_for_repair_returns_although_the_job_is_suspended() {
 }
 
 #[test]
+fn a_slow_lender_is_left_but_never_many_and_none_of_a_cluster_that_is_slow_all_over() {
+    for (slow, write_ms) in [(0, 200), (1, 200), (3, 200), (16, 200), (1, 1000), (6, 1000)] {
+        run_each(0..30, |seed| World::new(seed).run_beside_slow_lenders(seed, slow, write_ms));
+    }
+}
+
+#[test]
 fn whatever_is_granted_leaves_room_for_its_repair() {
     run_in_clusters(0..200, capacity::run);
 }

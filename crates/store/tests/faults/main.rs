@@ -3,6 +3,7 @@
 mod packing;
 mod proxy;
 mod repairs;
+mod slowness;
 mod tls;
 
 use std::sync::atomic::Ordering;

@@ -58,6 +58,14 @@ impl Events {
         self.lines.extend((!std::mem::replace(&mut self.has_told_of_reclaim, true)).then(|| line.into()));
     }
 
+    pub fn handle_slow(&mut self, peer: Peer, peers: &Peers) {
+        let member = &peers[peer].member;
+        self.lines.push(format!(
+            "lender {} on {} is far slower than the others, so this job moves its copies off it. Check its link and its load",
+            member.address, member.host
+        ));
+    }
+
     pub fn handle_return(&mut self, peer: Peer, peers: &Peers) {
         if self.lost.remove(&peer) {
             self.lines.push(format!("lender {} answers again", peers[peer].member.address));

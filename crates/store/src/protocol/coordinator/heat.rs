@@ -98,7 +98,7 @@ impl Heat {
                 |&peer: &Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / SHORT_OF_ROOM_DIVISOR;
             if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies.iter().skip(2).any(is_short) {
                 changed.extend((slab.wanted != 2).then_some(Slab::of(id)));
-                slab.cool();
+                slab.cool(peers);
                 return false;
             }
             let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains_key(peer));

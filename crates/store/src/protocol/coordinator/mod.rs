@@ -7,6 +7,7 @@ mod detours;
 mod events;
 mod heat;
 mod layout;
+mod pace;
 mod peers;
 mod placement;
 mod rearranging;
@@ -27,6 +28,7 @@ use events::Events;
 use farside_wire::control::{Answer, Command, Outcome};
 use farside_wire::{Member, Risks, SilentJobs, SlabId};
 use heat::Heat;
+use pace::Pace;
 pub(crate) use peers::{Action, Loss};
 use peers::{Lender, Peers};
 pub use placement::Placement;
@@ -75,6 +77,8 @@ pub(crate) struct Coordinator {
     grants: Vec<(u64, Grant)>,
     syncs: Syncs,
     heat: Heat,
+    /// `None` without balancing.
+    pace: Option<Pace>,
     relays: Relays,
     events: Events,
     shortfall: Shortfall,
@@ -105,6 +109,7 @@ impl Coordinator {
             grants: Vec::new(),
             syncs: Syncs::default(),
             heat: Heat::default(),
+            pace: config.balancing.then(Pace::default),
             relays: Relays::default(),
             events: Events::default(),
             shortfall: Shortfall::default(),
@@ -204,6 +209,7 @@ impl Coordinator {
             }
             Notice::Read(id, bytes) => self.heat.handle_read(id, bytes),
             Notice::Written(id) => self.heat.handle_written(id),
+            Notice::Waited(peer, wait) => self.pace.iter_mut().for_each(|pace| pace.handle_wait(peer, wait)),
         }
     }
 
@@ -408,6 +414,9 @@ impl Coordinator {
 
     fn review(&mut self) {
         (self.reviews, self.review_at) = (self.reviews + 1, self.peers.now + REVIEW_PERIOD);
+        for peer in self.pace.as_mut().map(|pace| pace.review(&mut self.peers)).unwrap_or_default() {
+            self.events.handle_slow(peer, &self.peers);
+        }
         let (mut risks, mut are_slabs_waiting) = (Risks::default(), false);
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.count_risks(&mut risks, &self.peers);

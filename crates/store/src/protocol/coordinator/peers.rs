@@ -12,6 +12,7 @@ use farside_wire::control::{Answer, Command, Outcome, Padding, Room};
 use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners};
 
 use super::detours::Detours;
+use super::pace::{LAGS_TO_DOUBT, Load};
 use crate::protocol::config::{Config, LEAST_PATIENCE};
 use crate::protocol::view::{Contact, Copies, Peer, Slab, View};
 
@@ -104,6 +105,10 @@ pub(super) struct Lender {
     is_catching_up: bool,
     /// Writes may be relayed from it and to it.
     pub relays: bool,
+    /// In how many more recent periods than not it has lagged, and whether that has made it slow. See [`super::pace`].
+    pub lags: u32,
+    pub is_slow: bool,
+    pub load: Load,
     /// Sessions lost since its last answer.
     strikes: u32,
     was_refused: bool,
@@ -147,6 +152,9 @@ impl Lender {
             owes_probe: false,
             is_catching_up: false,
             relays: true,
+            lags: 0,
+            is_slow: false,
+            load: Load::default(),
             strikes: 0,
             was_refused: false,
             suspected_at: Duration::ZERO,
@@ -225,8 +233,8 @@ impl Lender {
             id: self.member.id,
             address: self.member.address,
             is_up: self.is_up(),
-            is_copying: self.pulls_in + self.pulls_out > 0,
-            relays: self.relays,
+            is_copying: self.pulls_in + self.pulls_out > 0 || self.is_slow,
+            relays: self.relays && self.lags < LAGS_TO_DOUBT && !self.is_slow,
             slowest_request: self.slowest_request,
         }
     }
@@ -564,6 +572,7 @@ impl Peers {
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         (lender.served_bytes, lender.answered_at) = (Some(answer.served_bytes), self.now);
+        lender.load.handle_count(answer.served_bytes.saturating_add(answer.written_bytes), self.now);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
         let has_changed = lender.update_member();
         let slowest_request = round_up(answer.slowest_request);

@@ -514,7 +514,7 @@ impl Coordinator {
     fn drop_extra_copies(&mut self) -> bool {
         let mut has_extras = false;
         for replicas in self.slabs.iter_mut().flatten().filter(|replicas| replicas.wanted > 2) {
-            replicas.cool();
+            replicas.cool(&self.peers);
             has_extras = true;
             self.heat.forget(replicas.id);
             self.unsettled.insert(Slab::of(replicas.id));

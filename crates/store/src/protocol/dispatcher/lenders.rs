@@ -10,7 +10,7 @@ use super::replies::{Load, Replies};
 use crate::protocol::view::{Contact, Peer};
 
 /// One more system call to send costs the job about as much as waiting behind this many bytes.
-const SEND_COST_BYTES: u64 = 32 << 10;
+pub(super) const SEND_COST_BYTES: u64 = 32 << 10;
 /// The same for a lender that is copying a slab. Its delay would tell, but only by holding up a whole round of a gather.
 const COPYING_COST_BYTES: u64 = 1 << 20;
 /// About what a lender serves in a microsecond.
@@ -209,14 +209,19 @@ impl Lenders {
         lender.relays[index].queue.forget_abandonments();
     }
 
+    /// Whether nothing is known against asking it.
+    pub fn is_well(&self, peer: Peer, now: Duration) -> bool {
+        let lender = &self.all[peer.index()];
+        lender.contact.is_up && !lender.contact.is_copying && lender.shunned_until <= now
+    }
+
     /// One of two copies to which an urgent request is about to be sent anyway, unless a second send would bring the replies sooner.
     pub fn already_asked(&self, copies: &[Peer], now: Duration) -> Option<Peer> {
         <[Peer; 2]>::try_from(copies).ok()?.into_iter().find(|peer| {
             let lender = &self.all[peer.index()];
-            let is_well = lender.contact.is_up && !lender.contact.is_copying && lender.shunned_until <= now;
             // The send, the receive, and the same at the lender.
             lender.batches[Class::Demand as usize] == self.batch
-                && is_well
+                && self.is_well(*peer, now)
                 && lender.queued_bytes() < 4 * SEND_COST_BYTES
         })
     }

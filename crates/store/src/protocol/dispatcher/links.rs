@@ -141,6 +141,10 @@ impl Queue {
         self.has_progressed = true;
     }
 
+    pub fn quiet_for(&self, now: Duration) -> Duration {
+        if self.has_progressed { Duration::ZERO } else { now - self.quiet_since }
+    }
+
     /// `slowest_request` is what the link's lenders say. While they are that slow, silence proves nothing.
     pub fn judge_silence(&mut self, now: Duration, patience: Duration, slowest_request: Duration) -> Silence {
         if std::mem::take(&mut self.has_progressed) {

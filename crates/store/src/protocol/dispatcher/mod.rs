@@ -19,6 +19,8 @@ mod links;
 mod replies;
 mod rounds;
 mod routes;
+mod silences;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,12 +33,13 @@ use lenders::Lenders;
 #[cfg(test)]
 pub(crate) use links::FIRST_CREDIT_BYTES;
 pub(crate) use links::LinkId;
-use links::{Queue, Silence};
+use links::Queue;
 use replies::Load;
 pub(crate) use rounds::Part;
 use rounds::Round;
 use routes::Routes;
 use rustc_hash::FxHashMap;
+use waits::Waits;
 
 use super::config::Config;
 use super::outcome::{Completion, Traffic, Unreachable};
@@ -181,6 +184,9 @@ pub(crate) struct Dispatcher<P: Payload> {
     tag: u32,
     now: Duration,
     check_at: Duration,
+    /// When a late read may next be taken to another copy.
+    hedge_at: Duration,
+    waits: Waits,
     gone_down: Vec<Peer>,
     abandoned: Vec<LinkId>,
     notices: Vec<Notice>,
@@ -212,6 +218,8 @@ impl<P: Payload> Dispatcher<P> {
             tag: 0,
             now: Duration::ZERO,
             check_at: Duration::ZERO,
+            hedge_at: Duration::ZERO,
+            waits: Waits::default(),
             gone_down: Vec::new(),
             abandoned: Vec::new(),
             notices: Vec::new(),
@@ -284,6 +292,7 @@ impl<P: Payload> Dispatcher<P> {
         });
         if is_done {
             let bytes = request.payload.bytes().into();
+            self.waits.handle_reply(link, bytes);
             let (fetched_bytes, written_bytes) = if request.payload.is_write() { (0, bytes) } else { (bytes, 0) };
             self.traffic.extend(link.peers().map(|peer| (peer, Traffic { fetched_bytes, written_bytes })));
         } else if !request.payload.is_write() && request.parts.is_empty() {
@@ -338,6 +347,7 @@ impl<P: Payload> Dispatcher<P> {
         if std::mem::take(&mut self.is_stirred) && !self.parked.is_empty() {
             self.retry_parked();
         }
+        self.waits.handle_time(now, self.lenders.busy(), &mut self.notices);
     }
 
     pub fn poll_abandoned(&mut self) -> Option<LinkId> {
@@ -424,7 +434,10 @@ impl<P: Payload> Dispatcher<P> {
         if request.payload.is_write() {
             let writes = self.writes.get_mut(&id).expect("an incomplete write is counted");
             let is_fenced = writes.failed_in.is_none_or(|failed| epoch > failed);
-            let is_in_step = writes.on_links == 0 || writes.epoch == epoch;
+            // Or a steady stream of writes would keep its relay for ever.
+            let may_relay =
+                writes.relay.is_none_or(|relay| relay.peers().all(|peer| self.lenders.contact(peer).relays));
+            let is_in_step = writes.on_links == 0 || (writes.epoch == epoch && may_relay);
             let are_up = copies.iter().chain(&filling).all(|&peer| self.lenders.contact(peer).is_up);
             if !(writing == Writing::Open && are_up && is_fenced && is_in_step) {
                 return if writing == Writing::Stuck { Try::Stuck } else { Try::Waiting };
@@ -582,40 +595,6 @@ impl<P: Payload> Dispatcher<P> {
         for peer in link.peers() {
             self.lenders.shun(peer, self.now);
             self.notices.push(Notice::Quiet(peer));
-        }
-    }
-
-    /// Whether the link's oldest request is a read of a copy that has left the route. A slab moves off a hot lender, and
-    /// the read would wait there for seconds, only to be refused.
-    fn waits_for_a_dropped_copy(&mut self, link: LinkId) -> bool {
-        let Pending { id, parts, .. } = &self.pending[self.lenders.queue(link).slot(0)];
-        let ids: Vec<_> = parts.iter().map(|part| part.id).chain([*id]).collect();
-        let is_dropped =
-            |id| self.route(Slab::of(id)).is_some_and(|route| route.id == id && !route.copies.contains(&link.peer));
-        link.class != Class::WriteBack && ids.into_iter().any(is_dropped)
-    }
-
-    fn judge_silences(&mut self) {
-        // Backwards, as losing a link takes it off the list.
-        for index in (0..self.lenders.busy().len()).rev() {
-            let link = self.lenders.busy()[index];
-            let slowest_request = link.peers().map(|peer| self.lenders.contact(peer).slowest_request).sum();
-            match self.lenders.queue_mut(link).judge_silence(self.now, self.patience, slowest_request) {
-                Silence::Tolerable => {}
-                Silence::Probe if self.waits_for_a_dropped_copy(link) => {
-                    self.abandoned.push(link);
-                    self.clear(link);
-                }
-                Silence::Probe => self.doubt(link),
-                Silence::Abandon => {
-                    self.notices.push(match link.tail {
-                        None => Notice::Stalled(link.peer),
-                        Some(tail) => Notice::RelayStalled([link.peer, tail]),
-                    });
-                    self.abandoned.push(link);
-                    self.lose(link);
-                }
-            }
         }
     }
 }

@@ -3,6 +3,7 @@
 mod absence;
 mod repairs;
 mod rounds;
+mod slowness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

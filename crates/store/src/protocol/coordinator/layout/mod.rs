@@ -151,6 +151,7 @@ impl Layout {
             partners: peers[peer].partners.iter().filter_map(|partner| lenders.binary_search(partner).ok()).collect(),
             takes_copies: peers[peer].takes_copies() && !is_barred(peer),
             takes_promises: peers[peer].takes_promises() && !is_barred(peer),
+            is_slow: peers[peer].is_slow,
             capacity_bytes: signed(peers[peer].member.capacity_bytes),
             ..Shelf::unknown()
         };

@@ -15,6 +15,7 @@ pub(super) struct Shelf {
     pub partners: Vec<usize>,
     pub takes_copies: bool,
     pub takes_promises: bool,
+    pub is_slow: bool,
     pub capacity_bytes: i64,
     pub free_bytes: i64,
     /// The part of that which is held for this job.
@@ -35,6 +36,7 @@ impl Shelf {
             partners: Vec::new(),
             takes_copies: false,
             takes_promises: false,
+            is_slow: false,
             capacity_bytes: 0,
             free_bytes: 0,
             held_bytes: 0,

@@ -78,7 +78,9 @@ impl Layout {
     fn is_open(&self, lender: usize, bytes: i64) -> bool {
         let shelf = &self.shelves[lender];
         let left_bytes = u64::try_from(shelf.room_bytes() - bytes);
-        shelf.takes_copies && left_bytes.is_ok_and(|left| !is_crowded(left, shelf.capacity_bytes.unsigned_abs()))
+        shelf.takes_copies
+            && !shelf.is_slow
+            && left_bytes.is_ok_and(|left| !is_crowded(left, shelf.capacity_bytes.unsigned_abs()))
     }
 
     fn next_band(&self, bytes: i64, placement: &Placement, rng: &mut fastrand::Rng) -> Option<Vec<[usize; 2]>> {

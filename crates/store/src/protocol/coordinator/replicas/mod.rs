@@ -98,7 +98,7 @@ pub(super) struct Replicas {
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
-    /// Lenders so hot that it should move off them, if there is room to spare; or the one that a rearrangement moves it off.
+    /// Lenders so hot or slow that it should move off them, if there is room to spare; or the one that a rearrangement moves it off.
     pub leaving: Copies,
     is_rearranging: bool,
     /// Writes are waiting for it.
@@ -209,10 +209,10 @@ impl Replicas {
     }
 
     /// It no longer wants extra copies.
-    pub fn cool(&mut self) {
+    pub fn cool(&mut self, peers: &Peers) {
         self.wanted = 2;
         if !self.is_rearranging {
-            self.leaving.clear();
+            self.leaving.retain(|peer| peers[*peer].is_slow);
         }
     }
 
@@ -267,10 +267,14 @@ impl Replicas {
         self.change.is_some() || self.standbys.is_asking() || self.standbys.planned.is_some()
     }
 
-    /// Forgets who had no room. True if that may let it be made safer.
+    /// Forgets who had no room. True if that may let it be made safer or faster.
     pub fn review(&mut self, peers: &Peers) -> bool {
         self.refusals.clear();
-        !self.standbys.are_lasting(peers)
+        let is_plain = !self.is_rearranging && self.wanted == 2;
+        if is_plain {
+            self.leaving = self.copies.iter().copied().filter(|&peer| peers[peer].is_slow).collect();
+        }
+        !self.standbys.are_lasting(peers) || (is_plain && !self.leaving.is_empty())
     }
 
     pub fn request_fence(&mut self, failed_in: Epoch) {
@@ -339,6 +343,8 @@ impl Replicas {
             if staying.len() < 2 {
                 self.leaving.clear();
             }
+            // No room is made for speed.
+            self.lacks_room = purpose != Some(Purpose::Speed);
         }
         if let Some(Search::Found(new)) = search {
             self.start(kept.clone(), Some(new), peers);

@@ -45,8 +45,9 @@ impl Replicas {
         }
         if purpose == Purpose::Speed {
             // A copy that is only for speed must not take memory that an allocation could need.
-            let has_spare = lender.room.bytes >= self.bytes + lender.member.capacity_bytes / 4;
-            (has_spare && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
+            let spare_bytes = if self.wanted > 2 { lender.member.capacity_bytes / 4 } else { 0 };
+            let has_spare = lender.room.bytes >= self.bytes + spare_bytes;
+            (has_spare && !lender.is_slow && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
         } else if lender.room.bytes >= self.bytes {
             Some(Memory::Unpromised)
         } else if self.refusals.contains(&peer) {
@@ -91,8 +92,9 @@ impl Replicas {
         let target = candidates.min_by_key(|&(peer, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
-            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining);
-            let is_stranger = purpose != Purpose::Speed && !others.iter().any(|it| lender.partners.contains(it));
+            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining, lender.is_slow);
+            let is_stranger = (purpose != Purpose::Speed || self.wanted == 2)
+                && !others.iter().any(|it| lender.partners.contains(it));
             let is_new = (self.patch() != Some(peer), memory != Memory::TakenAlready);
             (is_shunned(lender), is_new, is_last_resort, is_stranger, lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });

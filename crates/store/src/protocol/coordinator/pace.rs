@@ -1,0 +1,152 @@
+//! Finds the lenders that answer, but far more slowly than the others. Every write waits for both copies, so one sets a job's pace.
+//!
+//! A lender *lags* in a period if the job has waited far longer for each of its bytes than for the median lender's, and that is not for
+//! the lender's load. So in a cluster that is merely busy none does, and one that serves far more than the others is left to [`super::heat`].
+//! A relayed write does not tell which of its lenders was slow, so one that lags again gets its writes directly. If it goes on
+//! lagging it is *slow*: it gets no new slabs, is read last, and the job's copies move off it where there is room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farside_wire::control::Command;
+
+use super::REVIEW_PERIOD;
+use super::peers::Peers;
+use crate::protocol::view::{Peer, Wait};
+
+/// A lender lags if a byte takes it this many times as long as the median. See journal/store-slow-lenders.md.
+const LAG_FACTOR: f64 = 3.0;
+/// It is kept out of relays once it has lagged in this many more periods than not, and is slow after twice as many.
+pub(super) const LAGS_TO_DOUBT: u32 = 2;
+/// It gets another chance after this long without a lag.
+const SLOW_FOR: Duration = Duration::from_secs(300);
+/// At most this many are slow at a time, and at most one lender in this many.
+const MOST_SLOW: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// In this period.
+    waits: BTreeMap<Peer, Wait>,
+    /// In this and the last few. A job that waits for one lender all through a period learns nothing of the others in it.
+    recent: BTreeMap<Peer, Wait>,
+    /// When each slow lender last lagged.
+    slow: BTreeMap<Peer, Duration>,
+}
+
+/// One lender in the last few periods.
+#[derive(Debug)]
+struct Figures {
+    peer: Peer,
+    /// The means for a period, of the sums over the job's channels.
+    seconds: f64,
+    bytes: f64,
+    /// The bytes a second that it reads and writes, for all jobs.
+    load: f64,
+}
+
+impl Pace {
+    pub fn handle_wait(&mut self, peer: Peer, Wait { time, bytes, is_shared }: Wait) {
+        let sum = self.waits.entry(peer).or_default();
+        *sum = Wait { time: sum.time + time, bytes: sum.bytes + bytes, is_shared: sum.is_shared || is_shared };
+    }
+
+    /// Ends a period, and returns the lenders that have become slow.
+    pub fn review(&mut self, peers: &mut Peers) -> Vec<Peer> {
+        let waits = std::mem::take(&mut self.waits);
+        for (peer, wait) in &waits {
+            let sum = self.recent.entry(*peer).or_default();
+            (sum.time, sum.bytes) = (sum.time + wait.time, sum.bytes + wait.bytes);
+        }
+        self.recent.retain(|&peer, sum| {
+            (sum.time, sum.bytes) = (sum.time / 2, sum.bytes / 2);
+            sum.time.as_millis() > 0 && peers[peer].is_up()
+        });
+        let figures = self.recent.iter().map(|(&peer, wait)| Figures {
+            peer,
+            seconds: wait.time.as_secs_f64(),
+            bytes: wait.bytes as f64,
+            load: peers[peer].load.bytes_per_s,
+        });
+        let (lagging, mut found) = (lagging(&Vec::from_iter(figures)), Vec::new());
+        let time_of = |peer: Peer| waits.get(&peer).map_or(Duration::ZERO, |wait| wait.time);
+        let most_slow = MOST_SLOW.min(peers.iter().filter(|(_, lender)| lender.is_up()).count() / MOST_SLOW);
+        self.slow.retain(|&peer, &mut at| peers.now < at + SLOW_FOR && !peers[peer].seems_dead());
+        for peer in (0..).map(Peer).take(peers.iter().count()) {
+            // One long wait must not count again in the periods after it.
+            let is_awaited = time_of(peer).as_secs_f64() > REVIEW_PERIOD.as_secs_f64() / LAG_FACTOR;
+            let (lags, before) = (is_awaited && lagging.contains(&peer), peers[peer].lags);
+            // What it is awaited for beyond any other is not due to a relay.
+            let stands_out = || waits.keys().all(|&it| it == peer || time_of(it) + REVIEW_PERIOD < time_of(peer));
+            peers[peer].lags = match lags {
+                true if waits[&peer].is_shared && before >= LAGS_TO_DOUBT && !stands_out() => before,
+                true => (before + 1).min(2 * LAGS_TO_DOUBT),
+                false => before.saturating_sub(1),
+            };
+            if peers[peer].lags == 2 * LAGS_TO_DOUBT && (self.slow.len() < most_slow || self.slow.contains_key(&peer)) {
+                found.extend(self.slow.insert(peer, peers.now).is_none().then_some(peer));
+            }
+            let is_slow = self.slow.contains_key(&peer);
+            if peers[peer].has_session && std::mem::replace(&mut peers[peer].is_slow, is_slow) != is_slow {
+                peers.send(peer, Command::FindSlow(is_slow));
+            }
+        }
+        found
+    }
+}
+
+fn lagging(lenders: &[Figures]) -> Vec<Peer> {
+    // A relay makes two lenders seem slow, and the median must be that of the others.
+    if lenders.len() < 4 {
+        return Vec::new();
+    }
+    let median = |figure: fn(&Figures) -> f64| {
+        let mut all: Vec<f64> = lenders.iter().map(figure).collect();
+        *all.select_nth_unstable_by((lenders.len() - 1) / 2, f64::total_cmp).1
+    };
+    let (usual_pace, usual_seconds) = (median(|it| it.seconds / it.bytes.max(1.0)), median(|it| it.seconds));
+    let is_late = |it: &Figures| it.seconds > LAG_FACTOR * it.bytes * usual_pace;
+    let borne_load = lenders.iter().filter(|it| !is_late(it)).map(|it| it.load).fold(0.0, f64::max);
+    let period = REVIEW_PERIOD.as_secs_f64();
+    let lags = |it: &&Figures| {
+        let matters = it.seconds > usual_seconds + period / LAG_FACTOR;
+        // Another bears as much without being late, or would move it in half the time for which this one is awaited.
+        let is_load_light = it.load <= borne_load || 2.0 * it.load * period * usual_pace < it.seconds.min(period);
+        is_late(it) && matters && is_load_light
+    };
+    lenders.iter().filter(lags).map(|it| it.peer).collect()
+}
+
+/// How much a lender reads and writes, by its own count.
+#[derive(Debug, Default)]
+pub(super) struct Load {
+    bytes_per_s: f64,
+    counted: Option<(u64, Duration)>,
+}
+
+impl Load {
+    pub fn handle_count(&mut self, bytes: u64, now: Duration) {
+        let (before, then) = *self.counted.get_or_insert((bytes, now));
+        if now >= then + REVIEW_PERIOD / 2 {
+            self.bytes_per_s = bytes.saturating_sub(before) as f64 / (now - then).as_secs_f64();
+            self.counted = Some((bytes, now));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seven lenders each move 100 MB for the job in 0.2 s, and 800 MB in all.
+    fn lags(seconds: f64, load: f64) -> bool {
+        let usual = (1..8).map(|peer| Figures { peer: Peer(peer), seconds: 0.2, bytes: 100e6, load: 800e6 });
+        let all = Vec::from_iter(usual.chain([Figures { peer: Peer(0), seconds, bytes: 100e6, load }]));
+        lagging(&all) == [Peer(0)]
+    }
+
+    #[test]
+    fn a_lender_that_is_late_because_it_carries_more_than_the_others_does_not_lag() {
+        assert!(lags(4.0, 300e6) && lags(4.0, 800e6));
+        assert!(!lags(4.0, 1000e6) && !lags(0.5, 300e6));
+    }
+}

@@ -1,0 +1,49 @@
+//! Lenders that answer, but late.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use farside_store::testing::{self, LocalCluster};
+use farside_store::{Config, Store};
+
+use crate::{Heap, eventually, patient, proxied};
+
+#[test]
+fn a_lender_with_a_slow_link_is_left_and_told_so() {
+    let cluster = LocalCluster::start(7, 32 << 20);
+    let config = farside_lender::Config::new(32 << 20, cluster.secret());
+    let slow =
+        farside_lender::start(farside_lender::Config { bandwidth_bytes_per_s: Some(500_000), ..config }).unwrap();
+    let (store, member) = (Store::new(patient(&cluster)).unwrap(), slow.member("slow"));
+    store.set_members([cluster.members(), vec![member.clone()]].concat());
+    let mut heap = Heap::new(&store, 8);
+    while slow.counters().used_bytes == 0 {
+        heap = Heap::new(&store, 8);
+    }
+    eventually(|| {
+        heap.write(|| ());
+        slow.counters().used_bytes == 0
+    });
+    heap.check();
+    let report = farside_lender::query(member.id, member.address, &cluster.secret(), Duration::from_secs(60)).unwrap();
+    assert_eq!((report.slowed_jobs, store.stats().under_replicated_bytes), (1, 0));
+}
+
+#[test]
+fn a_read_that_is_late_goes_to_the_other_copy_before_its_lender_is_suspected() {
+    let cluster = LocalCluster::start(2, 4 << 20);
+    let (store, mischief) = proxied(&cluster, Config { least_patience: Duration::from_secs(32), ..cluster.config() });
+    let mut heap = Heap::new(&store, 1).with_noise();
+    mischief[0].holds_replies_after_bytes.store(400_000, Ordering::Relaxed);
+    while cluster.lender(0).counters().served_bytes == 0 {
+        let (slab, contents) = &heap.slabs[0];
+        let read = std::thread::scope(|scope| {
+            let read = scope.spawn(|| testing::read(&mut heap.channel, *slab, 0, contents.len()));
+            // Its connection would be given up only after longer than this waits.
+            eventually(|| read.is_finished());
+            read.join().unwrap()
+        });
+        assert!(read.unwrap() == *contents);
+    }
+    assert_eq!(store.stats().under_replicated_bytes, 0);
+}
