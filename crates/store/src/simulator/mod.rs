@@ -10,6 +10,7 @@
 //! ```sh
 //! SIMULATOR_SEEDS=100000 cargo test -p farside-store --lib -- --ignored --nocapture   # the long form
 //! SIMULATOR_FIRST_SEED=7 SIMULATOR_SEEDS=1 cargo test -p farside-store --lib -- --ignored   # replays seed 7
+//! SIMULATOR_STORY=suspended cargo test -p farside-store --lib -- --ignored   # only the stories with that in their names
 //! ```
 
 mod capacity;
@@ -263,24 +264,34 @@ fn many_seeds_lose_nothing() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
     let first = number("SIMULATOR_FIRST_SEED", 0);
     let seeds = first..first + number("SIMULATOR_SEEDS", 100_000);
-    println!("{:#?}", run(seeds.clone()));
-    println!("{:#?}", run_with_slow_pulls(seeds.clone()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_apart()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_and_full()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_with_rounds()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_while_carrying()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_with_broken_repairs()));
-    println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_suspended_with_a_patch()));
-    for play in [
-        capacity::run,
-        capacity::run_sized,
-        capacity::run_brim_full,
-        capacity::run_with_restarts,
-        capacity::run_racing,
-        capacity::run_shrinking,
-    ] {
+    let is_chosen = |name: &str| std::env::var("SIMULATOR_STORY").map_or(true, |story| name.contains(&story));
+    type Story<T> = (&'static str, fn(u64) -> T);
+    let with_data: [Story<Tally>; _] = [
+        ("data: faults", |seed| World::new(seed).run()),
+        ("data: slow pulls", |seed| World::new(seed).run_with_slow_pulls(seed)),
+        ("data: apart", |seed| World::new(seed).run_apart()),
+        ("data: congested", |seed| World::new(seed).run_congested(seed)),
+        ("data: rounds", |seed| World::new(seed).run_with_rounds()),
+        ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
+        ("data: suspended", |seed| World::new(seed).run_suspended()),
+        ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
+        ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
+        ("data: suspended with a patch", |seed| World::new(seed).run_suspended_with_a_patch()),
+        ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
+    ];
+    for (name, play) in with_data.into_iter().filter(|(name, _)| is_chosen(name)) {
+        println!("{name}: {:#?}", run_each(seeds.clone(), play));
+    }
+    let of_capacity: [Story<()>; _] = [
+        ("capacity: plain", capacity::run),
+        ("capacity: sized", capacity::run_sized),
+        ("capacity: brim-full", capacity::run_brim_full),
+        ("capacity: restarts", capacity::run_with_restarts),
+        ("capacity: racing", capacity::run_racing),
+        ("capacity: shrinking", capacity::run_shrinking),
+    ];
+    for (name, play) in of_capacity.into_iter().filter(|(name, _)| is_chosen(name)) {
         run_in_clusters(seeds.clone(), play);
+        println!("{name}");
     }
 }
