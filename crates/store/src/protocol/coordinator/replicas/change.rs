@@ -230,7 +230,7 @@ impl Replicas {
         if self.lacks_a_copy(peers) {
             // One of the first may have gone well for a long time, and then met with an accident.
             let is_early = self.failed_pulls < HOPELESS_PULLS;
-            self.hopeless_for += if is_early { took.min(self.longest_silence(source, peers)) } else { took };
+            self.failing_for += if is_early { took.min(self.longest_silence(source, peers)) } else { took };
         } else {
             self.rests_until = peers.now + took * REST_FACTOR;
         }
@@ -291,7 +291,7 @@ impl Replicas {
             dropped.for_each(|peer| peers.free(peer, self.id, Some(self.floor)));
             (self.copies, self.gap, self.is_urgent) = (kept, None, false);
         }
-        self.hopeless_for = Duration::ZERO;
+        (self.hopeless_for, self.failing_for) = Default::default();
         Some(if new.is_some() { self.bytes } else { 0 })
     }
 

@@ -116,6 +116,8 @@ pub(super) struct Replicas {
     /// Since it last had all its copies in reach, the time in which nothing could be done for it, as of `planned_at`.
     hopeless_for: Duration,
     planned_at: Option<Duration>,
+    /// And the time that went into pulls which failed.
+    failing_for: Duration,
     change: Option<Change>,
     gap: Option<Gap>,
 }
@@ -141,6 +143,7 @@ impl Replicas {
             rests_until: Duration::ZERO,
             hopeless_for: Duration::ZERO,
             planned_at: None,
+            failing_for: Duration::ZERO,
             change: None,
             gap: None,
         }
@@ -151,9 +154,10 @@ impl Replicas {
         let reachable = self.reachable(peers).len();
         let new = self.change.as_ref().and_then(|change| change.new);
         let filling = new.filter(|new| new.stage == Stage::TakingWrites).map(|new| new.target);
+        let failing_for = if self.failed_pulls >= HOPELESS_PULLS { self.failing_for } else { Duration::ZERO };
         let writing = if filling.is_some() || (self.is_at_rest() && reachable == self.copies.len()) {
             Writing::Open
-        } else if self.hopeless_for >= timeout && self.is_hopeless(peers) {
+        } else if self.hopeless_for + failing_for >= timeout && self.is_hopeless(peers) {
             Writing::Stuck
         } else {
             Writing::Held
@@ -293,7 +297,7 @@ impl Replicas {
             self.hopeless_for += peers.now - then;
         }
         if !self.lacks_a_copy(peers) {
-            self.hopeless_for = Duration::ZERO;
+            (self.hopeless_for, self.failing_for) = Default::default();
         }
     }
 
