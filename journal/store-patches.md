@@ -22,6 +22,18 @@ the stale one has missed, so the two together are a whole second copy. A write w
 
 As every written byte is noted, the source need no longer get a write first. That rule went, with its second hop, and writes to a new copy are relayed like any others.
 
+**Measured** with `cargo bench -p farside-store -- largest`, on a quiet machine of 32 cores, alternately with 1229e506. Three threads write lines at random to three slabs of 1 GiB, over links of 25 Gbit/s, and a lender with two copies is killed.
+The least possible stall is about 1 ms: three round trips, and one line on the link. Where the rest goes was not looked into.
+
+| | Longest stall, ms | Two copies again after, ms | The same with a sixteenth of each slab in use |
+|---|---|---|---|
+| Before | 957, 922, 908 | 957, 922, 907 | 902, 862, 889 |
+| Now | 19, 16, 21 | 866, 874, 932 | 499, 512, 525 |
+
+The first column is the patch's gain, and the last that of the packed pulls below. Zeros are still read, summed and stored, at 2 GB/s for each pull.
+**A core job gains nothing at 16 GiB.** `rollup` on 120 lenders with one killed took 11.0, 10.8 and 10.8 s, against 10.9 and 10.9 s; the old commit's first run met its time limit and gave no figure.
+There a slab has about 20 MiB, and the whole repair of 500 MiB takes 0.3-0.5 s either way, which is under 5% of the run.
+
 **Limits.** A scattered element takes a note of 32 bytes. A lender allows a quarter of its buffers' size for notes, 40 MiB for each thread, and beyond that writes wait for their slab as before; so do those during a drain.
 A lender that falls silent is noticed only after 400 ms. A slab that was written meanwhile must be copied even if the lender returns. If the source and the patch's lender both die within that repair,
 the slab is lost, where before the write would still have been waiting.

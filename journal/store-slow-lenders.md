@@ -1,20 +1,35 @@
 # Leaving a slow lender
 
-**Taken back; the code is 6cdd9d4d.** With the cures below, the same experiment, run once beside other load, never named the lender, and gave 6 MB/s against 58. The fences are the first suspect.
+**The problem.** Every write waits for both copies. With one link of eight at a tenth of its speed, a job [ran four times as fast](study-failures.md) once that lender was dead: 15 MB/s against 69.
 
-**The problem.** Every write waits for both copies. With one link of eight at a tenth of its speed, a job [ran four times as fast](study-failures.md) once that lender was dead.
+**Chosen.** Each channel counts how long it waits for each lender. Once a second [the coordinator](../crates/store/src/protocol/coordinator/pace.rs) compares that with the median.
+A lender *lags* if a byte takes it three times as long, and its load does not explain that: another bears as much without being late. After two lags more than not, its writes are no longer relayed,
+so that the blame falls on one lender. After four it is left, by the same moves as a hot one. At most four are left, or a quarter of all.
 
-**Chosen.** Each channel counts how long it waits for each lender. Once a second the coordinator compares that with the median.
-A lender that takes three times as long for a byte, in three more seconds than not, is left by the same moves as a hot one. At most one in 32 is left.
+A read that alone is late by an eighth of the patience, 50 ms on a quick network, goes to the other copy. A reply lands in the caller's memory, so both cannot be asked at once, and the first connection is closed.
 
-In that experiment the job then ran at 82 MB/s beside the slow lender, and at 80 once it was dead. That is one run, measured from 20 s on, with a factor of four and before the changes below.
+**Measured** on a crowded machine, one run each. Four threads rewrite 256 MiB on eight lenders with links of 400 Mbit/s; every word was right.
 
-| What the simulator showed | Cure |
+| One lender | Named after | Speed back after | MB/s beside it | Once it is dead | Without the fault |
+|---|---|---|---|---|---|
+| Has a tenth of the link from the start | 9 s | 13 s | 82 | 84 | 90-95 |
+| Runs a tenth of the time | 6 s | 8-10 s | 83 | 80 | 93 |
+| Stops for 20-300 ms, a quarter of the time | Never | | 87 | 84 | 93 |
+
+The mark is 0.9 of the normal speed within 10 s. Seven lenders give 0.88 of what eight do, and the first row is late: on so slow a link the writes that are already queued take 6 s.
+The lender that stutters is 2.3 times as slow as the median, and leaving it would gain nothing here. With links of 1 Gbit/s the job ran at 198 MB/s beside it and at 195 without it.
+No lender was named in three runs of `rollup` on 120 lenders that share 16 cores, with one killed.
+
+## What failed
+
+A first version, 6cdd9d4d, was taken back because it never named the lender on real sockets. It ended a lagging lender's relays by fences, and compared its reads with the median's.
+
+| What was seen | Cure |
 |---|---|
-| A relayed write blames both its lenders, and the quick one was left | A lender that lags gets its writes directly, and only those count |
-| A steady stream of writes keeps its relay | A fence ends it |
-| A slow lender seemed never to be left | It had crashed, and the story looked at its last books. A first guess, too few lenders for a median, was wrong |
-| A lender that is only twice as slow is not left | None: the story demands it only of one whose writes take a second |
+| A relayed write blames both its lenders, and the quick one was left | Only direct writes count, or a wait that is far longer than any other lender's |
+| A steady stream of writes keeps its relay | The channel lets the relayed writes end before it sends more |
+| The job waits for the slow lender for whole seconds, and has no others to compare it with. That was taken for an acquittal | The sums fade by half each second. This took the naming from 13 s to 9 |
+| A slow lender's count of bytes comes in lumps, so it often seemed to have more load than the median | Compare with the most that any lender bears without being late, and count writes too |
+| Asking the other copy hid a lender that loses large packets, as its connection was never given up | A late read also has its lender probed with a large packet |
 
-**Not done.** A late read does not yet ask the other copy; reads only avoid a lender that is known to be slow. A lender that stutters was not tried, nor was the time until a job has its speed back.
-How often a crowded machine makes a sound lender lag, which costs a second without relays, was not measured.
+**Not done.** A job whose data is on fewer than four lenders finds none slow. One that only reads avoids a slow lender, but may never name it. Writes go to the slow lender until their slab has moved.
