@@ -30,6 +30,7 @@ A first version, 6cdd9d4d, was taken back because it never named the lender on r
 | A steady stream of writes keeps its relay | The channel lets the relayed writes end before it sends more |
 | The job waits for the slow lender for whole seconds, and has no others to compare it with. That was taken for an acquittal | The sums fade by half each second. This took the naming from 13 s to 9 |
 | A slow lender's count of bytes comes in lumps, so it often seemed to have more load than the median | Compare with the most that any lender bears without being late, and count writes too |
+| On idle cores the others were awaited for under a millisecond a second, and dropped out of the sums | A lender stays in while it has time or bytes |
 | Asking the other copy hid a lender that loses large packets, as its connection was never given up | A late read also has its lender probed with a large packet |
 
 **Not done.** A job whose data is on fewer than four lenders finds none slow. One that only reads avoids a slow lender, but may never name it. Writes go to the slow lender until their slab has moved.

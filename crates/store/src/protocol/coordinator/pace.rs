@@ -59,7 +59,7 @@ impl Pace {
         }
         self.recent.retain(|&peer, sum| {
             (sum.time, sum.bytes) = (sum.time / 2, sum.bytes / 2);
-            sum.time.as_millis() > 0 && peers[peer].is_up()
+            (sum.time.as_millis() > 0 || sum.bytes >> 10 > 0) && peers[peer].is_up()
         });
         let figures = self.recent.iter().map(|(&peer, wait)| Figures {
             peer,
