@@ -7,6 +7,7 @@
 //! | more | *object* of its own | the [`Backing`] |
 //!
 //! Lenders hold what rounding wastes. So once many objects fill their last lines badly, further such blocks are runs.
+//! So are a planned site's, once there are thousands of objects.
 //!
 //! There is one arena for each planned allocation site and a general one; each is a single far object. Before the
 //! general arena comes the *pool*, a little ordinary memory, so that locks, queues and short-lived temporaries are

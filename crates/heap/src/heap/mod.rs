@@ -33,6 +33,9 @@ const WASTE_DIVISOR: usize = 64;
 const LEAST_WASTE_BYTES: usize = 16 << 20;
 /// But not a block that wastes only this fraction of itself, which docs/sizing.md allows for. Gaps between runs take as much.
 const OWN_WASTE_DIVISOR: usize = 20;
+/// An object costs a slab, a round trip, and a claim in every loop that meets it. Beyond this many, a planned site's block is
+/// one only if it is more than one part in this many of the heap.
+const MANY_OBJECTS: usize = 4096;
 /// The general arena has this fraction of the far addresses, and each site's arena the next.
 const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
@@ -95,6 +98,7 @@ pub struct Heap<B> {
     arena_permits: Permits,
     /// What the last lines of all blocks that are objects have beyond the pages that were asked for.
     waste_bytes: AtomicUsize,
+    objects: AtomicUsize,
     /// Filled from the front, a plan at a time.
     sites: Box<[OnceLock<Box<PlannedSite>>]>,
     /// The sites of each plan, after the tag from which they are counted.
@@ -123,6 +127,7 @@ impl<B: Backing> Heap<B> {
             general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
             arena_permits: Permits::new(FEWEST_SITE_ARENAS),
             waste_bytes: AtomicUsize::new(0),
+            objects: AtomicUsize::new(0),
             sites: (0..MAX_SITES).map(|_| OnceLock::new()).collect(),
             plans: Mutex::default(),
         })
@@ -159,7 +164,9 @@ impl<B: Backing> Heap<B> {
     pub fn allocate(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {
         self.check_size(request.bytes.max(request.align_bytes))?;
         let request = Request { tag: self.known(request.tag), ..request };
-        if self.is_object(request.tag, request.bytes) && self.would_waste_too_much(request) {
+        if self.is_object(request.tag, request.bytes)
+            && (self.would_waste_too_much(request) || self.is_one_of_many(request))
+        {
             return self.retrying(|| self.allocate_run(self.site_arena(request.tag), request));
         }
         self.allocate_by_size(cache, request)
@@ -339,12 +346,20 @@ impl<B: Backing> Heap<B> {
             && self.waste_bytes.load(Relaxed) + waste_bytes(bytes) > most_bytes
     }
 
+    fn is_one_of_many(&self, Request { bytes, align_bytes, tag, .. }: Request) -> bool {
+        self.objects.load(Relaxed) >= MANY_OBJECTS
+            && bytes.max(align_bytes) <= self.ground.backing.committed_bytes() / MANY_OBJECTS
+            && self.site_arena(tag).is_some()
+    }
+
     fn enter_object(&self, object: usize, bytes: usize) {
+        self.objects.fetch_add(1, Relaxed);
         self.waste_bytes.fetch_add(waste_bytes(bytes), Relaxed);
         self.ground.table.set(object, Entry::Object { bytes: bytes.next_multiple_of(PAGE_BYTES) });
     }
 
     fn leave_object(&self, object: usize, bytes: usize) {
+        self.objects.fetch_sub(1, Relaxed);
         self.waste_bytes.fetch_sub(waste_bytes(bytes), Relaxed);
         self.ground.table.set(object, Entry::Empty);
     }

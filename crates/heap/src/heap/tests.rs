@@ -37,6 +37,18 @@ fn a_site_is_packed_densely_into_an_object_of_its_own() {
 }
 
 #[test]
+fn a_site_with_thousands_of_large_blocks_gets_no_object_for_each() {
+    let (heap, cache) = (fake::heap(64 << 30), &mut ThreadCache::default());
+    heap.add_sites([SITE]);
+    let blocks = allocate_many(&heap, cache, Request::new(1, 4 * MIB), MANY_OBJECTS + 500);
+    let is_object = |block: &usize| matches!(heap.entry(*block), Entry::Object { .. });
+    assert_eq!(blocks.iter().copied().filter(is_object).count(), MANY_OBJECTS);
+    assert!(is_object(&heap.allocate(cache, Request::new(1, 64 * MIB)).unwrap()));
+    blocks.into_iter().for_each(|block| heap.free(cache, block));
+    assert!(is_object(&heap.allocate(cache, Request::new(1, 4 * MIB)).unwrap()));
+}
+
+#[test]
 fn threads_that_allocate_a_lot_get_lines_of_their_own_and_give_them_back() {
     let (heap, mut caches) = (fake::heap(1024 * MIB), [(); 3].map(|()| ThreadCache::default()));
     heap.add_sites([SITE]);
