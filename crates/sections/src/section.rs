@@ -263,9 +263,11 @@ impl Section {
         match self.spec.kind {
             Kind::Gather => !object.is_pinned() && self.pin(job, object),
             Kind::Stream | Kind::Fields | Kind::Combining if object.is_pinned() => self.pin(job, object),
-            Kind::Stream | Kind::Fields | Kind::Combining => {
+            // The count is of all its objects, and all threads. The one that it has just reached takes that as its share.
+            Kind::Stream | Kind::Fields | Kind::Combining if object.range().contains(&self.claimed.start) => {
                 let counters = self.counters.get_or_insert_with(|| Counters::of_buffers(self.spec));
-                let bid = Bid::for_sweeps(object.committed_bytes(), object.count_swept(counters.take_moved_bytes()));
+                let bytes = object.committed_bytes();
+                let bid = Bid::for_sweeps(bytes, object.count_swept(counters.take_moved_bytes().min(bytes)));
                 bid.is_some() && self.bid(job, object, bid)
             }
             _ => false,
@@ -289,17 +291,28 @@ impl Section {
             return false;
         }
         let bid = bid.filter(|bid| bid.fallback != Fallback::Buffers || !self.lets_others_bid_first(now));
+        let has_buffers = bid.is_some_and(|bid| bid.fallback == Fallback::Buffers);
+        let bid = bid.filter(|_| !(has_buffers && PINNED.is_in_debt(job.cache)));
         let Some(pin) = PINNED.admit(job.cache, object, bid, now) else {
             self.refused = (start, now);
             return false;
         };
         let counters = Counters::named(self.spec, "pinned");
         counters.set_unit_bytes(object.committed_bytes());
-        meter::invest(|| PINNED.load(job.cache, object, self.intent(), counters));
+        let mut fetched_bytes = 0;
+        meter::invest(|| fetched_bytes = PINNED.load(job.cache, object, self.intent(), counters));
+        PINNED.charge(if has_buffers { fetched_bytes } else { 0 });
         pin.renew(job.now());
         self.pins.retain(|old| old.range != pin.range);
         self.pins.push(pin);
         true
+    }
+
+    /// Its nest has run so many more iterations.
+    pub fn earn_pins(&self, iterations: usize) {
+        if self.spec.density > 0.0 && self.fallback() == Fallback::Buffers {
+            PINNED.earn((iterations * self.handles.iter().map(|handle| handle.width()).sum::<usize>()) as u64);
+        }
     }
 
     /// Notes that its pinned objects are in use, and stops relying on those that are pinned no more. If it was refused

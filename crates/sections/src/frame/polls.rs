@@ -102,6 +102,7 @@ impl Frame {
             self.traffic.blame_percent(moved_bytes, used_bytes, section_cycles, self.meter.stalled_cycles());
         let mut all_cycles = entry_cycles + section_cycles * blame_percent / 100;
         for (index, section) in self.sections.iter_mut().enumerate() {
+            section.earn_pins(self.meter.iterations);
             let own_cycles = std::mem::take(&mut section.cycles);
             cycles[modes.choice_of_section(index)] =
                 section.is_in_use(own_cycles).then_some(own_cycles * blame_percent / 100);

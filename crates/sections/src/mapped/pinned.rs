@@ -63,6 +63,7 @@ pub(crate) static PINNED: PinnedObjects = PinnedObjects {
     random_bytes: AtomicUsize::new(0),
     refused_bytes: AtomicUsize::new(0),
     refused_until_ms: AtomicU64::new(0),
+    unearned_bytes: AtomicU64::new(0),
 };
 
 pub(crate) struct PinnedObjects {
@@ -76,6 +77,8 @@ pub(crate) struct PinnedObjects {
     /// The size of the last object that only buffers have kept out, and until when that counts.
     refused_bytes: AtomicUsize,
     refused_until_ms: AtomicU64,
+    /// What has been fetched for loops that could have used buffers, less what their iterations would have cost there.
+    unearned_bytes: AtomicU64,
 }
 
 impl PinnedObjects {
@@ -160,8 +163,24 @@ impl PinnedObjects {
         pins.last().cloned()
     }
 
-    /// Maps all of a pinned object. Threads that call this together share the work, as each skips what is under way.
-    pub fn load(&self, cache: &Cache, object: Object, intent: Intent, counters: &Counters) {
+    /// Whether loops that could use buffers have lately fetched more than all the room for pins, without using it. Then they
+    /// pick among more objects than fit, and each further pin would only push another out.
+    pub fn is_in_debt(&self, cache: &Cache) -> bool {
+        self.unearned_bytes.load(Relaxed) > Budget::most_pinned_bytes(cache.budget_bytes(), Fallback::Buffers) as u64
+    }
+
+    /// Such a loop has fetched this much to pin it.
+    pub fn charge(&self, bytes: u64) {
+        self.unearned_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Such a loop has used this many bytes.
+    pub fn earn(&self, bytes: u64) {
+        _ = self.unearned_bytes.fetch_update(Relaxed, Relaxed, |debt| (debt > 0).then(|| debt.saturating_sub(bytes)));
+    }
+
+    /// Maps all of a pinned object, and returns how much that has fetched. Threads that call this together share the work, as each skips what is under way.
+    pub fn load(&self, cache: &Cache, object: Object, intent: Intent, counters: &Counters) -> u64 {
         /// The lines that each thread has in flight: enough to overlap fetching with mapping.
         const AHEAD_LINES: usize = 3;
         let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
@@ -182,6 +201,7 @@ impl PinnedObjects {
         if let Some(line_time) = began.elapsed().checked_div(fetched_lines) {
             self.line_fetch_ns.store(line_time.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
         }
+        u64::from(fetched_lines) * LINE_BYTES as u64
     }
 }
 
