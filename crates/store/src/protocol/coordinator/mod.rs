@@ -7,6 +7,7 @@ mod detours;
 mod events;
 mod heat;
 mod layout;
+mod load;
 mod pace;
 mod peers;
 mod placement;

@@ -17,7 +17,7 @@ use crate::protocol::view::{Peer, Wait};
 /// A lender lags if a byte takes it this many times as long as the median. See journal/store-slow-lenders.md.
 const LAG_FACTOR: f64 = 3.0;
 /// It is kept out of relays once it has lagged in this many more periods than not, and is slow after twice as many.
-pub(super) const LAGS_TO_DOUBT: u32 = 2;
+const LAGS_TO_DOUBT: u32 = 2;
 /// It gets another chance after this long without a lag.
 const SLOW_FOR: Duration = Duration::from_secs(300);
 /// At most this many are slow at a time, and at most one lender in this many.
@@ -85,6 +85,7 @@ impl Pace {
             if peers[peer].lags == 2 * LAGS_TO_DOUBT && (self.slow.len() < most_slow || self.slow.contains_key(&peer)) {
                 found.extend(self.slow.insert(peer, peers.now).is_none().then_some(peer));
             }
+            peers[peer].is_doubted = peers[peer].lags >= LAGS_TO_DOUBT;
             let is_slow = self.slow.contains_key(&peer);
             if peers[peer].has_session && std::mem::replace(&mut peers[peer].is_slow, is_slow) != is_slow {
                 peers.send(peer, Command::FindSlow(is_slow));
@@ -114,23 +115,6 @@ fn lagging(lenders: &[Figures]) -> Vec<Peer> {
         is_late(it) && matters && is_load_light
     };
     lenders.iter().filter(lags).map(|it| it.peer).collect()
-}
-
-/// How much a lender reads and writes, by its own count.
-#[derive(Debug, Default)]
-pub(super) struct Load {
-    bytes_per_s: f64,
-    counted: Option<(u64, Duration)>,
-}
-
-impl Load {
-    pub fn handle_count(&mut self, bytes: u64, now: Duration) {
-        let (before, then) = *self.counted.get_or_insert((bytes, now));
-        if now >= then + REVIEW_PERIOD / 2 {
-            self.bytes_per_s = bytes.saturating_sub(before) as f64 / (now - then).as_secs_f64();
-            self.counted = Some((bytes, now));
-        }
-    }
 }
 
 #[cfg(test)]

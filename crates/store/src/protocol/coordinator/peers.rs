@@ -12,7 +12,7 @@ use farside_wire::control::{Answer, Command, Outcome, Padding, Room};
 use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners};
 
 use super::detours::Detours;
-use super::pace::{LAGS_TO_DOUBT, Load};
+use super::load::Load;
 use crate::protocol::config::{Config, LEAST_PATIENCE};
 use crate::protocol::view::{Contact, Copies, Peer, Slab, View};
 
@@ -105,8 +105,9 @@ pub(super) struct Lender {
     is_catching_up: bool,
     /// Writes may be relayed from it and to it.
     pub relays: bool,
-    /// In how many more recent periods than not it has lagged, and whether that has made it slow. See [`super::pace`].
+    /// In how many more recent periods than not it has lagged, and whether that keeps it out of relays, or has made it slow. See [`super::pace`].
     pub lags: u32,
+    pub is_doubted: bool,
     pub is_slow: bool,
     pub load: Load,
     /// Sessions lost since its last answer.
@@ -153,6 +154,7 @@ impl Lender {
             is_catching_up: false,
             relays: true,
             lags: 0,
+            is_doubted: false,
             is_slow: false,
             load: Load::default(),
             strikes: 0,
@@ -234,7 +236,7 @@ impl Lender {
             address: self.member.address,
             is_up: self.is_up(),
             is_copying: self.pulls_in + self.pulls_out > 0 || self.is_slow,
-            relays: self.relays && self.lags < LAGS_TO_DOUBT && !self.is_slow,
+            relays: self.relays && !self.is_doubted && !self.is_slow,
             slowest_request: self.slowest_request,
         }
     }
@@ -572,7 +574,11 @@ impl Peers {
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         (lender.served_bytes, lender.answered_at) = (Some(answer.served_bytes), self.now);
-        lender.load.handle_count(answer.served_bytes.saturating_add(answer.written_bytes), self.now);
+        lender.load.handle_count(
+            answer.served_bytes.saturating_add(answer.written_bytes),
+            self.now,
+            HEARTBEAT_PERIOD / 2,
+        );
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
         let has_changed = lender.update_member();
         let slowest_request = round_up(answer.slowest_request);
