@@ -428,7 +428,7 @@ impl LaneGuard {
         inner.tokens[index].window_bytes = window_bytes(&request);
         inner.tokens[index].reply_bytes = lane.lanes.reply_bytes(&request);
         inner.tokens[index].unsent_bytes = lane.lanes.send_window.take(op, &lane.unsent_bytes);
-        if self.lane.lanes.prefetch_window.admit(&request) {
+        if self.lane.lanes.admit(&request) {
             // SAFETY: passed on to the caller.
             unsafe { lane.lanes.send(&mut inner.channel, request) };
         } else {
@@ -458,7 +458,7 @@ impl LaneGuard {
     fn admit_waiting(&mut self) -> bool {
         let Inner { channel, waiting, .. } = &mut *self.inner;
         let count = waiting.len();
-        while let Some(request) = waiting.pop_front_if(|request| self.lane.lanes.prefetch_window.admit(request)) {
+        while let Some(request) = waiting.pop_front_if(|request| self.lane.lanes.admit(request)) {
             // SAFETY: its submitter has validated its memory until it is done.
             unsafe { self.lane.lanes.send(channel, request) };
         }
@@ -535,15 +535,15 @@ impl Lanes {
                 lane.threads.fetch_sub(1, Relaxed);
             }
         }
-        let (mut exit_key, prefetch_window) = (0, PrefetchWindow::new(prefetch_window_bytes(config.budget_bytes)));
+        let mut exit_key = 0;
         // SAFETY: `exit_key` outlives the call.
         match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {
             0 => Ok(Self {
                 first: OnceLock::new(),
                 choosing: Lock::new(()),
                 exit_key,
-                prefetch_window,
-                send_window: SendWindow::new(config.budget_bytes),
+                prefetch_window: PrefetchWindow::default(),
+                send_window: SendWindow::new(budget, config.budget_bytes),
                 no_reads_ahead_until_ns: AtomicU64::new(0),
                 store,
                 cores,
@@ -553,6 +553,10 @@ impl Lanes {
             }),
             error => Err(io::Error::from_raw_os_error(error)),
         }
+    }
+
+    fn admit(&self, request: &Request) -> bool {
+        self.prefetch_window.admit(request, prefetch_window_bytes(self.budget.total_bytes()))
     }
 
     /// What a request's reply may take in a socket.

@@ -12,20 +12,16 @@ use farside_abi::LINE_BYTES;
 use farside_store::{Class, Op, Request};
 
 /// The bytes that the prefetches of all lanes have asked for, and not yet received.
+#[derive(Default)]
 pub(crate) struct PrefetchWindow {
-    limit_bytes: usize,
     used_bytes: AtomicUsize,
 }
 
 impl PrefetchWindow {
-    pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: AtomicUsize::new(0) }
-    }
-
     /// Takes room for a request, if there is enough.
-    pub fn admit(&self, request: &Request) -> bool {
+    pub fn admit(&self, request: &Request, limit_bytes: usize) -> bool {
         let bytes = window_bytes(request);
-        let take = |used_bytes: usize| Some(used_bytes + bytes).filter(|&sum| sum <= self.limit_bytes);
+        let take = |used_bytes: usize| Some(used_bytes + bytes).filter(|&sum| sum <= limit_bytes);
         bytes == 0 || self.used_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
     }
 
@@ -72,10 +68,10 @@ mod tests {
 
     #[test]
     fn a_full_window_holds_back_only_prefetches_that_nobody_waits_for() {
-        let window = PrefetchWindow::new(LINE_BYTES);
-        assert!(window.admit(&read(Class::Prefetch, 0, LINE_BYTES)));
-        assert!(!window.admit(&read(Class::Prefetch, 0, 1)));
-        assert!(window.admit(&read(Class::Demand, 0, LINE_BYTES)));
+        let window = PrefetchWindow::default();
+        assert!(window.admit(&read(Class::Prefetch, 0, LINE_BYTES), LINE_BYTES));
+        assert!(!window.admit(&read(Class::Prefetch, 0, 1), LINE_BYTES));
+        assert!(window.admit(&read(Class::Demand, 0, LINE_BYTES), LINE_BYTES));
 
         let mut waiting: VecDeque<_> = (1..=4).map(|token| read(Class::Prefetch, token, LINE_BYTES / 2)).collect();
         let mut sent = Vec::new();
@@ -83,8 +79,8 @@ mod tests {
         assert_eq!((sent, waiting.len()), (vec![2, 3], 2));
 
         window.release(LINE_BYTES);
-        assert!(!window.admit(&waiting[0]));
+        assert!(!window.admit(&waiting[0], LINE_BYTES));
         window.release(LINE_BYTES / 2);
-        assert!(window.admit(&waiting[0]));
+        assert!(window.admit(&waiting[0], LINE_BYTES));
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_store::Op;
 
+use crate::budget::Budget;
 use crate::budget::footprint::{send_buffer_bytes, socket_share_bytes};
 
 /// The window has this fraction of the sockets' share, and a lane's own little this fraction of a send buffer.
@@ -16,15 +17,15 @@ const DIVISOR: usize = 4;
 
 /// What the writes in flight of all lanes would take in sockets, if none could be sent.
 pub(crate) struct SendWindow {
-    limit_bytes: usize,
+    budget: &'static Budget,
+    /// Sockets keep the size that they were given for the largest budget.
     buffer_bytes: usize,
     used_bytes: AtomicUsize,
 }
 
 impl SendWindow {
-    pub fn new(budget_bytes: usize) -> Self {
-        let (limit_bytes, buffer_bytes) = (socket_share_bytes(budget_bytes) / DIVISOR, send_buffer_bytes(budget_bytes));
-        Self { limit_bytes, buffer_bytes, used_bytes: AtomicUsize::new(0) }
+    pub fn new(budget: &'static Budget, most_budget_bytes: usize) -> Self {
+        Self { budget, buffer_bytes: send_buffer_bytes(most_budget_bytes), used_bytes: AtomicUsize::new(0) }
     }
 
     /// Counts a request, here and in its lane's `own_bytes`. Returns what to [`release`](Self::release) when it has completed.
@@ -51,7 +52,7 @@ impl SendWindow {
     pub fn is_full(&self, own_bytes: &AtomicUsize, more_bytes: usize) -> bool {
         let (own_bytes, used_bytes) = (own_bytes.load(Relaxed), || self.used_bytes.load(Relaxed));
         own_bytes > 0
-            && own_bytes + more_bytes >= self.buffer_bytes / DIVISOR
-            && used_bytes() + more_bytes >= self.limit_bytes
+            && own_bytes + more_bytes >= send_buffer_bytes(self.budget.total_bytes()) / DIVISOR
+            && used_bytes() + more_bytes >= socket_share_bytes(self.budget.total_bytes()) / DIVISOR
     }
 }
