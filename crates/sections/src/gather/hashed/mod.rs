@@ -5,9 +5,9 @@
 //! `counts[key] += 1`, say, the load finds the record that holds `counts[key]`, and points its view at it. The store
 //! finds the same record, and marks its bytes. If the key comes again, so does the record, with the new count.
 //!
-//! Records stay until the set is full, so a hot one is seldom fetched. Each byte is buffered only once. The marked
-//! bytes drain when the set is emptied, and nothing is fetched until they have been acknowledged. A gather that only
-//! loads is double-buffered.
+//! Records stay until the set is full, so a hot one is seldom fetched. The marked bytes drain when the set is emptied.
+//! A gather that only loads is double-buffered. One that stores keeps its last set while that drains, so that the next
+//! fetch need not wait: a record that is wanted again is inherited from there, whatever the lenders have sent.
 
 pub mod set;
 
@@ -45,6 +45,7 @@ pub(crate) struct HashedGather {
     record_bytes: usize,
     stores: bool,
     set: DoubleBuffer<HashedSet>,
+    former: Option<Former>,
     demand: Demand,
     runs: Runs,
     /// For an access that straddles records.
@@ -52,6 +53,14 @@ pub(crate) struct HashedGather {
     /// The bytes that a store has left in `joined`. Until they are committed the access slots are closed, so that no
     /// access can pass them.
     uncommitted: Option<Range<usize>>,
+}
+
+/// The set that a gather which stores had before its present one, or else an empty one.
+///
+/// **Invariant:** it has drained and been emptied before the present one drains or is emptied.
+struct Former {
+    set: HashedSet,
+    is_unsent: bool,
 }
 
 /// What a batch has asked of its set.
@@ -82,6 +91,7 @@ impl HashedGather {
             record_bytes,
             stores,
             set: DoubleBuffer::new(HashedSet::new(job, record_bytes, stores, FEWEST_RECORDS, counters)?),
+            former: None,
             demand: Demand::default(),
             runs: Runs::NONE,
             joined: Box::new([0; MAX_WIDTH]),
@@ -95,11 +105,14 @@ impl HashedGather {
         self.set.show_to(&self.handles);
     }
 
+    fn is_budget_ample(&self) -> bool {
+        let (usage, budget_bytes) = (self.job.cache.usage(), self.job.cache.budget_bytes());
+        usage.pinned_bytes + usage.buffer_bytes < Use::AmpleHashedGather.most_bytes(budget_bytes)
+    }
+
     /// The largest set that the budget allows.
     fn most_records(&self) -> usize {
-        let (usage, budget_bytes) = (self.job.cache.usage(), self.job.cache.budget_bytes());
-        let is_ample = usage.pinned_bytes + usage.buffer_bytes < Use::AmpleHashedGather.most_bytes(budget_bytes);
-        let purpose = if is_ample { Use::AmpleHashedGather } else { Use::HashedGather };
+        let purpose = if self.is_budget_ample() { Use::AmpleHashedGather } else { Use::HashedGather };
         let bytes = self.job.most_bytes(purpose) / if self.stores { 1 } else { 2 };
         let records = bytes / HashedSet::bytes_per_record(self.record_bytes, self.stores);
         records
@@ -112,15 +125,60 @@ impl HashedGather {
         if self.set.room() >= records {
             return;
         }
-        self.set.drain();
         let capacity = (2 * self.set.capacity.max(records)).min(self.most_records());
-        if capacity > self.set.capacity + self.set.capacity / 8 {
+        let grows = capacity > self.set.capacity + self.set.capacity / 8;
+        self.finish_former();
+        if grows || !self.set_aside() {
+            self.set.drain();
+        }
+        if grows {
+            self.former = None;
             self.set.records.finish_drains();
             let larger = HashedSet::new(self.job, self.record_bytes, self.stores, capacity, self.counters);
             larger.into_iter().for_each(|larger| *self.set = larger);
         }
         self.set.empty();
         self.open_slots();
+    }
+
+    /// Makes the set the former one, if there is room for two. That is empty.
+    fn set_aside(&mut self) -> bool {
+        if self.former.is_none() && self.stores && self.is_budget_ample() {
+            let set = HashedSet::new(self.job, self.record_bytes, true, self.set.capacity, self.counters);
+            self.former = set.map(|set| Former { set, is_unsent: false });
+            self.receive();
+        }
+        let Some(former) = self.former.as_mut().filter(|_| !self.set.records.has_failed()) else { return false };
+        self.set.records.finish_drains();
+        std::mem::swap(&mut former.set, &mut self.set);
+        former.is_unsent = true;
+        true
+    }
+
+    /// Requests the noted records, and starts to drain the former set while they come. False if there are none.
+    fn request(&mut self) -> bool {
+        let sent = self.set.request();
+        self.send_former();
+        sent
+    }
+
+    fn send_former(&mut self) {
+        if let Some(former) = self.former.as_mut().filter(|former| former.is_unsent) {
+            former.is_unsent = false;
+            self.job.cache.lane().flush();
+            former.set.drain();
+        }
+    }
+
+    fn finish_former(&mut self) {
+        self.send_former();
+        if self.former.is_some() {
+            self.receive();
+        }
+        if let Some(Former { set, .. }) = self.former.as_mut().filter(|former| former.set.len() > 0) {
+            set.records.finish_drains();
+            set.empty();
+        }
     }
 
     /// The addresses of the records that an access touches. `None` if they are not all in the object.
@@ -136,20 +194,21 @@ impl HashedGather {
     fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
         let _miss = self.counters.serve_miss();
         let wished = self.runs.missed(missed, object, self.set.capacity / 3 * self.record_bytes);
-        self.set.request();
+        self.request();
         self.make_room((missed.len() + wished.len()) / self.record_bytes);
         for record in missed.clone().step_by(self.record_bytes).chain(wished.clone().step_by(self.record_bytes)) {
             self.set.note(record, object, 0);
         }
         self.set.records.need(missed.start);
-        self.set.request();
-        self.set.records.wait();
+        self.request();
+        self.receive();
         if self.set.records.has_failed() {
             self.drain_and_empty();
         }
     }
 
     fn drain_and_empty(&mut self) {
+        self.finish_former();
         self.set.drain();
         self.set.empty();
         self.open_slots();
@@ -232,6 +291,7 @@ impl Buffer for HashedGather {
 
     fn release(&mut self) {
         self.commit();
+        self.finish_former();
         if self.set.drain() {
             self.set.empty();
             self.open_slots();
@@ -245,7 +305,7 @@ impl Buffer for HashedGather {
     }
 
     fn is_unversioned(&self) -> bool {
-        self.set.halves().any(|set| set.records.unversioned)
+        self.set.halves().chain(self.former.iter().map(|former| &former.set)).any(|set| set.records.unversioned)
     }
 
     fn batched(&mut self) -> Option<&mut dyn Batched> {
@@ -283,16 +343,17 @@ impl Batched for HashedGather {
         if self.set.noted() <= self.demand.records / SMALL_ROUND_DIVISOR {
             self.set.note_onwards(ONWARD_BYTES, SPARE_RECORDS);
         }
-        let sent = self.set.request();
+        let sent = self.request();
         self.demand.records += self.set.len() - before;
         sent
     }
 
     fn has_arrived(&self) -> bool {
-        self.set.records.has_arrived()
+        self.set.records.has_arrived() && (self.former.is_none() || self.set.has_inherited())
     }
 
     fn receive(&mut self) {
         self.set.records.wait();
+        self.former.iter_mut().for_each(|former| self.set.inherit(&mut former.set));
     }
 }

@@ -7,7 +7,7 @@ use farside_cache::{Cache, Home};
 use rustc_hash::FxHashSet;
 
 use crate::buffers::memory::BufferMemory;
-use crate::buffers::span;
+use crate::buffers::{copy, span};
 use crate::counters::Counters;
 use crate::gather::records::Records;
 use crate::handle::AccessHandle;
@@ -27,6 +27,8 @@ pub(crate) struct HashedSet {
     /// Its `len` records in the order in which they were wanted, and then those that the runahead slice has noted in this round.
     list: *mut [GatherEntry],
     len: usize,
+    /// How many of those have been looked for in the former set.
+    heirs: usize,
     /// The numbers of the lines in which it has records that are used in place.
     in_place: FxHashSet<usize>,
     pub records: Records,
@@ -61,6 +63,7 @@ impl HashedSet {
             buckets: span(start + size_of::<IndexHead>(), bucket_count),
             list: span(start + list, capacity),
             len: 0,
+            heirs: 0,
             in_place: FxHashSet::default(),
             // SAFETY: each part has its own bytes of `memory`, which is zeroed, and dropped last.
             records: unsafe { Records::new(job, start + records, capacity, record_bytes, stores, counters)? },
@@ -151,6 +154,26 @@ impl HashedSet {
         self.records.drain(unsafe { &(&*self.list)[..self.len] })
     }
 
+    /// Overwrites the records that have just arrived with the copies that `former` has of them.
+    pub fn inherit(&mut self, former: &mut Self) {
+        let first = std::mem::replace(&mut self.heirs, self.len);
+        if former.len == 0 {
+            return;
+        }
+        self.records.unversioned |= former.records.unversioned;
+        for number in first..self.len {
+            let GatherEntry { record, place } = self.list()[number];
+            if let Some(from) = former.find(record).filter(|&from| from != record && place != record) {
+                // SAFETY: each place has a record's bytes.
+                unsafe { copy(from, place, self.record_bytes) };
+            }
+        }
+    }
+
+    pub fn has_inherited(&self) -> bool {
+        self.heirs == self.len
+    }
+
     /// Forgets every record. The marked bytes have been drained, and no view may be left on a record.
     pub fn empty(&mut self) {
         self.records.clear();
@@ -163,7 +186,7 @@ impl HashedSet {
         } else {
             self.buckets().fill(0);
         }
-        self.len = 0;
+        (self.len, self.heirs) = (0, 0);
         self.in_place.clear();
         self.begin_round();
     }
