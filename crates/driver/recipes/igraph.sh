@@ -40,6 +40,12 @@ END
     sed -i '1i #include "igraph_components.hpp"
         s/for (int root = 0; root < num_vs; ++root) {/num_comps = farside::Components(num_vs, bg->num_es, bg->tails, bg->heads).list(decoding, cs1 + num_vs - 1);\
         for (int root = num_comps ? num_vs : 0; root < num_vs; ++root) {/' $prpack/prpack_preprocessed_scc_graph.cpp
+    # One loop over all vertices. The governor acts between the iterations of a nest, and one component may be most of the graph.
+    sed -zEi 's/for \(int comp_i = 0;[^{]*\{[^{]*i < end_i; \+\+i\) \{/{ int comp_i = 0, start_i = 0, end_i = 0;\
+        for (int i = 0; i < num_vs; ++i) {\
+            if (i == end_i) start_i = i, end_i = ++comp_i != num_comps ? divisions[comp_i] : num_vs;/g' $prpack/prpack_preprocessed_scc_graph.cpp
+    # Threads that took turns of 64 vertices would each read all the edges ahead. Their turns are a race either way.
+    sed -i 's/schedule(dynamic, 64)/schedule(guided, 64)/' $prpack/prpack_solver.cpp
 fi
 
 # Tuning inlines across files by itself. Without these features, the build would lack what the wheel has.

@@ -18,6 +18,7 @@ class Components {
 
     const int vertices, edges, *const firsts, *const heads;
     std::vector<int> parents, by_start, by_finish;
+    int root = 0, current = 0, started = 0, finished = 0;
 
     int end_of(int vertex) const { return vertex + 1 < vertices ? firsts[vertex + 1] : edges; }
 
@@ -38,32 +39,38 @@ class Components {
 
     __attribute__((noinline)) void refill_one(Prospects &of, int end, const char *is_seen) const { refill(of, end, is_seen); }
 
+    // Goes on with the search until it has made so many round trips. Returns whether it is done.
+    __attribute__((noinline)) bool advance(Prospects *prospects, char *is_seen, int64_t trips) {
+        while (finished < vertices) {
+            int child = -1;
+            if (finished == started) {
+                while (is_seen[root]) root++;
+                child = current = root;
+            } else {
+                for (int next : prospects[current].next)
+                    if (next >= 0 && !is_seen[next]) child = next;
+            }
+            if (child >= 0) {
+                is_seen[child] = true, parents[child] = current, by_start[started++] = current = child;
+            } else if (prospects[current].edge == end_of(current)) {
+                by_finish[finished++] = current, current = parents[current];
+            } else if (trips--) {
+                refill_one(prospects[current], end_of(current), is_seen);
+            } else {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void search() {
         std::vector<Prospects> prospects(vertices);
         std::vector<char> is_seen(vertices);
         for (int vertex = 0; vertex < vertices; vertex++) prospects[vertex].edge = firsts[vertex];
         // Round trips may cost as much as a sweep before there is another, and more each time, so that sweeps stay few.
-        int64_t patience = edges / EDGES_SWEPT_PER_ROUND_TRIP + 4, trips_left = 0;
-        for (int root = 0, started = 0, finished = 0; root < vertices; root++) {
-            if (is_seen[root]) continue;
-            is_seen[root] = true, parents[root] = root, by_start[started++] = root;
-            for (int vertex = root; finished < started;) {
-                Prospects &own = prospects[vertex];
-                int child = -1;
-                for (int next : own.next)
-                    if (next >= 0 && !is_seen[next]) child = next;
-                if (child >= 0) {
-                    is_seen[child] = true, parents[child] = vertex, by_start[started++] = vertex = child;
-                } else if (own.edge == end_of(vertex)) {
-                    by_finish[finished++] = vertex, vertex = parents[vertex];
-                } else if (trips_left--) {
-                    refill_one(own, end_of(vertex), is_seen.data());
-                } else {
-                    refill_all(prospects.data(), is_seen.data());
-                    trips_left = patience += patience / 4;
-                }
-            }
-        }
+        int64_t trips = edges / EDGES_SWEPT_PER_ROUND_TRIP + 4;
+        do refill_all(prospects.data(), is_seen.data());
+        while (!advance(prospects.data(), is_seen.data(), trips += trips / 4));
     }
 
     // Of all that a vertex reaches, the root of its component finishes last. Finds when that is, unless it takes too many sweeps.

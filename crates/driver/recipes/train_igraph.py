@@ -27,4 +27,6 @@ with tempfile.NamedTemporaryFile("w") as file:
         show("cores", graph.coreness())
         show("triangles", graph.transitivity_undirected())
         show("simplify", graph.simplify().ecount())
+sparse = [igraph.Graph.Erdos_Renyi(300, m=edges, directed=True, loops=True) for edges in range(0, 3000, 10)]
+show("ranks in many components", [graph.pagerank() for graph in [*sparse, igraph.Graph.Lattice([60, 60]), igraph.Graph.Ring(999, True)]])
 show("order of parallel edges", igraph.Graph([(random.randrange(9), random.randrange(9)) for _ in range(200)]).get_inclist())

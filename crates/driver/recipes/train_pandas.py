@@ -16,7 +16,7 @@ def show(name: str, answer: Any) -> None:
 
 
 def merges(kind: str) -> None:
-    keys = (rng.permutation(COUNT) * 4001).astype(kind)
+    keys = rng.choice(1 << 31, COUNT, replace=False).astype(kind)
     left = pd.DataFrame({"key": rng.choice(keys, COUNT), "amount": rng.random(COUNT)})
     right = pd.DataFrame({"key": keys, "number": np.arange(COUNT)})
     show(f"merge {kind}", left.merge(right, on="key"))
@@ -29,11 +29,14 @@ def merges(kind: str) -> None:
 
 
 def groups() -> None:
-    frame = pd.DataFrame({"key": rng.integers(0, COUNT // 2, COUNT) * 4001, "amount": rng.random(COUNT), "number": np.arange(COUNT)})
+    frame = pd.DataFrame(
+        {"key": rng.choice(rng.integers(0, 1 << 31, COUNT // 2), COUNT), "amount": rng.random(COUNT), "number": np.arange(COUNT)}
+    )
     grouped = frame.groupby("key")
-    for operation in "sum", "mean", "count", "size", "min", "max", "first", "last", "std", "cumsum", "shift", "nunique":
+    for operation in "sum", "mean", "count", "size", "min", "max", "first", "last", "std", "median", "cumsum", "shift", "nunique":
         show(f"group {operation}", getattr(grouped, operation)())
     show("groups of two keys", frame.groupby([frame["key"] % 509, frame["key"] % 521]).sum())
+    show("ranks", {"all": frame["amount"].rank(), "in groups": grouped["amount"].rank()})
     show("group transform", grouped.transform("sum"))
 
 
@@ -41,6 +44,7 @@ def selections(kind: str) -> None:
     order = rng.permutation(COUNT)
     frame = pd.DataFrame({"one": order.astype(kind), "two": order.astype(kind)})
     show(f"take {kind}", frame.take(order))
+    show(f"take of one column {kind}", frame[["one"]].copy().take(order))
     show(f"reindex {kind}", frame["one"].reindex(order))
 
 

@@ -19,8 +19,8 @@ macro_rules! by_name {
 }
 
 /// Files that every recipe finds in the unpacked source.
-pub const AIDS: [(&str, &str); 4] =
-    by_name!("graft.py", "numpy_orders.hpp", "numpy_argsort.cpp", "igraph_components.hpp");
+pub const AIDS: [(&str, &str); 5] =
+    by_name!("pandas_tables.py", "graft.py", "numpy_orders.hpp", "numpy_argsort.cpp", "igraph_components.hpp");
 
 pub struct Recipe {
     name: &'static str,

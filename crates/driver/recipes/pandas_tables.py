@@ -1,0 +1,85 @@
+"""Edits pandas' hash tables for far memory. Source that does not take every edit is left as it is.
+
+A table grows in place, where each key that moves kicks out another: a chain of dependent loads, each a round trip. Here it grows
+into new arrays, as a sweep and a scatter. And a value lies beside its key if they are as wide, so that one fetch brings both.
+"""
+
+import re
+import sys
+from pathlib import Path
+
+MACROS = """
+#define kh_stride(h) (sizeof *(h)->keys == 8 && sizeof *(h)->vals == 8 ? (size_t)2 : (size_t)1)
+#define kh_value_at(h, x) (kh_stride(h) == 2 ? (__typeof__((h)->vals))(h)->keys + (size_t)(x) * 2 + 1 : (h)->vals + (x))
+#define kh_allocate(h, count, is_map) ((h)->keys = KHASH_MALLOC((count) * kh_stride(h) * sizeof *(h)->keys), \\
+    (h)->vals = (is_map) && kh_stride(h) == 1 ? KHASH_MALLOC((count) * sizeof *(h)->vals) : NULL)
+"""
+
+# The stores are a function of their own, in which nothing reads a table.
+RESIZE = """
+__attribute__((noinline)) SCOPE void kh_scatter_##name(kh_##name##_t to, kh_##name##_t from, const khuint_t *places, size_t count) {
+  if (kh_stride(&to) == 2) {
+    for (size_t at = 0; at < count; at++) memcpy(to.keys + (size_t)places[at] * 2, from.keys + at * 2, 2 * sizeof(khkey_t));
+    return;
+  }
+  for (size_t at = 0; at < count; at++) to.keys[places[at]] = from.keys[at];
+  for (size_t at = 0; kh_is_map && at < count; at++) to.vals[places[at]] = from.vals[at];
+}
+__attribute__((noinline)) SCOPE void kh_resize_##name(kh_##name##_t *h, khuint_t buckets) {
+  kroundup32(buckets);
+  if (buckets < 4) buckets = 4;
+  const khuint_t upper_bound = (khuint_t)(buckets * __ac_HASH_UPPER + 0.5), mask = buckets - 1;
+  if (h->size >= upper_bound) return;
+  kh_##name##_t old = *h, block = *h;
+  khuint32_t *flags = KHASH_MALLOC(__ac_fsize(buckets) * sizeof *flags);
+  memset(flags, 0xff, __ac_fsize(buckets) * sizeof *flags);
+  kh_allocate(h, buckets, kh_is_map);
+  h->flags = flags, h->n_buckets = buckets, h->n_occupied = h->size, h->upper_bound = upper_bound;
+  if (old.size) {
+    const size_t length = old.n_buckets < 1 << 17 ? old.n_buckets : 1 << 17;
+    khuint_t *places = KHASH_MALLOC(length * sizeof *places);
+    kh_allocate(&block, length, kh_is_map);
+    for (size_t first = 0; first < old.n_buckets; first += length) {
+      size_t count = 0;
+      for (size_t from = first; from < first + length; from++) {
+        if (__ac_iseither(old.flags, from)) continue;
+        khkey_t key = old.keys[from * kh_stride(h)];
+        khuint_t hash = __hash_func(key), to = hash & mask, step = __ac_inc(hash, mask);
+        while (!__ac_isempty(flags, to)) to = (to + step) & mask;
+        __ac_set_isempty_false(flags, to);
+        block.keys[count * kh_stride(h)] = key;
+        if (kh_is_map) *kh_value_at(&block, count) = *kh_value_at(&old, from);
+        places[count++] = to;
+      }
+      kh_scatter_##name(*h, block, places, count);
+    }
+    KHASH_FREE(places), KHASH_FREE(block.keys), KHASH_FREE(block.vals);
+  }
+  KHASH_FREE(old.flags), KHASH_FREE(old.keys), KHASH_FREE(old.vals);
+}
+"""
+
+DECLARATIONS = """
+cdef extern from *:
+    size_t kh_stride(const void *) nogil
+    size_t *kh_value_at(const void *, size_t) nogil
+"""
+
+LIBS = Path("pandas/_libs")
+header = next(LIBS.rglob("khash.h"))
+resize = r"SCOPE void kh_resize_##name\(.*?kick-out.*?(?=SCOPE khuint_t kh_put_##name)"
+text, resizes = re.subn(resize, lambda _: RESIZE.replace("\n", " \\\n"), header.read_text(), flags=re.DOTALL)
+ours = [path for name in ("hashtable", "join", "algos", "groupby") for kind in ("pyx", "in") for path in LIBS.glob(f"{name}*.{kind}")]
+# The modules that are not rebuilt must not look inside a HashTable. The parser has tables of its own.
+others = [path for path in LIBS.rglob("*.p[xy][xi]*") if path not in ours and path.stem != "parsers"]
+if resizes != 1 or any(re.search(r"\bkh_\w+\(|\.table\b", path.read_text()) for path in others if "khash" not in path.name):
+    sys.exit()
+
+text = re.sub(r"(h|\(h\))->vals\[(\w+)\]", r"*kh_value_at(h, \2)", text)
+header.write_text(MACROS + re.sub(r"->keys\[(\w+)\]", r"->keys[(\1) * kh_stride(h)]", text))
+for path in ours:
+    text = re.sub(r"([\w.]+)\.vals\[(\w+)\]", r"kh_value_at(\1, \2)[0]", path.read_text())
+    text = re.sub(r"([\w.]+)\.keys\[(\w+)\]", r"(\1.keys + \2 * kh_stride(\1))[0]", text)
+    assert not re.search(r"\.(keys|vals)\[", text), path
+    path.write_text(text + DECLARATIONS * (path.suffix == ".pyx"))
+print("edited", header)
