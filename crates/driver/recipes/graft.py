@@ -75,7 +75,8 @@ def symbols(*arguments: object) -> list[list[str]]:
     return [line.split() for line in run(os.environ["NM"], "--portability", *arguments).splitlines() if line and not line.endswith(":")]
 
 
-def link(objects: list[Path], functions: str, installed: Path, library: Path) -> None:
+def link(objects: list[Path], functions: str, path: str) -> None:
+    installed, library = Path(os.environ["SITE"], path), Path(os.environ["OUT"], path)
     module = library.name.split(".")[0]
     anchor, wheel, names = f"PyInit_{module}", library.with_name(f"wheel_{module}.so"), library.with_name(f"names_{module}.so")
     library.parent.mkdir(parents=True, exist_ok=True)
@@ -123,7 +124,7 @@ def main(library: str, build: str, files: str, functions: str, plain_files: str)
         objects = list(
             pool.map(lambda entry, number: compile_part(entry, functions, is_among(plain_files, entry), number), entries, count())
         )
-    link(objects, functions, Path(os.environ["SITE"], library), Path(os.environ["OUT"], library))
+    link(objects, functions, library)
 
 
 if __name__ == "__main__":

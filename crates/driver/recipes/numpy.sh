@@ -50,3 +50,11 @@ orders='get_(arg)?binsearch_func|atimsort_(u?(int|long)|float|double|datetime|ti
 orders="$orders|.*ArgQSort.*|array__unique_hash"
 updates='arr_bincount|(U?(BYTE|SHORT|INT|LONG|LONGLONG)|FLOAT|DOUBLE)_(add|subtract|multiply|minimum|maximum)_indexed.*'
 python graft.py "$1" build "$files" "$moves|$orders|$updates" "$plain"
+
+shift
+for library; do
+    method=$("$NM" --just-symbol-name "$SITE/$library" | grep -x '__pyx_mdef_.*[0-9]shuffle')
+    include=$(python -c 'import sysconfig; print(sysconfig.get_path("include"))')
+    "$CXX" -O3 -fPIC -w -I"$include" -I"$SITE/numpy/_core/include" -DMETHOD="$method" -c numpy_shuffle.cpp
+    python -c 'import graft, sys; graft.link(["numpy_shuffle.o"], "", sys.argv[1])' "$library"
+done

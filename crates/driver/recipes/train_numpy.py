@@ -123,6 +123,8 @@ for kind in "i4", "i8", "f4", "f8":
     updates(kind)
     orders(kind)
 orders("i2")
+for source in rng, np.random.RandomState(1):
+    show("shuffles", [source.permutation(COUNT - 7), source.permutation(at[7:].astype("f4")), source.permutation(COUNT - 7)])
 show("bincount", [np.bincount(at), np.bincount(at, at / 7)])
 if "FARSIDE_PROFILE" not in os.environ:
     for kind in "i4", "u4", "i8", "u8", "f4", "f8", "M8[s]":

@@ -19,8 +19,14 @@ macro_rules! by_name {
 }
 
 /// Files that every recipe finds in the unpacked source.
-pub const AIDS: [(&str, &str); 5] =
-    by_name!("pandas_tables.py", "graft.py", "numpy_orders.hpp", "numpy_argsort.cpp", "igraph_components.hpp");
+pub const AIDS: [(&str, &str); 6] = by_name!(
+    "pandas_tables.py",
+    "graft.py",
+    "numpy_orders.hpp",
+    "numpy_argsort.cpp",
+    "numpy_shuffle.cpp",
+    "igraph_components.hpp"
+);
 
 pub struct Recipe {
     name: &'static str,
@@ -51,7 +57,7 @@ macro_rules! recipe {
 }
 
 const RECIPES: [Recipe; 4] = [
-    recipe!("numpy", modules: ["_multiarray_umath"], tools: ["cython", "ninja"]),
+    recipe!("numpy", modules: ["_multiarray_umath", "_generator", "mtrand"], tools: ["cython", "ninja"]),
     recipe!(
         "scipy",
         modules: ["_sparsetools", "_traversal", "_shortest_path", "_min_spanning_tree"],
