@@ -15,15 +15,16 @@ MACROS = """
     (h)->vals = (is_map) && kh_stride(h) == 1 ? KHASH_MALLOC((count) * sizeof *(h)->vals) : NULL)
 """
 
-# The stores are a function of their own, in which nothing reads a table.
+# The stores are a function of their own, in which nothing reads a table. They go downwards: most keys keep their order, and
+# rising addresses would be planned as appends, although they leave holes.
 RESIZE = """
 __attribute__((noinline)) SCOPE void kh_scatter_##name(kh_##name##_t to, kh_##name##_t from, const khuint_t *places, size_t count) {
   if (kh_stride(&to) == 2) {
-    for (size_t at = 0; at < count; at++) memcpy(to.keys + (size_t)places[at] * 2, from.keys + at * 2, 2 * sizeof(khkey_t));
+    for (size_t at = count; at--;) memcpy(to.keys + (size_t)places[at] * 2, from.keys + at * 2, 2 * sizeof(khkey_t));
     return;
   }
-  for (size_t at = 0; at < count; at++) to.keys[places[at]] = from.keys[at];
-  for (size_t at = 0; kh_is_map && at < count; at++) to.vals[places[at]] = from.vals[at];
+  for (size_t at = count; at--;) to.keys[places[at]] = from.keys[at];
+  for (size_t at = count; kh_is_map && at--;) to.vals[places[at]] = from.vals[at];
 }
 __attribute__((noinline)) SCOPE void kh_resize_##name(kh_##name##_t *h, khuint_t buckets) {
   kroundup32(buckets);
