@@ -14,7 +14,7 @@ All-local times varied by up to five times between runs, so the ratios are rough
 | Which extensions? | Those of a recipe, if loaded. Any other by sampling a local run, each sample weighted by the pages touched | A rehearsal on far memory: it would stall in the first random pass |
 | How to fetch source? | `pip download --no-build-isolation --no-clean` where no build system is installed: it unpacks, and then fails | A plain `pip download` builds scipy just for its metadata |
 | What is in the folder? | Only the extensions, and a `sitecustomize` that redirects them while the installed `RECORD` has the same hashes | A copy of each package would hide an upgrade |
-| The same answers? | numpy links its wheel's own OpenBLAS, and nothing is contracted. The training's digests, with every floating-point ufunc's, are compared with the stock package's after each tuning | The system's BLAS rounds otherwise |
+| The same answers? | numpy [keeps its wheel's machine code](bugs/tuned-numpy-differs-from-its-wheel.md) for arithmetic, and nothing is contracted. The training's digests, with every floating-point ufunc's, are compared with the stock package's after each tuning | The system's BLAS rounds otherwise |
 | Several profiles? | Each is planned alone, and the plans are [layered](../crates/plan/src/planner/layers.rs) | In a merged profile, the largest heap makes the others' tables look tiny |
 | Rows of any length? | [Cut into pieces](../crates/pass/src/rewrite/copies/rows.rs) of 2, 8, 32 or 128 bytes, chosen at run time | A record size set at run time touches every margin that assumes 256 bytes. It was not built; it would save the 20% that overlapping pieces fetch at 320 bytes |
 
@@ -53,10 +53,11 @@ all-local because numpy's recipe sends it to `take`.
 
 ## What comes next
 
-1. igraph's PageRank waits for one sector at a time, 400,000 times in 53 s. The likely cause is its depth-first search for strong components, which is a chain.
-2. The many-to-many merge takes rows in order, and probably pays for gathers that the training asked for. A gather should notice a sweep.
-3. The merge's probes miss 54,000 times, at a round each.
-4. Not measured: `argsort`, `searchsorted`, `matrix[index] = rows`, text keys (pyarrow's code), scikit-learn and NetworKit. pyarrow, DuckDB and polars are left alone; [the engines](plan-engines.md) were tried earlier, and pyarrow not at all.
+[Sorts, searches and igraph's PageRank](driver-python-chains.md) and [random updates](sections-former-sets.md) came next, and have pages of their own.
+
+1. The many-to-many merge takes rows in order, and probably pays for gathers that the training asked for. A gather should notice a sweep.
+2. The merge's probes still miss 7,400 times, at a round each.
+3. Not measured: `matrix[index] = rows`, text keys (pyarrow's code), scikit-learn and NetworKit. pyarrow, DuckDB and polars are left alone; [the engines](plan-engines.md) were tried earlier, and pyarrow not at all.
 
 ## Attempts to break it
 
@@ -78,4 +79,4 @@ The training's digests saw none of these four differences. [They have since been
 - Rows of 0 to 65,537 bytes gave the stock build's sums on far memory: on three threads, overlapping, across the edges of lines, and read back at once, with one lender paused and another killed.
 
 **Slow:** if a loop was trained on two matrices and then moves rows within one, it makes about a round for each 128-byte piece. Without the governor, such a loop over rows of 4,097 bytes had fetched about 10 GB
-when it was stopped after four minutes. The widest rows were therefore checked with at most 100 such moves. It was not tried with the governor.
+when it was stopped after four minutes. The widest rows were therefore checked with at most 100 such moves. It was not tried with the governor. [That has since been mended](sections-tangles.md).

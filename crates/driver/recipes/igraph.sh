@@ -44,7 +44,7 @@ END
     sed -zEi 's/for \(int comp_i = 0;[^{]*\{[^{]*i < end_i; \+\+i\) \{/{ int comp_i = 0, start_i = 0, end_i = 0;\
         for (int i = 0; i < num_vs; ++i) {\
             if (i == end_i) start_i = i, end_i = ++comp_i != num_comps ? divisions[comp_i] : num_vs;/g' $prpack/prpack_preprocessed_scc_graph.cpp
-    # Threads that took turns of 64 vertices would each read all the edges ahead. Their turns are a race either way.
+    # Long turns let each thread stream its own edges. The turns are a race either way.
     sed -i 's/schedule(dynamic, 64)/schedule(guided, 64)/' $prpack/prpack_solver.cpp
 fi
 
