@@ -28,7 +28,7 @@ One run each on a crowded machine: the job on two cores, four lenders on three. 
 | scipy's undirected components, with the graph's construction | Sets are merged in one sweep, and numbered by their first vertices | 3.1 s | 3.4 s |
 | igraph's PageRank, at 2 GiB with 220 MiB local | [Tarjan's order](../crates/driver/recipes/igraph_components.hpp), from three unseen neighbours of each vertex, which sweeps renew | 3.8 s at half the size | 27.7 s |
 | pandas' merge on integer keys, with 200 MiB local | [A key beside its value](../crates/driver/recipes/pandas_tables.py), and a rehash in blocks. Not measured apart | 4.4 s | 16.9 s before, and 12.8 s just after. Later runs took 6.8 to 23 s |
-RANK_ROW
+| pandas' `rank` of 12 million | The values are gathered into order first, and the ranks scattered afterwards | 3.1 s | 5.0 s |
 
 What is left of PageRank is mostly its iterations, which stream 21 GB: 7 s at the 3 GB/s that these cores move.
 
