@@ -68,6 +68,8 @@ impl Handler {
         }
         self.look_ahead = (goes_on && faults.config.prefetch).then(|| line.extents.look(LINE_PAGES - 1));
         let pages = if faults.config.prefetch { pages } else { next_piece(&pages, page) };
+        // All handlers' buffers together must take little of the budget.
+        self.buffers.resize_with(if frames < 8 * faults.handlers { 1 } else { 2 }, Vec::new);
         let mut order = Order::new(line, pages, &miss, access.intent);
         self.ask(&mut order, true);
         let mapped = self.map_next_piece(&mut order);

@@ -56,7 +56,8 @@ impl Faults {
             lines.take_while(move |line| self.table.object_at(line.start()) == object)
         };
         let is_mapped = |line: &LineId| self.table.home(line.start()) == Home::Mapped;
-        let depth = access.habits.lines_ahead(was_ready, self.budget.capacity_bytes() / LINE_BYTES);
+        let frames = self.budget.capacity_bytes() / LINE_BYTES;
+        let depth = access.habits.lines_ahead(was_ready, frames);
         let depth = walk(-1).take(depth).take_while(is_mapped).count().max(1);
         let mut list = self.ahead.list.lock();
         for line in walk(1).take(depth).filter(|line| !is_mapped(line)) {
@@ -65,6 +66,9 @@ impl Faults {
                 list.waiting.push_back(Wanted { line, intent: access.intent, is_marker });
             }
         }
+        // If handlers have been held up, the sweeps have long passed the oldest.
+        let stale = list.waiting.len().saturating_sub(frames / 2);
+        list.waiting.drain(..stale);
     }
 
     /// Brings in one line, unless none is wanted. Half of the handlers stay free for faults.
