@@ -150,3 +150,11 @@ Strands only added tests, and changed one line of context in `twin-stores-in-pla
 ## The fuzzer's rows no longer hide a partition's stores
 
 Before it moves rows, a generated program now adds a digest of the whole view to its sum. So every byte that the rows overwrite has been judged. No statement was removed.
+
+## A fetch is a set of pages
+
+| Test in `governor::paging` | Change |
+|---|---|
+| `a_scan_takes_each_extent_and_no_more` | Now `…and_little_more`: it expects the margin of four pages, and also checks the first piece and the going on |
+| `a_dense_line_comes_in_long_runs…` | It expects the missing pages on both sides of a mapped one. Its line passes only the weaker test of density; one that passes the stronger must come to single pages too |
+| `a_page_gains_heat_only_if…` | For a line's own ghosts. It no longer looks for other lines' in a shared table, and its budget changes |

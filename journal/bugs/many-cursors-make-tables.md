@@ -40,3 +40,5 @@ MiB fetched, in each run:
 | **Own ghosts; the job judges by one budget** | 436, 428, 478 | 614, 522, 521 | 739, 522 |
 
 The third row was not kept: one table's return switched its guard on, and stock polars took 74,000 faults instead of 41,000. The last still moves 1.3 to 4 times the release's bytes, but no longer has a bad mode.
+
+With [the later rules for fetches](../paging-fewer-round-trips.md) the three take 301-360, 240-280 and 264-271 MiB.
