@@ -1,7 +1,8 @@
 //! Support for core dumps and debuggers.
 //!
 //! Before a job dumps core, it unmaps the far pages that are not local, which would be dumped as zeros. For that, `signals`
-//! has a stand-in for `SIG_DFL`, if the job starts with core dumps enabled.
+//! has a stand-in for `SIG_DFL`, if the job starts with core dumps enabled. It also has one for the crashes of a container's
+//! first process, or of a child of that. The job's agent dies with the container, so the job itself must tell the lenders.
 //!
 //! Where the kernel kills the job without running a handler, as after a stack overflow, the core holds no far
 //! memory at all. The job's agent then mends the file, and where it cannot, the gdb script says so.
@@ -11,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_cache::Object;
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Pid, Resource, getpid, getppid, getrlimit};
 
 use crate::job::Job;
 
@@ -37,13 +38,27 @@ const GDB_ENTRY: &str = concat!("\x04farside-gdb.py\n", include_str!("../../../d
 #[unsafe(link_section = ".debug_gdb_scripts")]
 static GDB_SCRIPT: [u8; GDB_ENTRY.len()] = *GDB_ENTRY.as_bytes().first_chunk().unwrap();
 
+/// Those that the kernel sends again when their handler returns, and then delivers even to a container's first process.
+const REPEATED: [c_int; 4] = [libc::SIGILL, libc::SIGBUS, libc::SIGFPE, libc::SIGSEGV];
+
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
+static MAY_END_A_CONTAINER: AtomicBool = AtomicBool::new(false);
 
 /// Finds out whether the kernel would write a core. It ignores the limit if cores go to a program or a socket.
 pub(crate) fn prepare() {
     let is_sent_on =
         || std::fs::read("/proc/sys/kernel/core_pattern").is_ok_and(|to| matches!(to[..], [b'|' | b'@', ..]));
     IS_ENABLED.store(getrlimit(Resource::Core).current != Some(0) || is_sent_on(), Relaxed);
+    MAY_END_A_CONTAINER.store(getppid().is_none_or(Pid::is_init), Relaxed);
+}
+
+pub(crate) fn is_enabled() -> bool {
+    IS_ENABLED.load(Relaxed)
+}
+
+/// Whether the default action of a signal with this `si_code` is sure to end the process, and may end its container.
+pub(crate) fn takes_the_agent_along(signal: c_int, code: c_int) -> bool {
+    MAY_END_A_CONTAINER.load(Relaxed) && (!getpid().is_init() || REPEATED.contains(&signal) && code > 0)
 }
 
 /// A debugger can stop a loop between any two instructions. So a job that starts under one makes each store at once.
@@ -62,7 +77,8 @@ pub(crate) fn allow_for_a_debugger() {
 
 /// Whether the default action of `signal` needs a stand-in.
 pub(crate) fn applies_to(signal: c_int) -> bool {
-    IS_ENABLED.load(Relaxed) && SIGNALS.contains(&signal)
+    let is_crash = REPEATED.contains(&signal) || signal == libc::SIGABRT;
+    is_enabled() && SIGNALS.contains(&signal) || is_crash && MAY_END_A_CONTAINER.load(Relaxed)
 }
 
 /// Whether a tuned loop may hold newer values for this line in its buffers. A crash can come between any two of the loop's

@@ -164,9 +164,17 @@ unsafe extern "C" fn dump_core(signal: c_int, info: *mut siginfo_t, context: *mu
     unsafe {
         if let Some(job) = JOB.get().filter(|job| job.is_this_process()) {
             farside_critical::run(|| {
-                // A thread that touches what is about to be unmapped must stop here too, and not run the program's handler.
-                change_action(libc::SIGSEGV, |_| Some(dump_core as Handler as usize));
-                farside_cache::trim_for_core_dump(|line| core_dump::may_lack_stores(job, line));
+                let mut action = Action::default();
+                kernel_sigaction(signal, ptr::null(), &raw mut action);
+                if core_dump::is_enabled() {
+                    // A thread that touches what is about to be unmapped must stop here too, and not run the program's handler.
+                    change_action(libc::SIGSEGV, |_| Some(dump_core as Handler as usize));
+                    farside_cache::trim_for_core_dump(|line| core_dump::may_lack_stores(job, line));
+                }
+                let code = if action.flags & libc::SA_SIGINFO != 0 { (*info).si_code } else { libc::SI_USER };
+                if core_dump::takes_the_agent_along(signal, code) {
+                    crate::job::say_goodbye(|| ());
+                }
             });
         }
         change_action(signal, |_| Some(libc::SIG_DFL));
