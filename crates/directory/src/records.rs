@@ -91,6 +91,8 @@ pub struct JobRecord {
     /// It waits for more than the present lenders have, so later jobs may pass it.
     #[serde(default)]
     pub stands_aside: bool,
+    /// Its `--replaces`.
+    pub replaces: Option<String>,
     /// What it has lately done. `None` if it has not answered, as when it is stopped.
     pub activity: Option<Activity>,
     /// Where lenders can find out whether it is suspended.

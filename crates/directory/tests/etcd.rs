@@ -33,6 +33,7 @@ fn job(id: u64) -> JobRecord {
         stands_aside: false,
         activity: None,
         agent_address: None,
+        replaces: None,
     }
 }
 

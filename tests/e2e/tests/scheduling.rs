@@ -173,6 +173,21 @@ fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wak
     rerun.finish().success();
 }
 
+#[test]
+fn a_rerun_ends_a_job_that_was_suspended_in_the_queue_for_longer_than_its_lease() {
+    let cluster = Cluster::start(2, "160MiB");
+    let _first = Ledger::filled(&cluster, &["--name=first", "--reserve=100MiB"]);
+    let (options, others) = (["--name=nightly", "--replaces=nightly", "--reserve=100MiB"], cluster.agents());
+    let old = queued(&cluster, &options, "no room yet");
+    let agent = cluster.agents().into_iter().find(|agent| !others.contains(agent)).unwrap();
+    signal(agent, Signal::STOP);
+    wait_until("its lease to lapse", || states(&cluster) == "first running");
+    let _rerun = queued(&cluster, &options, "no room yet");
+    signal(agent, Signal::CONT);
+    old.process.wait_for_output("has cancelled this job");
+    wait_until("it to leave", || !old.process.is_running() && states(&cluster) == "first running, nightly waiting");
+}
+
 fn has_containers() -> bool {
     let has_them = command("unshare").args(CONTAINER).arg("true").finish().status == 0;
     if !has_them {
@@ -184,6 +199,27 @@ fn has_containers() -> bool {
 /// Runs a script as the first process of a container.
 fn contained(cluster: &Cluster, script: &str) -> Running {
     cluster.command("unshare").args(CONTAINER).args(["sh", "-c", script]).start()
+}
+
+/// The agent is stopped, or it might win its race against the end of the container.
+#[test]
+fn a_program_that_crashes_in_a_container_frees_its_memory_at_once() {
+    if !has_containers() {
+        return;
+    }
+    let (wild, abort) = ("ctypes.string_at(8)", "os.abort()");
+    for (start, crash) in [("exec", wild), ("exec", abort), ("", wild), ("", abort)] {
+        let cluster = Cluster::start(2, "160MiB");
+        let program = format!("import ctypes, os; kept = bytearray(64 << 20); input(\"ready\"); {crash}");
+        let job = format!("farside run --local-memory=48MiB -- /usr/bin/python3 -c '{program}'");
+        let mut container = contained(&cluster, &format!("ulimit -c 0; {start} {job}; exit $?"));
+        container.wait_for_output("ready");
+        assert!(cluster.status().lenders.iter().all(|lender| lender.used_bytes > 0));
+        signal(cluster.agents()[0], Signal::STOP);
+        container.send_line("");
+        assert_ne!(container.finish().status, 0);
+        wait_until("its memory to be free", || cluster.status().lenders.iter().all(|lender| lender.used_bytes == 0));
+    }
 }
 
 /// Both have the same host and pid, and most likely start in the same second.

@@ -48,7 +48,6 @@ pub struct Request {
     pub metrics: Option<SocketAddr>,
     pub reserve_timeout: Option<Duration>,
     pub max_thrashing: Option<Duration>,
-    pub replaces: Option<String>,
 }
 
 /// The agent's answers.
@@ -206,15 +205,12 @@ impl Agent {
 
         admission::check(&request.record, &directory)?;
 
-        let replaced = request.replaces.as_ref().map(|name| replacing::find(name, &mut request.record, &directory));
-        let mut replaced = replaced.transpose().map_err(cluster::with_cure)?.unwrap_or_default();
+        let mut replaced = replacing::find(&mut request.record, &directory).map_err(cluster::with_cure)?;
         let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
-        if let Some(name) = &request.replaces {
-            replacing::add_rivals(&mut replaced, name, &request.record, &directory).map_err(cluster::with_cure)?;
-        }
+        replacing::add_rivals(&mut replaced, &request.record, &directory).map_err(cluster::with_cure)?;
         // Only now, or the next in the queue would get the memory.
+        replacing::fence(&replaced, &request.record, &directory).map_err(cluster::with_cure)?;
         for old in &replaced {
-            replacing::fence(old, &request.record, &directory).map_err(cluster::with_cure)?;
             freeing::free_heap(old.id, &members, &request.settings.secret);
         }
         let membership = Arc::new(Mutex::new(Membership { members, unlisted: Vec::new(), program: None }));
@@ -239,7 +235,9 @@ impl Agent {
         let Request { record, settings, reserve_timeout, .. } = &mut self.request;
         let (size, mut last_reason, began) = (show_size(record.reserved_bytes), None, Instant::now());
         let mut waiter = Waiter::new(settings.unreachable_timeout);
+        let mut vigil = replacing::Vigil::new();
         while record.is_waiting {
+            vigil.check(record, &self.directory)?;
             if let Some(reason) = cancelled.get() {
                 bail!("{reason}");
             }

@@ -186,12 +186,12 @@ pub fn run(options: Options) -> Result<Infallible> {
         stands_aside: false,
         activity: None,
         agent_address: None,
+        replaces: options.replaces.clone(),
     };
     host::raise_descriptor_limit();
 
-    let Options { metrics, reserve_timeout, max_thrashing, replaces, .. } = options;
-    let socket =
-        agent::start(&agent::Request { cluster, settings, record, metrics, reserve_timeout, max_thrashing, replaces })?;
+    let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
+    let socket = agent::start(&agent::Request { cluster, settings, record, metrics, reserve_timeout, max_thrashing })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
