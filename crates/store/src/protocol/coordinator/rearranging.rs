@@ -20,7 +20,7 @@ use farside_wire::control::{Claim, Command, Help};
 use farside_wire::{JobId, can_repair_any_loss, most_heap_bytes};
 
 use super::Coordinator;
-use super::layout::{Layout, Round, Rule};
+use super::layout::{Layout, Round, Rule, Spot};
 use super::peers::Lender;
 use super::replicas::Replicas;
 use super::reservation::Reservation;
@@ -372,14 +372,45 @@ impl Coordinator {
     }
 
     /// A lost lender's replacement may have promised all its memory before enough copies have moved there. Then none can, and the
-    /// others have no room to take those promises over. So copies move all the same, and the promises make way.
+    /// others have no room to take those promises over. So copies move all the same, and the job gives back its own promises that
+    /// are in their way. Other jobs' stay.
     fn level(&mut self, survey: &Survey) {
         let peers = &self.peers;
         let is_in_vain = self.rearranging.failures_for_slabs > LEVELLING_ROUNDS
             || survey.heap_bytes(peers) > Shortfall::present_bytes(peers)
             || survey.books.keys().any(|&peer| !peers[peer].takes_copies());
-        if let (lost @ Some(_), false) = (self.shortfall.lost(peers), is_in_vain) {
-            self.take_round(survey, Rule::CopiesOnly(lost), &[], Layout::levelling);
+        if self.shortfall.lost(peers).is_some() && !is_in_vain {
+            let (handles, slabs) = self.movable();
+            let layout = Layout::new(&survey.books, Rule::Standbys, |_| false, peers).beside_others_promises(peers);
+            let Round { steps, .. } = layout.levelling().round(&slabs, &[], |_| 0, &mut self.rng);
+            for (&lender, books) in &survey.books {
+                let is_coming = |(index, goal): &&(usize, Spot)| {
+                    goal.copies.contains(&lender) && !slabs[*index].1.copies.contains(&lender)
+                };
+                let coming_bytes: u64 = steps.iter().filter(is_coming).map(|&(index, _)| slabs[index].0).sum();
+                for &(against, kept_bytes) in books.kept.iter().filter(|_| coming_bytes > 0) {
+                    let mut excess_bytes = (kept_bytes + coming_bytes).saturating_sub(books.free_bytes);
+                    for replicas in self.slabs.iter_mut().flatten() {
+                        if excess_bytes > 0 && replicas.standbys.release_at(lender, against, &mut self.peers) {
+                            excess_bytes = excess_bytes.saturating_sub(replicas.bytes);
+                        }
+                    }
+                }
+            }
+            self.take_steps(&handles, &steps, Claim::Unpromised);
+        }
+    }
+
+    fn movable(&self) -> (Vec<Slab>, Vec<(u64, Spot)>) {
+        self.slabs.iter().flatten().filter_map(|it| Some((Slab::of(it.id), (it.bytes, it.spot(&self.peers)?)))).unzip()
+    }
+
+    fn take_steps(&mut self, handles: &[Slab], steps: &[(usize, Spot)], claim: Claim) {
+        for &(index, goal) in steps {
+            let slab = handles[index];
+            self.slabs[slab.index()].as_mut().expect("it was just listed").move_to(goal, claim, &mut self.peers);
+            self.unsettled.insert(slab);
+            self.publish(slab);
         }
     }
 
@@ -488,9 +519,7 @@ impl Coordinator {
     }
 
     fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64], manner: fn(Layout) -> Layout) -> Round {
-        let movable =
-            self.slabs.iter().flatten().filter_map(|it| Some((Slab::of(it.id), (it.bytes, it.spot(&self.peers)?))));
-        let (handles, slabs): (Vec<_>, Vec<_>) = movable.unzip();
+        let (handles, slabs) = self.movable();
         let layout = manner(Layout::new(&survey.books, rule, |_| false, &self.peers));
         let others_bytes = |peer: Peer| match self.peers[peer].room.appeal {
             Some(Help::Rearrange { bytes, .. }) => bytes,
@@ -501,12 +530,7 @@ impl Coordinator {
             Rule::CopiesOnly(Some(lost)) => Claim::Shortfall(self.peers[lost].member.id),
             Rule::CopiesOnly(None) | Rule::Standbys => Claim::Unpromised,
         };
-        for (index, goal) in round.steps.iter().copied() {
-            let slab = handles[index];
-            self.slabs[slab.index()].as_mut().expect("it was just listed").move_to(goal, claim, &mut self.peers);
-            self.unsettled.insert(slab);
-            self.publish(slab);
-        }
+        self.take_steps(&handles, &round.steps, claim);
         round
     }
 

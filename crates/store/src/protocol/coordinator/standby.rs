@@ -19,8 +19,8 @@
 
 use std::cmp::Reverse;
 
-use farside_wire::SlabId;
 use farside_wire::control::Command;
+use farside_wire::{LenderId, SlabId};
 
 use super::layout::Spot;
 use super::peers::{Lender, Peers};
@@ -147,6 +147,12 @@ impl Standbys {
 
     pub fn release(&mut self, peers: &mut Peers) {
         self.iter_mut().for_each(|standby| standby.release(peers));
+    }
+
+    /// Gives back the promise that the lender has made against that loss. False if there is none.
+    pub fn release_at(&mut self, lender: Peer, against: LenderId, peers: &mut Peers) -> bool {
+        let standby = self.iter_mut().find(|it| it.lender() == Some(lender) && peers[it.against].member.id == against);
+        standby.map(|standby| standby.release(peers)).is_some()
     }
 
     /// Gives back the promises that are not sound, and for which the goal has no lender.

@@ -71,7 +71,11 @@ impl Cluster {
         self.lose(index);
         let member = self.lenders[index].member.clone();
         self.join(member.host, member.capacity_bytes / SLAB_UNIT_BYTES);
-        self.run_until("safe again", Self::has_room_for_any_loss);
+        self.run_until("safe again", |it| {
+            let (_, new) = it.living().last().unwrap();
+            assert!(new.used_bytes() + new.slack_bytes() <= new.capacity_bytes(), "copies took promised room");
+            it.has_room_for_any_loss()
+        });
     }
 }
 

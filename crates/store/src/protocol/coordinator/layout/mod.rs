@@ -178,6 +178,18 @@ impl Layout {
         Self { levels: true, ..self }
     }
 
+    /// Places only copies, in the memory that other jobs have not been promised.
+    pub fn beside_others_promises(mut self, peers: &Peers) -> Self {
+        for index in 0..self.shelves.len() - 1 {
+            let own = &peers[self.shelves[index].peer].promised;
+            let kept = std::mem::take(&mut self.shelves[index].kept).into_iter();
+            let others =
+                kept.map(|(against, bytes)| bytes - own.get(&self.shelves[against].peer).copied().map_or(0, signed));
+            self.shelves[index].free_bytes -= others.fold(0, i64::max);
+        }
+        Self { needs_standbys: false, ..self }
+    }
+
     /// Spots for new slabs of these sizes, if they all fit as things are.
     pub fn place(&self, sizes: &[u64], rng: &mut fastrand::Rng) -> Option<Vec<Spot>> {
         STEEPNESSES.into_iter().find_map(|steepness| {
