@@ -247,7 +247,7 @@ impl Section {
 
     /// Whether `object` is pinned, if need be by making it so.
     pub fn pin(&mut self, job: &Job, object: Object) -> bool {
-        if self.pins.iter().any(|pin| pin.range == object.range() && pin.fits(job.cache)) && object.is_pinned() {
+        if object.is_pinned() && self.pins.iter().any(|pin| pin.range == object.range() && pin.fits(job.cache)) {
             return true;
         }
         if self.spec.density == 0.0 && !object.is_pinned() {

@@ -19,6 +19,9 @@ const MOST_WAITED_ITERATIONS: usize = 4096;
 /// One long inner loop, such as a hub's list of neighbours, must not keep the other threads from the general version.
 const LONGEST_WAIT_FOR_GENERAL: Duration = Duration::from_secs(1);
 
+/// A frame that has claimed more objects than this asks for their pins in turns.
+const MOST_RECONSIDERED: usize = 256;
+
 /// About what it takes to enter a frame and leave it. To time each such pair would double that.
 const ENTRY_CYCLES: u64 = 120;
 
@@ -163,7 +166,11 @@ impl Frame {
         let (job, now) = (self.job, self.job.now());
         self.sections.iter_mut().for_each(|section| section.renew(job.cache, now));
         PINNED.expire(job.cache, now);
-        for (section, object) in self.claims.iter().map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
+        let turns = self.claims.iter().count().div_ceil(MOST_RECONSIDERED) as u128;
+        let due = self.claims.iter().zip(now.as_nanos() / PERIOD.as_nanos()..).filter_map(|(claim, turn)| {
+            (turn % turns == 0 || claim.range == self.sections[claim.section].claimed).then_some(claim)
+        });
+        for (section, object) in due.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
             if self.sections[section].reconsider(job, object) {
                 self.clear(section);
             }
