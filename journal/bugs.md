@@ -325,6 +325,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A small allocation was refused while a lender restarted](bugs/allocation-refused-during-a-restart.md)
 - [A silent job was unlisted once etcd had lost its data](bugs/silent-job-unlisted-after-etcd-is-wiped.md)
 - [A job that is killed together with its agent keeps its memory for the grace](bugs/killed-container-keeps-its-memory.md) \*
+- [A program that crashed in a container kept its memory](bugs/crash-in-a-container-keeps-its-memory.md) \*
+- [Evening out took other jobs' standbys](bugs/evening-out-takes-other-jobs-standbys.md)
 - [After a crash, a write waits for its slab's repair](bugs/writes-wait-for-a-repair.md) \*
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)
 - [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)

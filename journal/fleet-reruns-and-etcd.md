@@ -7,7 +7,7 @@
 Lenders [cannot tell](bugs/killed-container-keeps-its-memory.md) a dead job from one that is cut off. The scheduler can, so `farside run --replaces` says it.
 It ends a living job too: a lease outlasts its machine by 10 s, and a rerun may come sooner. The new job registers with the old one's place first, and only then frees the memory, or the next in the queue would get it.
 
-A program that crashes together with its container still keeps its memory until then. Freeing that needs a handler for every fatal signal, and was not built.
+A program that crashes together with its container [now frees its memory itself](bugs/crash-in-a-container-keeps-its-memory.md).
 
 ## Work that grew with the square of the fleet
 
@@ -30,10 +30,9 @@ These [go on again](store-patches.md).
 **What held.** A rerun got the memory of a job that was writing, suspended, dead or past an `exec`, also beside a paused lender, and the place of one that waited. It left another owner's job of that name alone.
 One that could not start, for a wrong path or too large a reservation, ended nothing. A job that exited without its agent had its memory back within 3 s of the return of a paused lender, or of etcd.
 
-**What broke.** [Two reruns at once](bugs/two-reruns-both-run.md), which is mended. These are open:
+**What broke.** [Two reruns at once](bugs/two-reruns-both-run.md), which is mended. A living job lost its memory 0.2 s before it was killed, and meanwhile advised adding a lender; now the rerun waits up to 2 s for its end, which has no test. These are open:
 
-- A job that is suspended in the queue has no entry after 10 s, so it is not found, and queues again beside its rerun.
-- A living job loses its memory at once, but is killed 0.2 s later. Meanwhile it can be refused an allocation, and advises adding a lender.
+- A job that is suspended in the queue has no entry after 10 s, so it is not found. When it wakes it now looks for a later job that replaces it, by the machines' clocks, but misses one that has ended.
 - A job that waits in the queue, or is stopped while its agent runs, is killed before it says why.
 - Without its agent, the old job says that its memory was taken, and ends with status 69 only after `--unreachable-timeout`.
 

@@ -78,9 +78,9 @@ their copies into slack for a repair that lacked room. Both are mended, and the 
 | Shared hosts without the further lender | 21 of 1,000 | 13 of 958 |
 | A drain beside a used reservation | 7 of 484 | 8 of 600; 31 before [a fix](bugs/no-room-is-made-beside-a-used-reservation.md) |
 
-**Evening out takes standbys away, other jobs' too.** Its copies may take room that is promised against any other loss, and a lender that has promised too much counts for none of its promises.
+**Evening out took standbys away, other jobs' too.** Its copies may take room that is promised against any other loss, and a lender that has promised too much counts for none of its promises.
 In 18 replacements among those 958 layouts, the heap without a sure standby grew again by 33-81% of all heaps. At 286d7bff it never grew by an eighth.
-Eleven of them were safe within 8.1 simulated seconds of the replacement. Seven never were, and two of those ended worse than they had once been. This is open. A round might move only as much as the promises can make way for.
+Eleven of them were safe within 8.1 simulated seconds of the replacement. Seven never were, and two of those ended worse than they had once been. That is [mended](bugs/evening-out-takes-other-jobs-standbys.md).
 
 **On real lenders,** with every word checked, jobs outlived a rack of 4 of 16 lenders, and the loss of 21 of 24 in turn. One started beside 21 dead ones that were still listed.
 Two jobs filled five layouts until they were refused, with two mixes of sizes. Eight of the ten totals were those of 286d7bff; on hosts of two, two and one, one was 240 MiB for 244 and the other 240 for 236.
