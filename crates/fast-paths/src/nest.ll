@@ -89,24 +89,6 @@ define linkonce_odr hidden void @farside.prefetch_after(ptr %entry) alwaysinline
   ret void
 }
 
-; The same for a trace that is read in order, and is too long for the processor's cache. Each slab's records lie in that order too,
-; so the line after a record is the one that its slab will need next: hundreds of entries on.
-define linkonce_odr hidden void @farside.prefetch_along(ptr %entry) alwaysinline nounwind {
-  call void @farside.prefetch_after(ptr %entry)
-  %place = call i64 @farside.get(ptr %entry, i64 $PLACE_AHEAD)
-  %bytes = inttoptr i64 %place to ptr
-  %next_line = getelementptr i8, ptr %bytes, i64 64
-  call void @llvm.prefetch.p0(ptr %next_line, i32 0, i32 3, i32 1)
-  call void @farside.prefetch_entries(ptr %entry)
-  ret void
-}
-
-define linkonce_odr hidden void @farside.prefetch_entries(ptr %entry) alwaysinline nounwind {
-  %ahead = getelementptr i8, ptr %entry, i64 1536
-  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
-  ret void
-}
-
 define linkonce_odr hidden ptr @farside.nonnull(ptr %pointer) alwaysinline nounwind {
   %known = icmp ne ptr %pointer, null
   call void @llvm.assume(i1 %known)
@@ -385,7 +367,7 @@ step:
   br i1 %moves, label %move, label %stay, !prof !1
 move:
   store ptr %next, ptr %cursor.at, align 8
-  call void @farside.prefetch_along(ptr %next)
+  call void @farside.prefetch_after(ptr %next)
   br label %found
 stay:
   %here = call i64 @farside.get(ptr %cursor, i64 $GatherEntry.record)

@@ -194,7 +194,6 @@ note:
   %entry = getelementptr [$GatherEntry x i8], ptr %entries, i64 %len
   call void @farside.set(ptr %entry, i64 $GatherEntry.record, i64 %start)
   call void @farside.set(ptr %entry, i64 $GatherEntry.place, i64 0)
-  call void @farside.prefetch_entries(ptr %entry)
   %longer = add i64 %len, 1
   call void @farside.set(ptr %head, i64 $TraceHead.len, i64 %longer)
   ret i1 true
@@ -231,7 +230,7 @@ remember:
   br label %later
 same:
   %place = call i64 @farside.get(ptr %entry, i64 $GatherEntry.place)
-  call void @farside.prefetch_along(ptr %entry)
+  call void @farside.prefetch_after(ptr %entry)
   %is_there = icmp ne i64 %place, 0
   br i1 %is_there, label %there, label %later
 there:

@@ -88,8 +88,8 @@ pub(crate) trait Batched {
     /// Queues requests for what the last round wanted. False if it wanted nothing.
     fn send(&mut self) -> bool;
 
-    /// Whether the slice and the loop pass over it in order, so that it need not fit the processor's cache.
-    fn is_swept(&self) -> bool {
+    /// Whether it is an in-order gather, or the forecast of one.
+    fn has_trace(&self) -> bool {
         false
     }
 

@@ -8,7 +8,7 @@
 use std::ptr::NonNull;
 
 use farside_cache::SignalMask;
-use farside_governor::batch::{Batch, MOST_ITERATIONS, Outcome};
+use farside_governor::batch::{Batch, Outcome};
 use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
@@ -209,12 +209,8 @@ impl Frame {
 
     /// The batch that a slice is to run next and the room for its contexts, or `None` if it is not worth running.
     fn next_batch(&mut self, runahead: usize) -> Option<(Batch, usize)> {
-        // A batch costs about the same sends however long it is. But a table that is probed at random has to stay in the processor's cache.
-        let is_swept = self.fed_by(runahead).map(|buffers| buffers.is_swept()).min() == Some(true);
-        let most = MOST_ITERATIONS >> u32::from(!is_swept);
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
-        let batch =
-            slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)), most);
+        let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)));
         slice.is_local = batch.is_local;
         if !self.job.config.prefetch || batch.is_local && (!slice.prefetches || slice.slot().strips_prefetch) {
             return None;
@@ -225,7 +221,8 @@ impl Frame {
                 .flat_map(|section| &section.handles)
                 .for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
         }
-        let room_bytes = match is_swept {
+        let feeds_only_traces = self.fed_by(runahead).map(|buffers| buffers.has_trace()).min() == Some(true);
+        let room_bytes = match feeds_only_traces {
             true => self.job.gather_bytes(self.sections[0].gathers(), PINNED.needed_bytes(self.job.now())),
             false => self.job.most_bytes(Use::Runahead),
         };

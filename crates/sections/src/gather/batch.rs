@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use farside_abi::{GatherEntry, MAX_WIDTH, Order};
 
-use super::records::Records;
+use super::records::{MOST_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
-use crate::buffers::by_slab::MOST_ELEMENTS;
 use crate::buffers::memory::BufferMemory;
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -17,9 +16,9 @@ use crate::mapped::pinned::PINNED;
 /// The smallest capacity. A quarter of it, the least that the table holds, covers the widest access in records of one
 /// byte.
 pub(crate) const FEWEST_RECORDS: usize = 5 * MAX_WIDTH;
-/// The most bytes of records in a batch. By then a reply takes far longer to copy than to ask for, and more would only crowd the
-/// processor's cache.
-const MOST_DATA_BYTES: usize = 2560 << 10;
+/// The most bytes of records in a batch. More would not stay in the processor's cache between their arrival and their
+/// use.
+const MOST_DATA_BYTES: usize = 1280 << 10;
 
 pub(crate) struct BatchBuffer {
     pub capacity: usize,
@@ -54,7 +53,7 @@ impl BatchBuffer {
         const BOOKKEEPING_BYTES: usize = 26;
         let records =
             job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (2 * (BOOKKEEPING_BYTES + record_bytes));
-        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_ELEMENTS - 16)
+        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_RECORDS)
     }
 
     /// A capacity with an eighth or more to spare. It moves in steps, so that batches that vary a little share one.

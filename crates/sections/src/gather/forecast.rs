@@ -241,7 +241,7 @@ impl Batched for Forecast {
         self.is_followed || 2 * self.served >= self.fetched
     }
 
-    fn is_swept(&self) -> bool {
+    fn has_trace(&self) -> bool {
         true
     }
 

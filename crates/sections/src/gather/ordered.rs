@@ -213,7 +213,7 @@ impl Batched for OrderedGather {
         self.batch.seal();
     }
 
-    fn is_swept(&self) -> bool {
+    fn has_trace(&self) -> bool {
         true
     }
 

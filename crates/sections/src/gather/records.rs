@@ -25,7 +25,7 @@ const MOST_OVER_MEAN: usize = 3;
 const SMALLEST_PIECE_BYTES: usize = 8 << 10;
 /// A sort in one pass has paid if it leaves at most one want in this many to the other kind.
 const MOST_LEFT_DIVISOR: usize = 8;
-/// The most records in a hashed gather. Compiled code numbers them in 16 bits, and capacities are rounded up.
+/// The most records in one buffer. Compiled code numbers them in 16 bits, and capacities are rounded up.
 pub(super) const MOST_RECORDS: usize = 60 << 10;
 
 pub(crate) struct Records {

@@ -10,7 +10,6 @@ pub mod lead_time;
 pub mod rows;
 pub mod run;
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Instant;
@@ -74,9 +73,8 @@ pub(crate) struct Stream {
     unversioned: bool,
     /// For an access that straddles two chunks.
     joined: Box<[u8; MAX_WIDTH]>,
-    buffer_bytes: usize,
-    /// The ring, and as much again if it has been lengthened. Last, so that it outlives the chunks' requests.
-    memory: (BufferMemory, OnceCell<Option<BufferMemory>>),
+    /// Last, so that it outlives the chunks' requests.
+    _memory: BufferMemory,
 }
 
 impl Stream {
@@ -110,8 +108,7 @@ impl Stream {
             unversioned: false,
             joined: Box::new([0; MAX_WIDTH]),
             shape,
-            buffer_bytes,
-            memory: (memory, OnceCell::new()),
+            _memory: memory,
         })
     }
 
@@ -162,15 +159,6 @@ impl Stream {
 
     fn lead_rows(&self) -> usize {
         self.lead_time.rows().saturating_add(self.slice_rows)
-    }
-
-    /// Doubles the ring, once. The chunks between the loop and its slice would leave too few ahead of the slice.
-    fn lengthen_ring(&mut self) {
-        self.memory.1.get_or_init(|| {
-            let memory = BufferMemory::new(self.job, RING_CHUNKS * self.buffer_bytes)?;
-            self.free_buffers.extend((0..RING_CHUNKS).map(|buffer| memory.address() + buffer * self.buffer_bytes));
-            Some(memory)
-        });
     }
 
     /// Whether the next chunk would hold `row`.
@@ -347,9 +335,6 @@ impl Buffer for Stream {
             let position = stream.find(row)?;
             let passed = stream.chunks.range(stream.reached_chunks.min(position)..=position);
             stream.slice_rows = stream.slice_rows.max(passed.map(|chunk| chunk.rows.count).sum());
-            if position > RING_CHUNKS / 2 {
-                stream.lengthen_ring();
-            }
             Some(position)
         };
         self.serve(handle, Side::Runahead, address, locate).map_or(Ahead::Full, Ahead::At)
