@@ -132,7 +132,7 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
         }
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => {
-            sections.push(gather::aligned(fit))
+            sections.push(gather::for_updates(loops, records(fit).collect()))
         }
         Pattern::Gather { .. } => sections.extend(gather::for_loads(unit, loops, advice, records(fit).collect())),
         Pattern::Combining { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {

@@ -44,6 +44,12 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
     sections
 }
 
+/// The one section for all records of an object that the nest also stores to.
+pub fn for_updates(loops: &Loops, records: Vec<Vec<Member>>) -> Section {
+    let has_chains = records.iter().filter(|record| is_pointed_at(loops, record)).count() > 1;
+    if has_chains { node_gather(records.concat()) } else { aligned(records.concat()) }
+}
+
 /// Whether a call reads these bytes, and would do as well with a copy of them.
 pub fn is_range(access: &Access) -> bool {
     let call = access.instruction;
@@ -80,8 +86,13 @@ fn is_picked(around: &Loop, form: &Linear) -> bool {
     form.terms.iter().any(|&(term, _)| term.is_load() && !induction::is_invariant(around, term))
 }
 
-/// Whether a record is at the start of whatever a pointer that the loop has found points to.
+/// Whether a record is small, and the loop has found a pointer to it.
 fn is_node(loops: &Loops, record: &[Member]) -> bool {
+    is_pointed_at(loops, record) && record.iter().all(|member| member.end() <= i64::from(SMALL_RECORD_BYTES))
+}
+
+/// Whether a record is at the start of whatever a pointer that the loop has found points to.
+fn is_pointed_at(loops: &Loops, record: &[Member]) -> bool {
     let Member { form, access, .. } = &record[0];
     let is_found = |root| {
         let mut around = access.instruction.block().into_iter().flat_map(|block| loops.around(block));
@@ -92,7 +103,7 @@ fn is_node(loops: &Loops, record: &[Member]) -> bool {
     };
     form.root.is_some_and(is_found)
         && form.terms.iter().all(picks_field)
-        && record.iter().all(|member| member.start() >= 0 && member.end() <= i64::from(SMALL_RECORD_BYTES))
+        && record.iter().all(|member| member.start() >= 0)
 }
 
 /// Whether a long loop goes from each of these records to one that it points to.
@@ -112,7 +123,7 @@ fn is_walk(loops: &Loops, advice: &Advice, record: &[Member]) -> bool {
 fn node_gather(members: Vec<Member>) -> Section {
     let end = members.iter().map(Member::end).max().and_then(|end| u32::try_from(end).ok()).unwrap_or(1);
     let section = aligned(members);
-    Section { line_bytes: section.line_bytes.max(end.next_power_of_two()), ..section }
+    Section { line_bytes: section.line_bytes.max(end.min(SMALL_RECORD_BYTES).next_power_of_two()), ..section }
 }
 
 /// One gather for each cluster of a record's fields.
@@ -139,7 +150,7 @@ fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
 }
 
 /// With aligned lines, neighbouring addresses share a line, and a load finds the byte that a store has changed.
-pub fn aligned(members: Vec<Member>) -> Section {
+fn aligned(members: Vec<Member>) -> Section {
     let line = |member: &Member| {
         let planned = if let Pattern::Gather { line_bytes, .. } = member.planned.pattern { line_bytes } else { 1 };
         if member.access.instruction.is_call() {

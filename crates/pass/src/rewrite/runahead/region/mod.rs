@@ -21,7 +21,7 @@ use std::collections::{HashMap, HashSet};
 const STEPS_PER_BLOCK: usize = 32;
 /// A call is rare if it ran in fewer than one in this many iterations.
 const RARE: u64 = 32;
-/// A comparison of keys that ran in fewer than one in this many iterations may be due only to collisions of hashes.
+/// A comparison of keys that ran in fewer than one in this many lookups may be due only to collisions of hashes.
 const FALSE_ALARMS: u64 = 4;
 
 /// The state that a loop gathers one iteration before it uses it.
@@ -373,7 +373,12 @@ fn is_false_alarm(cfg: &Cfg, covered: &Loop, advice: &Advice, comparison: Value)
         let after: Vec<_> = covered.blocks.iter().copied().filter(|&block| cfg.dominates(first, block)).collect();
         advice.planned_in(&after).is_empty()
     };
-    count.is_some_and(|count| count < advice.runs(covered).iterations / FALSE_ALARMS)
+    // A loop that takes only its own share of the rows makes fewer lookups than iterations.
+    let leads_there = |&block: &Block| comparison.block().is_some_and(|own| own != block && cfg.dominates(block, own));
+    let earlier = advice.planned_in(&covered.blocks.iter().copied().filter(leads_there).collect::<Vec<_>>());
+    let probes = earlier.iter().filter(|(_, planned)| planned.pattern.is_random()).map(|(_, planned)| planned.count);
+    let lookups = probes.max().unwrap_or(u64::MAX).min(advice.runs(covered).iterations);
+    count.is_some_and(|count| count < lookups / FALSE_ALARMS)
         && comparison.users().into_iter().all(|test| on_match(test).is_some_and(is_idle))
 }
 
