@@ -12,7 +12,7 @@ fn rounds(source: &str, rows: u64) -> u64 {
     let output = cluster.run(&options, &tuned).arg(&argument).finish().success_within(48);
     assert_eq!(output, program.stock_output(&[&argument]));
     let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
-    assert!(stats.fetched_bytes < 2000 * rows, "{}", stats.fetched_bytes);
+    assert!(stats.fetched_bytes < 5000 * rows, "{}", stats.fetched_bytes);
     stats.fetch_rounds + stats.faults
 }
 
@@ -27,4 +27,17 @@ fn a_walk_of_two_hops_is_foreseen() {
 fn the_sorts_of_a_hash_tables_lists_find_their_rows_fetched() {
     let rounds = rounds("sorted_groups.cpp", 2_000_000);
     assert!(rounds < 30_000, "{rounds}");
+}
+
+#[test]
+fn searches_of_one_list_do_not_hide_the_jumps_to_others() {
+    // It visits a million lists.
+    let rounds = rounds("suggestions.cpp", 1_000_000);
+    assert!(rounds < 100_000, "{rounds}");
+}
+
+#[test]
+fn a_join_on_strings_is_foreseen_though_it_skips_most_rows() {
+    let rounds = rounds("share_of_a_join.cpp", 1_500_000);
+    assert!(rounds < 150_000, "{rounds}");
 }

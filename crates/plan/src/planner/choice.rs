@@ -4,7 +4,7 @@
 //! members get one pattern, which the least orderly of them decides.
 
 use super::nests::Group;
-use super::shape::{FarAccess, MAX_LINE_BYTES, Shape};
+use super::shape::{FarAccess, MAX_LINE_BYTES, MOVES_PER_FAULT, Shape};
 use super::sites::Sites;
 use super::{ratio, share, whole};
 use crate::scales::{NEGLIGIBLE_RATIO, SMALL_RECORD_BYTES};
@@ -104,10 +104,14 @@ impl<'a> Choice<'a> {
     }
 
     /// A member's shape in the light of the others'. The bursts of a rare access last long enough to see a range
-    /// move on, so it looks random although it stays within the range of a busier one.
+    /// move on, so it looks random although it stays within the range of a busier one. It does not if it misses far more often.
     fn shape(&self, access: &FarAccess) -> Shape {
+        let stays_with = |wanderer: &FarAccess| {
+            let strays = access.profile.lone_misses.saturating_sub(2 * wanderer.profile.lone_misses);
+            wanderer.moves() > 2.0 * access.moves() && strays as f64 * MOVES_PER_FAULT < wanderer.moves()
+        };
         match (access.shape, self.wanderer()) {
-            (Shape::Random { .. }, Some((wanderer, _))) if wanderer.moves() > 2.0 * access.moves() => wanderer.shape,
+            (Shape::Random { .. }, Some((wanderer, _))) if stays_with(wanderer) => wanderer.shape,
             (own, _) => own,
         }
     }

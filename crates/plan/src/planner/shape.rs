@@ -123,16 +123,26 @@ impl<'a> FarAccess<'a> {
         let mut access =
             Self { index, outline, profile, site, touches, site_bytes, shape: Shape::Still, is_harmless: false };
         access.shape = access.classify(sites.peak_bytes());
-        // A long list passes for a sweep. But if the next lies anywhere, a tile would fetch a whole line for each.
-        if let Shape::Sweep { run_bytes, .. } = access.shape
-            && sites.all()[site.index()].is_shuffled
-            && access.layout().is_none()
-            && profile.lone_misses as f64 * f64::from(NEGLIGIBLE_RATIO) > access.moves()
-            && outline.width.is_some()
-        {
-            access.shape = Shape::Random { run_bytes };
+        if sites.all()[site.index()].is_shuffled {
+            access.shape = access.among_shuffled_blocks();
         }
         Some(access)
+    }
+
+    /// The scan of a long list passes for a sweep, and searches of a short one for a range that moves on. But if the next list lies
+    /// anywhere, a tile would fetch a whole line for each.
+    fn among_shuffled_blocks(&self) -> Shape {
+        let lone_misses = self.profile.lone_misses as f64;
+        match self.shape {
+            _ if self.layout().is_some() || self.outline.width.is_none() => self.shape,
+            Shape::Sweep { run_bytes, .. } if lone_misses * f64::from(NEGLIGIBLE_RATIO) > self.moves() => {
+                Shape::Random { run_bytes }
+            }
+            Shape::Wander { range_bytes } if range_bytes < SWEEP_RUN_BYTES && lone_misses > FEWEST_SAMPLES.into() => {
+                Shape::Random { run_bytes: range_bytes }
+            }
+            other => other,
+        }
     }
 
     /// Whether it appends to the blocks of an arena in turns, and so writes much of its site.
