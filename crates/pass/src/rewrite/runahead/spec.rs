@@ -208,8 +208,8 @@ impl<'a> Chooser<'a, '_> {
         members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
     }
 
-    /// A gather belongs to one slice. So a section whose addresses come from a gather that a loop further out serves moves out too,
-    /// however much it has to fetch in its own loop: a walk of two hops needs each neighbour's header for that neighbour's list.
+    /// A gather belongs to one slice. So if one section's addresses come from another, both go to the outer of their loops,
+    /// however much there is to fetch in the inner: a walk of two hops needs each neighbour's header for that neighbour's list.
     fn follow_feeders(&self, choices: &mut [Option<(&'a Loop, bool)>]) {
         let feeders = |(section, choice): (&Section, &Option<(&Loop, bool)>)| {
             let region = self.surveyed[&choice.as_ref()?.0.header].get()?.as_ref()?;
@@ -219,14 +219,15 @@ impl<'a> Chooser<'a, '_> {
         };
         let feeders: Vec<_> = self.layout.sections.iter().zip(&*choices).map(feeders).collect();
         let pairs = feeders.iter().enumerate().flat_map(|(fed, all)| all.iter().flatten().map(move |&one| [fed, one]));
+        let pairs = pairs.flat_map(|[fed, feeder]| [[fed, feeder], [feeder, fed]]);
         let lies_outside = |inner: Option<(&Loop, bool)>, outer: Option<(&Loop, bool)>| {
             inner.zip(outer).is_some_and(|((inner, _), (outer, _))| {
                 outer.id != inner.id && outer.contains(inner.header) && !self.walks(inner)
             })
         };
-        while let Some([fed, feeder]) = pairs.clone().find(|&[fed, feeder]| lies_outside(choices[fed], choices[feeder]))
+        while let Some([inner, outer]) = pairs.clone().find(|&[one, other]| lies_outside(choices[one], choices[other]))
         {
-            choices[fed] = choices[feeder];
+            choices[inner] = choices[outer];
         }
     }
 
