@@ -93,6 +93,7 @@ At 1 GiB it takes 0.7 s all local, and no far run ended within 22 to 28 s.
 
 The last row also had cheaper rounds from other work, and we did not check that the links were ever used. We had guessed that the chain held the twin back. But most misses are in the sort's comparator, so the twin probably
 loses its way in a sort of unknown values, and never reaches the next node. What we would try next: plan the nest and its callees' short nests on the shared cache, so that the slice's fetches for the loop after the sort also serve the sort.
+[That has since been done.](lost-slices.md)
 
 ## Not mended: appends to tens of thousands of vectors
 
@@ -100,7 +101,7 @@ The study blamed the number of cursors. But in `invert` of `title_similarity`, w
 Once in about a hundred appends a vector is copied and freed; both conflict with the buffer's claim on the whole arena, so every block drains, and the copy then faults. The governor rightly leaves for the general tier, where the phase takes 59 times its all-local time.
 
 Smaller blocks cannot help. Nor is it enough to drain only the vector's own blocks: 770,000 growths at 2 GiB would still wait for a read each, about 40 thread-seconds by estimate. The copies must be put off and fetched
-in rounds, and the frees with them. The floor is then about 1.1 GB of appends and as much of copies, a few seconds. That needs a new rewrite, and was not built.
+in rounds, and the frees with them. The floor is then about 1.1 GB of appends and as much of copies, a few seconds. That needed a new rewrite, [which came later](growth.md).
 
 ## Where they stand
 
