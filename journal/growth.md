@@ -14,7 +14,7 @@ By estimate, for an append of 4 bytes: it crosses as 8 bytes, with its offset, a
 are copied 1 to 1.4 times in all, which adds about 6 ns. The same append costs a thread 30 ns locally if the vectors' headers fit the processor's cache, and 60 to 100 ns if not. So the floor is about 1.5x.
 
 **It takes 3x to 5x.** In `invert`, 95 million appends at 1 GiB cost the runtime 4 to 5 thread-seconds, or 45 ns each, and the threads wait 7 more, probably for the lenders' two cores.
-Where the headers are far, their gather moves three to six times the log's bytes, and is the larger cost.
+Where the headers are far, their gather moved over three times the log's bytes, and is the larger cost.
 
 ## The options
 
