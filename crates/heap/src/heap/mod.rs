@@ -39,6 +39,9 @@ const MANY_OBJECTS: usize = 4096;
 /// The general arena has this fraction of the far addresses, and each site's arena the next.
 const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
+/// But so many of the costliest sites share as much as the general arena has. Each may hold all of a large heap, and blocks that
+/// overflow an arena get no plots.
+const LARGE_SITE_ARENAS: usize = 2;
 /// Sites after these have objects of their own, but share the general arena. The plan lists the costliest first.
 const MAX_SITE_ARENAS: usize = 48;
 /// How many sites have arenas, and how many threads have plots, however small the heap is.
@@ -462,7 +465,9 @@ impl<B: Backing> Heap<B> {
             return arena.as_ref();
         }
         let create = || {
-            let range = reserve(&self.ground.backing, self.far_bytes / SITE_ARENA_DIVISOR, planned.site).ok()?;
+            let is_large = tag as usize <= LARGE_SITE_ARENAS;
+            let divisor = if is_large { GENERAL_ARENA_DIVISOR * LARGE_SITE_ARENAS } else { SITE_ARENA_DIVISOR };
+            let range = reserve(&self.ground.backing, self.far_bytes / divisor, planned.site).ok()?;
             Some(Arena::new(ArenaId(u16::try_from(tag + 1).ok()?), range, Memory::Far { max_idle_lines: 1 }))
         };
         // Threads that come to a site together must not take a permit each.

@@ -49,6 +49,15 @@ fn a_site_with_thousands_of_large_blocks_gets_no_object_for_each() {
 }
 
 #[test]
+fn the_costliest_sites_arena_holds_a_heap_of_600_gb() {
+    let (heap, cache) = (fake::heap(700 << 30), &mut ThreadCache::default());
+    heap.add_sites([SITE]);
+    let small = heap.allocate(cache, Request::new(1, 16 << 10)).unwrap();
+    let run = heap.allocate_run(heap.site_arena(1), Request::new(1, 600_000_000_000)).unwrap();
+    assert!((small..small + LINE_BYTES).contains(&run));
+}
+
+#[test]
 fn threads_that_allocate_a_lot_get_lines_of_their_own_and_give_them_back() {
     let (heap, mut caches) = (fake::heap(1024 * MIB), [(); 3].map(|()| ThreadCache::default()));
     heap.add_sites([SITE]);
