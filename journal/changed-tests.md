@@ -158,3 +158,14 @@ Before it moves rows, a generated program now adds a digest of the whole view to
 | `a_scan_takes_each_extent_and_no_more` | Now `…and_little_more`: it expects the margin of four pages, and also checks the first piece and the going on |
 | `a_dense_line_comes_in_long_runs…` | It expects the missing pages on both sides of a mapped one. Its line passes only the weaker test of density; one that passes the stronger must come to single pages too |
 | `a_page_gains_heat_only_if…` | For a line's own ghosts. It no longer looks for other lines' in a shared table, and its budget changes |
+
+## The growth log joins the random tests
+
+[The new kind of section](growth.md) changes what a given seed draws. No check of an older kind was removed. These await a second reader.
+
+| Test | Change |
+|---|---|
+| The sections' model | It also draws growth logs, with stores of two widths, and copies. So each older kind is drawn a little less often |
+| The fuzzer's random plans | They draw the new kind too |
+| The fuzzer's programs of other shapes | They also grow vectors |
+| The fuzzer's coverage | Only a long campaign must have run a growth log, as with ranking. A short one may pass without any |
