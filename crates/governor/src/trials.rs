@@ -361,7 +361,7 @@ impl Governor {
                 .filter(|_| is_nearer && self.choices[candidate.choice].curiosity == Curiosity::Patient);
             let hope = lost_cost.map_or(1.0, |cost| (usual_cost / cost).clamp(1.0 / CLEARLY, 1.0).powi(2));
             candidate.credit += period.elapsed * hope * (curiosity + blame + regret).min(1.0);
-            candidate.suffered += period.elapsed * (1.0 - period.own_time / period.time);
+            candidate.suffered += period.elapsed * hope * (1.0 - period.own_time / period.time);
             let is_patient =
                 is_nearer && !is_keen || self.pause <= 0.0 && (is_keen || candidate.credit >= self.first_price);
             let is_due = match self.choices[candidate.choice].curiosity {

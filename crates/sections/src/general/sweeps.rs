@@ -1,4 +1,4 @@
-//! Notices when a twin sweeps through a line. A line that is fetched whole costs less than a sixteenth of its sectors
+//! Notices when a twin sweeps through a line. A line that is fetched whole costs less than an eighth of its sectors
 //! do, and the real run then uses it in place. So a loop that skips most rows, such as those of other threads' keys, still sweeps.
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES, SECTOR_BYTES};
@@ -7,7 +7,7 @@ use farside_abi::{LINE_BYTES, PAGE_BYTES, SECTOR_BYTES};
 const WATCHED: usize = 256;
 /// A run is a sweep once it is this long, if it has touched one sector in so many. It may skip a page at each step.
 const SWEEP_BYTES: usize = 256 << 10;
-const SPARSEST: usize = 16;
+const SPARSEST: usize = 8;
 
 /// Sectors that were touched one after another. Passes go over them again, which changes nothing.
 #[derive(Clone, Copy, Default)]
@@ -20,7 +20,7 @@ struct Run {
 }
 
 /// Mapping a line costs about as much as fetching this many of its sectors.
-const CROWDED_SECTORS: usize = LINE_BYTES / SECTOR_BYTES / SPARSEST / 2;
+const CROWDED_SECTORS: usize = LINE_BYTES / SECTOR_BYTES / SPARSEST / 4;
 
 /// Finds the lines that draw so many of a thread's misses within about two windows, in whatever order, that they are cheaper whole.
 /// A loop over a graph's communities drifts through its edges in that way.
@@ -93,6 +93,6 @@ mod tests {
             .flatten()
             .count()
         };
-        assert_eq!([1, 20, 60].map(sweeps), [1, 1, 0]);
+        assert_eq!([1, 10, 30].map(sweeps), [1, 1, 0]);
     }
 }
