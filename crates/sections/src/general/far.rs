@@ -7,7 +7,7 @@ use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
 use super::addresses::prefetch;
 use super::overlay::{Sector, view_number};
-use super::pointers::{EARNED_CREDIT, Pointers};
+use super::pointers::{BUSY_SECTORS, EARNED_CREDIT, Pointers};
 use super::sweeps::{Crowds, Sweeps};
 use crate::job::Job;
 use crate::restrictions::Reading;
@@ -40,8 +40,6 @@ pub(super) struct Far {
     neighbourhoods: [usize; NEIGHBOURHOODS],
     /// How many more have been fetched by following pointers.
     guessed: usize,
-    uses_index: bool,
-    found_by_index: usize,
     /// The sector that it has lacked last.
     last_lacked: usize,
     /// One for each *part* of its wants that it has sent; and how many of those have come.
@@ -80,8 +78,6 @@ impl Far {
             clustered: 0,
             neighbourhoods: [0; NEIGHBOURHOODS],
             guessed: 0,
-            uses_index: false,
-            found_by_index: 0,
             tickets,
             mapped: [0; MAPPED_LINES],
             split: vec![ZEROS; farside_abi::general::VIEWS],
@@ -99,13 +95,9 @@ impl Far {
     }
 
     pub fn begin_pass(&mut self, sectors: usize) {
-        // The index costs a miss in the processor's cache, but it knows the sectors that this thread has forgotten.
-        if self.lacked + self.found_by_index > 0 {
-            self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
-        }
         self.pointers.begin_pass();
         self.crowds.fade(self.fullness());
-        (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
+        (self.guessed, self.mapped) = (0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
         self.tickets.clear();
         (self.wanted, self.room, self.received) = (0, sectors, 0);
@@ -216,9 +208,9 @@ impl Far {
             return self.find_in_place(sector);
         }
         let mut place = self.cache.shared.peek_predicted(self.peek_context, sector);
-        if place.is_none() && (self.uses_index || sector == self.awaited) {
+        // The index knows the sectors that this thread has forgotten. A busy pass finds those more cheaply with its next round.
+        if place.is_none() && (self.lacked < BUSY_SECTORS || sector == self.awaited) {
             place = self.cache.shared.peek(self.peek_context, sector);
-            self.found_by_index += usize::from(place.is_some());
         }
         if place.is_some() {
             self.pointers.note_hit(sector);

@@ -3,8 +3,7 @@
 //! The *spine* goes through the window without waiting. At the first miss of each iteration it *forks*: it leaves a *strand*
 //! behind, which is a copy of its stack and of its stores, and guesses its way to the next iteration. The strands then take turns. Each
 //! runs until it misses again, and goes to the back of the queue, or until its iteration ends. So a round has a sector for every
-//! strand, and no step is taken twice, however long the chains of dependent loads are. Half of the strands run while the sectors of the
-//! other half are on their way.
+//! strand, and no step is taken twice, however long the chains of dependent loads are.
 //!
 //! A pass *pauses* between two rounds if a signal or an `mprotect` is waiting, and forgets what was readable.
 //!
@@ -290,9 +289,6 @@ impl Pass {
             }
             if tables.walkers() > self.waiting.len() {
                 tables.fetch(far);
-            }
-            if self.waiting[self.waiting.len() / 2].1 == far.last_lack().1 {
-                far.send_early();
             }
             let later = |turns: usize| self.waiting.get(turns).map(|&(position, _)| &self.strands[position]);
             later(6).inspect(|&strand| prefetch(std::slice::from_ref(strand)));

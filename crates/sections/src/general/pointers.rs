@@ -18,7 +18,7 @@ use crate::job::Job;
 type Block = Range<usize>;
 
 /// A pass that lacks this many sectors makes good use of its round trip.
-const BUSY_SECTORS: usize = 64;
+pub(super) const BUSY_SECTORS: usize = 64;
 /// This many guesses cost about as much as a round trip.
 const ROUND_SECTORS: usize = 512;
 /// A B-tree's node fits in this.
