@@ -57,7 +57,7 @@ fn crowd() -> (Program, std::path::PathBuf) {
 #[test]
 fn the_strands_of_many_threads_stay_within_the_budget() {
     let ((program, tuned), cluster) = (crowd(), Cluster::start(4, "320MiB"));
-    let arguments = ["256", "64", "20000", "4", "0"];
+    let arguments = ["256", "64", "30000", "1", "0"];
     let mut job = cluster.run(&["--local-memory", "128MiB", "--governor", "general"], &tuned);
     assert_eq!(job.args(arguments).finish().success_within(128), program.stock_output(&arguments));
 }
