@@ -19,7 +19,7 @@
 //! | `sector` | The state of one sector, which `tests::model` checks against two copies and a reordering network |
 //! | `ring`, `index`, `predictor` | The *ways* that hold sectors; the set-associative index of those; each thread's guesses |
 //! | `table` | Those three together: look-up and replacement |
-//! | `memory`, `fetch`, `owner` | The sizes of those parts, a round of sectors, and the interface above |
+//! | `memory`, `fetch`, `outbox`, `owner` | The sizes of those parts, a round of sectors, their write-backs, and the interface above |
 //! | `traffic` | Fetches, write-backs and flushes |
 //! | `misses`, `runahead`, `access` | What programs and their runahead slices call |
 //!
@@ -37,6 +37,7 @@ mod fetch;
 mod index;
 mod memory;
 mod misses;
+mod outbox;
 mod owner;
 mod predictor;
 mod primitives;
@@ -51,7 +52,8 @@ mod traffic;
 pub use fetch::Fetch;
 pub use memory::Layout;
 pub use misses::{BlockAround, own_sector_misses};
-pub use owner::{Lenders, Lines, Transfer};
+pub use outbox::Transfer;
+pub use owner::{Lenders, Lines};
 pub use runahead::{PeekContext, Want, take_small_trip};
 pub use sector::{PART_BYTES, SectorBytes};
 pub use traffic::Sectors;

@@ -1,10 +1,9 @@
 //! What the shared cache needs from the owner of the lines.
 
-use farside_critical::{Critical, SpinWait};
+use farside_critical::SpinWait;
 
 use crate::fetch::Fetch;
-use crate::ring::{AHEAD_SECTORS, Ring, SectorRef};
-use crate::sector::Sector;
+use crate::outbox::Transfer;
 
 /// Which lines are shared. Any address may be asked about, far or not.
 pub trait Lines {
@@ -49,46 +48,4 @@ pub trait Lenders: Copy {
 
     /// Runs `serve`, which returns how many bytes it fetched for a miss, and accounts for the wait.
     fn count_miss(self, serve: impl FnOnce() -> usize);
-}
-
-/// One write-back of sectors of one slab, with its memory.
-pub struct Transfer {
-    /// The slab's number.
-    pub slab: u32,
-    /// One for each [part](crate::PART_BYTES).
-    pub offsets: Vec<u32>,
-    /// Those parts, in order.
-    pub bytes: Vec<u8>,
-    /// For each part, a bit for each byte that is to be written.
-    pub masks: Vec<u16>,
-    pub(crate) sectors: Vec<SectorRef>,
-    pub(crate) ring: Ring,
-}
-
-impl Transfer {
-    /// Lets the sectors be written back again, or replaced.
-    pub fn written(self) {
-        self.end_write(|sector| sector.end_write_back());
-    }
-
-    /// Makes the sectors dirty again, as their write-back has failed.
-    pub fn not_written(self) {
-        self.end_write(|sector| sector.fail_write_back());
-    }
-
-    fn end_write(self, end: impl Fn(&mut Sector)) {
-        let critical = Critical::begin();
-        for sector in self.prefetched_sectors() {
-            let locked = self.ring.way(sector.way).lock_if(&critical, |tag| tag.id() == sector.id);
-            end(&mut locked.expect("a sector keeps its way while it is being written back"));
-        }
-    }
-
-    /// Its sectors, whose ways the processor prefetches meanwhile.
-    pub(crate) fn prefetched_sectors(&self) -> impl Iterator<Item = SectorRef> {
-        self.sectors.iter().enumerate().map(|(index, &sector)| {
-            self.sectors.get(index + AHEAD_SECTORS).inspect(|later| self.ring.prefetch_to_write(later.way));
-            sector
-        })
-    }
 }

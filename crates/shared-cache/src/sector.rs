@@ -14,7 +14,7 @@ use crate::primitives::AtomicU64;
 
 /// The unit in which sectors are written back. Most stores change only one.
 pub const PART_BYTES: usize = 16;
-const PARTS: usize = SECTOR_BYTES / PART_BYTES;
+pub(crate) const PARTS: usize = SECTOR_BYTES / PART_BYTES;
 const WORD_BYTES: usize = size_of::<u64>();
 
 /// Which sector a way holds, since which lap of the ring, and its flags. Zero is a vacant way.

@@ -5,15 +5,16 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_critical::{Critical, SpinWait};
+use farside_critical::SpinWait;
 
 use crate::fetch::Spares;
 use crate::index::Set;
 use crate::memory::Layout;
-use crate::owner::{Lenders, Lines, Transfer};
+use crate::outbox::Outbox;
+use crate::owner::{Lenders, Lines};
 use crate::predictor::Predictor;
 use crate::ring::{BLOCK_WAYS, Block, SectorRef};
-use crate::sector::{PART_BYTES, Tag};
+use crate::sector::Tag;
 use crate::table::{Refusal, Table};
 
 /// A thread cleans at most this many blocks at a time, and at most this fraction of the ring.
@@ -51,37 +52,6 @@ pub(crate) fn own_predictor() -> Predictor {
     Own::get().predictor.get()
 }
 
-/// Sectors, sorted by slab.
-#[derive(Default)]
-struct BySlab {
-    /// By slab: one more than the position of its transfer, or zero.
-    positions: Vec<usize>,
-    transfers: Vec<Transfer>,
-}
-
-impl BySlab {
-    #[inline]
-    pub fn add(&mut self, sectors: &Sectors<impl Lenders>, sector: SectorRef) {
-        let Some((slab, offset)) = sectors.lenders.place(Tag(sector.id).address()) else { return };
-        let position = match self.positions.get(slab as usize) {
-            Some(&position @ 1..) => position,
-            _ => self.begin(&sectors.table, slab),
-        };
-        let transfer = &mut self.transfers[position - 1];
-        transfer.sectors.push(sector);
-        transfer.offsets.push(offset);
-    }
-
-    #[cold]
-    fn begin(&mut self, table: &Table, slab: u32) -> usize {
-        let (sectors, offsets) = (Vec::with_capacity(BLOCK_WAYS), Vec::with_capacity(BLOCK_WAYS));
-        self.transfers.push(Transfer { slab, offsets, bytes: vec![], masks: vec![], sectors, ring: table.ring });
-        self.positions.resize(self.positions.len().max(slab as usize + 1), 0);
-        self.positions[slab as usize] = self.transfers.len();
-        self.transfers.len()
-    }
-}
-
 /// The table of sectors, and its way to the lenders. Copies are handles to the same table. A process has one, as each
 /// thread's part is in thread-local storage.
 #[derive(Clone, Copy)]
@@ -89,6 +59,7 @@ pub struct Sectors<B> {
     pub(crate) table: Table,
     pub(crate) lenders: B,
     pub(crate) spares: &'static Spares,
+    outbox: &'static Outbox,
     was_used: &'static AtomicBool,
 }
 
@@ -101,7 +72,13 @@ impl<B: Lenders> Sectors<B> {
     pub unsafe fn new(layout: Layout, index: usize, data: usize, lenders: B) -> Self {
         // SAFETY: passed on to the caller.
         let table = unsafe { layout.table(index, data) };
-        Self { table, lenders, spares: Box::leak(Box::default()), was_used: Box::leak(Box::default()) }
+        Self {
+            table,
+            lenders,
+            spares: Box::leak(Box::default()),
+            outbox: Box::leak(Box::default()),
+            was_used: Box::leak(Box::default()),
+        }
     }
 
     /// Notes that sectors are in use.
@@ -127,6 +104,7 @@ impl<B: Lenders> Sectors<B> {
     pub fn flush_all(&self, is_due: impl Fn() -> bool) -> bool {
         let signals = self.lenders.block_signals();
         self.spares.free();
+        self.outbox.free();
         drop(signals);
         self.table.index.0.iter().for_each(Set::wait_unlocked);
         self.flush((0..).take(self.table.ring.len()).collect(), |_| true, is_due)
@@ -208,49 +186,18 @@ impl<B: Lenders> Sectors<B> {
         }
     }
 
-    /// Sends the dirty sectors among those in some ways, once this thread's earlier writes have completed.
+    /// Sends the dirty sectors among those in some ways. It waits for this thread's earlier writes only if many are on their way.
     fn write_back(&self, ways: impl IntoIterator<Item = u32>) {
-        /// A sweep only reads tags, so it prefetches further ahead than other loops.
-        const AHEAD_WAYS: u32 = 24;
-        // A signal handler that needed a sector between `pack` and the request would wait for ever.
-        let (_signals, ring, mut dirty) = (self.lenders.block_signals(), &self.table.ring, BySlab::default());
-        for way in ways {
-            ring.prefetch(way + AHEAD_WAYS);
-            let tag = ring.way(way).tag();
-            if tag.has(Tag::DIRTY) {
-                dirty.add(self, SectorRef { way, id: tag.id() });
-            }
-        }
-        if !dirty.transfers.is_empty() {
+        // A signal handler that needed a sector between its packing and the request would wait for ever.
+        let (_signals, ring) = (self.lenders.block_signals(), self.table.ring);
+        if self.outbox.sectors_in_flight() > ring.len() / 4 {
             self.lenders.finish_own_writes();
-            self.lenders.write_back(dirty.transfers.into_iter().filter_map(pack).collect());
+        }
+        let is_dirty = |&way: &u32| ring.way(way).tag().has(Tag::DIRTY);
+        let dirty: Vec<_> = ways.into_iter().filter(is_dirty).collect();
+        let transfers = self.outbox.pack(ring, &dirty, |address| self.lenders.place(address));
+        if !transfers.is_empty() {
+            self.lenders.write_back(transfers);
         }
     }
-}
-
-/// Copies in the dirty parts of those sectors that may be sent now. From then on others may be waiting for the request.
-fn pack(listed: Transfer) -> Option<Transfer> {
-    /// Room is made for this many parts of each sector at first.
-    const USUAL_PARTS: usize = 2;
-    let (critical, parts) = (Critical::begin(), USUAL_PARTS * listed.sectors.len());
-    let mut packed = Transfer {
-        offsets: Vec::with_capacity(parts),
-        bytes: Vec::with_capacity(parts * PART_BYTES),
-        masks: Vec::with_capacity(parts),
-        sectors: Vec::with_capacity(listed.sectors.len()),
-        ..listed
-    };
-    for (sector, &start) in listed.prefetched_sectors().zip(&listed.offsets) {
-        if let Some(mut locked) = listed.ring.way(sector.way).lock_if(&critical, |tag| tag.id() == sector.id)
-            && let Some(parts) = locked.begin_write_back()
-        {
-            packed.sectors.push(sector);
-            for (offset, bytes, mask) in parts {
-                packed.offsets.push(start + u32::try_from(offset).expect("it lies in a sector"));
-                packed.bytes.extend_from_slice(&bytes);
-                packed.masks.push(mask);
-            }
-        }
-    }
-    Some(packed).filter(|packed| !packed.sectors.is_empty())
 }
