@@ -28,10 +28,10 @@ impl Boundaries {
         }
     }
 
-    /// Chooses the twin's next boundary, and returns that.
-    pub fn end(&mut self, twin: usize) -> usize {
+    /// Chooses the twin's next boundary, and returns that. It is at least `least`: a spine that ended early is no reason to go further in.
+    pub fn end(&mut self, twin: usize, least: usize) -> usize {
         let busy = self.crossed.iter().filter(|one| one.1 >= FEWEST_ITERATIONS);
-        let level = busy.map(|one| one.0).max().unwrap_or(0);
+        let level = busy.map(|one| one.0).fold(least, usize::max);
         self.chosen.push((twin, level));
         level
     }

@@ -209,7 +209,7 @@ impl Pass {
         idle_cycles: u64,
         miss_cycles: u64,
     ) {
-        self.patient_steps = if hurries { TURN_STEPS } else { i64::MAX };
+        self.patient_steps = if hurries { TURN_STEPS } else { FEWEST_STEPS + 2 * FUEL_STEPS };
         (self.fuelled_at, self.tail_lacked, self.next_check) = (0, 0, 0);
         self.fit_memory();
         self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1));
@@ -234,7 +234,9 @@ impl Pass {
         if self.reach.end == Some(End::Window) {
             self.reach.overrun = 1.0 - self.lacked_within as f64 / self.memory.far.lacked.max(1) as f64;
         }
-        self.reach.has_widened = self.boundaries.end(launch.twin as usize) > boundary;
+        let is_whole = matches!(self.reach.end, Some(End::Window | End::Full)) || self.forks < 2;
+        self.reach.has_widened =
+            self.boundaries.end(launch.twin as usize, if is_whole { 0 } else { boundary }) > boundary;
         self.memory.overlay.close_views();
         self.memory.far.pointers.end_spine();
         self.kept = self.forks;
@@ -486,7 +488,7 @@ impl Pass {
             self.check_spine();
         }
         let hurries = self.fruitless_steps >= self.patient_steps;
-        self.reach.has_hurried |= hurries;
+        self.reach.has_hurried |= hurries && self.patient_steps == TURN_STEPS;
         self.give_fuel(if hurries {
             0
         } else if self.sure_since.is_some() {
@@ -494,7 +496,7 @@ impl Pass {
         } else {
             TURN_STEPS
         });
-        // Its guesses may have led it into a loop that never ends.
+        // Its guesses may have led it into a loop that never ends. If leaving that does not help, it soon hurries in any case.
         !(hurries || is_due && self.fruitless_steps >= FEWEST_STEPS)
     }
 
