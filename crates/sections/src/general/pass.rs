@@ -21,7 +21,7 @@ use super::memory::Memory;
 use super::overlay::Private;
 use super::registry::Recent;
 use super::room::Share;
-use super::sites::{Sites, TURN_STEPS};
+use super::sites::{QUIET_STEPS, Sites, TURN_STEPS};
 use super::{addresses, stacks};
 use crate::faults;
 use crate::governing::meter::Stopwatch;
@@ -103,12 +103,12 @@ struct Turn {
     /// Where it has begun, and how many sectors had been wanted then.
     site: usize,
     wanted: usize,
-    /// The steps that had been taken, and the sectors wanted, when it went quiet.
-    quiet: Option<(i64, usize)>,
+    /// The steps that had been taken, and the sectors wanted, each time that it has gone quiet.
+    quiet: [Option<(i64, usize)>; QUIET_STEPS.len()],
     /// The site at which its tail began, the steps that had been taken, and the sectors that had been lacked.
     tail: Option<(usize, i64, usize)>,
-    /// It has been cut short, and so shows nothing.
-    is_pruned: bool,
+    /// About what was left of its iteration, if it has been ended.
+    skipped_steps: i64,
 }
 
 #[repr(C)]
@@ -329,13 +329,16 @@ impl Pass {
 
     #[inline]
     fn learn_from_turn(&mut self, began: i64) {
-        let (Turn { site, wanted, quiet, tail, is_pruned }, far, steps) = (&self.turn, &self.memory.far, self.steps());
-        if !is_pruned {
-            let (site, fruitless) =
-                (self.sites.get(*site), |(began, wanted)| (far.wanted == wanted).then_some(steps - began));
-            site.from_miss.note(fruitless((began, *wanted)));
-            quiet.inspect(|&quiet| site.from_quiet.note(fruitless(quiet)));
-        }
+        let (Turn { site, wanted, quiet, tail, skipped_steps }, far, steps) =
+            (&self.turn, &self.memory.far, self.steps());
+        let site = self.sites.get(*site);
+        // A turn that was ended is taken to have been as fruitless as the others that went on.
+        let fruitless = |(began, wanted)| (far.wanted == wanted).then_some(steps + skipped_steps - began);
+        site.from_miss.note(fruitless((began, *wanted)));
+        site.from_quiet
+            .iter_mut()
+            .zip(quiet.iter().flatten())
+            .for_each(|(streak, &quiet)| streak.note(fruitless(quiet)));
         if let &Some((site, began, lacked)) = tail {
             // Each miss that it has found saves a turn, and this strand's part of a round trip.
             let worth = TURN_STEPS / 2 + self.miss_steps / signed(self.waiting.len().max(1));
@@ -469,16 +472,16 @@ impl Pass {
     }
 
     fn prolong_turn(&mut self) {
-        if self.turn.quiet.is_some() {
+        let Some(level) = self.turn.quiet.iter().position(Option::is_none) else {
             (self.sure_since, self.turn_steps) = (None, (self.turn_steps / 2).max(TURN_STEPS));
             self.end_turn();
-        }
-        if let Some(steps) = self.sites.get(self.turn.site).from_quiet.steps_left() {
-            (self.reach.real_steps, self.turn.is_pruned) = (self.reach.real_steps + steps, true);
+        };
+        if let Some(steps) = self.sites.get(self.turn.site).from_quiet[level].steps_left() {
+            (self.reach.real_steps, self.turn.skipped_steps) = (self.reach.real_steps + steps, steps);
             self.end_turn();
         }
-        self.turn.quiet = Some((self.steps(), self.memory.far.wanted));
-        self.give_fuel(self.turn_steps);
+        self.turn.quiet[level] = Some((self.steps(), self.memory.far.wanted));
+        self.give_fuel(QUIET_STEPS.get(level + 1).map_or(self.turn_steps, |&steps| steps.min(self.turn_steps)));
     }
 
     fn refuel_spine(&mut self, is_fruitless: bool) -> bool {

@@ -9,6 +9,8 @@ use farside_abi::INDEX_FACTOR;
 const SITES: usize = 256;
 /// Suspending a strand and resuming it costs about as much as this many steps.
 pub(super) const TURN_STEPS: i64 = 16;
+/// A turn may be ended after so many steps, and after so many more: it may have a list to go through before its next miss.
+pub(super) const QUIET_STEPS: [i64; 2] = [TURN_STEPS, 8 * TURN_STEPS];
 /// A miss of the real run costs about this many turns. So work is barren once so much of it has been fruitless in a row.
 const BARREN_TURNS: i64 = 512;
 /// One chance in so many is taken even where that has not paid, in case the program has changed its ways.
@@ -41,9 +43,9 @@ impl Streak {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Site {
     address: usize,
-    /// From the miss, and from where a turn has then gone [`TURN_STEPS`] without wanting a sector.
+    /// From the miss, and from where a turn has then gone each of the [`QUIET_STEPS`] without a miss.
     pub from_miss: Streak,
-    pub from_quiet: Streak,
+    pub from_quiet: [Streak; QUIET_STEPS.len()],
     /// The steps that its tails have lately saved, less those that they have taken.
     tail_gain: i64,
 }
