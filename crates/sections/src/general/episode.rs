@@ -221,8 +221,7 @@ impl Speculation {
         self.pass.memory.tables.begin_episode();
         self.twin = launch.twin as usize;
         let window = self.windows.entry(self.twin).or_default();
-        self.progress =
-            Progress { window_steps: window.steps, hurries: window.hurry.take_chance(), ..Progress::default() };
+        self.progress = Progress { hurries: window.choose_hurry(), window_steps: window.steps, ..Progress::default() };
     }
 
     /// `None` if it has paused.

@@ -17,15 +17,34 @@ pub(super) struct Window {
     steady: u32,
     /// Whether its spines hurry. They may skip what the next iteration depends on, which shows only in the real run.
     pub hurry: Backoff,
+    /// Whether the last was to hurry, and the steps of the other kind. The same iterations may take a twentieth as many in a hurry.
+    hurries: bool,
+    other_steps: i64,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { steps: FEWEST_STEPS, passes: 1, steady: 0, hurry: Backoff::default() }
+        Self {
+            steps: FEWEST_STEPS,
+            passes: 1,
+            steady: 0,
+            hurry: Backoff::default(),
+            hurries: true,
+            other_steps: FEWEST_STEPS,
+        }
     }
 }
 
 impl Window {
+    /// Says whether the next episode hurries, and sets [`Self::steps`] for that.
+    pub fn choose_hurry(&mut self) -> bool {
+        if std::mem::replace(&mut self.hurries, self.hurry.take_chance()) != self.hurries {
+            std::mem::swap(&mut self.steps, &mut self.other_steps);
+            self.steps = if self.hurries { self.steps } else { self.steps.max(self.other_steps) };
+        }
+        self.hurries
+    }
+
     /// The real run has taken so many of the steps that the last episode had `granted`.
     pub fn review(&mut self, real_steps: i64, granted: i64, has_hurried: bool) {
         if has_hurried {
