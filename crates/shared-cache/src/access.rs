@@ -50,6 +50,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     #[inline]
     fn find_way(&self, address: usize) -> Option<&Way> {
         let table = &self.sectors.table;
+        self.note_slow_load(address);
         let (number, _) = self.is_shared(address).then(|| table.find(address))??;
         table.predictors.record(own_predictor(), address, number, false);
         table.ring.way(number).wait_unlocked();

@@ -14,6 +14,8 @@ use crate::sector::SectorBytes;
 const FEW_SECTORS: usize = 16;
 
 thread_local! {
+    /// A sector by which the thread learns how far its loop has got, and whether it has.
+    static LANDMARK: Cell<(usize, bool)> = const { Cell::new((0, false)) };
     static SMALL_TRIP: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
@@ -99,6 +101,25 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             self.sectors.table.ring.reference(prediction.way(), context.hand);
             &way.bytes
         })
+    }
+
+    /// Makes this thread's next load of a sector take the slow path, and there count as [having passed](Self::take_has_passed_landmark) it.
+    pub fn set_landmark(&self, context: PeekContext, sector: Option<usize>) {
+        sector.inspect(|&sector| self.sectors.table.predictors.record(context.predictor, sector, 0, false));
+        LANDMARK.set((sector.unwrap_or(0), false));
+    }
+
+    /// Whether that has happened since the last call.
+    #[inline]
+    pub fn take_has_passed_landmark(&self) -> bool {
+        LANDMARK.get().1 && LANDMARK.take().1
+    }
+
+    #[inline]
+    pub(crate) fn note_slow_load(&self, address: usize) {
+        if LANDMARK.get().0 == address - address % SECTOR_BYTES {
+            LANDMARK.set((0, true));
+        }
     }
 
     /// Has the processor prefetch what this thread predicts for an address.

@@ -55,6 +55,9 @@ pub fn slowly<T>(work: impl FnOnce() -> T) -> T {
         let misses = farside_cache::own_sector_misses();
         let (stopwatch, result) = (Stopwatch::start(), work());
         stopwatch.charge_shared_cache();
+        if Job::current().is_some_and(|job| job.cache.shared.take_has_passed_landmark()) {
+            crate::general::note_landmark();
+        }
         if farside_cache::own_sector_misses() != misses {
             crate::general::note_miss(stopwatch.cycles());
             drop(meter::MissWatch(stopwatch));

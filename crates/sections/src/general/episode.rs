@@ -2,7 +2,8 @@
 //!
 //! An *episode* is a [pass](super::pass) of a twin over a *window* of steps. It takes more passes only where one iteration's misses
 //! decide the next one's addresses. The real run then goes through the window, and the next episode starts at its end, or sooner
-//! if misses have cost half as much as a pass would.
+//! if misses have cost half as much as a pass would. The end is known by a *landmark*, a sector that one of the last iterations uses; or else by
+//! an estimate of the steps.
 //!
 //! All of this is weighed against the measured cost of a miss, so no latency is built in.
 
@@ -12,6 +13,7 @@ use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_abi::general::{PATIENCE_STEPS, Pace};
+use farside_governor::backoff::Backoff;
 
 use super::pass::{End, Launch, Pass, Reach};
 use super::registry::{self, Recent};
@@ -36,11 +38,13 @@ struct Misses {
     paid: Cell<i64>,
     /// What one costs, as a moving mean.
     cycles: Cell<u64>,
+    /// The last window has ended at its landmark.
+    has_arrived: Cell<bool>,
 }
 
 thread_local! {
     static MISSES: Misses =
-        const { Misses { pace: Cell::new(None), toll: Cell::new(0), paid: Cell::new(0), cycles: Cell::new(0) } };
+        const { Misses { pace: Cell::new(None), toll: Cell::new(0), paid: Cell::new(0), cycles: Cell::new(0), has_arrived: Cell::new(false) } };
     static SPECULATION: RefCell<Option<Box<Speculation>>> = const { RefCell::new(None) };
 }
 
@@ -62,6 +66,19 @@ pub(crate) fn note_miss(cycles: u64) {
     });
 }
 
+/// The real run has come to the end of its window.
+pub(crate) fn note_landmark() {
+    MISSES.with(|misses| {
+        misses.has_arrived.set(true);
+        // SAFETY: as above.
+        misses
+            .pace
+            .get()
+            .into_iter()
+            .for_each(|mut pace| unsafe { pace.as_mut().countdown = pace.as_ref().countdown.min(0) });
+    });
+}
+
 /// One thread's part in the general tier.
 struct Speculation {
     pass: Pass,
@@ -75,6 +92,10 @@ struct Speculation {
     /// The countdown that the last episode gave, and whether that episode saved more time than it took.
     granted: i64,
     has_paid: bool,
+    /// The steps that its window seemed to have.
+    expected_steps: i64,
+    /// Whether to wait beyond those for a landmark.
+    slack: Backoff,
     waited_misses: i64,
     /// That of the last episode, and its pause if it has not ended.
     progress: Progress,
@@ -153,6 +174,8 @@ impl Speculation {
             unloadings: 0,
             granted: 0,
             has_paid: false,
+            expected_steps: 0,
+            slack: Backoff::default(),
             waited_misses: 1,
             progress: Progress::default(),
             pause: None,
@@ -215,8 +238,14 @@ impl Speculation {
 
     /// The real run has taken so many steps since the last one.
     fn begin_episode(&mut self, launch: &Launch, real_steps: i64) {
+        let has_arrived = MISSES.with(|misses| misses.has_arrived.take());
         if self.granted != RESTING_STEPS {
-            self.windows.entry(self.twin).or_default().review(real_steps, self.granted, self.reach.has_hurried);
+            match has_arrived {
+                true => self.slack.succeed(),
+                false if self.granted > self.expected_steps => self.slack.fail(),
+                false => {}
+            }
+            self.windows.entry(self.twin).or_default().review(real_steps, self.expected_steps, self.reach.has_hurried);
         }
         self.pass.memory.tables.begin_episode();
         self.twin = launch.twin as usize;
@@ -300,8 +329,14 @@ impl Speculation {
             || matches!(self.reach.end, None | Some(End::Blocked))
         {
             self.waited_misses = 1;
-            return (self.reach.real_steps, misses);
+            let landmark = self.pass.landmark().filter(|_| self.progress.passes == 1 && self.reach.end.is_some());
+            self.pass.memory.far.set_landmark(landmark);
+            // The steps are only an estimate, and one that is too low has the next spine go over old ground.
+            let slack_steps = if landmark.is_some() && self.slack.take_chance() { self.reach.real_steps } else { 0 };
+            self.expected_steps = self.reach.real_steps;
+            return (self.reach.real_steps + slack_steps, misses);
         }
+        self.pass.memory.far.set_landmark(None);
         self.waited_misses = (2 * self.waited_misses).min(MOST_WAITED_MISSES);
         (RESTING_STEPS, self.waited_misses)
     }

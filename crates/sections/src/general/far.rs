@@ -146,6 +146,10 @@ impl Far {
         (self.last_lacked, self.tickets.len())
     }
 
+    pub fn set_landmark(&self, sector: Option<usize>) {
+        self.cache.shared.set_landmark(self.peek_context, sector);
+    }
+
     /// Has the processor prefetch a sector that is about to be found.
     #[inline]
     pub fn prefetch(&self, sector: usize) {

@@ -25,4 +25,4 @@ mod sweeps;
 mod tables;
 mod windows;
 
-pub(crate) use episode::note_miss;
+pub(crate) use episode::{note_landmark, note_miss};

@@ -144,6 +144,8 @@ pub(super) struct Pass {
     tail_lacked: usize,
     next_check: i64,
     turn: Turn,
+    /// The first miss of each iteration of the spine, and how many strands it had left behind before that.
+    first_misses: Vec<(usize, usize)>,
     /// Their memory is used again by later passes. This one has used the first `forks`.
     strands: Vec<Strand>,
     forks: usize,
@@ -184,6 +186,7 @@ impl Pass {
             tail_lacked: 0,
             next_check: 0,
             turn: Turn::default(),
+            first_misses: Vec::new(),
             fuelled_steps: 0,
             sure_since: None,
             strands: Vec::new(),
@@ -214,6 +217,7 @@ impl Pass {
         self.fit_memory();
         self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1));
         self.waiting.clear();
+        self.first_misses.clear();
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
         (self.progress, self.fuelled_steps, self.sure_since) = ((Stopwatch::start(), 0), 0, Some(0));
         (self.forks, self.running, self.lacked_within) = (0, None, 0);
@@ -346,6 +350,14 @@ impl Pass {
         }
     }
 
+    /// A sector that the real run will first use at about the end of the window.
+    pub fn landmark(&self) -> Option<usize> {
+        let is_covered = |&(_, forks): &(usize, usize)| forks < self.kept || self.kept == self.forks;
+        let covered = &self.first_misses[..self.first_misses.partition_point(is_covered)];
+        let (most, last) = covered.split_at(covered.len() - covered.len() / 32);
+        last.iter().rev().take(4).map(|miss| miss.0).find(|&sector| most.iter().all(|miss| miss.0 != sector))
+    }
+
     fn fullness(&self) -> f64 {
         self.memory.fullness().max((self.strand_bytes + self.memory.bytes()) as f64 / self.window_bytes as f64)
     }
@@ -388,6 +400,9 @@ impl Pass {
         self.begin_tail();
         // SAFETY: the caller's.
         let site = unsafe { stacks::site(stack_pointer) };
+        if self.running.is_none() {
+            self.first_misses.push((self.memory.far.last_lack().0, self.forks));
+        }
         match self.sites.get(site).from_miss.steps_left() {
             Some(steps) => self.reach.real_steps += steps,
             None if self.strand_bytes > self.window_bytes * 3 / 2 || !self.has_memory() => {}
@@ -473,6 +488,8 @@ impl Pass {
 
     fn prolong_turn(&mut self) {
         let Some(level) = self.turn.quiet.iter().position(Option::is_none) else {
+            // It is probably lost, so those steps say nothing about the real run's.
+            self.turn.skipped_steps = -self.turn_steps;
             (self.sure_since, self.turn_steps) = (None, (self.turn_steps / 2).max(TURN_STEPS));
             self.end_turn();
         };
