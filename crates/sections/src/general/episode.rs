@@ -2,7 +2,7 @@
 //!
 //! An *episode* is a [pass](super::pass) of a twin over a *window* of steps. It takes more passes only where one iteration's misses
 //! decide the next one's addresses. The real run then goes through the window, and the next episode starts at its end, or sooner
-//! if misses have cost half as much as a pass would. The end is known by a *landmark*, a sector that one of the last iterations uses; or else by
+//! if a burst of misses has cost half as much as a pass would. The end is known by a *landmark*, a sector that one of the last iterations uses; or else by
 //! an estimate of the steps.
 //!
 //! All of this is weighed against the measured cost of a miss, so no latency is built in.
@@ -33,8 +33,10 @@ const PATIENCE_MISSES: i64 = 4;
 /// What a thread's misses do to its countdown. Accesses have no other way to find it.
 struct Misses {
     pace: Cell<Option<NonNull<Pace>>>,
-    /// What each takes off, and what they have taken since the last episode.
+    /// What each adds to the debt, which ends the countdown once it is larger; and the countdown at the last.
     toll: Cell<i64>,
+    debt: Cell<(i64, i64)>,
+    /// What they have taken off since the last episode.
     paid: Cell<i64>,
     /// What one costs, as a moving mean.
     cycles: Cell<u64>,
@@ -44,7 +46,7 @@ struct Misses {
 
 thread_local! {
     static MISSES: Misses =
-        const { Misses { pace: Cell::new(None), toll: Cell::new(0), paid: Cell::new(0), cycles: Cell::new(0), has_arrived: Cell::new(false) } };
+        const { Misses { pace: Cell::new(None), toll: Cell::new(0), debt: Cell::new((0, 0)), paid: Cell::new(0), cycles: Cell::new(0), has_arrived: Cell::new(false) } };
     static SPECULATION: RefCell<Option<Box<Speculation>>> = const { RefCell::new(None) };
 }
 
@@ -59,7 +61,11 @@ pub(crate) fn note_miss(cycles: u64) {
         let toll = if pace.countdown < 0 {
             PATIENCE_STEPS / PATIENCE_MISSES
         } else {
-            misses.toll.get().min(pace.countdown + 1)
+            // Another episode would not spare it the few misses that every window has, so the steps between those pay for them.
+            let (debt, earlier_countdown) = misses.debt.get();
+            let debt = (debt - 2 * (earlier_countdown - pace.countdown).max(0)).max(0) + misses.toll.get();
+            misses.debt.set((debt, pace.countdown));
+            if debt > pace.countdown { pace.countdown + 1 } else { 1 }
         };
         pace.countdown = pace.countdown.saturating_sub(toll);
         misses.paid.set(misses.paid.get().saturating_add(toll));
@@ -194,6 +200,7 @@ impl Speculation {
         }
         let (paid, miss_cycles) = MISSES.with(|misses| {
             misses.pace.set(Some(pace));
+            misses.debt.take();
             (misses.paid.take(), misses.cycles.get())
         });
         // SAFETY: it is this thread's, and no access is made before the last use of the reference.
