@@ -18,7 +18,7 @@
 //!   a bounded share of the time, even when all of them are hopeless.
 //! - A trial that wins by chance is undone by the next trial of the plan's own mode, which never waits for that pause.
 //! - A trial whose reports are [passed over](Governor::passes_over) cannot be judged. It ends after a period, on the side of the plan;
-//!   but a plan that has lost to its [last resort](Curiosity::Patient) is waited for, and returns only by winning.
+//!   but a plan that has lost to its [last resort](Curiosity::Patient) is waited for while it pins an object, and then has to win.
 //! - When a mode that lost once would now be far cheaper, the program has changed its behaviour. That mode's price starts
 //!   again from the lowest.
 
@@ -290,7 +290,9 @@ impl Governor {
         if excuse == Excuse::Congestion && self.choices.iter().zip(&self.modes).any(has_left_plan) {
             return false;
         }
-        let is_patient = |&(choice, _): &(usize, u8)| self.choices[choice].curiosity == Curiosity::Patient;
+        let is_patient = |&(choice, _): &(usize, u8)| {
+            self.choices[choice].curiosity == Curiosity::Patient && excuse == Excuse::Loading
+        };
         let is_over = |trial: &mut Trial| {
             trial.unjudged.add(report);
             let periods = if trial.changed.iter().any(is_patient) { SLOW_START_PERIODS.powi(2) } else { 1.0 };
@@ -355,10 +357,10 @@ impl Governor {
             if candidate.last_cost.is_some_and(|last_cost| CLEARLY * last_cost < usual_cost) {
                 candidate.trials = 0;
             }
-            // The way back from a last resort costs more than its trial shows, so a plan that has lost by much is in no hurry.
-            let lost_cost = candidate
-                .last_cost
-                .filter(|_| is_nearer && self.choices[candidate.choice].curiosity == Curiosity::Patient);
+            // The way back from a last resort costs more than its trial shows, so a plan that keeps losing by much is in no hurry.
+            let lost_cost = candidate.last_cost.filter(|_| {
+                is_nearer && candidate.trials > 1 && self.choices[candidate.choice].curiosity == Curiosity::Patient
+            });
             let hope = lost_cost.map_or(1.0, |cost| (usual_cost / cost).clamp(1.0 / CLEARLY, 1.0).powi(2));
             candidate.credit += period.elapsed * hope * (curiosity + blame + regret).min(1.0);
             candidate.suffered += period.elapsed * hope * (1.0 - period.own_time / period.time);

@@ -237,3 +237,14 @@ fn a_last_resort_gets_time_to_take_over_from_a_hopeless_plan() {
     });
     assert!(share > 0.8, "{share}");
 }
+
+#[test]
+fn a_thrifty_plan_comes_back_from_a_last_resort_during_congestion() {
+    let has_left = std::cell::Cell::new(false);
+    let share = share_of_last_resort(|mode, _| match (mode, has_left.replace(has_left.get() || mode == 1)) {
+        (0, false) => (100, None),
+        (0, true) => (2, Some(Excuse::Congestion)),
+        _ => (4, None),
+    });
+    assert!(has_left.get() && share < 0.1, "{share}");
+}
