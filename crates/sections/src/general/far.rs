@@ -161,10 +161,10 @@ impl Far {
         self.cache.shared.prefetch_prediction(self.peek_context, sector);
     }
 
-    /// A strand has needed another turn for the sector that it has just lacked.
+    /// One of so many strands has needed another turn for the sector that it has just lacked.
     #[inline]
-    pub fn note_turn(&mut self) {
-        if self.crowds.note(self.last_lacked) {
+    pub fn note_turn(&mut self, strands: usize) {
+        if strands < FEWEST_EARLY_SECTORS && self.crowds.note(self.last_lacked) {
             let line = self.last_lacked / LINE_BYTES;
             self.wants.retain(|want| want.address() / LINE_BYTES != line);
             self.map(self.last_lacked);

@@ -411,7 +411,7 @@ impl Pass {
         }
         let lacked = self.memory.far.lacked;
         if self.running.is_some() {
-            self.memory.far.note_turn();
+            self.memory.far.note_turn(self.forks);
             if !self.sites.get(site).has_tail() {
                 self.end_turn();
             }

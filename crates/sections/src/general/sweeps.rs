@@ -1,26 +1,25 @@
-//! Notices when a twin sweeps through a line. A line that is fetched whole costs less than an eighth of its sectors
-//! do, and the real run then uses it in place. So a loop that skips most rows, such as those of other threads' keys, still sweeps.
+//! Notices when a twin sweeps through a line. A line that is fetched whole costs a fifth as much for each byte as its sectors
+//! do, and the real run then uses it in place.
 
-use farside_abi::{LINE_BYTES, PAGE_BYTES, SECTOR_BYTES};
+use farside_abi::{LINE_BYTES, SECTOR_BYTES};
 
 /// This many lines are watched at once. A random access to another line may take a sweep's place, but only a young one's.
 const WATCHED: usize = 256;
-/// A run is a sweep once it is this long, if it has touched one sector in so many. It may skip a page at each step.
+/// A run is a sweep once its sectors have cost as much as the line would. It may skip this much at each step.
 const SWEEP_BYTES: usize = 256 << 10;
-const SPARSEST: usize = 8;
+const GAP_BYTES: usize = 4 * SECTOR_BYTES;
 
 /// Sectors that were touched one after another. Passes go over them again, which changes nothing.
 #[derive(Clone, Copy, Default)]
 struct Run {
     low: usize,
     high: usize,
-    sectors: usize,
     /// How many touches elsewhere it outlasts.
     strength: usize,
 }
 
-/// Mapping a line costs about as much as fetching this many of its sectors.
-const CROWDED_SECTORS: usize = LINE_BYTES / SECTOR_BYTES / SPARSEST / 4;
+/// Mapping a line costs about as much as fetching this many of its sectors in small rounds.
+const CROWDED_SECTORS: usize = SWEEP_BYTES / GAP_BYTES;
 
 /// Finds the lines that draw so many of a thread's misses within about two windows, in whatever order, that they are cheaper whole.
 /// A loop over a graph's communities drifts through its edges in that way.
@@ -62,37 +61,15 @@ impl Sweeps {
     pub fn touch(&mut self, sector: usize) -> Option<usize> {
         let run = &mut self.0[sector / LINE_BYTES % WATCHED];
         let bytes = run.high - run.low;
-        if sector.wrapping_sub(run.low.wrapping_sub(PAGE_BYTES)) > bytes + 2 * PAGE_BYTES {
+        if sector.wrapping_sub(run.low.wrapping_sub(GAP_BYTES)) > bytes + 2 * GAP_BYTES {
             match run.strength.checked_sub(1) {
                 Some(strength) => run.strength = strength,
-                None => *run = Run { low: sector, high: sector, sectors: 1, strength: 0 },
+                None => *run = Run { low: sector, high: sector, strength: 0 },
             }
             return None;
         }
         let next = if sector < run.low { sector - LINE_BYTES } else { sector + LINE_BYTES };
-        let (low, high) = (run.low.min(sector), run.high.max(sector));
-        let sectors = run.sectors + usize::from(high - low > bytes);
-        *run = Run { low, high, sectors, strength: (run.strength + 2).min(WATCHED) };
-        (bytes < SWEEP_BYTES && (SWEEP_BYTES..=sectors * SPARSEST * SECTOR_BYTES).contains(&(high - low)))
-            .then_some(next)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_loop_that_skips_rows_sweeps_unless_its_sectors_cost_less() {
-        let sweeps = |most_skipped: usize| {
-            let (mut sweeps, mut random, mut sector) = (Sweeps::new(), fastrand::Rng::with_seed(1), 8 * LINE_BYTES);
-            std::iter::from_fn(|| {
-                sector += random.usize(1..=most_skipped) * SECTOR_BYTES;
-                (sector < 9 * LINE_BYTES).then(|| sweeps.touch(sector))
-            })
-            .flatten()
-            .count()
-        };
-        assert_eq!([1, 10, 30].map(sweeps), [1, 1, 0]);
+        *run = Run { low: run.low.min(sector), high: run.high.max(sector), strength: (run.strength + 2).min(WATCHED) };
+        (bytes < SWEEP_BYTES && run.high - run.low >= SWEEP_BYTES).then_some(next)
     }
 }
