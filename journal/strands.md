@@ -110,12 +110,15 @@ Someone who had not written strands tried these, and compared each answer with t
   that reads far memory and `qsort` between them; the chains and the `realloc`s while one lender was paused and another killed; new seeds of the differential fuzzer, with the governor held general or restless. No answer was wrong.
 - **Signals and `mprotect` wait longer,** as an episode takes a round trip for each link of its longest chain. With chains of 60 and trips of 2 ms, a signal waited 40 ms on average and 173 at worst, against 14 and 90 before strands,
   in a loop that ran five times as fast. `mprotect` waited up to 345 ms, against 124. With chains of 200 and trips of 0.2 ms, a signal waited up to 0.4 s. Limiting the rounds of an episode, and not only of a pass, changed nothing that we could measure, so we did not keep it.
+  An episode now pauses between two rounds instead, and goes on afterwards. A timer's handler ran 478 times in 473 rounds, against 28 in 462.
 - **Deep stacks lose.** Under 300 frames few strands fit, and a loop took 1,956 rounds against 937 before. Under 400, with four threads and 40 sectors of stores in each iteration, it took 16,700 against 3,400.
 - **As slow before strands:** a chain of 100 in a callee's own loop, where episodes start in the callee and never see a second chain; and a job that forks while its cores are busy. That one was stopped after 30 s, and takes 4 to 12 s otherwise.
   Each wanted sector waits up to 20 ms to share its line, probably for the child's copy. Yielding in that wait gained nothing clear.
 - **Not tried:** 16 threads on 16 cores; a program aimed at the twin's exit from a loop, which we only read and left to the fuzzer; comparators that twins call.
 
 ## What comes next
+
+[What became of these](pruning-twins.md).
 
 1. The governor often keeps a version that is worse than the general one, because a trial is spent taking lines over. It happened in the join of `claims_adjudication`, and seems to in the last phases of `card_velocity` and `care_pathways`, which run by faults.
 2. Strands' memory and the ring should ask the budget for room. Strands now take at most 512 bytes for each sector of a window from the runtime's own heap, and the ring is fixed.
