@@ -417,4 +417,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job hung if a line changed its rank within one tick of the clock](bugs/line-stays-in-its-old-queue.md)
 - [An untuned partition wrote five times as much as it used to](bugs/many-cursors-make-tables.md)
 - [A mapped file kept a job over its budget](bugs/mapped-file-keeps-a-job-over-its-budget.md)
-- [Strands outgrew the budget's slack when many threads began at once](bugs/strands-outgrow-the-slack.md) \*
+- [Strands outgrew the budget's slack when many threads began at once](bugs/strands-outgrow-the-slack.md)
