@@ -64,8 +64,11 @@ These ran four at a time on a quiet machine, at 4 GiB in 520 MiB, each with 4 th
 | Only polling for longer | 19.3, failed, 17.8 | 12.3, 13.0, 11.4 |
 | Only batch priority | 19.0, 17.9, 17.2 | 12.7, 11.6, 11.8 |
 
-So the medians fell by 8% and 16%, which is within the spread, and 4 to 12% more was read. One run ended early, at about the report in which the heap peaks, and its message was not kept. We take it for a refused allocation:
-DuckDB's peak varies, and scaled from 3 GiB it lies between 5,500 and 5,800 MiB, where those lenders could hold 5,700. Every other answer was right.
+So the medians fell by 8% and 16%, which is within the spread, and 4 to 12% more was read.
+
+**One DuckDB run of those 21 with the new steps ended early, and we do not know why.** It had read three quarters of the usual bytes, and its message and status were not kept. Every other answer was right.
+We first took it for a refused allocation, as DuckDB reserves 5,300 to 5,600 MiB and those lenders could hold about 5,700. But with too little room it fails only in its last report, which is later.
+It did not recur in 27 runs of b16defdb at that size, ten of them on the same lenders.
 
 | Also tried, on DuckDB | Result | Commit |
 |---|---|---|
