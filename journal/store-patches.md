@@ -47,5 +47,7 @@ Pieces that have been written whole are not asked for.
 
 - A patch that was left of a released slab kept a sleeping job under-replicated for ever, once `status` counted incomplete copies. Now they only show that older copies are stale.
 - That cure hid a slab of which only a patch and a half-overwritten stale copy were left, and the story's operator then stopped a lender.
+- Seed 400477: the news of a stale copy that the job had not known of crossed an order to pull to that lender. The job called the pull off, which dropped the copy, and yet counted it as a source.
+  Another stale copy was left. It is now kept. If such a pull fails before the news comes, the copy is still dropped.
 
-Both were faults of the report. No seed returned a wrong byte.
+The first two were faults of the report. No seed returned a wrong byte.

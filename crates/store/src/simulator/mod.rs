@@ -118,6 +118,11 @@ fn writes_that_go_on_beside_a_repair_outlive_its_source_and_its_target() {
 }
 
 #[test]
+fn a_stale_copy_is_kept_although_the_news_of_it_crosses_an_order_to_overwrite_it() {
+    World::new(400_477).run_with_broken_repairs();
+}
+
+#[test]
 fn repairs_and_drains_end_although_lenders_never_reach_each_other_again() {
     let tally = run_each(0..300, |seed| World::new(seed).run_apart());
     assert!(tally.contains_key("copy carried") && tally.contains_key("carried piece kept a newer cell"), "{tally:#?}");

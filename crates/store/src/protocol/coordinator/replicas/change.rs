@@ -172,6 +172,12 @@ impl Replicas {
             self.handle_missing(peer, peers);
             return peers.send_surely(peer, Command::Free { slab: self.id, floor: Some(self.floor) });
         }
+        let is_target = self.change.as_ref().and_then(|change| change.new).is_some_and(|new| new.target == peer);
+        if is_stale && is_target && !self.copies.contains(&peer) && self.copies.remaining_capacity() > 1 {
+            // The pull has begun to overwrite it, so the abort would drop it as incomplete.
+            self.copies.push(peer);
+            self.gap.iter_mut().for_each(|gap| gap.stale.push(peer));
+        }
         self.abort(peers);
         self.epoch = self.epoch.next();
         if self.patch() == Some(peer) {
