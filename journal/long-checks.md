@@ -26,3 +26,15 @@ All ran on one machine of 32 cores. Unless it says otherwise, that had three to 
 | `mixed`, beside the whole test suite | b54ce87 | 40 of 40 jobs right. **Missed:** 1.8%, and 4.6% of the joins' |
 | The hot lender's `one-minute`, likewise | b54ce87 | **Missed:** 1.07x for a key and 1.57x for a range. The cores were the bottleneck, with links only 67% full |
 | `make demo`, and the guide to Slurm | eae9f39 | Passed |
+
+## The fleet's loads after patches and slow lenders, on five cores
+
+Each ran once, between cbfed3af and 769f60a3, far below its size and on a crowded machine. The marks are for the full sizes, so these runs prove little.
+
+| Load | Size | Seen |
+|---|---|---|
+| The storm | 1.5 GiB, 2 threads, 6 lenders | Met its marks: a pause of 21 ms, and 80% in its worst second |
+| The hot lender's `one-minute` | 10 jobs, 30 lenders | **Missed:** 1.30x and 1.23x. The busiest lender served 5.0%, which is the least that 16 copies allow among 30 |
+| The flood's `records` | 6 jobs, 18 lenders | Met two marks. **Missed** the wait of demand reads: 185 ms at depth 1 and 16 at depth 8, but 2.4-4.1 deeper, against 2.05. The cause was not found |
+| The same | 40 jobs, 120 lenders, twice | **Collapsed:** reads waited for seconds, in one run even with no prefetching. 640 threads shared the five cores. No older commit was run beside it |
+| The flood's `lines` | 3 jobs of 8 threads, 12 lenders | 90-101 MB/s and waits of 10-14 ms with prefetching, and nothing unused. Without it 109 MB/s, so the throughput **missed**. Cut off before the modest job. An earlier run, beside the large `records`, collapsed too |

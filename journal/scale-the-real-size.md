@@ -46,7 +46,22 @@ These are worse. At 20 GB, blocks of 1 MiB and of 16 KiB took 11 and 13 s in all
 - **Every bid for a pin weighed and sorted all the pins,** under one lock, and a scan bids for each object that it comes to. Beyond 256 pins, such bids now get a sixteenth of the time.
 - **The end of every pull planned all the waiting slabs again,** 24,000 of them at 600 GB. A pass now takes [256](../crates/store/src/protocol/coordinator/backlog.rs). At 150 GB that made no difference
   that we could measure, and 600 GB was not run again, so the gain is not shown.
-- **Still open:** random probes over 36,000 objects, where a round probably needs a request for nearly every probe; and the fill in small blocks, whose cause was not found.
+
+Those were not the causes. At 1229e506 the scan of blocks of 4 MiB did not end within 80 s even at 20 GB. Later runs had 4 threads and 8 test lenders on 5 cores of a busy machine, with 4% local at 20 GB and 1.5% at 600; one run each.
+
+| Cause | Cure | By itself |
+|---|---|---|
+| A sweep's bytes were all counted for its first object, which then seemed to be swept again and again, and was pinned. And a gather pinned each object that it met, for one word | An object is counted its own size at most. Loops that could use buffers pin no more once they have fetched all the room without using it | Together with the next, 20 GB end in 12-15 s. They were not timed apart |
+| Each block was an object, with a slab and a round trip | Beyond 4,096 objects, a planned site's blocks are runs of its arena | 600 GB are allocated in 2 s, and 152 GB repaired in 24 s |
+| Each poll compared every claim with every pin | Ask in turns | It was 47% of a probe's time at 40 GB. Not timed again |
+| A site's arena ended at 128 GiB. Beyond it threads had no lines of their own, and each moved the others' blocks | The two costliest sites have 1 TiB | Blocks of 16 KiB had written 1,878 GB for 1,350 |
+
+| Blocks | Heap | Fill, ms/GB | Update | Scan | Probe |
+|---|---|---|---|---|---|
+| 4 MiB | 20 GB | 282 | 94 | 255 | 34 |
+| | 600 GB, before the third cure | 316 | 70 | 199 | **Cut off at over 110** |
+| 16 KiB | 20 GB | 404 | 103 | 512 | 12 |
+| | 600 GB, before the fourth, and beside builds | **824** | **250** | Cut off | |
 
 ## The core jobs at the largest size that real lenders hold
 
