@@ -57,3 +57,16 @@ but would double the hits: by estimate 21 thread-seconds for 38. Only carrying t
 The third is bound by hits in the shared cache. Its lists could be sorted in a local copy, but clang has inlined half of `std::sort` before we see it.
 
 Also not mended: a `fold` of rayon's into many small hash tables of vectors takes 10x, in the general tier.
+
+## Five whole programs at 4 GiB
+
+One run each at 481e0a9c, tuned at 409 MiB, with 8% local, 3 threads, and 4 lenders on 2 cores. The machine was crowded, which slows the all-local runs too,
+so the ratios are probably too low. Each run that ended was right.
+
+| Program | All-local | Far | Slowdown | Its slowest phase |
+|---|---|---|---|---|
+| `mule_rank` | 14.8 s | 24.0 s | 1.6x | `propagate`, 11.1 s for 7.1 |
+| `ledger_reconcile` | 21.0 s | 43.3 s | 2.1x | `match`, 30.1 s for 9.0 |
+| `watch_sessions` | 7.3 s | 19.1 s | 2.6x | `sort`, 14.9 s for 5.5 |
+| `title_similarity` | 13.7 s | 44.2 s | 3.2x | `invert`, 31.5 s for 2.7 |
+| `care_pathways` | 26.9 s | stopped at 130 s | unknown | `ingest` had not ended. It inserts into B-trees, in the general tier |
