@@ -83,7 +83,7 @@ The job's waits rose from 13 to 20 s, which took what was gained. Batches of 8 K
 
 In `forecasts.rs` the two slices run in step, and its loop never follows from one batch into the next. That of `following.rs` does.
 
-**At 4% local there is still a cliff.** Before these changes the job took 27 s against 20, with three times the rounds, as if without forecasts. With them and the [hot records](sections-kept-fields.md) it had not ended after 60 s.
+**At 4% local there was still a cliff,** which was [mended later](sections-batch-length.md#what-stays). Before these changes the job took 27 s against 20, with three times the rounds, as if without forecasts. With them and the [hot records](sections-kept-fields.md) it had not ended after 60 s.
 On 3 crowded threads at 3 GiB it had not ended after 40 s with the tools of 286d7bff, nor in one of two runs with these. A profile of a slow run, with the hot records, was in the shared cache: `revenue` was not pinned.
 
 ## What comes next
