@@ -38,3 +38,4 @@ Each ran once, between cbfed3af and 769f60a3, far below its size and on a crowde
 | The flood's `records` | 6 jobs, 18 lenders | Met two marks. **Missed** the wait of demand reads: 185 ms at depth 1 and 16 at depth 8, but 2.4-4.1 deeper, against 2.05. The cause was not found |
 | The same | 40 jobs, 120 lenders, twice | **Collapsed:** reads waited for seconds, in one run even with no prefetching. 640 threads shared the five cores. No older commit was run beside it |
 | The flood's `lines` | 3 jobs of 8 threads, 12 lenders | 90-101 MB/s and waits of 10-14 ms with prefetching, and nothing unused. Without it 109 MB/s, so the throughput **missed**. Cut off before the modest job. An earlier run, beside the large `records`, collapsed too |
+| `mixed` | 6 jobs of 4 threads, 18 lenders | 6 of 6 right through a kill. **Missed:** 2.8% of the prefetched bytes were unused, and 5% of one join's |
