@@ -28,6 +28,21 @@ pub struct Config {
     /// Called before each write to the lenders, before a line begins to take writes in sectors, and now and then while
     /// any does. Locks are held: it may end the job, and call nothing of the cache's.
     pub before_write: fn(),
+    /// Is told of each measure, and may name a new bound on the process, of at most `budget_bytes`. Eviction begins at once.
+    pub share: fn(Standing) -> Option<usize>,
+}
+
+/// A measure of the process.
+#[derive(Clone, Copy, Debug)]
+pub struct Standing {
+    /// What the budget bounds.
+    pub local_bytes: usize,
+    /// The part of its bound that is not for lines and buffers.
+    pub fixed_bytes: usize,
+    /// What those are charged.
+    pub cached_bytes: usize,
+    /// The size of the far heap.
+    pub heap_bytes: usize,
 }
 
 impl Config {
@@ -41,6 +56,7 @@ impl Config {
             pacing: true,
             before_exit: |_| (),
             before_write: || (),
+            share: |_| None,
         }
     }
 

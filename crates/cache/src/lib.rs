@@ -58,7 +58,7 @@ pub use farside_store::{Class, Gather, Holders, Op, Refused, Slab, Store, Unreac
 
 pub use address::{PAGE_BYTES, PageSet};
 pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
-pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
+pub use config::{Config, MIN_BUDGET_BYTES, Standing, StartError, check};
 pub use eviction::room::{Loan, Room};
 pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use lines::Lines;
@@ -238,6 +238,11 @@ impl Cache {
     /// Moves the bound on the whole process, to at most [`Config::budget_bytes`]. Eviction begins within milliseconds.
     pub fn set_total_budget_bytes(&self, bytes: usize) {
         self.budget.set_total_bytes(bytes);
+    }
+
+    /// Returns once the next answer of [`Config::share`] is in force.
+    pub fn await_measure(&self) {
+        self.budget.await_measure();
     }
 
     /// Whether compiled loops should run their original code, because all that is allocated fits locally.

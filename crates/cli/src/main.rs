@@ -7,6 +7,7 @@ mod cancel;
 mod cluster;
 mod doctor;
 mod drain;
+mod family;
 mod health;
 mod history;
 mod host;

@@ -30,7 +30,17 @@ const INTERNAL: &[&str] = &[
     "FARSIDE_USER_LTO",
 ];
 
-const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, TLS, LOG, GOVERNOR];
+const KNOWN: &[&str] = &[
+    CLUSTER,
+    SECRET_FILE,
+    ETCD_CA_FILE,
+    ETCD_CERT_FILE,
+    ETCD_KEY_FILE,
+    TLS,
+    LOG,
+    GOVERNOR,
+    farside_launch::CHILDREN_VARIABLE,
+];
 
 /// Says on standard error which `FARSIDE_` variables are set to no effect.
 pub fn warn_of_unknown() {

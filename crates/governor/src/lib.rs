@@ -29,6 +29,7 @@ pub mod congestion;
 pub mod grants;
 pub mod line;
 pub mod paging;
+pub mod processes;
 pub mod runs;
 pub mod traffic;
 pub mod trials;

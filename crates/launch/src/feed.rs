@@ -21,6 +21,8 @@ pub enum Event {
     ReportWanted,
     /// The answer to a [`Report`].
     Findings(Findings),
+    /// The figures of the job's other processes, for the one that writes the statistics. It comes before each answer.
+    Others(Box<Stats>),
     /// Something for the job to say on its standard error, which the agent does not have.
     Notice(String),
     /// The job is to end as if by SIGKILL, which the agent cannot send to the first process of its container.

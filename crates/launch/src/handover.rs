@@ -1,20 +1,19 @@
 //! How a job passes from one program to the next: from `farside run` to the first, and on by each `exec`.
 //!
 //! Two things cross an `exec`. The environment preloads the runtime, and names a socket to the job's agent. The new
-//! program's runtime asks on that socket for its [`Settings`], and takes both variables out of the environment, so the
-//! job's children are ordinary programs.
+//! program's runtime asks on that socket for its [`Settings`], and takes both variables out of the environment.
 
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_shelter::passing;
 use rustix::io::FdFlags;
 
-use crate::{Feed, Link, Runtime, Settings, layout};
+use crate::{Commons, Feed, Link, Runtime, Settings, layout};
 
 /// The environment variable that tells a job where its socket is. Its value holds nothing secret.
 pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
@@ -24,19 +23,45 @@ pub const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 /// can give to the auxiliary vector.
 pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 
-/// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 5;
+/// A child that finds this set to `local` stays out of the job, with its descendants.
+pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
-/// The agent's first message to each program: its settings, or why it may not start.
-pub type Admission = Result<Settings, String>;
+/// Raise it when the messages between a job and its agent change, or the rules of the gate.
+const HANDOVER_VERSION: u32 = 6;
+
+/// What the agent gives each program.
+pub struct Admission {
+    /// How it is to run.
+    pub settings: Settings,
+    /// What it shares with the job's other processes.
+    pub commons: &'static Commons,
+    link: Link,
+}
+
+impl Admission {
+    /// Waits for the agent's answer to a call.
+    pub fn receive(link: Link) -> io::Result<Self> {
+        let silence = |error| io::Error::other(format!("its agent does not answer ({error})"));
+        if link.receive::<serde_json::Value>().map_err(silence)? != serde_json::to_value(greeting())? {
+            let why = "`farside run` and the runtime beside it are of different versions. Install Farside again";
+            return Err(io::Error::other(why));
+        }
+        let settings = link.receive().map_err(silence)?;
+        let commons = Commons::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
+        Ok(Self { settings, commons, link })
+    }
+
+    /// Call it once the shelter is open.
+    pub fn into_feed(self) -> io::Result<(Settings, Feed)> {
+        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?))
+    }
+}
 
 /// What a job keeps for as long as its process lives.
 #[derive(Debug)]
 pub struct Handover {
     socket: OwnedFd,
     runtime: Runtime,
-    /// The job has said that its children are local.
-    pub has_mentioned_children: AtomicBool,
     /// The program's own limit on the stack while ours is in its place, and otherwise 0.
     stack_limit: AtomicU64,
 }
@@ -44,7 +69,7 @@ pub struct Handover {
 impl Handover {
     /// For a new job.
     pub fn new(socket: OwnedFd, runtime: Runtime) -> Self {
-        Self { socket, runtime, has_mentioned_children: AtomicBool::new(false), stack_limit: AtomicU64::new(0) }
+        Self { socket, runtime, stack_limit: AtomicU64::new(0) }
     }
 
     /// Undoes [`offer`](Self::offer), after an `exec` has failed.
@@ -59,11 +84,10 @@ impl Handover {
     pub fn offer(&self, preload: Option<&OsStr>) -> io::Result<Vec<(&'static str, OsString)>> {
         rustix::io::fcntl_setfd(&self.socket, FdFlags::empty())?;
         let (process, descriptor) = (std::process::id(), self.socket.as_raw_fd());
-        let (inode, has_mentioned) =
-            (rustix::fs::fstat(&self.socket)?.st_ino, self.has_mentioned_children.load(Relaxed));
+        let inode = rustix::fs::fstat(&self.socket)?.st_ino;
         let padding = preload.map(|_| (PADDING_VARIABLE, OsString::new()));
         let preload = preload.into_iter().chain([&*self.runtime.offer()]).collect::<Vec<_>>().join(OsStr::new(":"));
-        let value = format!("{process}:{descriptor}:{inode}:{has_mentioned}:{}", layout::stack_limit());
+        let value = format!("{process}:{descriptor}:{inode}:{}", layout::stack_limit());
         Ok([(HANDOVER_VARIABLE, value.into()), (PRELOAD_VARIABLE, preload)].into_iter().chain(padding).collect())
     }
 
@@ -93,13 +117,13 @@ impl Handover {
     /// # Safety
     /// Call it at most once, before the program's own code runs.
     pub unsafe fn inherit(value: &str, runtime: OsString) -> Option<Self> {
-        let (descriptor, has_mentioned_children, stack_limit) = parse(value)?;
+        let (descriptor, stack_limit) = parse(value)?;
         // SAFETY: the descriptor is open, and its inode shows that it is the socket that was left for this process.
         let socket = unsafe { OwnedFd::from_raw_fd(descriptor) };
         // SAFETY: passed on to the caller.
         let runtime = unsafe { Runtime::inherit(runtime) };
         layout::restore_stack_limit(stack_limit);
-        Some(Self { has_mentioned_children: has_mentioned_children.into(), ..Self::new(socket, runtime) })
+        Some(Self::new(socket, runtime))
     }
 
     /// Moves its descriptors out of the program's way.
@@ -108,14 +132,13 @@ impl Handover {
     }
 
     /// Announces this program to the agent, which gives it a new heap's identity and ends the previous program's.
-    pub fn connect(&self) -> io::Result<(Settings, Feed)> {
+    pub fn connect(&self) -> io::Result<Admission> {
         self.withdraw()?;
         // The previous program may have left half a message, so each program has a stream of its own.
         let (ours, theirs) = UnixStream::pair()?;
-        let link = Link::new(farside_shelter::shelter(ours));
-        let admission = passing::send(&self.socket, theirs).and_then(|()| receive_admission(&link));
-        let admission = admission.map_err(|error| io::Error::other(format!("its agent does not answer ({error})")))?;
-        Ok((admission.map_err(io::Error::other)?, Feed::new(link)?))
+        // If this fails, no answer comes.
+        let _ = passing::send(&self.socket, theirs);
+        Admission::receive(Link::new(ours))
     }
 }
 
@@ -132,26 +155,21 @@ fn greeting() -> (String, u16, u32) {
     (env!("CARGO_PKG_VERSION").into(), farside_wire::handshake::VERSION, HANDOVER_VERSION)
 }
 
-/// Answers a program that has been [accepted](accept).
-pub fn send_admission(link: &Link, admission: &Admission) -> io::Result<()> {
-    link.send(&greeting()).and_then(|()| link.send(admission))
+/// Answers a program that has called. `commons` is the file of the job's [`Commons`].
+pub fn send_admission(link: &Link, settings: &Settings, commons: impl AsFd) -> io::Result<()> {
+    link.send(&greeting())?;
+    link.send(settings)?;
+    passing::send(link, commons)
 }
 
-fn receive_admission(link: &Link) -> io::Result<Admission> {
-    if link.receive::<serde_json::Value>()? == serde_json::to_value(greeting())? {
-        return link.receive();
-    }
-    Ok(Err("`farside run` and the runtime beside it are of different versions. Install Farside again".into()))
-}
-
-/// The descriptor, the flag and the limit on the stack in `value`, if it was meant for this process and the socket is still the same.
-fn parse(value: &str) -> Option<(RawFd, bool, u64)> {
+/// The descriptor and the limit on the stack in `value`, if it was meant for this process and the socket is still the same.
+fn parse(value: &str) -> Option<(RawFd, u64)> {
     let mut parts = value.split(':');
     let pid: u32 = parts.next()?.parse().ok()?;
     let descriptor: RawFd = parts.next()?.parse().ok()?;
     let inode: u64 = parts.next()?.parse().ok()?;
     let found = std::fs::metadata(format!("/proc/self/fd/{descriptor}")).ok()?;
-    let contents = (descriptor, parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    let contents = (descriptor, parts.next()?.parse().ok()?);
     (pid == std::process::id() && found.ino() == inode).then_some(contents)
 }
 
@@ -163,7 +181,7 @@ mod tests {
     fn a_runtime_of_another_version_is_told_what_to_do() {
         let (agent, job) = UnixStream::pair().unwrap();
         Link::new(agent).send(&("0.0.0", 0, 0)).unwrap();
-        assert!(receive_admission(&Link::new(job)).unwrap().unwrap_err().contains("Install"));
+        assert!(Admission::receive(Link::new(job)).err().unwrap().to_string().contains("Install"));
     }
 
     #[test]
@@ -172,9 +190,10 @@ mod tests {
         let variables = handover.offer(Some("users.so".as_ref())).unwrap();
         let (value, preload) = (variables[0].1.to_str().unwrap(), &variables[1].1);
         assert_eq!(preload, "users.so:/runtime.so");
-        assert_eq!(parse(value), Some((handover.socket.as_raw_fd(), false, layout::stack_limit())));
+        assert_eq!(parse(value), Some((handover.socket.as_raw_fd(), layout::stack_limit())));
         assert_eq!(parse(&format!("1{value}")), None);
-        assert_eq!(parse(&value.replace(":false", "1:false")), None);
+        let (up_to_inode, limit) = value.rsplit_once(':').unwrap();
+        assert_eq!(parse(&format!("{up_to_inode}1:{limit}")), None);
         assert_eq!(parse("garbage"), None);
     }
 }

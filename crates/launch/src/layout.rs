@@ -37,3 +37,11 @@ pub(crate) fn restore_stack_limit(bytes: u64) {
 fn set_stack_limit(bytes: u64) {
     let _ = setrlimit(Resource::Stack, Rlimit { current: Some(bytes), ..getrlimit(Resource::Stack) });
 }
+
+/// Makes a child's `exec` with the raised limit.
+pub fn with_own_addresses(exec: impl FnOnce()) {
+    let bytes = stack_limit();
+    raise_stack_limit();
+    exec();
+    restore_stack_limit(bytes);
+}

@@ -3,11 +3,14 @@
 //! `farside run` starts a detached *agent*, which talks to the directory, and then becomes the job by `exec`. The two
 //! share one socket. Each program that the job runs finds it in its [`Handover`], gets its [`Settings`], and follows the
 //! cluster's membership through the [`Feed`]. So no etcd client and no asynchronous runtime lives in the job's address space.
+//! A child finds the agent by an [`Invitation`] instead, and all of them share the job's [`Commons`].
 //!
 //! **Invariant:** this crate knows nothing of etcd or of far addresses.
 
+mod commons;
 mod feed;
 mod handover;
+mod invitation;
 mod layout;
 mod link;
 pub mod memory;
@@ -16,15 +19,19 @@ mod runtime;
 mod samples;
 mod settings;
 mod stats;
+mod sums;
 
+pub use commons::{Commons, Seat};
 pub use farside_wire::Member;
 pub use feed::{Event, Feed, Report};
 pub use handover::{
-    Admission, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, accept, send_admission,
+    Admission, CHILDREN_VARIABLE, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, accept,
+    send_admission,
 };
-pub use layout::allows_own_addresses;
+pub use invitation::{Door, Invitation};
+pub use layout::{allows_own_addresses, with_own_addresses};
 pub use link::Link;
-pub use program::{HAS_SANITIZER, check_program, is_executable};
+pub use program::{HAS_SANITIZER, check_program, is_executable, suits_a_child};
 pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};

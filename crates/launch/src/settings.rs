@@ -9,11 +9,15 @@ use serde::{Deserialize, Serialize};
 /// Everything that a job needs to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
-    /// The job's identity.
+    /// The identity of this program's heap.
     pub job: JobId,
+    /// Its place in the [`Commons`](crate::Commons).
+    pub seat: usize,
+    /// `None` if children are to be local.
+    pub invitation: Option<crate::Invitation>,
     /// The cluster's secret.
     pub secret: Secret,
-    /// The bound on the whole process's peak resident size.
+    /// The bound on the peak resident size of the job's processes together.
     pub local_memory_bytes: u64,
     /// The bound on its far memory, counting one copy.
     pub far_limit_bytes: Option<u64>,

@@ -160,6 +160,19 @@ pub struct LineStats {
     pub fetch_rounds: u64,
 }
 
+impl LineStats {
+    /// For a site with these costs.
+    pub fn of(&(site, costs): &(&str, Costs)) -> Self {
+        Self {
+            site: site.into(),
+            overhead: costs.into(),
+            faults: costs[Cost::Faults],
+            misses: costs[Cost::BufferMisses] + costs[Cost::SharedMisses],
+            fetch_rounds: costs[Cost::FetchRounds],
+        }
+    }
+}
+
 /// The fate of prefetched bytes. The three parts do not overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

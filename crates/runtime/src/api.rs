@@ -15,7 +15,7 @@ use crate::thread::Thread;
 extern "C" fn farside_sync() -> c_int {
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
     let errno = Thread::current().inside(|| {
-        let why = job.cache.sync().err()?;
+        let why = job.wake().then(|| job.cache.sync())?.err()?;
         say(format_args!("cannot sync: {why}"));
         Some(if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO })
     });

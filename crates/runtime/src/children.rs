@@ -1,44 +1,120 @@
-//! Telling the user, once, that the job's child processes are not on far memory.
+//! Starting a program in one of a job's children, so that it joins the job.
+//!
+//! All of the C library's ways to start a program end in its `execve`, which is [diverted](crate::diversion) here. The caller may be the
+//! child of a `vfork`, on a small stack and liable to be killed. So nothing here allocates or takes a lock.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::io::Write;
+use std::ptr::{self, NonNull};
+use std::sync::OnceLock;
 
-use rustix::process::{WaitId, WaitIdOptions};
+use farside_abi::FAR_RANGE;
+use farside_gate::{Call, bypass};
+use farside_launch::{CHILDREN_VARIABLE, HANDOVER_VARIABLE, Invitation, PADDING_VARIABLE, PRELOAD_VARIABLE};
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::process::{Resource, getrlimit};
 
-use crate::environment::HANDOVER;
-use crate::glibc::post;
+use crate::environment::{self, Strings};
 use crate::job::JOB;
+use crate::syscalls::returned;
+use crate::thread::ExitKey;
 
-/// The page faults of the children that earlier programs of this process had waited for.
-static EARLIER_FAULTS: AtomicI64 = AtomicI64::new(0);
+/// For the variables' names, and the invitation.
+const OWN_TEXT_BYTES: usize = 256;
 
+/// Holds each thread's latest [`Sheet`]. The child of a `vfork` cannot unmap that once its `exec` has succeeded.
+static SHEETS: OnceLock<ExitKey> = OnceLock::new();
+
+/// Call it before the program runs.
 pub(crate) fn prepare() {
-    EARLIER_FAULTS.store(faults_of_reaped_children(), Relaxed);
-}
-
-/// Call it every second and at the exit. So a wrapper that runs a few commands and soon calls `exec` says nothing.
-///
-/// The kernel is asked, because there are too many ways to start a process for the runtime to watch them all.
-pub(crate) fn mention() {
-    let (Some(job), Some(handover)) = (JOB.get(), HANDOVER.get()) else { return };
-    let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    let has_had_children = || {
-        rustix::process::waitid(WaitId::All, only_look).is_ok()
-            || faults_of_reaped_children() != EARLIER_FAULTS.load(Relaxed)
-    };
-    if has_had_children() && !handover.has_mentioned_children.swap(true, Relaxed) {
-        post(format_args!(
-            "{} has started a child process. Children use local memory, outside the budget of --local-memory; to put \
-             one on far memory, start it with `exec` or with a `farside run` of its own",
-            job.program
-        ));
+    unsafe extern "C" fn execve(name: *const c_char, arguments: Strings, given: Strings) -> c_int {
+        let call = |list: Strings| Call::new(libc::SYS_execve, &[name.addr(), arguments.addr(), list.addr()]);
+        // SAFETY: the caller's contract is passed on.
+        unsafe { start(name, given, |list| _ = returned(bypass(&call(list)))) };
+        -1
     }
+    SHEETS.get_or_init(|| ExitKey::new(Sheet::unmap));
+    crate::diversion::replace(c"execve", (execve as *const ()).addr());
 }
 
-fn faults_of_reaped_children() -> i64 {
-    // SAFETY: zeros are a valid `rusage`, and the call only fills it in.
-    unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_CHILDREN, &raw mut usage);
-        usage.ru_minflt
+/// Calls `exec`, which runs the file at `path`, with the `given` environment; and with an invitation, if this is a child that may join.
+///
+/// # Safety
+/// They are what `execve` takes.
+pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnce(Strings)) {
+    let Some(job) = JOB.get().filter(|job| !(job.place.is_first() && job.is_this_process())) else {
+        return exec(given);
+    };
+    job.place.commons.note_spawn();
+    // SAFETY: both have been found readable.
+    let extend = |invitation| unsafe {
+        let is_possible = environment::is_readable(path) && environment::are_readable(given) && has_addresses();
+        let is_wanted = is_possible && !environment::entries(given).any(keeps_local);
+        (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
+            .then(|| with_invitation(given, invitation))?
+    };
+    let Some(list) = job.place.invitation.as_ref().and_then(extend) else { return exec(given) };
+    if job.is_this_process() && !crate::pthread::is_only_thread() {
+        return exec(list);
+    }
+    farside_launch::with_own_addresses(|| exec(list));
+}
+
+/// Whether a variable says that the program is to be local, to be another job, or to be profiled.
+fn keeps_local(entry: &CStr) -> bool {
+    environment::value(entry, CHILDREN_VARIABLE).is_some_and(|value| value == "local")
+        || [HANDOVER_VARIABLE, "FARSIDE_PROFILE"].iter().any(|name| environment::value(entry, name).is_some())
+}
+
+fn has_addresses() -> bool {
+    let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= 2 * FAR_RANGE.len() as u64);
+    is_ample(Resource::As) && is_ample(Resource::Data)
+}
+
+/// The result lasts until this thread's next call.
+unsafe fn with_invitation(given: Strings, invitation: &Invitation) -> Option<Strings> {
+    // SAFETY: the caller has found the list readable.
+    let entries = || unsafe { environment::entries(given) };
+    let (runtime, users) =
+        (invitation.runtime_path()?, entries().find_map(|it| environment::value(it, PRELOAD_VARIABLE)));
+    let text_bytes = OWN_TEXT_BYTES + runtime.count_bytes() + users.unwrap_or_default().len();
+    let (list, text) = Sheet::renew(entries().count() + 4, text_bytes)?;
+    let mut rest = &mut *text;
+    write!(rest, "{HANDOVER_VARIABLE}=").and_then(|()| invitation.write(&mut rest)).ok()?;
+    if users.is_some() {
+        write!(rest, "\0{PADDING_VARIABLE}=").ok()?;
+    }
+    write!(rest, "\0{PRELOAD_VARIABLE}=").ok()?;
+    let preload = users.into_iter().flat_map(|users| [users.as_encoded_bytes(), b":"]).chain([runtime.to_bytes()]);
+    preload.into_iter().try_for_each(|piece| rest.write_all(piece)).ok()?;
+
+    let theirs = entries().filter(|entry| environment::value(entry, PRELOAD_VARIABLE).is_none()).map(CStr::as_ptr);
+    let ours = text.split(|&byte| byte == 0).take_while(|entry| !entry.is_empty()).map(|entry| entry.as_ptr().cast());
+    list.iter_mut().zip(theirs.chain(ours)).for_each(|(place, entry)| *place = entry);
+    Some(list.as_ptr())
+}
+
+/// A mapping that begins with its size.
+struct Sheet;
+
+impl Sheet {
+    /// Replaces this thread's by one with so many nulls and zeros.
+    fn renew(pointers: usize, text_bytes: usize) -> Option<(&'static mut [*const c_char], &'static mut [u8])> {
+        let (key, bytes) = (SHEETS.get()?, (1 + pointers) * size_of::<usize>() + text_bytes);
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the new mapping is that large, and no `exec` of this thread's is using the old one.
+        unsafe {
+            let sheet = rustix::mm::mmap_anonymous(ptr::null_mut(), bytes, access, MapFlags::PRIVATE).ok()?;
+            sheet.cast::<usize>().write(bytes);
+            key.replace(NonNull::new(sheet)?).into_iter().for_each(|old| Self::unmap(old.as_ptr()));
+            let list = sheet.cast::<*const c_char>().add(1);
+            let text = list.add(pointers).cast();
+            Some((std::slice::from_raw_parts_mut(list, pointers), std::slice::from_raw_parts_mut(text, text_bytes)))
+        }
+    }
+
+    unsafe extern "C" fn unmap(sheet: *mut c_void) {
+        // SAFETY: the caller gives it up.
+        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[sheet.addr(), sheet.cast::<usize>().read()])) };
     }
 }

@@ -25,6 +25,11 @@ pub(crate) fn open_shelter() {
     farside_shelter::open(farside_shelter::floor_under(raised));
 }
 
+/// Whether the hard limit leaves room for a connection to each of many lenders.
+pub(crate) fn has_room_for_shelter() -> bool {
+    getrlimit(Resource::Nofile).maximum.is_none_or(|files| files >= libc::FD_SETSIZE as u64)
+}
+
 /// A forked child must not hold its parent's connections open.
 pub(crate) fn close_sheltered(except: &[RawFd]) {
     for descriptor in farside_shelter::all().filter(|descriptor| !except.contains(descriptor)) {

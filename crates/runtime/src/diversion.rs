@@ -4,8 +4,11 @@
 //! misses them too: it cannot tell them from the calls of every descendant, which it must not stop. But they all end in one function,
 //! `__libc_sigaction`. So its first bytes become a jump, in the job's own memory. The gate does stop the dynamic linker as it maps
 //! another copy, so that is changed before any of its code can run.
+//!
+//! The program's own copy also calls us to start a program.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
+use std::ops::Range;
 use std::ptr;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
@@ -22,6 +25,9 @@ pub(crate) type Target =
     unsafe extern "C" fn(c_int, *const libc::sigaction, *mut libc::sigaction, extern "C" fn() -> *mut c_int) -> c_int;
 
 const JUMP_BYTES: usize = 22;
+const MOVE_TO_RCX: &[u8] = &[0x48, 0xb9];
+const MOVE_TO_RAX: &[u8] = &[0x48, 0xb8];
+const JUMP_TO_RAX: &[u8] = &[0xff, 0xe0];
 
 /// Where a function lies in the library's code, and how it begins.
 struct Function {
@@ -88,30 +94,45 @@ pub(crate) fn serve(call: &Call) -> Option<Verdict> {
 impl Diversion {
     /// Changes the code at `start` if that is the library's. No thread may be in that function.
     fn apply(&self, start: usize) -> bool {
-        const MOVE_TO_RCX: &[u8] = &[0x48, 0xb9];
-        const MOVE_TO_RAX: &[u8] = &[0x48, 0xb8];
-        const JUMP_TO_RAX: &[u8] = &[0xff, 0xe0];
         let [errno_location, target] =
             [start + self.errno_location.offset, self.target as usize].map(usize::to_ne_bytes);
         let jump = [MOVE_TO_RCX, &errno_location, MOVE_TO_RAX, &target, JUMP_TO_RAX].concat();
         let is_there = |function: &Function| first_bytes(start + function.offset) == Some(function.first_bytes);
-        let protect = |protection: c_int| {
-            let call = Call::new(libc::SYS_mprotect, &[start, self.code_bytes, protection.cast_unsigned() as usize]);
-            // SAFETY: the pages keep every right that they had.
-            unsafe { bypass(&call) }.is_ok()
-        };
-        if !(is_there(&self.sigaction) && is_there(&self.errno_location) && protect(PROT_READ | PROT_WRITE | PROT_EXEC))
+        let pages = start..start + self.code_bytes;
+        if !(is_there(&self.sigaction)
+            && is_there(&self.errno_location)
+            && overwrite(pages, self.sigaction.offset, &jump))
         {
             return false;
         }
-        // SAFETY: the mapping is private and writable, and the function is longer than the jump.
-        unsafe {
-            ptr::with_exposed_provenance_mut::<u8>(start + self.sigaction.offset).copy_from(jump.as_ptr(), JUMP_BYTES)
-        };
-        protect(PROT_READ | PROT_EXEC);
         let mut copies = COPIES.lock().unwrap_or_else(PoisonError::into_inner);
         copies.retain(|&other| other != start);
         copies.push(start);
         true
     }
+}
+
+/// Makes one of the C library's wrappers of a system call jump to `target`, if the kernel lets code be changed. Call it before the program runs.
+pub(crate) fn replace(name: &CStr, target: usize) {
+    let (entry, jump) = (symbols::in_glibc(name), [MOVE_TO_RAX, &target.to_ne_bytes(), JUMP_TO_RAX].concat());
+    if let Some((code, _)) = Library::around(entry).segment_around(entry) {
+        let start = code.start - code.start % PAGE_BYTES;
+        overwrite(start..code.end, entry - start, &jump);
+    }
+}
+
+/// Puts `jump` at the start of the function that lies at `offset` in these pages of code.
+fn overwrite(pages: Range<usize>, offset: usize, jump: &[u8]) -> bool {
+    let protect = |protection: c_int| {
+        let call = Call::new(libc::SYS_mprotect, &[pages.start, pages.len(), protection.cast_unsigned() as usize]);
+        // SAFETY: the pages keep every right that they had.
+        unsafe { bypass(&call) }.is_ok()
+    };
+    let is_writable = protect(PROT_READ | PROT_WRITE | PROT_EXEC);
+    if is_writable {
+        // SAFETY: the mapping is private and writable, and the function is longer than the jump.
+        unsafe { ptr::with_exposed_provenance_mut::<u8>(pages.start + offset).copy_from(jump.as_ptr(), jump.len()) };
+        protect(PROT_READ | PROT_EXEC);
+    }
+    is_writable
 }

@@ -4,12 +4,22 @@ use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-use farside_launch::{HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE};
+use farside_launch::{HANDOVER_VARIABLE, Handover, Invitation, Link, PADDING_VARIABLE, PRELOAD_VARIABLE};
+
+use crate::glibc::read_memory;
 
 const AT_IGNORE: usize = 1;
 
-/// What a job has [taken](take_handover), and gives to its next program.
+/// What a job's first process has [taken](take_handover), and gives to its next program.
 pub(crate) static HANDOVER: OnceLock<Handover> = OnceLock::new();
+
+/// How a program comes to be in a job.
+pub(crate) enum Arrival {
+    /// In the process that `farside run` became.
+    First(Handover),
+    /// In a descendant, which has called the agent.
+    Child(std::io::Result<Link>),
+}
 
 /// A list of C strings that ends in a null.
 pub(crate) type Strings = *const *const c_char;
@@ -57,11 +67,13 @@ pub(crate) fn get(name: &str) -> Option<&'static OsStr> {
 ///
 /// # Safety
 /// Call it once, before any thread starts.
-pub(crate) unsafe fn take_handover() -> Option<Handover> {
+pub(crate) unsafe fn take_handover() -> Option<Arrival> {
     let mut preload = get(PRELOAD_VARIABLE)?.as_bytes().rsplitn(2, |&byte| byte == b':');
     let (runtime, users) = (OsStr::from_bytes(preload.next()?), preload.next());
+    let handover = get(HANDOVER_VARIABLE)?.to_str()?;
     // SAFETY: passed on to the caller.
-    let handover = unsafe { Handover::inherit(get(HANDOVER_VARIABLE)?.to_str()?, runtime.into()) }?;
+    let inherit = || unsafe { Handover::inherit(handover, runtime.into()) }.map(Arrival::First);
+    let handover = Invitation::follow(handover).map(Arrival::Child).or_else(inherit)?;
 
     let restored = users.and_then(|users| CString::new([PRELOAD_VARIABLE.as_bytes(), b"=", users].concat()).ok());
     let is_ours =
@@ -76,4 +88,30 @@ pub(crate) unsafe fn take_handover() -> Option<Handover> {
         current().cast_mut().copy_from_nonoverlapping(kept.as_ptr(), kept.len());
     }
     Some(handover)
+}
+
+/// Whether all of a C string can be read.
+pub(crate) fn is_readable(text: *const c_char) -> bool {
+    let (mut address, mut piece) = (text.addr(), [0; 256]);
+    while let Some(bytes) = read_memory(address, &mut piece) {
+        if piece[..bytes].contains(&0) {
+            return true;
+        }
+        address += bytes;
+    }
+    false
+}
+
+/// Whether a list of C strings is null, or can be read.
+pub(crate) fn are_readable(list: Strings) -> bool {
+    let entry = |index: usize| {
+        let mut word = [0; size_of::<usize>()];
+        read_memory(list.wrapping_add(index).addr(), &mut word).filter(|&bytes| bytes == word.len())?;
+        Some(std::ptr::with_exposed_provenance::<c_char>(usize::from_ne_bytes(word)))
+    };
+    list.is_null()
+        || (0..)
+            .map(entry)
+            .take_while(|&entry| entry != Some(std::ptr::null()))
+            .all(|entry| entry.is_some_and(is_readable))
 }

@@ -1,22 +1,24 @@
 //! `exec` in a job: the new program is the job too, with a new heap. That is what makes wrapper scripts work.
 //!
-//! In any other process, a job's children included, these functions go straight to glibc's. They allocate nothing there
-//! and take no lock, for the caller may be a child of `vfork`.
+//! The job's first process may only become a program that can be far. Any other is served by [`children`], which allocates nothing
+//! and takes no lock, for the caller may be a child of `vfork`.
 
 use std::arch::naked_asm;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int};
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 use std::{io, ptr};
 
 use farside_gate::Verdict;
 use farside_launch::{HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
 
-use crate::environment::{self, HANDOVER, Strings};
-use crate::fork;
-use crate::glibc::{errno, next, read_memory, say, set_errno};
+use crate::environment::{self, HANDOVER, Strings, are_readable, is_readable};
+use crate::glibc::{errno, next, say, set_errno};
 use crate::job::{JOB, Job};
 use crate::thread::Thread;
+use crate::{children, fork};
 
 type Name = *const c_char;
 type Exec = unsafe extern "C" fn(Name, Strings, Strings) -> c_int;
@@ -31,29 +33,6 @@ fn searching_exec() -> Exec {
     unsafe { next!(c"execvpe" as Exec) }
 }
 
-/// Whether all of a C string can be read.
-fn is_readable(text: Name) -> bool {
-    let (mut address, mut piece) = (text.addr(), [0; 256]);
-    while let Some(bytes) = read_memory(address, &mut piece) {
-        if piece[..bytes].contains(&0) {
-            return true;
-        }
-        address += bytes;
-    }
-    false
-}
-
-/// Whether a list of C strings is null, or can be read.
-fn are_readable(list: Strings) -> bool {
-    let entry = |index: usize| {
-        let mut word = [0; size_of::<Name>()];
-        read_memory(list.wrapping_add(index).addr(), &mut word).filter(|&bytes| bytes == word.len())?;
-        Some(ptr::with_exposed_provenance::<c_char>(usize::from_ne_bytes(word)))
-    };
-    list.is_null()
-        || (0..).map(entry).take_while(|&entry| entry != Some(ptr::null())).all(|entry| entry.is_some_and(is_readable))
-}
-
 /// Calls `exec` with `environment`, to which a job adds its handover. `program` finds the file that is to run, by `name`.
 unsafe fn replace(
     name: Name,
@@ -61,19 +40,28 @@ unsafe fn replace(
     program: impl FnOnce() -> PathBuf,
     exec: impl FnOnce(Strings) -> c_int,
 ) -> c_int {
-    let is_job = JOB.get().is_some_and(Job::is_this_process);
     // The kernel refuses what cannot be read.
-    let Some(handover) = HANDOVER.get().filter(|_| is_job && is_readable(name) && are_readable(environment)) else {
+    let Some(job) = JOB.get().filter(|job| job.is_this_process() && is_readable(name) && are_readable(environment))
+    else {
         return exec(environment);
     };
-    // SAFETY: the caller gave a list of C strings, or null.
-    let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
     let thread = Thread::current();
+    let Some(handover) = HANDOVER.get() else {
+        let parted = thread.inside(|| (wind_up(job), fork::part_from_children(None, || false)));
+        // SAFETY: the caller gave a list of C strings, or null.
+        let mut given = unsafe { environment::entries(environment) };
+        job.place.seat.is_seceding.store(given.any(|it| environment::value(it, HANDOVER_VARIABLE).is_some()), SeqCst);
+        job.place.seat.is_leaving.store(true, SeqCst);
+        let (failure, error) = (exec(environment), errno());
+        job.place.seat.is_leaving.store(false, SeqCst);
+        drop(parted);
+        set_errno(error);
+        return failure;
+    };
+    // SAFETY: as above.
+    let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
     let (entries, parted, turn) = thread.inside(|| {
-        let turn = crate::halting::take_turn_to_end();
-        crate::signals::refuse_unseen_handlers();
-        crate::job::refuse_hidden_stores();
-        JOB.get().inspect(|job| _ = job.report(None));
+        let turn = wind_up(job);
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
             let is_descriptor = program.starts_with("/proc/self/fd");
             let lacks_proc = std::fs::metadata("/proc/self/fd").is_err();
@@ -102,9 +90,20 @@ unsafe fn replace(
     failure
 }
 
+/// What comes before any `exec` of a process with a heap. Nothing else can end the process while the result lives.
+fn wind_up(job: &Job) -> impl Sized + use<> {
+    let turn = crate::halting::take_turn_to_end();
+    crate::signals::refuse_unseen_handlers();
+    crate::job::refuse_hidden_stores();
+    job.report(None);
+    turn
+}
+
 /// Decides an `exec` that has not come through the C library's functions, and so carries no handover.
 pub(crate) fn refuse_bare() -> Verdict {
-    if !JOB.get().is_some_and(Job::is_this_process) {
+    let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return Verdict::Proceed };
+    if !job.place.is_first() && job.cache.forks.is_wholly_inherited() {
+        job.place.seat.is_leaving.store(true, SeqCst);
         return Verdict::Proceed;
     }
     say(
@@ -138,22 +137,35 @@ fn search(name: &Path) -> PathBuf {
     }
     let folders = environment::get("PATH").unwrap_or("/bin:/usr/bin".as_ref());
     let mut candidates = std::env::split_paths(folders).map(|folder| folder.join(name));
-    candidates.find(|path| farside_launch::is_executable(path)).unwrap_or_default()
+    candidates.find(|path| farside_launch::is_executable(path.as_path())).unwrap_or_default()
+}
+
+/// The path of what `name` is in `folder`, unless that is the name itself. The `buffer` holds zeros.
+fn whole_path<'a>(folder: c_int, name: &CStr, buffer: &'a mut [u8]) -> Option<&'a CStr> {
+    let mut rest = (folder != libc::AT_FDCWD && !name.to_bytes().starts_with(b"/")).then_some(&mut *buffer)?;
+    write!(rest, "/proc/self/fd/{folder}{}", if name.is_empty() { "" } else { "/" }).ok()?;
+    rest.write_all(name.to_bytes()).ok()?;
+    CStr::from_bytes_until_nul(buffer).ok()
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execveat(folder: c_int, name: Name, arguments: Strings, given: Strings, flags: c_int) -> c_int {
     // SAFETY: the caller's contract is passed on.
     unsafe {
-        let program = || match (folder, path(name)) {
-            (libc::AT_FDCWD, path) => path.into(),
-            (_, path) if path.as_os_str().is_empty() => format!("/proc/self/fd/{folder}").into(),
-            (_, path) => Path::new(&format!("/proc/self/fd/{folder}")).join(path),
-        };
-        replace(name, given, program, |environment| {
-            libc::syscall(libc::SYS_execveat, folder, name, arguments, environment, flags);
-            -1
-        })
+        let mut buffer = [0; libc::PATH_MAX as usize];
+        let whole = is_readable(name).then(|| whole_path(folder, CStr::from_ptr(name), &mut buffer)).flatten();
+        let whole = whole.map_or(name, CStr::as_ptr);
+        replace(
+            name,
+            given,
+            || path(whole).into(),
+            |environment| {
+                children::start(whole, environment, |list| {
+                    libc::syscall(libc::SYS_execveat, folder, name, arguments, list, flags);
+                });
+                -1
+            },
+        )
     }
 }
 

@@ -98,7 +98,7 @@ fn allocate(caller: Caller, bytes: usize, align_bytes: usize, zeroed: bool) -> B
         return of_glibc();
     }
     match (Mode::get(), HEAP.get()) {
-        (Mode::Far, Some(heap)) => {
+        (Mode::Far, Some(heap)) if job::is_for_far_memory(bytes) => {
             let request = Request { bytes, align_bytes, zeroed, tag: thread.tag.get() };
             block_or_null(bytes, thread.with_cache(|cache| heap.allocate(cache, request)))
         }
@@ -144,7 +144,10 @@ unsafe fn release(block: Block) {
         (_, None) => {
             profile(|| farside_profiler::on_free(block.addr()));
             // SAFETY: it is not the heap's, so it is glibc's, or null.
-            unsafe { glibc::free(block) }
+            unsafe {
+                job::note_local_free(|| glibc::usable_bytes(block));
+                glibc::free(block);
+            }
         }
     }
 }
@@ -179,6 +182,14 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
                     noted(block, usable_bytes(block, caller));
                 }
                 moved
+            }
+            // It dates from the process's dormancy.
+            (Mode::Far, None)
+                if caller.is_program()
+                    && !thread.is_inside()
+                    && job::is_for_far_memory(bytes.saturating_sub(glibc::usable_bytes(block))) =>
+            {
+                move_to(malloc(bytes, caller), block, bytes, caller)
             }
             (_, None) => glibc::realloc(block, bytes),
         }

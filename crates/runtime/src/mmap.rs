@@ -12,6 +12,7 @@ use farside_gate::{Call, MIN_FAR_BYTES, Verdict, bypass};
 
 use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller};
+use crate::job::is_for_far_memory;
 use crate::mappings::{self, MAX_CHUNK_BYTES};
 use crate::mode::Mode;
 use crate::syscalls::{make, returned};
@@ -91,9 +92,9 @@ pub(crate) fn serve_stopped(call: &Call) -> Option<Verdict> {
     let [address, bytes, new_bytes, ..] = call.arguments;
     let result = match call.number {
         _ if Mode::get() != Mode::Far => None,
-        libc::SYS_mmap if maps_heap(call) => Some(map_far(call)),
+        libc::SYS_mmap if maps_heap(call) && is_for_far_memory(bytes) => Some(map_far(call)),
         // SAFETY: the program has asked for it.
-        libc::SYS_mremap if grows_heap(address, new_bytes, call.int(3)) => unsafe {
+        libc::SYS_mremap if grows_heap(address, new_bytes, call.int(3)) && is_for_far_memory(new_bytes) => unsafe {
             mappings::grow_into_far_memory(Thread::current().tag.get(), address, bytes, new_bytes)
         },
         _ => None,
@@ -112,7 +113,7 @@ pub(crate) unsafe extern "C" fn mmap_for(
 ) -> c_long {
     let call = Call::new(libc::SYS_mmap, &[address, bytes, word(protection), word(flags), word(descriptor), offset]);
     let (is_heap, thread) = (maps_heap(&call) && caller.is_program(), Thread::current());
-    if is_heap && Mode::get() == Mode::Far && !thread.is_inside() {
+    if is_heap && Mode::get() == Mode::Far && !thread.is_inside() && is_for_far_memory(bytes) {
         return returned(thread.inside(|| map_far(&call)));
     }
     // SAFETY: the caller's contract is passed on.
@@ -140,7 +141,7 @@ pub(crate) unsafe extern "C" fn mremap_for(
     caller: Caller,
 ) -> c_long {
     let is_heap = grows_heap(address, new_bytes, flags) && caller.is_program();
-    if is_heap && Mode::get() == Mode::Far && !Thread::current().is_inside() {
+    if is_heap && Mode::get() == Mode::Far && !Thread::current().is_inside() && is_for_far_memory(new_bytes) {
         let (thread, _signals) = (Thread::current(), SignalMask::block());
         // SAFETY: the caller's contract is passed on.
         let grow = || unsafe { mappings::grow_into_far_memory(thread.tag.get(), address, bytes, new_bytes) };

@@ -3,11 +3,12 @@
 use std::error::Error;
 use std::ffi::{c_int, c_void};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::SeqCst;
 
-use farside_launch::{EXIT_REFUSED, Handover};
+use farside_launch::{Admission, EXIT_REFUSED};
 use rustix::fs::{FileType, OFlags, makedev};
 
-use crate::environment::{self, Strings};
+use crate::environment::{self, Arrival, Strings};
 use crate::glibc::{exit_now, next, say, set_errno};
 use crate::mode::Mode;
 use crate::thread::Thread;
@@ -53,12 +54,11 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 
 fn choose_mode() -> Result<(), Box<dyn Error>> {
     // SAFETY: this is the only call, and no thread has started.
-    if let Some(handover) = unsafe { environment::take_handover() } {
-        crate::stacks::restore_default_size();
-        job::check_addresses()?;
+    let arrival = unsafe { environment::take_handover() }.inspect(|_| crate::stacks::restore_default_size());
+    if let Some(admission) = arrival.map(admit).transpose()?.flatten() {
         local_heap::start()?;
         crate::imitated::find();
-        allocators::without_the_programs(|| start_job(handover))?;
+        allocators::without_the_programs(|| start_job(admission))?;
         symbols::redirect(&allocators::replacements())?;
         on_exit(after_destructors, std::ptr::null_mut());
     } else if farside_profiler::start() {
@@ -69,19 +69,42 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
+/// A child that cannot be far runs locally. It is named by the agent if it grows large.
+fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
+    match arrival {
+        Arrival::First(handover) => {
+            job::check_addresses()?;
+            descriptors::open_shelter();
+            Ok(Some(environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?))
+        }
+        Arrival::Child(link) => {
+            let can_be_far = job::check_addresses().is_ok()
+                && farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok()
+                && std::fs::exists("/proc/self/fd").unwrap_or(false)
+                && descriptors::has_room_for_shelter();
+            let admission = link.ok().filter(|_| can_be_far).and_then(|link| Admission::receive(link).ok());
+            let is_unconfined = |it: &Admission| crate::sandboxes::count_filters() <= it.commons.filters.load(SeqCst);
+            Ok(admission.filter(is_unconfined).inspect(|_| descriptors::open_shelter()))
+        }
+    }
+}
+
+fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     fork::watch()?;
-    crate::sandboxes::try_inherited_filters();
-    descriptors::open_shelter();
-    farside_shelter::keep_standard_error();
-    let (mut settings, feed) = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
+    let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
+    let filters = crate::sandboxes::count_filters();
+    commons.filters.fetch_max(filters, SeqCst);
+    // One is the gate's.
+    if filters != 1 {
+        crate::sandboxes::try_inherited_filters();
+    }
+    // A parent may wait for the end of a pipe that its child has closed.
+    farside_shelter::keep_standard_error(settings.seat == 0);
     usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
-    children::prepare();
     pthread::locate_slots();
     let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
     let tidy = || {
-        children::mention();
         crate::wires::sweep();
         local_heap::trim();
         signals::refuse_unseen_handlers();
@@ -89,7 +112,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
             leave(status);
         }
     };
-    job::start(settings, feed, tidy, |status| {
+    job::start(settings, feed, commons, tidy, |status| {
         fork::condemn_children();
         job::abandon(status);
     })?;
@@ -104,6 +127,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     fork::start_server()?;
     signals::stand_in_for_core_dumps();
     signals::divert_glibc();
+    children::prepare();
     signals::let_default_actions_through();
     crate::core_dump::allow_for_a_debugger();
     farside_critical::shield_thread_ends();
@@ -157,8 +181,8 @@ fn leave(status: c_int) {
         halting::shut_out_signals();
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
-        children::mention();
         let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
+        job::JOB.wait().place.await_young_children(|| _ = halt_the_program());
         job::finish(status);
         job::say_goodbye(|| _ = halt_the_program());
         exit_now(status)

@@ -34,7 +34,7 @@ export_with_caller!(__sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
 /// The far break, or `None` if this process uses the kernel's.
 fn far_break() -> Option<Result<usize, c_int>> {
     let (thread, is_reserved) = (Thread::current(), BREAK.load(Relaxed) != 0);
-    let job = JOB.get().filter(|_| is_reserved || Mode::get() == Mode::Far)?;
+    let job = JOB.get().filter(|job| is_reserved || Mode::get() == Mode::Far && thread.inside(|| job.wake()))?;
     // What the runtime has made an allocator ask for must be local, and so will its `mmap` be.
     if thread.is_inside() {
         return Some(Err(libc::ENOMEM));

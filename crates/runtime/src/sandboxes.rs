@@ -63,7 +63,6 @@ const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
     ("lseek", libc::SYS_lseek, &[]),
     ("newfstatat", libc::SYS_newfstatat, &[]),
     ("statx", libc::SYS_statx, &[]),
-    ("getrusage", libc::SYS_getrusage, &[libc::RUSAGE_CHILDREN]),
     ("waitid", libc::SYS_waitid, &[]),
     ("prlimit64", libc::SYS_prlimit64, &[0, libc::RLIMIT_NOFILE.cast_signed()]),
 ];
@@ -152,11 +151,6 @@ pub(crate) fn serve(call: &Call) -> Verdict {
 /// A filter that the job has inherited cannot be read. So children try the [`DISPENSABLE`] calls, in case it kills whoever makes
 /// one. Call it before any thread starts.
 pub(crate) fn try_inherited_filters() {
-    let status = std::fs::read("/proc/self/status").unwrap_or_default();
-    // One is the gate's.
-    if String::from_utf8_lossy(&status).lines().any(|line| line == "Seccomp_filters:\t1") {
-        return;
-    }
     for (number, arguments, do_without) in DISPENSABLE {
         let mut status: c_int = 0;
         // SAFETY: with no flags this is a `fork` whose child sends no signal. That only makes a call on no bytes.
@@ -174,6 +168,11 @@ pub(crate) fn try_inherited_filters() {
             do_without();
         }
     }
+}
+
+pub(crate) fn count_filters() -> u32 {
+    let status = crate::glibc::read_text(c"/proc/self/status");
+    status.lines().find_map(|line| line.strip_prefix("Seccomp_filters:\t")?.parse().ok()).unwrap_or(0)
 }
 
 /// `address` is that of a `sock_fprog`. The kernel says what is wrong with one that is unreadable or invalid.

@@ -223,6 +223,14 @@ impl ExitKey {
         Self(created.then_some(key))
     }
 
+    /// Like [`arm`](Self::arm), and returns the argument that it had.
+    pub(crate) fn replace(&self, argument: NonNull<c_void>) -> Option<NonNull<c_void>> {
+        // SAFETY: the key exists, and is never deleted.
+        let old = self.0.and_then(|key| NonNull::new(unsafe { libc::pthread_getspecific(key) }));
+        self.arm(argument);
+        old
+    }
+
     /// Has the function called with `argument` when the calling thread ends.
     pub(crate) fn arm(&self, argument: NonNull<c_void>) {
         if let Some(key) = self.0 {

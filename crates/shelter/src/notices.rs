@@ -15,9 +15,10 @@ type Identity = (u64, u64);
 /// The copy's number, and the file's identity. Either may be missing, as the job may start with no standard error.
 static KEPT: OnceLock<(Option<RawFd>, Option<Identity>)> = OnceLock::new();
 
-/// Keeps the present standard error for all later messages. Call it once the shelter is open.
-pub fn keep_standard_error() {
-    let copy = sheltered_copy(&borrow(STANDARD_ERROR)).ok().flatten();
+/// Keeps the present standard error for all later messages. Call it once the shelter is open. Unless it `may_hold_open`
+/// the file, messages are lost once the program has closed that.
+pub fn keep_standard_error(may_hold_open: bool) {
+    let copy = may_hold_open.then(|| sheltered_copy(&borrow(STANDARD_ERROR)).ok()?).flatten();
     KEPT.get_or_init(|| (copy.map(IntoRawFd::into_raw_fd), identity(STANDARD_ERROR)));
 }
 

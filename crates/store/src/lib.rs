@@ -175,6 +175,11 @@ impl Store {
         lenders.filter(|(_, traffic)| *traffic != Traffic::default()).collect()
     }
 
+    /// See [`Stats::sends`]. It takes no lock.
+    pub fn sends(&self) -> u64 {
+        self.control.shared.sends.load(Ordering::Relaxed)
+    }
+
     /// The counters now.
     pub fn stats(&self) -> Stats {
         let shared = &self.control.shared;
@@ -182,7 +187,7 @@ impl Store {
         Stats {
             fetched_bytes: traffic.iter().map(|lender| lender.fetched_bytes).sum(),
             written_bytes: traffic.iter().map(|lender| lender.written_bytes).sum(),
-            sends: shared.sends.load(std::sync::atomic::Ordering::Relaxed),
+            sends: self.sends(),
             repaired_bytes: tables.repaired_bytes,
             peak_reserved_bytes: tables.peak_reserved_bytes,
             under_replicated_bytes: tables.under_replicated_bytes(),

@@ -59,7 +59,7 @@ fn messages_go_to_the_standard_error_that_the_job_began_with() {
     let folder = scratch();
     let outcome = job(&cluster(), "48MiB", "output_on_descriptor_2").arg(folder.path().join("data")).finish();
     assert_eq!(std::fs::read_to_string(folder.path().join("data")).unwrap(), "data");
-    assert!(outcome.stderr.contains("has started a child process"), "{outcome:#?}");
+    assert!(outcome.stderr.contains("refused an allocation"), "{outcome:#?}");
 }
 
 /// Only a large budget has a pool that takes such blocks.

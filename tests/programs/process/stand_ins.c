@@ -70,7 +70,9 @@ static void stacks_from_the_heap(void) {
 // The job says at its exit that it has had a child.
 static void output_on_descriptor_2(void) {
   close(2);
-  CHECK(open(argument, O_WRONLY | O_CREAT | O_CLOEXEC, 0600) == 2 && write(2, "data", 4) == 4 && system("true") == 0);
+  CHECK(open(argument, O_WRONLY | O_CREAT | O_CLOEXEC, 0600) == 2 && write(2, "data", 4) == 4);
+  void *volatile too_large = malloc((size_t)1 << 40);
+  CHECK(too_large == NULL);
 }
 
 // glibc unmaps a block of this size.

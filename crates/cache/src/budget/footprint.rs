@@ -80,6 +80,11 @@ pub(crate) struct Measure {
 }
 
 impl Measure {
+    /// What the budget bounds.
+    pub fn local_bytes(&self) -> usize {
+        self.size.resident_bytes + self.size.page_table_bytes + self.socket_bytes
+    }
+
     /// Code, stacks, globals and metadata. It is too low while memory is charged but not yet touched.
     pub fn other_bytes(&self) -> usize {
         self.size.resident_bytes.saturating_sub(self.charged_bytes)
@@ -153,8 +158,8 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    /// Records a measure, and returns what it leaves of the budget for lines and buffers.
-    /// That may be less than the `most_bytes` that the user has allowed.
+    /// Records a measure, and returns how much of the budget is not for lines and buffers.
+    /// The budget may be less than the `most_bytes` that the user has allowed.
     pub fn record(
         &self,
         [budget_bytes, most_bytes]: [usize; 2],
@@ -163,7 +168,7 @@ impl Footprint {
         socket_bytes: usize,
     ) -> usize {
         let size = measure.size;
-        let total_bytes = (size.resident_bytes + size.page_table_bytes + measure.socket_bytes).max(size.peak_bytes);
+        let total_bytes = measure.local_bytes().max(size.peak_bytes);
         self.other.set(other_bytes);
         self.page_tables.set(size.page_table_bytes);
         self.sockets.set(measure.socket_bytes);
@@ -186,7 +191,7 @@ impl Footprint {
         }
         self.replies.allowed_bytes.store(socket_bytes.max(socket_share_bytes(budget_bytes)), Relaxed);
         let kernel_bytes = size.page_table_bytes + socket_bytes.saturating_sub(socket_share_bytes(budget_bytes));
-        budget_bytes.saturating_sub(other_bytes + kernel_bytes + slack_bytes(budget_bytes))
+        other_bytes + kernel_bytes + slack_bytes(budget_bytes)
     }
 }
 

@@ -17,7 +17,7 @@ use farside_governor::paging::victims::{Need, QueueEntry, Queues, Rank, Victim};
 use crate::address::{FAR_BYTES, LineId};
 use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure, Replies};
 use crate::budget::grants::Grants;
-use crate::config::Config;
+use crate::config::{Config, Standing};
 use crate::stats::{Peaks, Usage};
 use crate::sys::{self, Lock, Region};
 
@@ -103,6 +103,8 @@ pub(crate) struct Budget {
     left_bytes: AtomicUsize,
     /// The most that may be charged: what is left, but never less than is borrowed and lines need.
     capacity_bytes: AtomicUsize,
+    /// How many measures have been applied.
+    measures: AtomicUsize,
     is_recycling: AtomicBool,
     region: Region,
     /// The size of the far heap.
@@ -131,6 +133,7 @@ impl Budget {
             total_bytes: AtomicUsize::new(config.budget_bytes),
             left_bytes: AtomicUsize::new(0),
             capacity_bytes: AtomicUsize::new(0),
+            measures: AtomicUsize::new(0),
             is_recycling: AtomicBool::new(true),
             region,
             committed_bytes: AtomicUsize::new(0),
@@ -208,12 +211,25 @@ impl Budget {
     /// Gives lines and buffers what a measure leaves of the budget. `other_bytes` and `socket_bytes` are the highest of
     /// the recent measures: the first is often measured too low, and the second comes in bursts.
     pub fn apply_measure(&self, measure: &Measure, other_bytes: usize, socket_bytes: usize) {
-        self.set_capacity(self.footprint.record(
-            [self.total_bytes(), self.config.budget_bytes],
-            measure,
-            other_bytes,
-            socket_bytes,
-        ));
+        let limits = || [self.total_bytes(), self.config.budget_bytes];
+        let fixed_bytes = || self.footprint.record(limits(), measure, other_bytes, socket_bytes);
+        let standing = Standing {
+            local_bytes: measure.local_bytes(),
+            fixed_bytes: fixed_bytes(),
+            cached_bytes: measure.charged_bytes,
+            heap_bytes: self.committed_bytes(),
+        };
+        (self.config.share)(standing).into_iter().for_each(|bytes| self.set_total_bytes(bytes));
+        self.set_capacity(self.total_bytes().saturating_sub(fixed_bytes()));
+        self.measures.fetch_add(1, SeqCst);
+    }
+
+    /// Waits for one that begins after the call.
+    pub fn await_measure(&self) {
+        let before = self.measures.load(SeqCst);
+        while self.measures.load(SeqCst) < before + 2 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
     }
 
     pub fn replies(&self) -> &Replies {

@@ -2,6 +2,8 @@
 
 use farside_launch::memory::{mapped_bytes, process_bytes};
 
+use crate::family::family_of;
+
 /// The most of each that has been seen.
 #[derive(Clone, Copy, Default)]
 pub struct Sizes {
@@ -17,7 +19,7 @@ pub struct Sizes {
 
 impl Sizes {
     pub fn look_at(&mut self, job: u32) {
-        let family = family_of(job);
+        let family = family_of(vec![job], |_| true);
         // Proportional sizes take a walk through the page tables.
         let (file, key) = if family.len() > 1 { ("smaps_rollup", "Pss_Anon:") } else { ("status", "RssAnon:") };
         let data: Vec<_> = family.iter().map(|&pid| process_bytes(pid, file, key).unwrap_or(0)).collect();
@@ -28,19 +30,4 @@ impl Sizes {
             self.mapped_bytes = self.mapped_bytes.max(mapped_bytes(pid).unwrap_or(0));
         }
     }
-}
-
-/// A process, and then its descendants.
-pub fn family_of(pid: u32) -> Vec<u32> {
-    let with_parent = |entry: std::fs::DirEntry| -> Option<(u32, u32)> {
-        let (pid, status) = (entry.file_name().to_str()?.parse().ok()?, std::fs::read(entry.path().join("stat")).ok()?);
-        Some((pid, String::from_utf8_lossy(&status).rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()?))
-    };
-    let mut others: Vec<_> =
-        std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(with_parent).collect();
-    let mut family = vec![pid];
-    while let Some(at) = others.iter().position(|(_, parent)| family.contains(parent)) {
-        family.push(others.swap_remove(at).0);
-    }
-    family
 }

@@ -3,30 +3,30 @@
 //! It is nobody's child, has a session of its own, and holds none of the job's descriptors. So it renews the lease while
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit.
 
-use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
-use std::thread;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farside_directory::{Cluster, Directory, JobRecord};
-use farside_launch::{Admission, Event, Link, Settings};
+use farside_launch::{Door, Link, Settings};
 use farside_wire::{Member, Secret};
-use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::process::{PTracer, Pid, PidfdFlags, set_ptracer};
+use rustix::process::{PTracer, Pid, set_ptracer};
 use serde::{Deserialize, Serialize};
 
 use super::admission::{self, Turn, Waiter};
-use super::cancellation;
 use super::cores::Cores;
 use super::detached::spawn_detached;
 use super::listing::Listing;
+use super::processes::{handle_of, has_ended, resume_on_news};
+use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
-use super::{freeing, replacing};
+use super::{cancellation, freeing, replacing};
 use crate::metrics::{self, JobMetrics};
 use crate::transient::{is_transient, transient};
 use crate::values::show_size;
@@ -35,8 +35,6 @@ use crate::{cluster, health, host, roll_call};
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often the job's working directory is noted, since its core would be written there.
-const FOLLOW_PERIOD: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// What `farside run` asks of the agent. It goes over their socket, so the secret is on no command line.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +46,8 @@ pub struct Request {
     pub metrics: Option<SocketAddr>,
     pub reserve_timeout: Option<Duration>,
     pub max_thrashing: Option<Duration>,
+    /// The library to load into the job's children, unless they are to be local.
+    pub childrens_runtime: Option<PathBuf>,
 }
 
 /// The agent's answers.
@@ -91,7 +91,7 @@ pub fn serve() -> Result<()> {
     let link = Link::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let request = link.receive().context("an agent is started only by `farside run`")?;
     resume_on_news(&link);
-    let (mut agent, process) = match Agent::admit(request, &link) {
+    let (agent, mut tree) = match Agent::admit(request, &link) {
         Ok(admitted) => admitted,
         Err(error) => {
             return Ok(
@@ -104,34 +104,23 @@ pub fn serve() -> Result<()> {
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
     let _ = link.send(&Verdict::Admitted(std::process::id()));
     agent.listing.publish_activity(agent.watch.scraper());
-    let mut members = agent.directory.watch_members(agent.request.settings.members.clone());
-    let membership = Arc::clone(&agent.membership);
+    let (mut members, audience) = (agent.directory.watch_members(agent.audience.members()), agent.audience.clone());
     thread::spawn(move || {
         loop {
-            let changed = members.next_change();
-            membership.lock().unwrap_or_else(PoisonError::into_inner).update(changed);
+            audience.set_members(members.next_change());
         }
     });
-    // A child may hold the socket open after the job has ended, so both are waited for.
-    loop {
-        let mut both = [PollFd::new(&process, PollFlags::IN), PollFd::new(&link, PollFlags::IN)];
-        rustix::io::retry_on_intr(|| rustix::event::poll(&mut both, Some(&FOLLOW_PERIOD)))?;
-        if has_ended(&process, Some(Duration::ZERO))? {
-            break;
-        }
+    tree.serve_first(&link, |has_called| {
         cores.follow_job();
-        if both[1].revents().is_empty() {
-            continue;
+        if has_called && agent.has_begun.swap(true, Ordering::Relaxed) {
+            agent.note_program();
         }
-        match farside_launch::accept(&link, agent.request.record.pid) {
-            Ok(Some(program)) => agent.welcome(program),
-            Ok(None) => {}
-            Err(_) => break,
-        }
-    }
-    has_ended(&process, None)?;
+    });
     // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
     let mending = thread::spawn(move || cores.mend());
+    tree.serve_the_rest();
+    // The next job may want the port, while this agent still waits for etcd.
+    agent.stop_metrics.iter().for_each(|stop| _ = stop.send(()));
     let ended_at = host::unix_seconds();
     agent.listing.lock().end();
     agent.report_exit();
@@ -142,41 +131,31 @@ pub fn serve() -> Result<()> {
     std::process::exit(0)
 }
 
-/// The cluster's lenders, and the program that is to hear of changes.
-struct Membership {
-    members: Vec<Member>,
-    /// Those that etcd no longer lists. They may only be cut off from it, and a running program goes on using them.
-    unlisted: Vec<Member>,
-    program: Option<Arc<Link>>,
-}
-
-impl Membership {
-    fn update(&mut self, members: Vec<Member>) {
-        self.program.take_if(|program| program.send(&Event::Members(members.clone())).is_err());
-        self.unlisted.extend(std::mem::replace(&mut self.members, members));
-        self.unlisted.retain(|old| self.members.iter().all(|new| new.address != old.address));
-    }
-}
-
 struct Agent {
-    /// Its settings name the heap of the program that the job is running now.
     request: Request,
     directory: Arc<Directory>,
     listing: Listing,
     watch: Watch,
-    membership: Arc<Mutex<Membership>>,
+    audience: Audience,
     has_begun: Arc<AtomicBool>,
-    heaps: u32,
+    stop_metrics: Option<mpsc::Sender<()>>,
 }
 
 impl Agent {
     /// Checks the cluster, takes out the job's lease, and waits for its reservation.
-    /// The descriptor becomes readable when the job's process has ended.
-    fn admit(mut request: Request, link: &Link) -> Result<(Self, OwnedFd)> {
-        let pid = Pid::from_raw(request.record.pid.cast_signed()).context("no such process")?;
-        let process =
-            rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
-        let (watch, has_begun) = (Watch::new(request.max_thrashing), Arc::new(AtomicBool::new(false)));
+    fn admit(mut request: Request, link: &Link) -> Result<(Self, Tree)> {
+        let pid = request.record.pid;
+        let (process, audience) =
+            (Arc::new(handle_of(pid).context("cannot watch the job's process")?), Audience::default());
+        audience.add_process(pid, Arc::clone(&process));
+        let (everyone, locals) = (audience.clone(), Locals::new(audience.clone()));
+        let keeps_lines = request.settings.stats_path.is_some();
+        let watch = Watch::new(request.max_thrashing, keeps_lines, move |event| everyone.tell_all(event));
+        let door = request.childrens_runtime.as_deref().map(Door::open).transpose();
+        let door = door.context("cannot open a socket for the job's children. Try --children local")?;
+        let parts = (audience.clone(), Arc::clone(&locals), watch.clone());
+        let mut tree = Tree::new(request.settings.clone(), (pid, Arc::clone(&process)), door, parts)?;
+        let (has_begun, mut stop_metrics) = (Arc::new(AtomicBool::new(false)), None);
         if let Some(address) = request.metrics {
             let scrape = watch.scraper();
             let (sample, has_begun) = (watch.scraper(), Arc::clone(&has_begun));
@@ -187,9 +166,9 @@ impl Agent {
             let JobRecord { name, owner, .. } = request.record.clone();
             let label = move |stats| JobMetrics { stats, name: name.clone(), owner: owner.clone() };
             let server = metrics::serve(address, move || scrape().map(&label), check)?;
-            // The next job may want the port, while this agent still waits for etcd.
-            let process = process.try_clone()?;
-            thread::spawn(move || has_ended(&process, None).map(|_| server.stop()));
+            let (stop, is_to_stop) = mpsc::channel();
+            thread::spawn(move || (is_to_stop.recv(), server.stop()));
+            stop_metrics = Some(stop);
         }
 
         let directory = Arc::new(Directory::new(request.cluster.clone(), request.settings.secret.clone())?);
@@ -199,7 +178,7 @@ impl Agent {
             return Err(transient(obstacle));
         }
         check_secret(&members, &request.settings.secret)?;
-        request.settings.members.clone_from(&members);
+        audience.set_members(members.clone());
         // A job that may not listen runs all the same.
         request.record.agent_address = members.iter().find_map(|member| roll_call::listen(member.address).ok());
 
@@ -213,22 +192,18 @@ impl Agent {
         for old in &replaced {
             freeing::free_heap(old.id, &members, &request.settings.secret);
         }
-        let membership = Arc::new(Mutex::new(Membership { members, unlisted: Vec::new(), program: None }));
-        let audience = Arc::clone(&membership);
-        let cancelled =
-            cancellation::obey(Arc::clone(&directory), request.record.id, process.try_clone()?, move |event| {
-                let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
-                let _ = program.map(|program| program.send(&event));
-            });
-        let mut agent = Self { request, directory, listing, watch, membership, has_begun, heaps: 0 };
+        let cancelled = cancellation::obey(Arc::clone(&directory), request.record.id, audience.clone(), locals);
+        let mut agent = Self { request, directory, listing, watch, audience, has_begun, stop_metrics };
         if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
+            agent.stop_metrics = None;
             agent.listing.lock().end();
             agent.report_exit();
             // A thread still watches the directory.
             std::mem::forget(agent);
             return Err(error);
         }
-        Ok((agent, process))
+        tree.limit_to(agent.request.settings.far_limit_bytes);
+        Ok((agent, tree))
     }
 
     fn await_reservation(&mut self, link: &Link, process: &OwnedFd, cancelled: &cancellation::Reason) -> Result<()> {
@@ -257,72 +232,32 @@ impl Agent {
                         link.send(&Verdict::Waiting(format!("waiting for {size} of far memory: {reason}")))?;
                     }
                     last_reason = Some(reason);
-                    ensure!(!has_ended(process, Some(admission::RETRY_INTERVAL))?, "the job ended while it waited");
+                    ensure!(!has_ended(process, Some(admission::RETRY_INTERVAL)), "the job ended while it waited");
                 }
             }
         }
         if last_reason.is_some() {
             link.send(&Verdict::Waiting(format!("{size} of far memory is reserved; starting")))?;
             // Lenders may have come and gone meanwhile.
-            settings.members = self.directory.members().unwrap_or_else(|_| settings.members.clone());
-            self.membership.lock().unwrap_or_else(PoisonError::into_inner).update(settings.members.clone());
+            self.directory.members().into_iter().for_each(|members| self.audience.set_members(members));
         }
         Ok(())
     }
 
-    /// Sends a program its settings, and then follows it.
-    fn welcome(&mut self, program: Link) {
-        let ended = self.request.settings.job;
-        self.heaps += 1;
-        self.request.settings.job = ended.heap(self.heaps);
-        if self.has_begun.swap(true, Ordering::Relaxed) {
-            // The new program may need the old one's room at once.
-            let gone = freeing::free_heap(ended, &self.members(), &self.request.settings.secret);
-            self.membership.lock().unwrap_or_else(PoisonError::into_inner).unlisted.retain(|it| !gone.contains(&it.id));
+    fn note_program(&self) {
+        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.record.pid)) {
+            self.listing.edit(|record| record.program = path.file_name().unwrap_or_default().to_string_lossy().into());
         }
-        let (program, settings) = (Arc::new(program), &self.request.settings);
-        let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
-        let members = [&membership.members[..], &membership.unlisted].concat();
-        let admission: Admission = Ok(Settings { members, ..settings.clone() });
-        if farside_launch::send_admission(&program, &admission).is_ok() {
-            self.watch.begin(&program, self.request.record.pid, settings.stats_path.is_some());
-            membership.program = Some(program);
-        }
-        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.record.pid))
-            && self.heaps > 1
-        {
-            self.listing
-                .edit(|record| record.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned());
-        }
-    }
-
-    fn members(&self) -> Vec<Member> {
-        let membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
-        [&membership.members[..], &membership.unlisted].concat()
     }
 
     fn report_exit(&self) {
-        freeing::report_exit(self.request.record.id, &self.directory, &self.members(), &self.request.settings.secret);
+        freeing::report_exit(
+            self.request.record.id,
+            &self.directory,
+            &self.audience.members(),
+            &self.request.settings.secret,
+        );
     }
-}
-
-/// Has the kernel send SIGCONT when the job's socket closes, or a new program calls on it. A scheduler suspends the agent
-/// with its job, and whoever then kills only the job would leave nobody to report the exit.
-fn resume_on_news(link: &Link) {
-    const F_SETSIG: libc::c_int = 10;
-    for (command, argument) in
-        [(libc::F_SETOWN, std::process::id().cast_signed()), (F_SETSIG, libc::SIGCONT), (libc::F_SETFL, libc::O_ASYNC)]
-    {
-        // SAFETY: each takes an integer. Should one fail, every signal is blocked, so none can do harm.
-        unsafe { libc::fcntl(link.as_fd().as_raw_fd(), command, argument) };
-    }
-}
-
-/// Waits for the end of a process, for as long as it takes if there is no `timeout`.
-fn has_ended(process: &OwnedFd, timeout: Option<Duration>) -> Result<bool> {
-    let timeout = timeout.map(Timespec::try_from).transpose()?;
-    let poll = || rustix::event::poll(&mut [PollFd::new(process, PollFlags::IN)], timeout.as_ref());
-    Ok(rustix::io::retry_on_intr(poll)? > 0)
 }
 
 /// Succeeds as soon as one lender accepts the secret. A silent or misconfigured lender delays that only by a moment.

@@ -3,7 +3,6 @@
 //! The kernel keeps signals from a container's first process if they come from inside, as the agent's do, unless it has a
 //! handler. That goes even for SIGKILL. So the job is also told to end itself.
 
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,7 +10,9 @@ use std::time::{Duration, Instant};
 use farside_directory::{Cancellation, Directory};
 use farside_launch::Event;
 use farside_wire::JobId;
-use rustix::process::{Signal, pidfd_send_signal};
+use rustix::process::Signal;
+
+use super::tree::{Audience, Locals};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For the job to say why it ends, before the signal comes.
@@ -22,17 +23,11 @@ const CONFIRMING_TIME: Duration = Duration::from_secs(2);
 /// Why the job is to end, once it has been sent SIGTERM.
 pub type Reason = Arc<OnceLock<String>>;
 
-/// Starts a thread that ends the `process` of the job with this first id, when an operator asks for that.
-pub fn obey(
-    directory: Arc<Directory>,
-    job: JobId,
-    process: OwnedFd,
-    tell_job: impl Fn(Event) + Clone + Send + 'static,
-) -> Reason {
+/// Starts a thread that ends the job, when an operator asks for that.
+pub fn obey(directory: Arc<Directory>, job: JobId, audience: Audience, locals: Arc<Locals>) -> Reason {
     let (mut watch, reason) = (directory.watch_cancellation(job), Reason::default());
     let shared_reason = Arc::clone(&reason);
-    // The signals fail only if the job has ended already.
-    let signal = move |signal| _ = [signal, Signal::CONT].map(|signal| pidfd_send_signal(&process, signal));
+    let signal = move |signal| locals.signal_with_the_others(signal);
     thread::spawn(move || {
         let (mut obeyed, mut kill_at) = (None, None::<Instant>);
         while kill_at.is_none_or(|at| Instant::now() < at) {
@@ -40,11 +35,10 @@ pub fn obey(
             let Some(order) = watch.cancellation(job).filter(|order| obeyed.as_ref() != Some(order)) else { continue };
             confirm(&directory, job, &order);
             if kill_at.is_none() {
-                // A stopped job reads nothing, so saying it may block.
-                let (tell_job, line) = (tell_job.clone(), format!("{} has cancelled this job", order.by));
-                let notice = Event::Notice(line.clone());
-                thread::spawn(move || tell_job(notice));
+                let line = format!("{} has cancelled this job", order.by);
+                audience.say(line.clone());
                 thread::sleep(NOTICE_TIME);
+                audience.note_cancellation();
                 signal(Signal::TERM);
                 let _ = reason.set(line);
             }
@@ -55,7 +49,7 @@ pub fn obey(
         // A program that is just being replaced by an `exec` does not hear it.
         loop {
             signal(Signal::KILL);
-            tell_job(Event::Kill);
+            audience.tell_all(&Event::Kill);
             thread::sleep(POLL_INTERVAL);
         }
     });

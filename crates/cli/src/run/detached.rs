@@ -16,6 +16,8 @@ use rustix::process::{child_subreaper, getpid, setsid};
 /// Starts one of this program's hidden commands, with `socket` as its standard input. The caller has only one thread.
 pub(super) fn spawn_detached(name: &str, socket: OwnedFd) -> io::Result<()> {
     let mut command = crate::tools::ourselves();
+    // This job may have been started by another, which they must not join.
+    command.env(farside_launch::CHILDREN_VARIABLE, "local");
     command.arg(name).current_dir("/").stdin(socket).stdout(Stdio::null()).stderr(Stdio::null());
     if getpid().is_init() || child_subreaper()?.is_some() {
         return spawn_behind_silent_child(command);

@@ -12,8 +12,10 @@ mod detached;
 mod freeing;
 pub mod gate;
 mod listing;
+mod processes;
 pub mod program;
 mod replacing;
+mod tree;
 mod watch;
 
 use std::convert::Infallible;
@@ -47,9 +49,15 @@ The exit status is the program's, or:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Options {
-    /// Bound the peak resident size of the whole process, plus its page tables and socket buffers. `auto` takes what its cgroup or machine can spare
+    /// Bound the peak resident size of the job's processes together, plus their page tables and socket buffers. `auto` takes what the cgroup or machine can spare
     #[arg(long, value_name = "SIZE", value_parser = Budget::parse)]
     local_memory: Budget,
+    /// Where the programs that the job starts have their heaps
+    // `local` saves each child some milliseconds at its start, and spares it a job's refusals. Off by default because a
+    // script's steps would then ignore the budget. Turn it on for children that are small and need what a job refuses.
+    // See journal/a-tree-of-processes.md.
+    #[arg(long, value_name = "WHERE", default_value = "far", env = farside_launch::CHILDREN_VARIABLE)]
+    children: Children,
     /// Wait until this much far memory is free, and keep it for this job. Give the job's peak; copies and repair are added
     // It keeps later jobs from taking the memory that this one will need: in all 25 cases tried, jobs got their
     // reservations after another had filled the cluster. No gain in time was measured. Off by default because only the
@@ -112,6 +120,14 @@ pub struct Options {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Children {
+    /// In far memory, under the job's budget and reservation
+    Far,
+    /// In local memory, outside the budget
+    Local,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Mechanism {
     /// Fetching ahead of need
     Prefetch,
@@ -137,7 +153,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let local_memory_bytes = options.local_memory.bytes()?;
     farside_cache::check(usize::try_from(local_memory_bytes)?)?;
     let (name, arguments) = options.command.split_first().context("no program was given")?;
-    let (program, runtime) = (program::find(name)?, program::runtime()?);
+    let (program, (runtime_path, runtime)) = (program::find(name)?, program::runtime()?);
     let cluster = options.cluster.cluster()?;
     let off = |mechanism| options.without.contains(&mechanism);
     let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -145,6 +161,8 @@ pub fn run(options: Options) -> Result<Infallible> {
     let reserved_bytes = options.reserve.unwrap_or(0);
     let settings = Settings {
         job: farside_directory::new_job_id()?,
+        seat: 0,
+        invitation: None,
         secret: cluster::secret()?,
         far_limit_bytes: None,
         has_reservation: options.reserve.is_some(),
@@ -191,7 +209,16 @@ pub fn run(options: Options) -> Result<Infallible> {
     host::raise_descriptor_limit();
 
     let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
-    let socket = agent::start(&agent::Request { cluster, settings, record, metrics, reserve_timeout, max_thrashing })?;
+    let childrens_runtime = (options.children == Children::Far).then_some(runtime_path);
+    let socket = agent::start(&agent::Request {
+        cluster,
+        settings,
+        record,
+        metrics,
+        reserve_timeout,
+        max_thrashing,
+        childrens_runtime,
+    })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;

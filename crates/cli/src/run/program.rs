@@ -20,7 +20,7 @@ pub fn find(name: &OsStr) -> Result<PathBuf> {
 }
 
 /// The runtime that belongs to this `farside`. A program that was linked with one elsewhere gets this one instead.
-pub fn runtime() -> Result<Runtime> {
+pub fn runtime() -> Result<(PathBuf, Runtime)> {
     let path = crate::tools::beside_us(RUNTIME_LIBRARY)?;
     ensure!(path.is_file(), "{} is missing. Install Farside again", path.display());
     ensure!(
@@ -28,5 +28,5 @@ pub fn runtime() -> Result<Runtime> {
         "the dynamic linker cannot preload {}. Install Farside in a folder without a space or a colon in its path",
         path.display()
     );
-    Ok(Runtime::open(path.into()).out_of_the_way())
+    Ok((path.clone(), Runtime::open(path.into()).out_of_the_way()))
 }

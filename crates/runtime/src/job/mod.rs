@@ -1,5 +1,6 @@
-//! A job: a process that `farside run` started, and whose heap is far.
+//! One process of a job: the one that `farside run` became, or a descendant. Each has a far heap of its own.
 
+mod place;
 mod reporting;
 mod stats;
 
@@ -12,9 +13,9 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
-use farside_cache::{Cache, MAX_POOL_BYTES};
+use farside_cache::{Cache, MAX_POOL_BYTES, MIN_BUDGET_BYTES};
 use farside_heap::{Exhausted, Heap};
-use farside_launch::{Feed, Settings};
+use farside_launch::{Commons, Feed, Settings};
 use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
@@ -22,6 +23,8 @@ use crate::backing::FarMemory;
 use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
+use place::Place;
+pub(crate) use place::{is_for_far_memory, note_local_free};
 use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, say_goodbye};
 use stats::Timeline;
@@ -43,6 +46,7 @@ const REFUSAL_QUIET_SECONDS: u64 = 10;
 pub(crate) struct Job {
     pub(crate) cache: &'static Cache,
     pub(crate) budget_bytes: usize,
+    pub(crate) place: Place,
     store: Arc<Store>,
     /// It has given its far memory back, so what is read from now on means nothing.
     pub(crate) has_left: AtomicBool,
@@ -64,9 +68,17 @@ pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
 
 /// Connects to the cluster, and makes the heap far. `tidy` is called every second, and `before_exit` if the cache ends
 /// the job. The error names its cure.
-pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(i32)) -> Result<(), Box<dyn Error>> {
+pub(crate) fn start(
+    settings: Settings,
+    feed: Feed,
+    commons: &'static Commons,
+    tidy: fn(),
+    before_exit: fn(i32),
+) -> Result<(), Box<dyn Error>> {
     let Settings {
         job,
+        seat,
+        invitation,
         secret,
         local_memory_bytes,
         far_limit_bytes,
@@ -90,6 +102,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
         limit_bytes: far_limit_bytes,
+        count_reserved: place::count_reserved,
         has_holds: has_reservation,
         credits: !without.credits,
         balancing: !without.balancing,
@@ -97,7 +110,10 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
         log: |line| post(line),
         ..farside_store::Config::new(job, secret)
     })?;
-    store.set_members(members);
+    let place = Place::new(commons, seat, invitation, members.clone());
+    if place.is_first() {
+        store.set_members(members);
+    }
 
     let config = farside_cache::Config {
         prefetch: !without.prefetch,
@@ -105,12 +121,15 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
         sections: !without.sections,
         pacing: !without.pacing,
         before_exit,
+        share: place::exchange,
         before_write: crate::soft_dirty::refuse_if_tracked,
         ..farside_cache::Config::new(budget_bytes)
     };
     let cache = Cache::start(config, Arc::clone(&store))?;
 
-    let pool = map_pool(budget_bytes)?;
+    // What cannot be given back is sized for an even share among the processes that there are.
+    let even_bytes = (budget_bytes / (seat + 1)).max(MIN_BUDGET_BYTES);
+    let pool = map_pool(even_bytes)?;
     let config = farside_sections::Config {
         prefetch: !without.prefetch,
         fields: !without.fields,
@@ -123,8 +142,8 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     let config = farside_heap::Config {
         pool,
         far: FAR_RANGE,
-        idle_bytes: budget_bytes / IDLE_DIVISOR,
-        plot_bytes: budget_bytes / PLOT_DIVISOR,
+        idle_bytes: even_bytes / IDLE_DIVISOR,
+        plot_bytes: even_bytes / PLOT_DIVISOR,
         bitmap_bytes: budget_bytes / BITMAP_DIVISOR,
     };
     let heap = Heap::new(config, FarMemory::new(cache))?;
@@ -141,6 +160,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     let job = JOB.get_or_init(|| Job {
         cache,
         budget_bytes,
+        place,
         store,
         has_left: AtomicBool::new(false),
         process_id: std::process::id(),

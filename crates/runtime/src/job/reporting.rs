@@ -22,6 +22,8 @@ pub(super) struct Reporter {
     feed: Feed,
     stats_path: Option<PathBuf>,
     findings: Mutex<Findings>,
+    /// The figures of the job's other processes.
+    others: Mutex<Box<Stats>>,
     new_findings: Condvar,
     has_finished: AtomicBool,
     /// Held while the file is written, so that the final version is the last.
@@ -30,8 +32,8 @@ pub(super) struct Reporter {
 
 impl Reporter {
     pub(super) fn new(feed: Feed, stats_path: Option<PathBuf>) -> Self {
-        let (findings, new_findings, has_finished, writing) = Default::default();
-        Self { feed, stats_path, findings, new_findings, has_finished, writing }
+        let (findings, others, new_findings, has_finished, writing) = Default::default();
+        Self { feed, stats_path, findings, others, new_findings, has_finished, writing }
     }
 
     pub(super) fn findings(&self) -> Findings {
@@ -42,7 +44,7 @@ impl Reporter {
 impl Job {
     pub(super) fn start_reporting(&'static self, before_exit: fn(i32)) -> io::Result<()> {
         farside_sampler::start()?;
-        if let Some(path) = &self.reporter.stats_path {
+        if let Some(path) = self.reporter.stats_path.as_ref().filter(|_| self.place.is_first()) {
             std::thread::Builder::new().name("farside-stats".into()).spawn(|| self.keep_stats(path))?;
         }
         std::thread::Builder::new().name("farside-feed".into()).spawn(move || self.follow_agent(before_exit)).map(drop)
@@ -52,7 +54,8 @@ impl Job {
         let reporter = &self.reporter;
         for event in reporter.feed.events() {
             match event {
-                Event::Members(members) => self.store.set_members(members),
+                Event::Members(members) => self.set_members(members),
+                Event::Others(others) => *reporter.others.lock() = others,
                 Event::ReportWanted => _ = self.report(None),
                 Event::Findings(findings) => {
                     *reporter.findings.lock() = findings;
@@ -72,10 +75,10 @@ impl Job {
                 }
             }
         }
-        if !reporter.has_finished.load(Relaxed) {
+        if self.place.is_first() && !reporter.has_finished.load(Relaxed) {
             post(
                 "this job's agent has ended. The job goes on, and learns of drains and new lenders from its lenders. \
-                 `farside status`, `farside cancel` and its metrics no longer reach it",
+                 `farside status`, `farside cancel` and its metrics no longer reach it, and new child processes are local",
             );
         }
         reporter.findings.lock().are_final = true;
@@ -84,11 +87,22 @@ impl Job {
 
     /// Sends the agent the figures so far, and says whether it could.
     pub(crate) fn report(&self, exit_status: Option<u8>) -> bool {
-        self.reporter.feed.report(&Report {
-            stats: self.totals(),
-            samples: farside_sampler::take_samples(),
-            exit_status,
-        })
+        // Only the agent can keep a child's sections.
+        let is_whole = exit_status.is_some() && !self.place.is_first();
+        let stats = || if is_whole { self.stats() } else { self.totals() };
+        self.place.is_far()
+            && self.reporter.feed.report(&Report {
+                stats: stats(),
+                samples: farside_sampler::take_samples(),
+                exit_status,
+            })
+    }
+
+    /// With those of the job's other processes.
+    fn whole_stats(&self) -> Stats {
+        let mut stats = self.stats();
+        stats.add(&self.reporter.others.lock());
+        stats
     }
 
     fn keep_stats(&self, path: &Path) {
@@ -99,7 +113,7 @@ impl Job {
             std::thread::sleep(self.timeline.record(self).min(WRITE_PERIOD));
             if written_at.elapsed() >= WRITE_PERIOD && Stats::can_replace(path) {
                 written_at = Instant::now();
-                let (stats, _writing) = (self.stats(), self.reporter.writing.lock());
+                let (stats, _writing) = (self.whole_stats(), self.reporter.writing.lock());
                 if !self.reporter.has_finished.load(Relaxed) {
                     // If the trouble lasts, the write at the exit reports it.
                     let _ = stats.write(path);
@@ -120,9 +134,9 @@ pub(crate) fn abandon(status: i32) {
     say_goodbye(|| ());
 }
 
-/// The job's last act. Its agent may die with it, as in a container, and then nobody else would tell the lenders.
+/// A process's last act, if it is the job's last. Its agent may die with it, as in a container, and then nobody else would tell the lenders.
 pub(crate) fn say_goodbye(if_slow: fn()) {
-    if let Some(job) = JOB.get().filter(|job| job.is_this_process()) {
+    if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.end_job()) {
         job.has_left.store(true, SeqCst);
         job.store.say_goodbye(if_slow);
     }
@@ -140,7 +154,10 @@ fn write_last_stats(status: i32, cut_short: bool) {
         let is_awaited = |findings: &mut Findings| !findings.are_final;
         reporter.new_findings.wait_while_for(&mut reporter.findings.lock(), is_awaited, FINDINGS_TIMEOUT);
     }
-    let (stats, _writing) = (Stats { cut_short, ..job.stats() }, reporter.writing.lock());
+    if !job.place.is_first() {
+        return;
+    }
+    let (stats, _writing) = (Stats { cut_short, ..job.whole_stats() }, reporter.writing.lock());
     if let Err(error) = farside_shelter::privately(|| stats.write(path)) {
         say(format_args!("cannot write the statistics to {}: {error}", path.display()));
     }

@@ -45,14 +45,6 @@ impl Job {
         let lines = findings.apportion(totals);
         sections.extend(by_line(shared_misses(&cache), &lines, Cost::SharedMisses));
         sections.extend(by_line(fallback(&cache, &sections), &lines, Cost::Faults));
-        let misses = |costs: Costs| costs[Cost::BufferMisses] + costs[Cost::SharedMisses];
-        let line = |&(site, costs): &(&str, Costs)| LineStats {
-            site: site.into(),
-            overhead: costs.into(),
-            faults: costs[Cost::Faults],
-            misses: misses(costs),
-            fetch_rounds: costs[Cost::FetchRounds],
-        };
         let lender = |(address, traffic): (std::net::SocketAddr, farside_store::Traffic)| LenderStats {
             address: address.to_string(),
             fetched_bytes: traffic.fetched_bytes,
@@ -74,14 +66,14 @@ impl Job {
             peak_socket_bytes: peaks.socket_bytes as u64,
             peak_far_bytes: cache.peak_far_bytes,
             faults: totals[Cost::Faults],
-            misses: misses(totals),
+            misses: totals[Cost::BufferMisses] + totals[Cost::SharedMisses],
             fetch_rounds: totals[Cost::FetchRounds],
             sends: store.sends,
             cut_short: true,
             program_seconds: findings.program_seconds,
             overhead: totals.into(),
             thrashing_seconds: findings.thrashing_seconds,
-            lines: lines.iter().map(line).collect(),
+            lines: lines.iter().map(LineStats::of).collect(),
             under_replicated_bytes: store.under_replicated_bytes,
             no_standby_bytes: store.no_standby_bytes,
             repaired_bytes: store.repaired_bytes,

@@ -15,8 +15,10 @@ pub struct Config {
     pub unreachable_timeout: Duration,
     /// A lender may always take this long to answer before it is suspected. It gets longer where answers are slow.
     pub least_patience: Duration,
-    /// The most that its slabs may add up to.
+    /// The most that the slabs of all the job's heaps may add up to.
     pub limit_bytes: Option<u64>,
+    /// Is told what this heap has or asks for, and whether all of that has been granted. It returns the sum of the job's heaps.
+    pub count_reserved: fn(u64, bool) -> u64,
     /// Whether lenders hold memory for the job. It then places no slab before it has heard how much.
     pub has_holds: bool,
     /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
@@ -49,6 +51,7 @@ impl Config {
             unreachable_timeout: Duration::from_secs(60),
             least_patience: LEAST_PATIENCE,
             limit_bytes: None,
+            count_reserved: |bytes, _| bytes,
             has_holds: false,
             credits: true,
             balancing: true,

@@ -1,7 +1,10 @@
 //! One executable or library of the job: its unwinding tables, its line tables and its symbols.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Mutex;
 
 use farside_plan::{Location, SourceLine};
 use gimli::{BaseAddresses, CfaRule, EhFrame, EhFrameHdr, LittleEndian, RegisterRule, UnwindSection, X86_64};
@@ -27,13 +30,19 @@ pub struct Image {
 }
 
 impl Image {
-    /// The file is mapped for the rest of the agent's life.
+    /// The file is mapped for the rest of the agent's life, and only once, however many of the job's processes have it.
     pub fn open(path: &Path) -> Option<Self> {
-        // SAFETY: the job has the same file mapped as code, so nobody may change it.
-        let bytes = Box::leak(Box::new(unsafe { memmap2::Mmap::map(&File::open(path).ok()?) }.ok()?));
+        static MAPPED: Mutex<BTreeMap<[u64; 3], &[u8]>> = Mutex::new(BTreeMap::new());
+        let file = File::open(path).ok()?;
+        let status = file.metadata().ok()?;
+        let bytes = match MAPPED.lock().ok()?.entry([status.dev(), status.ino(), status.size()]) {
+            Entry::Occupied(known) => *known.get(),
+            // SAFETY: the job has the same file mapped as code, so nobody may change it.
+            Entry::Vacant(new) => *new.insert(Box::leak(Box::new(unsafe { memmap2::Mmap::map(&file) }.ok()?))),
+        };
         let path = path.to_owned();
         let lines = std::cell::LazyCell::new(Box::new(move || addr2line::Loader::new(path).ok()) as Box<_>);
-        Some(Self { file: object::File::parse(&bytes[..]).ok()?, lines })
+        Some(Self { file: object::File::parse(bytes).ok()?, lines })
     }
 
     /// The address that the image's own tables give to this offset in its file.

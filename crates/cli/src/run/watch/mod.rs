@@ -2,6 +2,7 @@
 //!
 //! This is done here, and not in the job, because line tables are large and the job's memory is bounded.
 
+mod children;
 mod image;
 mod outcome;
 mod python;
@@ -9,13 +10,15 @@ mod stacks;
 mod thrashing;
 mod threads;
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use farside_launch::{Event, Findings, Link, Report, Stats};
+use farside_launch::{Event, Findings, LineStats, Link, Report, Stats};
 
+use children::Children;
 use outcome::Outcome;
 use stacks::Program;
 use thrashing::{Detector, Period};
@@ -32,60 +35,103 @@ enum Message {
     Scrape(Sender<Stats>),
 }
 
-/// Watches whichever program the job is running now.
-#[derive(Default)]
+/// Watches each of the job's programs that uses the lenders. They are known by their seats, and the first process has seat 0.
+#[derive(Clone)]
 pub struct Watch {
-    current: Arc<Mutex<Option<Sender<Message>>>>,
+    state: Arc<Mutex<State>>,
     max_thrashing: Option<Duration>,
-    /// The present program's link, and the thread that reads it.
-    reader: Option<(Arc<Link>, JoinHandle<Box<Report>>)>,
-    /// Of the programs before.
+    /// The job writes statistics. Otherwise lines matter only while it may be thrashing.
+    keeps_lines: bool,
+    tell_all: Arc<dyn Fn(&Event) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    watched: BTreeMap<usize, Watched>,
+    children: Children,
+    /// Of the programs that have ended.
     outcome: Outcome,
 }
 
+struct Watched {
+    link: Arc<Link>,
+    messages: Sender<Message>,
+    /// Reads the link, and returns the last report.
+    reader: JoinHandle<Box<Report>>,
+}
+
 impl Watch {
-    pub fn new(max_thrashing: Option<Duration>) -> Self {
-        Self { max_thrashing, ..Self::default() }
+    pub fn new(
+        max_thrashing: Option<Duration>,
+        keeps_lines: bool,
+        tell_all: impl Fn(&Event) + Send + Sync + 'static,
+    ) -> Self {
+        Self { state: Arc::default(), max_thrashing, keeps_lines, tell_all: Arc::new(tell_all) }
     }
 
-    /// What all of the job's programs have reported. Call it only when the last of them has ended.
-    pub fn outcome(&mut self) -> Outcome {
-        if let Some((link, reader)) = self.reader.take() {
-            // A child may hold the other end. What has been sent can still be read.
-            let _ = rustix::net::shutdown(&link, rustix::net::Shutdown::Read);
-            self.outcome.add(&reader.join().unwrap_or_default());
-        }
-        self.outcome
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// A function that gets fresh figures from the job, or `None` if the job does not answer.
+    /// What the programs that have [ended](Self::end) have reported.
+    pub fn outcome(&self) -> Outcome {
+        let state = self.state();
+        state.outcome.with_peaks(&state.children.sum())
+    }
+
+    /// Notes what all the job's processes have together.
+    pub fn note_sums(&self, local_bytes: u64, far_bytes: u64, reserved_bytes: u64) {
+        self.state().children.note_peaks(local_bytes, far_bytes, reserved_bytes);
+    }
+
+    /// A function that gets fresh figures from the job, or `None` if its first process does not answer. The children's may be a moment old.
     pub fn scraper(&self) -> impl Fn() -> Option<Stats> + use<> {
-        let current = Arc::clone(&self.current);
+        let (watch, began) = (self.clone(), Instant::now());
         move || {
             let (sender, answer) = mpsc::channel();
-            current.lock().ok()?.as_ref()?.send(Message::Scrape(sender)).ok()?;
-            answer.recv_timeout(SCRAPE_TIMEOUT).ok()
+            let is_asked = watch.state().watched.get(&0).map(|first| first.messages.send(Message::Scrape(sender)));
+            let mut stats = match is_asked {
+                Some(_) => answer.recv_timeout(SCRAPE_TIMEOUT).ok()?,
+                None if watch.state().watched.is_empty() => return None,
+                None => Stats { elapsed_seconds: began.elapsed().as_secs_f64(), ..Stats::default() },
+            };
+            stats.add(&watch.state().children.sum());
+            Some(stats)
         }
     }
 
     /// Call it once a program's settings have been sent, for nothing may precede those on the socket.
-    pub fn begin(&mut self, link: &Arc<Link>, pid: u32, keeps_lines: bool) {
-        let earlier_seconds = self.outcome().thrashing_seconds;
+    pub fn begin(&self, seat: usize, link: &Arc<Link>, pid: u32) {
+        let earlier_seconds = self.state().outcome.thrashing_seconds;
         let patience_seconds = self.max_thrashing.map(|most| most.as_secs_f64() - earlier_seconds);
-        let ((sender, messages), [reader, writer]) = (mpsc::channel(), [link; 2].map(Arc::clone));
-        *self.current.lock().unwrap_or_else(PoisonError::into_inner) = Some(sender.clone());
-        let reading = thread::spawn(move || {
+        let ((messages, inbox), [reader, writer, link]) = (mpsc::channel(), [link; 3].map(Arc::clone));
+        let (sender, watch) = (messages.clone(), self.clone());
+        let reader = thread::spawn(move || {
             let reports = std::iter::from_fn(|| reader.receive::<Box<Report>>().ok());
             let reports = reports.inspect(|report| _ = sender.send(Message::Report(Box::clone(report))));
             // An answer to a question can follow the report of the exit.
             reports.max_by_key(|report| report.exit_status.is_some()).unwrap_or_default()
         });
-        self.reader = Some((Arc::clone(link), reading));
-        thread::spawn(move || serve(&writer, &messages, Analyst::new(pid, keeps_lines, patience_seconds)));
+        self.state().watched.insert(seat, Watched { link, messages, reader });
+        thread::spawn(move || {
+            serve(&watch, seat == 0, &writer, &inbox, Analyst::new(pid, watch.keeps_lines, patience_seconds));
+            watch.state().children.end(thread::current().id());
+        });
+    }
+
+    /// Call it when a program has ended.
+    pub fn end(&self, seat: usize) {
+        let Some(Watched { link, reader, .. }) = self.state().watched.remove(&seat) else { return };
+        // A child may hold the other end. What has been sent can still be read.
+        let _ = rustix::net::shutdown(&link, rustix::net::Shutdown::Both);
+        let last = reader.join().unwrap_or_default();
+        self.state().outcome.add(&last, seat == 0);
     }
 }
 
-fn serve(link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) -> std::io::Result<()> {
+/// A send fails only once the program has ended, and its last reports may still be waiting then.
+fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) {
+    let tell = |event| _ = link.send(&event);
     // At most one question is open, so that a stopped job's socket does not fill up.
     let (mut has_asked, mut scrapes) = (false, Vec::new());
     loop {
@@ -96,13 +142,20 @@ fn serve(link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) -> std
                     // A scraper that has given up no longer listens.
                     let _ = Sender::send(&scrape, report.stats.clone());
                 }
+                let was_final = analyst.findings.are_final;
                 analyst.study(&report);
                 if let Some(notice) = analyst.detector.notice().filter(|_| report.exit_status.is_none()) {
-                    link.send(&Event::Notice(notice))?;
+                    tell(Event::Notice(notice));
                 }
-                link.send(&Event::Findings(analyst.findings.clone()))?;
+                if is_first && watch.keeps_lines {
+                    let others = watch.state().children.sum();
+                    tell(Event::Others(others.into()));
+                } else if !is_first && !was_final {
+                    watch.state().children.update(thread::current().id(), analyst.complete(report.stats));
+                }
+                tell(Event::Findings(analyst.findings.clone()));
                 if let Some(why) = analyst.reason_to_give_up() {
-                    link.send(&Event::GiveUp(why))?;
+                    (watch.tell_all)(&Event::GiveUp(why));
                 }
                 continue;
             }
@@ -112,10 +165,10 @@ fn serve(link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) -> std
                 scrapes.push(sender);
             }
             Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            Err(RecvTimeoutError::Disconnected) => return,
         }
         if !std::mem::replace(&mut has_asked, true) {
-            link.send(&Event::ReportWanted)?;
+            tell(Event::ReportWanted);
         }
     }
 }
@@ -125,7 +178,6 @@ struct Analyst {
     threads: Threads,
     detector: Detector,
     findings: Findings,
-    /// The job writes statistics. Otherwise lines matter only while it may be thrashing.
     keeps_lines: bool,
     elapsed_seconds: f64,
     /// How long this program may thrash.
@@ -140,6 +192,13 @@ impl Analyst {
             program.expect_changes();
         }
         Self { program, threads: Threads::new(pid), detector, findings, keeps_lines, elapsed_seconds, patience_seconds }
+    }
+
+    /// Adds its findings to a child's own figures.
+    fn complete(&self, stats: Stats) -> Stats {
+        let Findings { program_seconds, thrashing_seconds, .. } = self.findings;
+        let lines = self.findings.lines.iter().map(|(site, &costs)| LineStats::of(&(site, costs))).collect();
+        Stats { program_seconds, thrashing_seconds, lines, ..stats }
     }
 
     /// It is given once.

@@ -1,7 +1,7 @@
 //! A job's figures over all the programs that it has run, for the cluster's history.
 
 use farside_directory::{EndedJob, JobRecord};
-use farside_launch::Report;
+use farside_launch::{Report, Stats};
 
 #[derive(Clone, Copy, Default)]
 pub struct Outcome {
@@ -12,12 +12,19 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// Counts one more program, by its last report.
-    pub fn add(&mut self, Report { stats, exit_status, .. }: &Report) {
-        self.status = *exit_status;
-        self.peak_local_bytes = self.peak_local_bytes.max(stats.peak_local_bytes);
-        self.peak_reserved_bytes = self.peak_reserved_bytes.max(stats.peak_reserved_bytes);
+    /// Counts one more program, by its last report. The job's status is that of its first process.
+    pub fn add(&mut self, Report { stats, exit_status, .. }: &Report, is_first: bool) {
+        *self = self.with_peaks(stats);
+        self.status = if is_first { *exit_status } else { self.status };
         self.thrashing_seconds += stats.thrashing_seconds;
+    }
+
+    pub fn with_peaks(self, stats: &Stats) -> Self {
+        Self {
+            peak_local_bytes: self.peak_local_bytes.max(stats.peak_local_bytes),
+            peak_reserved_bytes: self.peak_reserved_bytes.max(stats.peak_reserved_bytes),
+            ..self
+        }
     }
 
     pub fn of(self, job: &JobRecord, ended_at: u64) -> EndedJob {

@@ -62,6 +62,7 @@ pub(crate) struct Coordinator {
     view: Arc<View>,
     unreachable_timeout: Duration,
     limit_bytes: Option<u64>,
+    count_reserved: fn(u64, bool) -> u64,
     /// The size of all slabs.
     granted_bytes: u64,
     peers: Peers,
@@ -100,6 +101,7 @@ impl Coordinator {
             view,
             unreachable_timeout: config.unreachable_timeout,
             limit_bytes: config.limit_bytes,
+            count_reserved: config.count_reserved,
             granted_bytes: 0,
             slabs: Vec::new(),
             free_handles: Vec::new(),
@@ -141,7 +143,8 @@ impl Coordinator {
 
     fn reserve(&mut self, ticket: u64, sizes: &[u64], placement: Placement, is_spare: bool) {
         let bytes: u64 = sizes.iter().sum();
-        if self.limit_bytes.is_some_and(|limit_bytes| self.reserved_bytes() + bytes > limit_bytes) {
+        let jobs_bytes = (self.count_reserved)(self.reserved_bytes() + bytes, false);
+        if self.limit_bytes.is_some_and(|limit_bytes| jobs_bytes > limit_bytes) {
             return self.grants.push((ticket, Err(Refused { limit_bytes: self.limit_bytes, ..self.refusal(bytes) })));
         }
         let usable =
@@ -329,6 +332,12 @@ impl Coordinator {
 
     /// Acts on the time and on all events so far. Returns how soon it should be called again at the latest.
     pub fn advance(&mut self) -> Duration {
+        let sleep = self.take_steps();
+        (self.count_reserved)(self.reserved_bytes(), self.reservations.is_empty());
+        sleep
+    }
+
+    fn take_steps(&mut self) -> Duration {
         for peer in self.peers.watch() {
             self.handle_loss(peer, Loss::Silent);
         }

@@ -1,0 +1,95 @@
+//! How the agent's threads reach the job's processes, with news and with signals.
+
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+
+use farside_launch::{Event, Link};
+use farside_wire::{LenderId, Member};
+use rustix::process::{Signal, pidfd_send_signal};
+
+#[derive(Clone, Default)]
+pub struct Audience(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    is_cancelled: bool,
+    members: Vec<Member>,
+    /// Those that etcd no longer lists. They may only be cut off from it, and a running program goes on using them.
+    unlisted: Vec<Member>,
+    /// The programs that use the lenders, by seat.
+    listeners: BTreeMap<usize, mpsc::Sender<Event>>,
+    /// All that have a seat, by process id.
+    processes: BTreeMap<u32, Arc<OwnedFd>>,
+}
+
+impl Audience {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set_members(&self, members: Vec<Member>) {
+        let state = &mut *self.state();
+        state.listeners.values().for_each(|listener| _ = listener.send(Event::Members(members.clone())));
+        state.unlisted.extend(std::mem::replace(&mut state.members, members));
+        state.unlisted.retain(|old| state.members.iter().all(|new| new.address != old.address));
+    }
+
+    /// Every lender that a program may be using.
+    pub fn members(&self) -> Vec<Member> {
+        let state = self.state();
+        [&state.members[..], &state.unlisted].concat()
+    }
+
+    pub(super) fn forget_lenders(&self, gone: &[LenderId]) {
+        self.state().unlisted.retain(|member| !gone.contains(&member.id));
+    }
+
+    /// A stopped program reads nothing, so each has a thread to write to it. It hears of the members unless they are as `known`.
+    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &[Member]) {
+        let ((listener, events), mut state) = (mpsc::channel(), self.state());
+        std::thread::spawn(move || events.iter().try_for_each(|event| link.send(&event)));
+        let members = [&state.members[..], &state.unlisted].concat();
+        if members != known {
+            let _ = listener.send(Event::Members(members));
+        }
+        state.listeners.insert(seat, listener);
+    }
+
+    pub fn add_process(&self, pid: u32, process: Arc<OwnedFd>) {
+        self.state().processes.insert(pid, process);
+    }
+
+    /// Forgets a program, and its process too if that is named.
+    pub(super) fn remove(&self, seat: usize, pid: Option<u32>) {
+        let mut state = self.state();
+        state.listeners.remove(&seat);
+        pid.map(|pid| state.processes.remove(&pid));
+    }
+
+    pub(super) fn pids(&self) -> Vec<u32> {
+        self.state().processes.keys().copied().collect()
+    }
+
+    pub fn note_cancellation(&self) {
+        self.state().is_cancelled = true;
+    }
+
+    pub(super) fn is_cancelled(&self) -> bool {
+        self.state().is_cancelled
+    }
+
+    pub fn tell_all(&self, event: &Event) {
+        self.state().listeners.values().for_each(|listener| _ = listener.send(event.clone()));
+    }
+
+    /// Has the foremost program write a line to its standard error.
+    pub fn say(&self, line: String) {
+        let _ = self.state().listeners.values().next().map(|listener| listener.send(Event::Notice(line)));
+    }
+
+    /// It fails only for those that have ended already.
+    pub fn signal(&self, signal: Signal) {
+        self.state().processes.values().for_each(|process| _ = pidfd_send_signal(process, signal));
+    }
+}

@@ -1,0 +1,98 @@
+//! The job's processes that have no seat: static programs and the like. They are measured from outside, and count against its budget.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use farside_launch::Commons;
+use farside_launch::memory::process_bytes;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::audience::Audience;
+use crate::family::family_of;
+use crate::run::processes::has_ended;
+use crate::values::show_size;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+/// A look is followed by a pause of this many times as long.
+const PAUSE_FACTOR: u32 = 20;
+/// One that has this fraction of the budget is named, unless it is small anyway.
+const LARGE_DIVISOR: u64 = 16;
+const SMALL_BYTES: u64 = 32 << 20;
+
+pub struct Locals {
+    audience: Audience,
+    /// Those that have become jobs of their own.
+    seceded: Mutex<Vec<(u32, Arc<OwnedFd>)>>,
+    bytes: AtomicU64,
+}
+
+impl Locals {
+    pub fn new(audience: Audience) -> Arc<Self> {
+        Arc::new(Self { audience, seceded: Mutex::default(), bytes: AtomicU64::new(0) })
+    }
+
+    /// What they had at the last look.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>)>> {
+        self.seceded.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Signals them and all the job's other processes.
+    pub fn signal_with_the_others(&self, signal: Signal) {
+        // They are found first, while their parents live.
+        let pids: Vec<_> = self.find().into_iter().filter_map(|pid| Pid::from_raw(pid.cast_signed())).collect();
+        for signal in [signal, Signal::CONT] {
+            self.audience.signal(signal);
+            pids.iter().for_each(|&pid| _ = kill_process(pid, signal));
+        }
+    }
+
+    fn find(&self) -> Vec<u32> {
+        self.seceded().retain(|(_, process)| !has_ended(process, Some(Duration::ZERO)));
+        // The first process of a container adopts its own agent.
+        let program = |process: &dyn std::fmt::Display| std::fs::read_link(format!("/proc/{process}/exe")).ok();
+        let belongs = |pid| self.seceded().iter().all(|it| it.0 != pid) && program(&pid) != program(&"self");
+        let seated = self.audience.pids();
+        family_of(seated.clone(), belongs).split_off(seated.len())
+    }
+
+    /// Starts the thread that measures them.
+    pub fn watch(self: Arc<Self>, commons: &'static Commons, budget_bytes: u64) {
+        let (mut before, mut named, mut pause) = (BTreeMap::new(), BTreeSet::new(), SHORTEST_PAUSE);
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(pause);
+                let (start, pids) = (Instant::now(), if commons.has_spawned() { self.find() } else { Vec::new() });
+                let size = |pid| {
+                    Some((
+                        pid,
+                        process_bytes(pid, "smaps_rollup", "Pss_Anon:")
+                            .or_else(|| process_bytes(pid, "status", "RssAnon:"))?,
+                    ))
+                };
+                let now: BTreeMap<_, _> = pids.into_iter().filter_map(size).collect();
+                // Until its `exec`, a new child seems to have its parent's memory.
+                let lasting = || now.iter().filter_map(|(pid, &bytes)| Some((pid, u64::min(bytes, *before.get(pid)?))));
+                self.bytes.store(lasting().map(|(_, bytes)| bytes).sum(), Relaxed);
+                for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
+                    let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+                    if named.insert(name.clone()) {
+                        self.audience.say(format!(
+                            "the child process {} ({pid}) has {} of local memory, and none of that can go to the \
+                             lenders. See \"Child processes\" in docs/limits.md",
+                            name.trim_end(),
+                            show_size(bytes)
+                        ));
+                    }
+                }
+                (before, pause) = (now, SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()));
+            }
+        });
+    }
+}

@@ -1,0 +1,267 @@
+//! A job's processes, as its agent keeps them: it gives each program a seat and a heap, moves the budget among them, and frees what they leave.
+//!
+//! The job ends with its first process, unless a child has far memory then. In that case it ends with the last that has a seat.
+
+mod audience;
+mod locals;
+
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use farside_governor::processes::{Claim, divide};
+use farside_launch::{Commons, Door, Link, Seat, Settings};
+use farside_wire::{JobId, Member};
+use rustix::event::{PollFd, PollFlags};
+
+use super::freeing;
+use super::processes::{await_any, handle_of, has_ended, resume_on_news};
+use super::watch::Watch;
+pub use audience::Audience;
+pub use locals::Locals;
+
+/// How often the budget is divided while there are several processes, and how often a lone one is looked at.
+const DIVIDING_PERIOD: Duration = Duration::from_millis(10);
+const IDLE_PERIOD: Duration = Duration::from_millis(250);
+/// A process counts as busy for this long after it has used far memory.
+const BUSY_TIME: Duration = Duration::from_secs(1);
+const FIRST_SEAT: usize = 0;
+
+/// What one process is running.
+struct Program {
+    pid: u32,
+    process: Arc<OwnedFd>,
+    link: Arc<Link>,
+    seat: &'static Seat,
+    heap: JobId,
+    /// The lenders that it was told of; `None` once it uses them.
+    first_members: Option<Vec<Member>>,
+    /// The seat's count, and when that last changed.
+    activity: (u64, Instant),
+}
+
+impl Program {
+    fn has_ended(&self) -> bool {
+        let has_hung_up = || await_any(&mut [PollFd::new(&self.link, PollFlags::RDHUP)], Some(Duration::ZERO));
+        // One that has a heap might merely have closed its descriptors.
+        let may_have_left = self.seat.is_leaving.load(SeqCst)
+            || self.seat.local_bytes.load(SeqCst) == 0 && !self.seat.is_far.load(SeqCst);
+        has_ended(&self.process, Some(Duration::ZERO)) || may_have_left && has_hung_up()
+    }
+}
+
+pub struct Tree {
+    settings: Settings,
+    /// The process that `farside run` becomes.
+    first: (u32, Arc<OwnedFd>),
+    commons: &'static Commons,
+    commons_file: OwnedFd,
+    /// `None` if children are to be local.
+    door: Option<Door>,
+    callers: Vec<UnixStream>,
+    /// By seat.
+    programs: BTreeMap<usize, Program>,
+    heaps: u32,
+    /// The heaps of programs that have ended without calling a lender.
+    unused_heaps: Vec<JobId>,
+    /// The threads that are telling the lenders of a heap's end.
+    freeing: Vec<JoinHandle<()>>,
+    audience: Audience,
+    locals: Arc<Locals>,
+    watch: Watch,
+}
+
+impl Tree {
+    pub fn new(
+        mut settings: Settings,
+        first: (u32, Arc<OwnedFd>),
+        door: Option<Door>,
+        (audience, locals, watch): (Audience, Arc<Locals>, Watch),
+    ) -> Result<Self> {
+        let commons_file = Commons::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
+        let commons = Commons::map(&commons_file)?;
+        settings.invitation = door.as_ref().map(|door| door.invitation.clone());
+        door.iter().for_each(|door| resume_on_news(&door.listener));
+        Arc::clone(&locals).watch(commons, settings.local_memory_bytes);
+        let (callers, programs, heaps, unused_heaps, freeing) = Default::default();
+        Ok(Self {
+            settings,
+            first,
+            commons,
+            commons_file,
+            door,
+            callers,
+            programs,
+            heaps,
+            unused_heaps,
+            freeing,
+            audience,
+            locals,
+            watch,
+        })
+    }
+
+    /// Bounds the sum of the heaps.
+    pub fn limit_to(&mut self, bytes: Option<u64>) {
+        self.settings.far_limit_bytes = bytes;
+    }
+
+    /// Serves the first process until it has ended. It calls on `socket` with each program, and `look` is told whether it just has.
+    pub fn serve_first(&mut self, socket: &Link, mut look: impl FnMut(bool)) {
+        let ((pid, process), mut is_open) = (self.first.clone(), true);
+        // A child may hold the socket open after the process has ended, so both are waited for.
+        while !has_ended(&process, Some(Duration::ZERO)) {
+            let call = is_open.then(|| PollFd::new(socket, PollFlags::IN));
+            let has_call = call.clone().is_some_and(|call| await_any(&mut [call], Some(Duration::ZERO)));
+            match has_call.then(|| farside_launch::accept(socket, pid)) {
+                Some(Ok(Some(link))) => {
+                    // The new program may need the old one's room at once.
+                    self.retire(FIRST_SEAT);
+                    self.freeing.drain(..).for_each(|thread| drop(thread.join()));
+                    self.welcome(FIRST_SEAT, pid, Arc::clone(&process), link);
+                }
+                Some(Err(_)) => is_open = false,
+                _ => self.turn(call.into_iter().chain([PollFd::new(&*process, PollFlags::IN)]).collect()),
+            }
+            look(has_call);
+        }
+    }
+
+    /// Then serves those that it has left, until the job has ended. A cancellation keeps even small ones in it.
+    pub fn serve_the_rest(&mut self) {
+        if self.audience.is_cancelled()
+            || !self.commons.close(|seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != self.first.0)
+        {
+            loop {
+                self.turn(Vec::new());
+                if self.programs.is_empty() && !self.commons.has_young() && self.commons.close(|_| false) {
+                    break;
+                }
+            }
+        }
+        // Those that call from now on are local.
+        (self.door, self.callers) = (None, Vec::new());
+        self.programs.keys().for_each(|&seat| self.watch.end(seat));
+    }
+
+    /// Waits for one of the `events`, for news of a child or for the next division, and deals with the last two.
+    fn turn(&mut self, events: Vec<PollFd>) {
+        let mut events: Vec<PollFd> = events;
+        events.extend(self.door.iter().map(|door| PollFd::new(&door.listener, PollFlags::IN)));
+        events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
+        events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
+        let is_alone = self.programs.keys().eq(&[FIRST_SEAT]) && self.locals.bytes() == 0;
+        await_any(&mut events, Some(if is_alone { IDLE_PERIOD } else { DIVIDING_PERIOD }));
+
+        let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&seat, _)| seat).collect();
+        ended.into_iter().for_each(|seat| self.retire(seat));
+        self.answer_callers();
+        self.freeing.retain(|thread| !thread.is_finished());
+        // A step may need the room of the one before.
+        if self.freeing.is_empty() {
+            self.follow_far_programs();
+        }
+        self.divide_budget();
+    }
+
+    /// One that is hung up on runs locally.
+    fn answer_callers(&mut self) {
+        let Some(door) = &self.door else { return };
+        self.callers.extend(std::iter::from_fn(|| door.next_caller()));
+        let has_spoken = |it: &mut UnixStream| await_any(&mut [PollFd::new(it, PollFlags::IN)], Some(Duration::ZERO));
+        let invited: Vec<_> = self.callers.extract_if(.., has_spoken).filter_map(|caller| door.hear(caller)).collect();
+        for (pid, link) in invited.into_iter().filter(|it| it.0 != self.first.0).collect::<Vec<_>>() {
+            if let Some((&seat, _)) = self.programs.iter().find(|(_, program)| program.pid == pid) {
+                self.retire(seat);
+            }
+            let free = (FIRST_SEAT + 1..self.commons.seats.len()).find(|seat| !self.programs.contains_key(seat));
+            // Half of the numbers are left for the first process, which cannot be local.
+            if let (Some(seat), Ok(process), true) = (free, handle_of(pid), self.heaps < JobId::HEAPS / 2) {
+                self.welcome(seat, pid, Arc::new(process), link);
+            }
+        }
+    }
+
+    /// Sends a program its settings.
+    fn welcome(&mut self, index: usize, pid: u32, process: Arc<OwnedFd>, link: Link) {
+        let heap = self.unused_heaps.pop().unwrap_or_else(|| {
+            self.heaps += 1;
+            self.settings.job.heap(self.heaps)
+        });
+        let (seat, members) = (&self.commons.seats[index], self.audience.members());
+        seat.pid.store(pid, SeqCst);
+        seat.is_far.store(index == FIRST_SEAT, SeqCst);
+        let settings = Settings { job: heap, seat: index, members: members.clone(), ..self.settings.clone() };
+        // If this fails, the process is about to end.
+        let _ = farside_launch::send_admission(&link, &settings, &self.commons_file);
+        self.audience.add_process(pid, Arc::clone(&process));
+        let (link, first_members, activity) = (Arc::new(link), Some(members), (0, Instant::now()));
+        self.programs.insert(index, Program { pid, process, link, seat, heap, first_members, activity });
+        if index == FIRST_SEAT {
+            self.follow_far_programs();
+        }
+    }
+
+    /// Begins to watch those that have just come to use the lenders.
+    fn follow_far_programs(&mut self) {
+        for (&seat, program) in &mut self.programs {
+            if let Some(members) = program.first_members.take_if(|_| program.seat.is_far.load(SeqCst)) {
+                self.audience.add_listener(seat, Arc::clone(&program.link), &members);
+                self.watch.begin(seat, &program.link, program.pid);
+            }
+        }
+    }
+
+    /// A program has ended, by an exit or an `exec`.
+    fn retire(&mut self, index: usize) {
+        let Some(Program { pid, process, seat, heap, .. }) = self.programs.remove(&index) else { return };
+        if seat.is_seceding.load(SeqCst) {
+            self.locals.seceded().push((pid, process));
+        }
+        // Between two of its programs, the first process is still the job's.
+        let stays = index == FIRST_SEAT && !has_ended(&self.first.1, Some(Duration::ZERO));
+        self.audience.remove(index, Some(pid).filter(|_| !stays));
+        self.watch.end(index);
+        if !seat.is_far.load(SeqCst) {
+            self.unused_heaps.push(heap);
+        } else if index != FIRST_SEAT || !self.programs.is_empty() || stays {
+            let (audience, secret) = (self.audience.clone(), self.settings.secret.clone());
+            let free = move || audience.forget_lenders(&freeing::free_heap(heap, &audience.members(), &secret));
+            self.freeing.push(std::thread::spawn(free));
+        }
+        seat.clear(if stays { pid } else { 0 });
+    }
+
+    fn divide_budget(&mut self) {
+        let mut others_bytes = if self.door.is_some() { self.locals.bytes() } else { 0 };
+        let (mut local_bytes, mut far, mut claims) = (others_bytes, Vec::new(), Vec::new());
+        for Program { seat, activity, first_members, .. } in self.programs.values_mut() {
+            let Seat { share_bytes, fixed_bytes, cached_bytes, heap_bytes, activity: count, local_bytes: size, .. } =
+                seat;
+            let [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size] =
+                [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size].map(|figure| figure.load(SeqCst));
+            local_bytes += size;
+            if activity.0 != count || share_bytes == 0 {
+                *activity = (count, Instant::now());
+            }
+            if first_members.is_some() {
+                others_bytes += size;
+            } else {
+                let is_busy = activity.1.elapsed() < BUSY_TIME;
+                claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy });
+                far.push(*seat);
+            }
+        }
+        let shares = divide(self.settings.local_memory_bytes, others_bytes, &claims);
+        far.iter().zip(shares).for_each(|(seat, bytes)| seat.share_bytes.store(bytes, SeqCst));
+        if self.programs.len() > 1 || others_bytes > 0 {
+            let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
+            self.watch.note_sums(local_bytes, heap_bytes, self.commons.peak_reserved_bytes.load(SeqCst));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The memory that a job's processes share with each other and with their agent.
+//!
+//! Each has a [`Seat`], where it says what memory it has, and reads how much of the budget it may have. Any of them may be stopped or
+//! killed at any moment, so there is no lock; and nothing that must be exact waits for the agent.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use rustix::fs::MemfdFlags;
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Any further processes are local.
+const SEATS: usize = 256;
+/// A child that is left behind at once has this long to start and to grow, before its job ends without it.
+const YOUTH: Duration = Duration::from_millis(500);
+
+const OPEN: u32 = 0;
+const CLOSED: u32 = u32::MAX;
+
+/// All zeros is its first value.
+#[repr(C)]
+pub struct Commons {
+    /// [`OPEN`], [`CLOSED`], or the id of a process that is finding out whether it may close.
+    door: AtomicU32,
+    /// When a process last forked or started a program, by the monotonic clock. 0 if none has.
+    spawned_at_ms: AtomicU64,
+    /// How many seccomp filters the first process has started under. A child with more is in a sandbox, and stays local.
+    pub filters: AtomicU32,
+    /// The most that the heaps have had on lenders together.
+    pub peak_reserved_bytes: AtomicU64,
+    /// The first is that of the process which `farside run` became.
+    pub seats: [Seat; SEATS],
+}
+
+/// One program's place. The agent writes the first two fields, and clears all when it has ended.
+#[repr(C)]
+#[derive(Default)]
+pub struct Seat {
+    /// 0 if the seat is free.
+    pub pid: AtomicU32,
+    /// Its part of the budget; 0 until it has one.
+    pub share_bytes: AtomicU64,
+    /// It uses the lenders, or is about to.
+    pub is_far: AtomicBool,
+    /// It is in an `exec`.
+    pub is_leaving: AtomicBool,
+    /// That `exec` begins another job.
+    pub is_seceding: AtomicBool,
+    /// What it has on lenders or has asked them for, counting one copy.
+    pub reserved_bytes: AtomicU64,
+    /// Its measured size: what the budget bounds.
+    pub local_bytes: AtomicU64,
+    /// The part of its share that it needs with an empty cache.
+    pub fixed_bytes: AtomicU64,
+    /// What its cache holds.
+    pub cached_bytes: AtomicU64,
+    /// The size of its far heap.
+    pub heap_bytes: AtomicU64,
+    /// Changes while it uses far memory.
+    pub activity: AtomicU64,
+}
+
+impl Commons {
+    /// Makes the file for a new job.
+    pub fn create() -> io::Result<OwnedFd> {
+        let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&file, size_of::<Self>() as u64)?;
+        Ok(file)
+    }
+
+    /// Maps that file for good.
+    pub fn map(file: impl AsFd) -> io::Result<&'static Self> {
+        let (access, bytes) = (ProtFlags::READ | ProtFlags::WRITE, size_of::<Self>());
+        // SAFETY: the mapping replaces nothing, and all who share it use it as these atomics.
+        Ok(unsafe { &*rustix::mm::mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0)?.cast() })
+    }
+
+    /// Lets a process use the lenders. False if the job has ended, so that they would take its memory away.
+    pub fn enter(&self, seat: &Seat) -> bool {
+        seat.is_far.store(true, SeqCst);
+        let is_open = self.door.fetch_update(SeqCst, SeqCst, |door| (door != CLOSED).then_some(OPEN)).is_ok();
+        seat.is_far.store(is_open, SeqCst);
+        is_open
+    }
+
+    /// Ends the job, unless another living process has a seat that `matters`. Says whether it has ended.
+    pub fn close(&self, matters: impl Fn(&Seat) -> bool) -> bool {
+        let own = std::process::id();
+        let is_in_the_way = |seat: &Seat| matters(seat) && seat.pid.load(SeqCst) != own && seat.is_alive();
+        self.door.fetch_update(SeqCst, SeqCst, |door| (door != CLOSED).then_some(own)).is_err()
+            || !self.seats.iter().any(is_in_the_way) && self.door.compare_exchange(own, CLOSED, SeqCst, SeqCst).is_ok()
+    }
+
+    /// Notes what one heap has on the lenders or is about to ask for, and returns the sum of all. Of two that race, one sees the other's.
+    pub fn count_reserved(&self, seat: &Seat, bytes: u64) -> u64 {
+        seat.reserved_bytes.store(bytes, SeqCst);
+        self.seats.iter().map(|seat| seat.reserved_bytes.load(SeqCst)).sum()
+    }
+
+    /// Call it before a fork, and before a child's `exec`.
+    pub fn note_spawn(&self) {
+        self.spawned_at_ms.store(now_ms(), SeqCst);
+    }
+
+    /// Whether the job has ever had a child.
+    pub fn has_spawned(&self) -> bool {
+        self.spawned_at_ms.load(SeqCst) != 0
+    }
+
+    /// Whether a child may still be on its way to far memory.
+    pub fn has_young(&self) -> bool {
+        Duration::from_millis(now_ms().abs_diff(self.spawned_at_ms.load(SeqCst))) < YOUTH
+    }
+}
+
+impl Seat {
+    /// Clears it for the process with this id; 0 makes it free.
+    pub fn clear(&self, next_pid: u32) {
+        let Self {
+            pid,
+            share_bytes,
+            is_far,
+            is_leaving,
+            is_seceding,
+            reserved_bytes,
+            local_bytes,
+            fixed_bytes,
+            cached_bytes,
+            heap_bytes,
+            activity,
+        } = self;
+        [is_far, is_leaving, is_seceding].iter().for_each(|flag| flag.store(false, SeqCst));
+        [share_bytes, reserved_bytes, local_bytes, fixed_bytes, cached_bytes, heap_bytes, activity]
+            .iter()
+            .for_each(|it| it.store(0, SeqCst));
+        pid.store(next_pid, SeqCst);
+    }
+
+    fn is_alive(&self) -> bool {
+        let pid = self.pid.load(SeqCst);
+        // SAFETY: signal 0 is not sent. Unlike `kill`, this call is one that a job's filters must allow.
+        let is_found = || unsafe { libc::syscall(libc::SYS_tgkill, pid, pid, 0) } == 0;
+        pid != 0 && (is_found() || io::Error::last_os_error().raw_os_error() != Some(libc::ESRCH))
+    }
+}
+
+fn now_ms() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    (now.tv_sec * 1000 + now.tv_nsec / 1_000_000).cast_unsigned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_never_ends_under_a_process_that_has_entered() {
+        for _ in 0..2000 {
+            let commons = Commons::map(Commons::create().unwrap()).unwrap();
+            commons.seats[1].pid.store(1, SeqCst);
+            let entering = std::thread::spawn(|| commons.enter(&commons.seats[1]));
+            let has_ended = commons.close(|seat| (seat.is_far.load(SeqCst), std::hint::spin_loop()).0);
+            assert!(!(has_ended & entering.join().unwrap()));
+            assert_ne!(commons.enter(&commons.seats[2]), has_ended);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! How a program that a job starts comes to be one of its processes.
+//!
+//! Many programs close a child's descriptors, so the agent has a socket with a name. The child's environment brings it that name, and a
+//! token. The agent answers with the cluster's secret, so each end also requires the other to be the same user.
+
+use std::ffi::{CStr, CString};
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::Path;
+
+use rustix::fs::{Access, Stat};
+use serde::{Deserialize, Serialize};
+
+use crate::{Link, layout};
+
+/// Begins the value of [`HANDOVER_VARIABLE`](crate::HANDOVER_VARIABLE) for a child.
+const MARK: &str = "child";
+
+/// What each of a job's processes passes on to the programs that it starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    socket_name: String,
+    token: String,
+    /// The runtime's own path, and one that leads to the agent's open file, should another version be installed meanwhile.
+    runtime_paths: [CString; 2],
+    /// Its device and inode.
+    runtime: (u64, u64),
+}
+
+/// Where the agent is called by those that have an invitation.
+pub struct Door {
+    /// It does not block.
+    pub listener: UnixListener,
+    /// For the job's settings.
+    pub invitation: Invitation,
+    _runtime: File,
+}
+
+impl Door {
+    /// For a job with this runtime library.
+    pub fn open(runtime: &Path) -> io::Result<Self> {
+        let random = || farside_wire::random_bytes().map(|bytes| format!("{:x}", u128::from_ne_bytes(bytes)));
+        let (socket_name, token, file) = (format!("farside-{}", random()?), random()?, File::open(runtime)?);
+        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&socket_name)?)?;
+        listener.set_nonblocking(true)?;
+        let open_file = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+        let runtime_paths = [CString::new(runtime.as_os_str().as_bytes())?, CString::new(open_file)?];
+        let invitation = Invitation { socket_name, token, runtime_paths, runtime: identity(rustix::fs::fstat(&file)?) };
+        Ok(Self { listener, invitation, _runtime: file })
+    }
+
+    /// The next caller that is of our own user, if any is waiting. [Hear](Self::hear) it once it is readable.
+    pub fn next_caller(&self) -> Option<UnixStream> {
+        self.listener.incoming().map_while(Result::ok).find(|caller| own_users_process(caller).is_some())
+    }
+
+    /// Returns the caller's process id, if it has been invited. In another namespace it could not tell which of the others live.
+    pub fn hear(&self, caller: UnixStream) -> Option<(u32, Link)> {
+        let (pid, link) = (own_users_process(&caller)?, Link::new(caller));
+        rustix::io::ioctl_fionbio(&link, true).ok()?;
+        let (token, own_pid): (String, u32) = link.receive().ok()?;
+        rustix::io::ioctl_fionbio(&link, false).ok()?;
+        (token == self.invitation.token && own_pid == pid).then_some((pid, link))
+    }
+}
+
+impl Invitation {
+    /// The name by which this process can have the job's runtime loaded, if there is one. It allocates nothing.
+    pub fn runtime_path(&self) -> Option<&CStr> {
+        let leads_there = |path: &&CStr| {
+            rustix::fs::stat(*path).map(identity) == Ok(self.runtime)
+                && rustix::fs::access(*path, Access::READ_OK).is_ok()
+        };
+        self.runtime_paths.iter().map(CString::as_c_str).find(leads_there)
+    }
+
+    /// Writes the value of the child's variable. It allocates nothing.
+    pub fn write(&self, to: &mut impl Write) -> io::Result<()> {
+        write!(to, "{MARK}:{}:{}:{}", self.socket_name, self.token, layout::stack_limit())
+    }
+
+    /// The child's part: calls the agent that `value` names. `None` if that is no invitation.
+    pub fn follow(value: &str) -> Option<io::Result<Link>> {
+        let [MARK, socket_name, token, stack_limit] = value.split(':').collect::<Vec<_>>()[..] else { return None };
+        layout::restore_stack_limit(stack_limit.parse().ok()?);
+        let call = || {
+            let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(socket_name)?)?;
+            own_users_process(&socket).ok_or(io::ErrorKind::PermissionDenied)?;
+            let link = Link::new(socket);
+            link.send(&(token, std::process::id())).map(|()| link)
+        };
+        Some(call())
+    }
+}
+
+fn identity(Stat { st_dev, st_ino, .. }: Stat) -> (u64, u64) {
+    (st_dev, st_ino)
+}
+
+fn own_users_process(socket: &UnixStream) -> Option<u32> {
+    // A peer in an outer namespace has the process id 0.
+    let (mut peer, mut bytes) = (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>().try_into().ok()?);
+    // SAFETY: the kernel fills in that many bytes.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            (&raw mut peer).cast(),
+            &raw mut bytes,
+        )
+    };
+    (peer.pid > 0 && peer.uid == rustix::process::geteuid().as_raw()).then_some(peer.pid.cast_unsigned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_caller_with_the_token_is_heard() {
+        let door = Door::open(&std::env::current_exe().unwrap()).unwrap();
+        let call = |invitation: &Invitation| {
+            let mut value = Vec::new();
+            invitation.write(&mut value).unwrap();
+            let _link = Invitation::follow(str::from_utf8(&value).unwrap()).unwrap().unwrap();
+            door.hear(door.next_caller().unwrap()).map(|(pid, _)| pid)
+        };
+        assert_eq!(call(&door.invitation), Some(std::process::id()));
+        assert_eq!(call(&Invitation { token: "guess".into(), ..door.invitation.clone() }), None);
+    }
+}

@@ -1,0 +1,153 @@
+//! This process's place among those of its job: its share of the budget, and when it comes to use the lenders.
+//!
+//! Most children are small. So one begins *dormant*: its first blocks are the C library's, and it calls no lender.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use farside_cache::{MIN_BUDGET_BYTES, Standing};
+use farside_launch::{Commons, Invitation, Member, Seat};
+use parking_lot::Mutex;
+use rustix::process::{WaitId, WaitIdOptions};
+
+use super::{JOB, Job};
+use crate::glibc::say;
+use crate::thread::Thread;
+
+/// What a child may allocate and stay dormant.
+const DORMANT_BYTES: isize = 8 << 20;
+/// The longest that a child waits for its first share. Its agent may have been killed.
+const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_PERIOD: Duration = Duration::from_millis(1);
+
+pub(crate) struct Place {
+    pub(crate) commons: &'static Commons,
+    pub(crate) seat: &'static Seat,
+    /// `None` if children are to be local.
+    pub(crate) invitation: Option<Invitation>,
+    /// What it may still allocate while it is dormant.
+    allowance_bytes: AtomicIsize,
+    /// The lenders, until the store has been told of any.
+    members: Mutex<Option<Vec<Member>>>,
+    /// Set when it stops being dormant. False if its job had ended by then.
+    is_far: OnceLock<bool>,
+}
+
+impl Place {
+    pub(super) fn new(
+        commons: &'static Commons,
+        seat: usize,
+        invitation: Option<Invitation>,
+        members: Vec<Member>,
+    ) -> Self {
+        let (allowance_bytes, members) = (DORMANT_BYTES.into(), Mutex::new(Some(members)));
+        let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
+        Self { commons, seat: &commons.seats[seat], invitation, allowance_bytes, members, is_far }
+    }
+
+    /// Whether this is the process that `farside run` became.
+    pub(crate) fn is_first(&self) -> bool {
+        std::ptr::eq(self.seat, &raw const self.commons.seats[0])
+    }
+
+    pub(crate) fn is_far(&self) -> bool {
+        self.is_far.get() == Some(&true)
+    }
+
+    /// Call it as the process exits. It gives a child that has just been started the time to make itself known.
+    pub(crate) fn await_young_children(&self, while_waiting: impl Fn()) {
+        let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        while self.invitation.is_some()
+            && self.is_first()
+            && self.commons.has_young()
+            && std::process::id() != 1
+            && matches!(rustix::process::waitid(WaitId::All, only_look), Ok(None))
+            && !self.commons.seats[1..].iter().any(|seat| seat.is_far.load(SeqCst))
+        {
+            while_waiting();
+            std::thread::sleep(POLL_PERIOD);
+        }
+    }
+
+    /// Likewise. Says whether that is the end of the job, as it is whenever a container's first process exits.
+    pub(super) fn end_job(&self) -> bool {
+        let is_last = match self.is_first() {
+            true => self.commons.close(|seat| seat.is_far.load(SeqCst)),
+            false => self.is_far() && !self.commons.has_young() && self.commons.close(|_| true),
+        };
+        is_last || std::process::id() == 1
+    }
+}
+
+impl Job {
+    /// Ends its dormancy. False if it has to stay local. Call it inside the runtime.
+    pub(crate) fn wake(&self) -> bool {
+        let Place { commons, seat, members, is_far, .. } = &self.place;
+        *is_far.get_or_init(|| {
+            if !commons.enter(seat) {
+                say(format_args!("{} has outlived its job, and goes on in local memory", self.program));
+                return false;
+            }
+            members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
+            let start = Instant::now();
+            while seat.share_bytes.load(SeqCst) == 0 && start.elapsed() < SHARE_TIMEOUT {
+                std::thread::sleep(POLL_PERIOD);
+            }
+            let _ = seat.share_bytes.compare_exchange(0, MIN_BUDGET_BYTES as u64, SeqCst, SeqCst);
+            self.cache.await_measure();
+            true
+        })
+    }
+
+    pub(super) fn set_members(&self, members: Vec<Member>) {
+        let mut older = self.place.members.lock();
+        *older = None;
+        self.store.set_members(members);
+    }
+}
+
+/// Whether the program's new block of this size is to be far. Call it only in [`Mode::Far`](crate::mode::Mode::Far).
+#[inline]
+pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
+    let Some(job) = JOB.get() else { return false };
+    job.place.is_far.get().copied().unwrap_or_else(|| {
+        let take = |left: isize| left.checked_sub_unsigned(bytes).filter(|&left| left >= 0);
+        job.place.allowance_bytes.fetch_update(Relaxed, Relaxed, take).is_err()
+            && Thread::current().inside(|| job.wake())
+    })
+}
+
+/// Notes that the program has freed one of the C library's blocks.
+pub(crate) fn note_local_free(bytes: impl FnOnce() -> usize) {
+    if let Some(job) = JOB.get().filter(|job| job.place.is_far.get().is_none()) {
+        let (allowance_bytes, bytes) = (&job.place.allowance_bytes, bytes());
+        let _ = allowance_bytes
+            .fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_add_unsigned(bytes).min(DORMANT_BYTES)));
+    }
+}
+
+/// Tells the agent how the cache stands, and returns the share that it may use.
+pub(super) fn exchange(standing: Standing) -> Option<usize> {
+    let Job { place: Place { seat, .. }, cache, store, .. } = JOB.get()?;
+    let Standing { local_bytes, fixed_bytes, cached_bytes, heap_bytes } = standing;
+    let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
+    seat.activity.store(activity, SeqCst);
+    for (figure, bytes) in [
+        (&seat.local_bytes, local_bytes),
+        (&seat.fixed_bytes, fixed_bytes),
+        (&seat.cached_bytes, cached_bytes),
+        (&seat.heap_bytes, heap_bytes),
+    ] {
+        figure.store(bytes as u64, SeqCst);
+    }
+    usize::try_from(seat.share_bytes.load(SeqCst)).ok().filter(|&bytes| bytes > 0)
+}
+
+/// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.
+pub(super) fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
+    let Some(Job { place: Place { commons, seat, .. }, .. }) = JOB.get() else { return bytes };
+    let sum = commons.count_reserved(seat, bytes);
+    commons.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
+    sum
+}

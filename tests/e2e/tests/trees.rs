@@ -1,0 +1,174 @@
+//! A job as a tree of processes, under one budget, name, quota and reservation.
+
+use std::process::Command;
+
+use farside_e2e::{Cluster, Program, Run, Running, Signal, is_alive, scratch, signal, wait_for, wait_until};
+use farside_launch::Stats;
+
+const MIB: u64 = 1 << 20;
+
+struct Night {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+}
+
+impl Night {
+    fn new() -> Self {
+        Self { cluster: Cluster::start(4, "512MiB"), folder: scratch() }
+    }
+
+    /// A job of 200 MiB that runs this script, in which `$TREE` is `tree.c`.
+    fn script(&self, options: &[&str], script: &str) -> Command {
+        let options = [&["--local-memory=200MiB", "--stats=stats.json", "--name=night"], options].concat();
+        let mut job = self.cluster.run(&options, "sh");
+        job.args(["-c", script]).env("TREE", Program::compile("tree.c", &[]).stock).current_dir(&self.folder);
+        job
+    }
+
+    fn stats(&self) -> Stats {
+        serde_json::from_slice(&std::fs::read(self.folder.path().join("stats.json")).unwrap()).unwrap()
+    }
+
+    fn let_go(&self) {
+        std::fs::write(self.folder.path().join("go"), "").unwrap();
+    }
+
+    fn await_empty_cluster(&self) {
+        wait_until("the job to leave", || {
+            self.cluster.status().used_bytes() == 0 && self.cluster.status().jobs.is_empty()
+        });
+    }
+}
+
+fn holders<const N: usize>(job: &Running) -> [u32; N] {
+    let pids = || job.stdout().lines().filter_map(|it| it.strip_prefix("holding ")?.parse().ok()).collect::<Vec<_>>();
+    wait_for("the steps to fill their heaps", || pids().try_into().ok())
+}
+
+fn resident_bytes(pid: u32) -> u64 {
+    farside_launch::memory::process_bytes(pid, "status", "VmRSS:").unwrap()
+}
+
+#[test]
+fn a_child_is_far_however_it_is_started() {
+    let night = Night::new();
+    for how in ["system", "popen", "spawn", "vfork", "fork", "fexecve"] {
+        assert_eq!(night.script(&[], &format!("exec $TREE {how} 256")).success(), "ok\nok\n", "{how}");
+        assert!(night.stats().peak_far_bytes >= 512 * MIB, "{how}: {:?}", night.stats().peak_far_bytes);
+        night.await_empty_cluster();
+    }
+}
+
+#[test]
+fn steps_side_by_side_share_the_budget_and_outlive_a_lender() {
+    let night = Night::new();
+    let job = night.script(&[], "$TREE hold 200 go & $TREE hold 200 go & $TREE hold 200 go; wait").start();
+    let steps: [_; 3] = holders(&job);
+    assert!(steps.map(resident_bytes).iter().sum::<u64>() <= 200 * MIB);
+    let status = night.cluster.status();
+    assert!(status.jobs.len() == 1 && status.jobs[0].far_bytes >= 600 * MIB);
+    night.cluster.kill(night.cluster.wait_for_busiest());
+    night.let_go();
+    assert!(job.finish().success().ends_with("ok\nok\nok\n"));
+    let stats = night.stats();
+    assert!(
+        stats.peak_local_bytes <= 200 * MIB
+            && stats.fetched_bytes >= 400 * MIB
+            && stats.peak_reserved_bytes >= 600 * MIB,
+        "{stats:?}"
+    );
+}
+
+#[test]
+fn a_killed_step_gives_back_its_far_memory_and_its_share() {
+    let night = Night::new();
+    let job = night.script(&[], "$TREE hold 300 never; $TREE hold 120 go; true").start();
+    let [first] = holders(&job);
+    signal(first, Signal::KILL);
+    let [_, second] = holders(&job);
+    assert!(resident_bytes(second) > 120 * MIB);
+    wait_until("the first heap to go", || night.cluster.status().jobs[0].far_bytes < 200 * MIB);
+    night.let_go();
+    job.finish().success();
+}
+
+#[test]
+fn a_quota_bounds_the_sum_of_the_heaps() {
+    let night = Night::new();
+    night.cluster.directory().set_quota("team", Some(300 * MIB)).unwrap();
+    let script = "$TREE work 250; $TREE grow 100; $TREE spawn 200; $TREE work 250; true";
+    assert_eq!(night.script(&["--owner=team", "--reserve=300MiB"], script).success(), "ok\nok\nrefused\nok\n");
+}
+
+#[test]
+fn small_children_call_no_lender_and_see_their_usual_environment() {
+    let night = Night::new();
+    let script = "echo ready; read line; env -i A=1 LD_PRELOAD=libm.so.6 env | cat; sh -c 'ulimit -s'; ulimit -s";
+    let mut job = night.script(&[], script).start();
+    job.wait_for_output("ready");
+    (0..4).for_each(|lender| night.cluster.kill(lender));
+    job.send_line("");
+    let output = job.finish().success();
+    let ["ready", "A=1", "LD_PRELOAD=libm.so.6", inner, outer] = output.lines().collect::<Vec<_>>()[..] else {
+        panic!("{output}")
+    };
+    assert_eq!(inner, outer);
+}
+
+#[test]
+fn children_can_be_kept_local_and_a_large_local_one_is_named() {
+    let night = Night::new();
+    let fixed = Program::compile("tree.c", &["-static"]).stock;
+    for (options, step) in [
+        (&["--children=local"][..], "$TREE"),
+        (&[], "FARSIDE_CHILDREN=local $TREE"),
+        (&[], "prlimit --nofile=500 $TREE"),
+        (&[], fixed.to_str().unwrap()),
+    ] {
+        let job = night.script(options, &format!("{step} hold 250 go; rm go")).start();
+        let [pid] = holders(&job);
+        assert!(resident_bytes(pid) > 250 * MIB);
+        wait_until("its name", || job.stderr().contains(&format!("({pid}) has")));
+        night.let_go();
+        assert!(job.finish().success().ends_with("ok\n"));
+    }
+}
+
+#[test]
+fn a_job_lasts_as_long_as_a_child_that_has_far_memory() {
+    let night = Night::new();
+    let mut job = night.script(&[], "sh -c '$TREE hold 300 go; $TREE hold 300 again; true' & wait").start();
+    let [_] = holders(&job);
+    job.signal(Signal::KILL);
+    wait_until("the script to end", || !job.is_running());
+    night.let_go();
+    let [_, second] = holders(&job);
+    assert!(resident_bytes(second) < 200 * MIB && job.stdout().contains("ok"));
+    night.cluster.farside(&["cancel", "night"]).success();
+    assert!(!is_alive(second));
+    night.await_empty_cluster();
+    job.wait();
+}
+
+#[test]
+fn cancelling_ends_every_process() {
+    let night = Night::new();
+    let script = "trap '' TERM; $TREE hold 250 no & $TREE hold 1 no & FARSIDE_CHILDREN=local $TREE hold 1 no & wait";
+    let job = night.script(&[], script).start();
+    let steps: [_; 3] = holders(&job);
+    night.cluster.farside(&["cancel", "--grace=100ms", "night"]).success();
+    wait_until("the steps to end", || !steps.into_iter().any(is_alive));
+    night.await_empty_cluster();
+}
+
+#[test]
+fn a_job_that_a_job_starts_is_its_own() {
+    let night = Night::new();
+    let job = night.script(&[], "farside run --local-memory=64MiB --name=inner -- $TREE hold 200 go; true").start();
+    let [inner] = holders(&job);
+    let status = night.cluster.status();
+    let sizes: Vec<_> = status.jobs.iter().map(|job| (&*job.name, job.far_bytes >= 200 * MIB)).collect();
+    assert!(sizes == [("night", false), ("inner", true)] && resident_bytes(inner) <= 64 * MIB, "{sizes:?}");
+    night.let_go();
+    assert!(job.finish().success().ends_with("ok\n"));
+}
