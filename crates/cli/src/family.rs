@@ -1,5 +1,7 @@
 //! Finding a process's descendants.
 
+use rustix::process::{Pid, Signal, kill_process};
+
 /// The processes that descend from `roots`, after those. It leaves out each that `belongs` denies, with its descendants.
 pub fn family_of(roots: Vec<u32>, belongs: impl Fn(u32) -> bool) -> Vec<u32> {
     let with_parent = |entry: std::fs::DirEntry| -> Option<(u32, u32)> {
@@ -13,4 +15,14 @@ pub fn family_of(roots: Vec<u32>, belongs: impl Fn(u32) -> bool) -> Vec<u32> {
         family.extend(Some(others.swap_remove(at).0).filter(|&pid| belongs(pid)));
     }
     family
+}
+
+/// Whether a process runs this same program.
+pub fn runs_farside(pid: u32) -> bool {
+    std::fs::read_link(format!("/proc/{pid}/exe")).ok() == std::env::current_exe().ok()
+}
+
+/// Any of them may have just ended.
+pub fn signal(pids: &[u32], signal: Signal) {
+    pids.iter().filter_map(|pid| Pid::from_raw(pid.cast_signed())).for_each(|pid| _ = kill_process(pid, signal));
 }

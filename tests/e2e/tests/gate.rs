@@ -12,7 +12,8 @@ const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
 fn a_process_that_asks_to_be_a_job_gains_no_power_over_others() {
     let (program, cluster) = (Program::compile("process/intruder.c", &[]), Cluster::start(3, "64MiB"));
     for attack in ["listener", "forgery", "exec"] {
-        let said = cluster.run(&OPTIONS, &program.stock).arg(attack).finish().success();
+        let said =
+            cluster.run(&OPTIONS, &program.stock).arg(attack).env("FARSIDE_CHILDREN", "local").finish().success();
         assert_eq!(said, "status 0, 0 failures\n", "{attack}");
     }
 }

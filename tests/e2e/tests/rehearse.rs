@@ -34,7 +34,9 @@ fn it_tries_falling_budgets_and_names_the_least_for_each_slowdown() {
 #[test]
 fn a_script_whose_step_exceeds_the_budget_locally_fails() {
     let step = "/usr/bin/python3 -c 'import time; kept = bytes(range(200)) * (1 << 20); time.sleep(3)'; true";
-    rehearse(&["sh", "-c", step]).failure(1, &["exceeded its budget", "child processes"]);
+    assert!(rehearse(&["--local-memory=100MiB", "sh", "-c", step]).success().contains("The outputs are the same"));
+    rehearse(&["sh", "-c", &format!("FARSIDE_CHILDREN=local {step}")])
+        .failure(1, &["exceeded its budget", "child processes"]);
 }
 
 #[test]

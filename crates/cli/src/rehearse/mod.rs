@@ -16,7 +16,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use farside_cache::MIN_BUDGET_BYTES;
 use farside_launch::Stats;
+use rustix::process::Signal;
+use signal_hook::consts::SIGTERM;
+use signal_hook::iterator::Signals;
 
+use crate::family::{self, family_of};
 use crate::values::{self, show_size};
 use cluster::{Lenders, PrivateCluster};
 use curve::{Point, TARGETS};
@@ -68,6 +72,7 @@ pub fn run(options: &Options) -> Result<i32> {
     // What would stop the far run should not have to wait for the local one.
     crate::run::program::find(name)?;
     farside_cache::check(options.local_memory.map_or(Ok(MIN_BUDGET_BYTES), usize::try_from)?)?;
+    end_runs_with_us()?;
     let folder = crate::scratch::folder_in(&std::env::temp_dir(), "farside-rehearsal-")?;
     let input = options.stdin.as_deref().map(|path| rereadable(path, folder.path())).transpose()?;
     let record = |label: &str, command: &mut Command, limit| {
@@ -128,6 +133,18 @@ pub fn run(options: &Options) -> Result<i32> {
     Ok(1)
 }
 
+/// A signal may be sent to this process alone. The private cluster ends by itself.
+fn end_runs_with_us() -> Result<()> {
+    let mut signals = Signals::new([SIGTERM])?;
+    std::thread::spawn(move || {
+        for signal in &mut signals {
+            family::signal(&family_of(vec![std::process::id()], |pid| !family::runs_farside(pid))[1..], Signal::KILL);
+            let _ = signal_hook::low_level::emulate_default_handler(signal);
+        }
+    });
+    Ok(())
+}
+
 fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
     let Take { status, sizes, .. } = far;
     ensure!(
@@ -136,8 +153,8 @@ fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
     );
     ensure!(
         sizes.childrens_bytes <= HARMLESS_CHILDREN_BYTES || sizes.data_bytes + sizes.code_bytes <= budget_bytes,
-        "the job exceeded its budget of {}: its child processes took {} of local memory. Rehearse each large step by itself, \
-         and give each a `farside run` of its own",
+        "the job exceeded its budget of {}: its child processes took {} of local memory. See \"Child \
+         processes\" in docs/limits.md",
         show_size(budget_bytes),
         show_size(sizes.childrens_bytes)
     );

@@ -13,7 +13,7 @@ pub struct Sizes {
     pub childrens_bytes: u64,
     /// Any one process's code, and other resident pages of files.
     pub code_bytes: u64,
-    /// What any one has mapped. Lenders reserve all of that, although the job may never touch it.
+    /// What they have mapped. Lenders reserve all of that, although the job may never touch it.
     pub mapped_bytes: u64,
 }
 
@@ -25,9 +25,9 @@ impl Sizes {
         let data: Vec<_> = family.iter().map(|&pid| process_bytes(pid, file, key).unwrap_or(0)).collect();
         self.data_bytes = self.data_bytes.max(data.iter().sum());
         self.childrens_bytes = self.childrens_bytes.max(data[1..].iter().sum());
+        self.mapped_bytes = self.mapped_bytes.max(family.iter().filter_map(|&pid| mapped_bytes(pid)).sum());
         for pid in family {
             self.code_bytes = self.code_bytes.max(process_bytes(pid, "status", "RssFile:").unwrap_or(0));
-            self.mapped_bytes = self.mapped_bytes.max(mapped_bytes(pid).unwrap_or(0));
         }
     }
 }

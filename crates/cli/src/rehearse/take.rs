@@ -9,11 +9,11 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::curve::Needs;
 use super::sizes::Sizes;
-use crate::family::family_of;
+use crate::family::{self, family_of};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(5);
 /// A look that takes long is followed by a pause of this many times as long.
@@ -68,10 +68,7 @@ impl Take {
             while ended.recv_timeout(pause.max(SAMPLE_PERIOD)) == Err(RecvTimeoutError::Timeout) {
                 let age = start.elapsed();
                 if limit.is_some_and(|limit| age > limit) {
-                    let family =
-                        family_of(vec![pid], |_| true).into_iter().filter_map(|pid| Pid::from_raw(pid.cast_signed()));
-                    // One may have just ended.
-                    family.for_each(|pid| _ = kill_process(pid, Signal::KILL));
+                    family::signal(&family_of(vec![pid], |_| true), Signal::KILL);
                     return (sizes, true);
                 }
                 sizes.look_at(pid);

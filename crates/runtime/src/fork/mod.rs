@@ -221,6 +221,7 @@ pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
 
 fn prepare() {
     let (Some(job), Some(server)) = (JOB.get(), SERVER.get()) else { return };
+    job.place.commons.note_spawn();
     let is_job = Mode::get() == Mode::Far;
     if !is_job && !is_served() {
         return;

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use farside_launch::Commons;
 use farside_launch::memory::process_bytes;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::audience::Audience;
-use crate::family::family_of;
+use crate::family::{self, family_of};
 use crate::run::processes::has_ended;
 use crate::values::show_size;
 
@@ -46,18 +46,17 @@ impl Locals {
     /// Signals them and all the job's other processes.
     pub fn signal_with_the_others(&self, signal: Signal) {
         // They are found first, while their parents live.
-        let pids: Vec<_> = self.find().into_iter().filter_map(|pid| Pid::from_raw(pid.cast_signed())).collect();
+        let pids = self.find();
         for signal in [signal, Signal::CONT] {
             self.audience.signal(signal);
-            pids.iter().for_each(|&pid| _ = kill_process(pid, signal));
+            family::signal(&pids, signal);
         }
     }
 
     fn find(&self) -> Vec<u32> {
         self.seceded().retain(|(_, process)| !has_ended(process, Some(Duration::ZERO)));
         // The first process of a container adopts its own agent.
-        let program = |process: &dyn std::fmt::Display| std::fs::read_link(format!("/proc/{process}/exe")).ok();
-        let belongs = |pid| self.seceded().iter().all(|it| it.0 != pid) && program(&pid) != program(&"self");
+        let belongs = |pid| self.seceded().iter().all(|it| it.0 != pid) && !family::runs_farside(pid);
         let seated = self.audience.pids();
         family_of(seated.clone(), belongs).split_off(seated.len())
     }
