@@ -15,6 +15,8 @@ pub const MIN_BUDGET_BYTES: usize = 48 << 20;
 pub struct Config {
     /// The bound on the whole process's resident size, with its page tables and socket buffers.
     pub budget_bytes: usize,
+    /// Its part of the far range. A forked child has inherited the addresses below.
+    pub addresses: std::ops::Range<usize>,
     /// Whether `prefetch` and the fallback's read-ahead fetch anything.
     pub prefetch: bool,
     /// Whether `hold`, `retire` and `pin` are heeded.
@@ -50,6 +52,7 @@ impl Config {
     pub fn new(budget_bytes: usize) -> Self {
         Self {
             budget_bytes,
+            addresses: farside_abi::FAR_RANGE,
             prefetch: true,
             hints: true,
             sections: true,

@@ -86,7 +86,6 @@ pub use table::{Home, Homes, Table};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use crate::address::{FAR_LINES, addresses};
 use crate::budget::Budget;
 use crate::config::open_userfault;
 use crate::eviction::Evictor;
@@ -139,12 +138,11 @@ fn leak<T>(part: T) -> &'static T {
 }
 
 impl Cache {
-    /// Reserves the far range and starts the background threads. There is one far range, so a process can do this once.
+    /// Reserves its addresses and starts the background threads. A process can do this once.
     pub fn start(config: Config, store: Arc<Store>) -> Result<&'static Cache, StartError> {
         let (config, counters) = (leak(config), leak(Counters::new()));
         let userfault = leak(open_userfault(config.budget_bytes)?);
-        let far =
-            Region::at(addresses(&(0..FAR_LINES))).and_then(Region::for_frames).map_err(StartError::NoAddresses)?;
+        let far = Region::at(config.addresses.clone()).and_then(Region::for_frames).map_err(StartError::NoAddresses)?;
         let budget = leak(Budget::new(config).map_err(StartError::NoAddresses)?);
         userfault.register(&far.range())?;
         userfault.register(&budget.frames())?;
@@ -221,6 +219,11 @@ impl Cache {
     /// See [`Store::holders`].
     pub fn holders(&self, slab: Slab) -> Holders {
         self.store.holders(slab)
+    }
+
+    /// See [`Config::addresses`].
+    pub fn addresses(&self) -> std::ops::Range<usize> {
+        self.budget.far_addresses()
     }
 
     /// This thread's lane.

@@ -25,6 +25,10 @@ const MAX_ERRNO: c_int = 4095;
 static MAPPED: AtomicUsize = AtomicUsize::new(0);
 
 pub(crate) fn map() -> io::Result<()> {
+    // A forked child has inherited it.
+    if MAPPED.load(Acquire) != 0 {
+        return Ok(());
+    }
     let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE);
     // SAFETY: the page replaces nothing, and is ours alone.
     unsafe {

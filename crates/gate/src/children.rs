@@ -80,8 +80,10 @@ pub(crate) fn is_fork(call: &Call) -> bool {
 impl Children {
     /// Takes on a process that has the other end of `socket`.
     pub fn admit(&mut self, poller: &Poller, process: i32, socket: OwnedFd) -> io::Result<()> {
-        let earlier = self.all.iter().find(|(_, child)| child.process == process).map(|(&number, _)| number);
-        earlier.into_iter().for_each(|number| self.remove(poller, number));
+        // A process has an entry for each ancestor that serves it.
+        let is_stale = |child: &Child| child.process == process && !child.is_forked();
+        let stale: Vec<_> = self.all.iter().filter(|(_, child)| is_stale(child)).map(|(&number, _)| number).collect();
+        stale.into_iter().for_each(|number| self.remove(poller, number));
         let handle = rustix::process::pidfd_open(Pid::from_raw(process).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
         let (handle, socket, number) = (Kept::new(handle)?, Kept::new(socket)?, self.next_number);
         poller.add(&handle, Source::ChildsEnd(number).key(), EventFlags::IN)?;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
-use parking_lot::Mutex;
+use rustix_futex_sync::Mutex;
 
 use crate::GRANULE_BYTES;
 use crate::backing::{Backing, Exhausted};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
-use parking_lot::Mutex;
+use rustix_futex_sync::Mutex;
 
 use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose};
 

@@ -53,6 +53,8 @@ pub struct Seat {
     pub reserved_bytes: AtomicU64,
     /// Its measured size: what the budget bounds.
     pub local_bytes: AtomicU64,
+    /// What a forked process shares with its parent and its siblings. The other sizes leave that out.
+    pub inherited_bytes: AtomicU64,
     /// The part of its share that it needs with an empty cache.
     pub fixed_bytes: AtomicU64,
     /// What its cache holds.
@@ -127,13 +129,14 @@ impl Seat {
             is_seceding,
             reserved_bytes,
             local_bytes,
+            inherited_bytes,
             fixed_bytes,
             cached_bytes,
             heap_bytes,
             activity,
         } = self;
         [is_far, is_leaving, is_seceding].iter().for_each(|flag| flag.store(false, SeqCst));
-        [share_bytes, reserved_bytes, local_bytes, fixed_bytes, cached_bytes, heap_bytes, activity]
+        [share_bytes, reserved_bytes, local_bytes, inherited_bytes, fixed_bytes, cached_bytes, heap_bytes, activity]
             .iter()
             .for_each(|it| it.store(0, SeqCst));
         pid.store(next_pid, SeqCst);

@@ -87,14 +87,20 @@ impl Invitation {
     pub fn follow(value: &str) -> Option<io::Result<Link>> {
         let [MARK, socket_name, token, stack_limit] = value.split(':').collect::<Vec<_>>()[..] else { return None };
         layout::restore_stack_limit(stack_limit.parse().ok()?);
-        let call = || {
-            let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(socket_name)?)?;
-            own_users_process(&socket).ok_or(io::ErrorKind::PermissionDenied)?;
-            let link = Link::new(socket);
-            link.send(&(token, std::process::id())).map(|()| link)
-        };
-        Some(call())
+        Some(call(socket_name, token))
     }
+
+    /// The same for a forked child, which has the invitation itself.
+    pub fn call(&self) -> io::Result<Link> {
+        call(&self.socket_name, &self.token)
+    }
+}
+
+fn call(socket_name: &str, token: &str) -> io::Result<Link> {
+    let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(socket_name)?)?;
+    own_users_process(&socket).ok_or(io::ErrorKind::PermissionDenied)?;
+    let link = Link::new(socket);
+    link.send(&(token, std::process::id())).map(|()| link)
 }
 
 fn identity(Stat { st_dev, st_ino, .. }: Stat) -> (u64, u64) {

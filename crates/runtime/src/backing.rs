@@ -6,18 +6,20 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Change, Home, Intent, Object, ObjectSpec};
-use farside_heap::{Backing, Exhausted, ObjectRequest, Purpose};
-use parking_lot::Mutex;
+use farside_heap::{Backing, Exhausted, Heap, ObjectRequest, Purpose};
+use rustix_futex_sync::Mutex;
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
+    /// The heap that this process has inherited.
+    pub(crate) older: Option<&'static Heap<Self>>,
     /// By their start. The cache can find only an object that has a committed line.
     objects: Mutex<HashMap<usize, Object>>,
 }
 
 impl FarMemory {
-    pub(crate) fn new(cache: &'static Cache) -> Self {
-        Self { cache, objects: Mutex::default() }
+    pub(crate) fn new(cache: &'static Cache, older: Option<&'static Heap<Self>>) -> Self {
+        Self { cache, older, objects: Mutex::default() }
     }
 
     /// Call it before the object's addresses can become another's.

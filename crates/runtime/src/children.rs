@@ -66,7 +66,8 @@ fn keeps_local(entry: &CStr) -> bool {
         || [HANDOVER_VARIABLE, "FARSIDE_PROFILE"].iter().any(|name| environment::value(entry, name).is_some())
 }
 
-fn has_addresses() -> bool {
+/// Whether the limits leave room for far memory's addresses.
+pub(crate) fn has_addresses() -> bool {
     let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= 2 * FAR_RANGE.len() as u64);
     is_ample(Resource::As) && is_ample(Resource::Data)
 }

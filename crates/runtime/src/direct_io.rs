@@ -14,12 +14,13 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{LazyLock, OnceLock};
 
 use farside_cache::may_test_references;
 use farside_gate::{Call, Verdict};
 use farside_launch::EXIT_REFUSED;
+use farside_shelter::PerProcess;
 use farside_shelter::shelter;
 use rustix::fs::FsWord;
 
@@ -50,18 +51,18 @@ static FUSE_PINS: LazyLock<bool> = LazyLock::new(|| {
 });
 static IS_TESTING: AtomicBool = AtomicBool::new(false);
 /// The kernel's list of the file systems that it has.
-static KINDS: OnceLock<File> = OnceLock::new();
+static KINDS: PerProcess<File> = PerProcess::empty();
 /// The folder that lists the whole machine's FUSE mounts, if FUSE does not pin.
-static FUSE_CONNECTIONS: OnceLock<File> = OnceLock::new();
+static FUSE_CONNECTIONS: PerProcess<File> = PerProcess::empty();
 
 /// Call it before the program runs.
 pub(crate) fn prepare() {
     const FUSE_CTL_SUPER_MAGIC: FsWord = 0x6573_5543;
     let open = |path| File::open(path).ok().map(shelter);
-    let _ = open("/proc/filesystems").map(|list| KINDS.set(list));
+    let _ = open("/proc/filesystems").map(|list| KINDS.get_or_init(|| list));
     let connections = "/sys/fs/fuse/connections";
     if !*FUSE_PINS && rustix::fs::statfs(connections).is_ok_and(|status| status.f_type == FUSE_CTL_SUPER_MAGIC) {
-        let _ = open(connections).map(|folder| FUSE_CONNECTIONS.set(folder));
+        let _ = open(connections).map(|folder| FUSE_CONNECTIONS.get_or_init(|| folder));
     }
 }
 

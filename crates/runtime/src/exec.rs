@@ -46,7 +46,7 @@ unsafe fn replace(
         return exec(environment);
     };
     let thread = Thread::current();
-    let Some(handover) = HANDOVER.get() else {
+    let Some(handover) = HANDOVER.get().filter(|_| job.place.is_first()) else {
         let parted = thread.inside(|| (wind_up(job), fork::part_from_children(None, || false)));
         // SAFETY: the caller gave a list of C strings, or null.
         let mut given = unsafe { environment::entries(environment) };

@@ -24,8 +24,9 @@ use std::time::Duration;
 use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
 use farside_launch::EXIT_REFUSED;
-use parking_lot::ReentrantMutex;
+use farside_shelter::PerProcess;
 use rustix::thread::futex;
+use rustix_futex_sync::ReentrantMutex;
 
 use crate::glibc::{exit_now, read_text, say};
 use crate::pthread::{is_only_thread, is_own_thread, program_threads};
@@ -37,7 +38,7 @@ const SIGNALS: usize = 16;
 /// So long without a tick is a stall. It is counted second by second, so that a job's suspension is none.
 const STALL_SECONDS: u32 = 10;
 
-static TURN: ReentrantMutex<()> = ReentrantMutex::new(());
+static TURN: PerProcess<ReentrantMutex<ThreadAddress, ()>> = PerProcess::empty();
 /// The process whose threads are to halt, or 0.
 static EXITING: AtomicU32 = AtomicU32::new(0);
 /// How many times the exit has been seen to wait for its children.
@@ -56,6 +57,17 @@ thread_local!(static IS_COUNTED: Cell<bool> = const { Cell::new(false) });
 #[must_use]
 pub(crate) fn take_turn_to_end() -> impl Sized {
     TURN.lock()
+}
+
+struct ThreadAddress;
+
+// SAFETY: no two living threads have their state at one address.
+unsafe impl rustix_futex_sync::lock_api::GetThreadId for ThreadAddress {
+    const INIT: Self = Self;
+
+    fn nonzero_thread_id(&self) -> std::num::NonZeroUsize {
+        std::ptr::NonNull::from(crate::thread::Thread::current()).addr()
+    }
 }
 
 /// For a process whose seccomp filter forbids that call.

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Mutex, PoisonError};
 
 use farside_cache::SignalMask;
+use farside_shelter::PerProcess;
 use libc::{gid_t, siginfo_t, uid_t};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 
@@ -24,7 +25,7 @@ const MOST_GROUPS: c_int = 65536;
 /// The process that has our threads, or 0 if they cannot follow a caller.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 /// Held for a whole call, as each changes the capabilities of the next caller.
-static TURN: Mutex<()> = Mutex::new(());
+static TURN: PerProcess<Mutex<()>> = PerProcess::empty();
 /// The present caller's.
 static EFFECTIVE: AtomicU64 = AtomicU64::new(0);
 /// All, unless the caller is alone. They cannot be had back, and another of the program's threads may have kept more.
@@ -34,6 +35,7 @@ static IS_ANNOUNCED: AtomicBool = AtomicBool::new(false);
 
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
+/// Call it again in a forked child that starts threads of ours.
 pub(crate) fn prepare() {
     PROCESS.store(std::process::id(), SeqCst);
 }

@@ -11,7 +11,7 @@ use farside_heap::{Exhausted, MIN_ALIGN_BYTES, PAGE_BYTES, Request};
 
 use crate::caller::Caller;
 use crate::glibc::{self, next};
-use crate::mode::{HEAP, Mode, heap_of};
+use crate::mode::{HEAP, Mode, heap_of, is_own};
 use crate::thread::{Thread, profile};
 use crate::{job, local, local_heap};
 
@@ -97,12 +97,12 @@ fn allocate(caller: Caller, bytes: usize, align_bytes: usize, zeroed: bool) -> B
     if thread.is_inside() || !caller.is_program() {
         return of_glibc();
     }
-    match (Mode::get(), HEAP.get()) {
-        (Mode::Far, Some(heap)) if job::is_for_far_memory(bytes) => {
+    match job::is_for_far_memory(bytes).then(|| HEAP.get()).flatten() {
+        Some(heap) => {
             let request = Request { bytes, align_bytes, zeroed, tag: thread.tag.get() };
             block_or_null(bytes, thread.with_cache(|cache| heap.allocate(cache, request)))
         }
-        _ => noted(of_glibc(), bytes),
+        None => noted(of_glibc(), bytes),
     }
 }
 
@@ -137,7 +137,7 @@ pub(crate) unsafe extern "C" fn free(block: Block, _: Caller) {
 #[inline(never)]
 unsafe fn release(block: Block) {
     match (Mode::get(), heap_of(block.addr())) {
-        (Mode::Far, Some(heap)) => Thread::current().with_cache(|cache| heap.free(cache, block.addr())),
+        (_, Some(heap)) if is_own(block.addr()) => Thread::current().with_cache(|cache| heap.free(cache, block.addr())),
         (_, Some(_)) => {}
         // SAFETY: the caller's contract is passed on.
         (_, None) if local_heap::contains(block.addr()) => unsafe { local::free(block) },
@@ -165,12 +165,12 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
                 free(block, caller);
                 ptr::null_mut()
             }
-            (Mode::Far, Some(heap)) => {
+            (_, Some(heap)) if is_own(block.addr()) => {
                 let tag = thread.tag.get();
                 block_or_null(bytes, thread.with_cache(|cache| heap.reallocate(cache, block.addr(), tag, bytes)))
             }
             // A forked child has inherited it.
-            (_, Some(_)) => move_to(glibc::malloc(bytes), block, bytes, caller),
+            (_, Some(_)) => move_to(malloc(bytes, caller), block, bytes, caller),
             (_, None) if local_heap::contains(block.addr()) => {
                 move_to(local::allocate(bytes, MIN_ALIGN_BYTES, false), block, bytes, caller)
             }
@@ -183,8 +183,8 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
                 }
                 moved
             }
-            // It dates from the process's dormancy.
-            (Mode::Far, None)
+            // It dates from when the process was small.
+            (_, None)
                 if caller.is_program()
                     && !thread.is_inside()
                     && job::is_for_far_memory(bytes.saturating_sub(glibc::usable_bytes(block))) =>

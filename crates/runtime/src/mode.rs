@@ -1,9 +1,9 @@
 //! What kind of process this is.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use farside_heap::Heap;
+use farside_shelter::Latest;
 
 use crate::backing::FarMemory;
 
@@ -17,14 +17,14 @@ pub(crate) enum Mode {
     Far,
     /// An instrumented program under `farside tune`: glibc allocates, and the profiler is told.
     Profiling,
-    /// A job's forked child. It allocates from glibc, and the heap's blocks that it inherited are never freed.
+    /// A job's forked child, while it is small. It allocates from glibc. Blocks that it has inherited are never freed.
     Forked,
 }
 
 static MODE: AtomicU8 = AtomicU8::new(Mode::Plain as u8);
 
-/// The heap of a job, and of its forked children.
-pub(crate) static HEAP: OnceLock<Heap<FarMemory>> = OnceLock::new();
+/// This process's heap; or, in a forked child that has none, its parent's.
+pub(crate) static HEAP: Latest<Heap<FarMemory>> = Latest::empty();
 
 impl Mode {
     #[inline]
@@ -42,8 +42,13 @@ impl Mode {
     }
 }
 
-/// The heap, if `address` is in it.
+/// The heap that `address` is in, which may be an inherited one.
 #[inline]
 pub(crate) fn heap_of(address: usize) -> Option<&'static Heap<FarMemory>> {
-    HEAP.get().filter(|heap| heap.contains(address))
+    std::iter::successors(HEAP.get(), |heap| heap.backing().older).find(|heap| heap.contains(address))
+}
+
+/// Whether `address` is in the far memory that this process's own cache serves.
+pub(crate) fn is_own(address: usize) -> bool {
+    Mode::get() == Mode::Far && HEAP.get().is_some_and(|heap| heap.contains(address))
 }

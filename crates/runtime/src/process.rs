@@ -5,11 +5,13 @@ use std::ffi::{c_int, c_void};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::SeqCst;
 
-use farside_launch::{Admission, EXIT_REFUSED};
+use farside_gate::{Call, bypass};
+use farside_launch::{Admission, Commons, EXIT_REFUSED, Feed, Link, Settings};
 use rustix::fs::{FileType, OFlags, makedev};
 
 use crate::environment::{self, Arrival, Strings};
 use crate::glibc::{exit_now, next, say, set_errno};
+use crate::job::Job;
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::{
@@ -78,17 +80,22 @@ fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
             Ok(Some(environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?))
         }
         Arrival::Child(link) => {
-            let can_be_far = job::check_addresses().is_ok()
-                && farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok()
-                && std::fs::exists("/proc/self/fd").unwrap_or(false)
-                && descriptors::has_room_for_shelter();
-            let admission = link.ok().filter(|_| can_be_far).and_then(|link| Admission::receive(link).ok());
-            let is_unconfined = |it: &Admission| crate::sandboxes::count_filters() <= it.commons.filters.load(SeqCst);
-            Ok(admission.filter(is_unconfined).inspect(|_| descriptors::open_shelter()))
+            let has_addresses = job::check_addresses().is_ok();
+            Ok(link.ok().filter(|_| has_addresses).and_then(admit_child))
         }
     }
 }
 
+fn admit_child(link: Link) -> Option<Admission> {
+    let can_be_far = farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok()
+        && std::fs::exists("/proc/self/fd").unwrap_or(false)
+        && descriptors::has_room_for_shelter();
+    let admission = can_be_far.then(|| Admission::receive(link))?.ok()?;
+    let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
+    is_unconfined.then(descriptors::open_shelter).map(|()| admission)
+}
+
+/// Prepares a new program, and gives it its heap.
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     fork::watch()?;
     let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
@@ -103,6 +110,42 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
     pthread::locate_slots();
+    start_heap(settings, feed, commons, || {
+        signals::stand_in_for_core_dumps();
+        signals::divert_glibc();
+        children::prepare();
+        signals::let_default_actions_through();
+        crate::core_dump::allow_for_a_debugger();
+        farside_critical::shield_thread_ends();
+    })
+}
+
+/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. Its other threads may be running.
+fn start_worker(parent: &'static Job) {
+    let (addresses, _signals) = (parent.cache.space.untouched(), farside_cache::SignalMask::block());
+    let has_room = children::has_addresses() && addresses.len() >= farside_abi::FAR_RANGE.len() / 8;
+    fork::without_forks(|| {
+        let invitation = parent.place.invitation.as_ref().filter(|_| has_room);
+        let Some(admission) = invitation.and_then(|it| it.call().ok()).and_then(admit_child) else { return };
+        let start = || {
+            farside_shelter::begin_anew();
+            ids::prepare();
+            // SAFETY: nothing of the program's has ever been there.
+            unsafe { bypass(&Call::new(libc::SYS_munmap, &[addresses.start, addresses.len()])) }
+                .map_err(std::io::Error::from_raw_os_error)?;
+            let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
+            settings.without.sections = true;
+            start_heap(settings, feed, commons, signals::adopt_handlers)
+        };
+        if let Err(error) = allocators::without_the_programs(start) {
+            say(format_args!("cannot give a forked child far memory: {error}"));
+            fork::end_job();
+        }
+    });
+}
+
+/// Starts the runtime's threads. `finish` runs once the heap is far, while files can still be opened in the usual way.
+fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish: fn()) -> Result<(), Box<dyn Error>> {
     let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
     let tidy = || {
         crate::wires::sweep();
@@ -112,10 +155,11 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
             leave(status);
         }
     };
-    job::start(settings, feed, commons, tidy, |status| {
+    let before_exit = |status| {
         fork::condemn_children();
         job::abandon(status);
-    })?;
+    };
+    job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker })?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
     crate::soft_dirty::prepare();
@@ -125,12 +169,7 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     };
     job::JOB.get().inspect(|job| job.cache.lines.test_references_if(after_each_move));
     fork::start_server()?;
-    signals::stand_in_for_core_dumps();
-    signals::divert_glibc();
-    children::prepare();
-    signals::let_default_actions_through();
-    crate::core_dump::allow_for_a_debugger();
-    farside_critical::shield_thread_ends();
+    finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_clerk(gate)?;
     Ok(())
@@ -173,7 +212,7 @@ fn finish_profile() {
 /// The last that a job does, however it exits. It returns only in other processes: a halted thread may hold any of the C library's locks.
 fn leave(status: c_int) {
     // The child of a `vfork` shares the job's memory, but its end is not the job's.
-    if Mode::get() != Mode::Far || !job::JOB.get().is_some_and(job::Job::is_this_process) {
+    if Mode::get() != Mode::Far || !job::JOB.get().is_some_and(Job::is_this_process) {
         return;
     }
     Thread::current().inside(|| {
@@ -182,7 +221,7 @@ fn leave(status: c_int) {
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
         let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
-        job::JOB.wait().place.await_young_children(|| _ = halt_the_program());
+        job::JOB.get().inspect(|job| job.place.await_young_children(|| _ = halt_the_program()));
         job::finish(status);
         job::say_goodbye(|| _ = halt_the_program());
         exit_now(status)

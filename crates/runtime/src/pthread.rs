@@ -14,6 +14,7 @@ use std::time::Duration;
 use farside_abi::PAGE_BYTES;
 use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
+use farside_shelter::PerProcess;
 use libc::{pthread_attr_t, pthread_t};
 
 use crate::allocators;
@@ -35,13 +36,13 @@ const BLOCK_KEYS: libc::pthread_key_t = 32;
 static SLOTS_OFFSET: OnceLock<usize> = OnceLock::new();
 
 /// The runtime's threads that are running their routine.
-static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
+static OWN_THREADS: PerProcess<AtomicUsize> = PerProcess::empty();
 /// It is opened at the start, as the program may call `chroot`.
-static STAT: OnceLock<File> = OnceLock::new();
+static STAT: PerProcess<File> = PerProcess::empty();
 /// The C library's count of living threads.
 static C_LIBRARYS_COUNT: OnceLock<&AtomicU32> = OnceLock::new();
 /// By `pthread_exit`.
-static HAS_MAIN_THREAD_LEFT: AtomicBool = AtomicBool::new(false);
+static HAS_MAIN_THREAD_LEFT: PerProcess<AtomicBool> = PerProcess::empty();
 
 thread_local!(static IS_OWN: Cell<bool> = const { Cell::new(false) });
 

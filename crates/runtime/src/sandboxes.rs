@@ -118,6 +118,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         if let Some(filter) =
             new_filter.as_ref().filter(|_| Mode::get() == Mode::Forked || JOB.get().is_some_and(Job::is_this_process))
         {
+            crate::job::forbid_workers();
             crate::fork::expect_filter(|number| kills(filter, number, &[]));
         }
         if let Some((resource, address)) = new_limit

@@ -303,6 +303,11 @@ pub(crate) fn divert_glibc() {
     if diversion::start(diverted_sigaction) {
         GLIBC_RESTORER.store(action.restorer, SeqCst);
     }
+    adopt_handlers();
+}
+
+/// Gives stand-ins to the handlers that were set before this process had a heap.
+pub(crate) fn adopt_handlers() {
     unseen_handlers().for_each(|(signal, action)| _ = replace_action(signal, Some(action)));
 }
 

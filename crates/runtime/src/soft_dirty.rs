@@ -5,15 +5,15 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
 
 use farside_abi::PAGE_BYTES;
 use farside_launch::EXIT_REFUSED;
+use farside_shelter::PerProcess;
 
 use crate::glibc::{exit_now, say};
 
 /// It is kept only if the kernel has those bits.
-static PAGE_MAP: OnceLock<File> = OnceLock::new();
+static PAGE_MAP: PerProcess<File> = PerProcess::empty();
 
 /// Call it before the program runs.
 pub(crate) fn prepare() {

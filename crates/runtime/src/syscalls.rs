@@ -48,15 +48,14 @@ fn serve(call: &Call) -> Verdict {
 ///
 /// `place` is asked first about each stopped call. It does what the stand-ins for `mmap` and `mremap` do before they [`make`] theirs.
 pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
-    static GATE: OnceLock<Gate> = OnceLock::new();
-    static PREPARED: Once = Once::new();
     static FORSAKEN: Once = Once::new();
     BEFORE_EXIT.get_or_init(|| before_exit);
     C_LIBRARY.get_or_init(CLibrary::locate);
+    let (joined, prepared) = &*Box::leak(Box::new((OnceLock::<Gate>::new(), Once::new())));
     let (witnessed, witnesses) = std::sync::mpsc::channel();
     let serve_gate = move || {
-        let gate = GATE.wait();
-        PREPARED.call_once(direct_io::prepare);
+        let gate = joined.wait();
+        prepared.call_once(direct_io::prepare);
         let _ = witnessed.send(gate.witness());
         gate.serve(|call, from| {
             if call.is_foreign() {
@@ -81,7 +80,7 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
         .map_err(|error: io::Error| format!("cannot start a thread: {error}"))?;
     let join = || {
         let gate = Gate::join()?;
-        let gate = GATE.get_or_init(|| gate);
+        let gate = joined.get_or_init(|| gate);
         witnesses.iter().take(GATE_THREADS).try_for_each(|witnessed| witnessed).map(|()| gate)
     };
     join().map_err(|error: io::Error| {

@@ -198,11 +198,14 @@ fn new_cache() -> NonNull<ThreadCache> {
 
 unsafe extern "C" fn drop_cache(cache: *mut c_void) {
     let thread = Thread::current();
-    thread.cache.set(None);
+    // A forked child has set aside the one that it inherited.
+    let is_in_use = thread.cache.take().is_some();
     thread.is_exiting.set(true);
     // SAFETY: `new_cache` leaked it, and nothing refers to it any more.
     let mut cache = unsafe { Box::from_raw(cache.cast()) };
-    thread.inside(|| flush(&mut cache));
+    if is_in_use {
+        thread.inside(|| flush(&mut cache));
+    }
 }
 
 fn flush(cache: &mut ThreadCache) {

@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 use farside_abi::PAGE_BYTES;
 use farside_cache::{Cache, SignalMask, Wire};
 use farside_gate::{Call, bypass};
+use farside_shelter::PerProcess;
 use libc::pid_t;
-use parking_lot::Mutex;
+use rustix_futex_sync::Mutex;
 
 use crate::backing::is_far;
 use crate::job::JOB;
-use crate::mode::Mode;
+use crate::mode::{Mode, is_own};
 use crate::thread::Thread;
 
 /// Why the kernel may use a word.
@@ -36,7 +37,7 @@ struct Entry {
     depth: usize,
 }
 
-static WIRES: Mutex<BTreeMap<(pid_t, Purpose), Entry>> = Mutex::new(BTreeMap::new());
+static WIRES: PerProcess<Mutex<BTreeMap<(pid_t, Purpose), Entry>>> = PerProcess::empty();
 
 pub(crate) fn this_thread() -> pid_t {
     rustix::thread::gettid().as_raw_pid()
@@ -46,7 +47,7 @@ pub(crate) fn this_thread() -> pid_t {
 /// good, since a page that it has written stays.
 pub(crate) fn keep_writable(address: usize) -> Option<Wire> {
     let job = JOB.get().filter(|_| is_far(address))?;
-    if Mode::get() == Mode::Far {
+    if is_own(address) {
         return job.cache.lines.wire(address);
     }
     let page = [address / PAGE_BYTES * PAGE_BYTES, PAGE_BYTES, libc::MADV_POPULATE_WRITE as usize];
@@ -65,7 +66,7 @@ pub(crate) fn on_this_thread(work: impl FnOnce(&Cache, pid_t)) {
 
 /// Wires the word at `address`, if it is far, in place of the thread's last for that purpose.
 pub(crate) fn set(cache: &Cache, thread: pid_t, purpose: Purpose, address: usize) {
-    let wire = cache.lines.wire(address);
+    let wire = if is_own(address) { cache.lines.wire(address) } else { keep_writable(address) };
     let mut wires = WIRES.lock();
     let old = wires.remove(&(thread, purpose));
     let depth = old.filter(|_| matches!(purpose, Purpose::Futex(_))).map_or(0, |old| old.depth + 1);

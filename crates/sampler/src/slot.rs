@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::marker::PhantomData;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use farside_launch::{Cost, Costs};
+use farside_shelter::PerProcess;
 
 use crate::stack;
 
@@ -44,7 +44,7 @@ pub(crate) struct Slot {
 static SLOTS: [Slot; SLOT_COUNT] = [const { Slot::free() }; SLOT_COUNT];
 /// No slot from here on has been touched, so those take no memory.
 static USED_SLOTS: AtomicUsize = AtomicUsize::new(0);
-pub(crate) static SAMPLER: OnceLock<Thread> = OnceLock::new();
+pub(crate) static SAMPLER: PerProcess<Thread> = PerProcess::empty();
 
 thread_local! {
     static OWN: Cell<Option<&'static Slot>> = const { Cell::new(None) };
@@ -52,6 +52,15 @@ thread_local! {
 
 pub(crate) fn slots() -> &'static [Slot] {
     &SLOTS[..USED_SLOTS.load(Relaxed)]
+}
+
+/// Drops the figures that a forked child has inherited.
+pub(crate) fn forget_totals() {
+    OWN.set(None);
+    for slot in slots() {
+        slot.activity.store(IN_PROGRAM, Relaxed);
+        slot.totals.iter().chain(&slot.charged).chain([&slot.fault_ns]).for_each(|total| total.store(0, Relaxed));
+    }
 }
 
 pub(crate) const fn bit(cost: Cost) -> u16 {

@@ -1,12 +1,12 @@
 //! The sampler's thread.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use farside_launch::{Cost, Costs, Sample, Samples, ThreadTime};
+use farside_launch::{Cost, Sample, Samples, ThreadTime};
+use farside_shelter::PerProcess;
 
 use crate::slot::{SAMPLER, Slot, bit, slots};
 use crate::stack;
@@ -23,8 +23,7 @@ const MOST_WAITING_WORDS: usize = 1 << 16;
 const MOST_WAITING_THREADS: usize = 4096;
 const STACK_BYTES: usize = 128 << 10;
 
-static WAITING: Mutex<Samples> =
-    Mutex::new(Samples { stacks: Vec::new(), costs: Costs([0; _]), threads: BTreeMap::new() });
+static WAITING: PerProcess<Mutex<Samples>> = PerProcess::empty();
 
 fn waiting() -> MutexGuard<'static, Samples> {
     WAITING.lock().unwrap_or_else(PoisonError::into_inner)
@@ -32,6 +31,7 @@ fn waiting() -> MutexGuard<'static, Samples> {
 
 /// Starts the sampler's thread.
 pub fn start() -> io::Result<()> {
+    crate::slot::forget_totals();
     let thread = std::thread::Builder::new().name("farside-sampler".into()).stack_size(STACK_BYTES).spawn(run)?;
     SAMPLER.get_or_init(|| thread.thread().clone());
     Ok(())

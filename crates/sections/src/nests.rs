@@ -58,7 +58,7 @@ pub fn forbid_nests(refuse: fn() -> !) {
 
 /// Whether any thread has run the rewritten version of a loop.
 pub fn has_entered_a_nest() -> bool {
-    !ALL.lock().is_empty()
+    crate::job::Job::current().is_some() && !ALL.lock().is_empty()
 }
 
 /// A nest's state, if it has run before.

@@ -8,8 +8,9 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Mutex, OnceLock, PoisonError, RwLock};
+use std::sync::{Mutex, PoisonError, RwLock};
 
+use crate::PerProcess;
 use rustix::thread::Pid;
 
 use crate::{sheltered_copy, try_shelter};
@@ -35,9 +36,9 @@ struct Clerk {
     courier: Mutex<&'static dyn Courier>,
 }
 
-static CLERK: OnceLock<Clerk> = OnceLock::new();
+static CLERK: PerProcess<Clerk> = PerProcess::empty();
 /// The descriptors that the clerk is to have too. Until there is a clerk, whoever does its work holds this for reading.
-static SHARED: RwLock<Vec<RawFd>> = RwLock::new(Vec::new());
+static SHARED: PerProcess<RwLock<Vec<RawFd>>> = PerProcess::empty();
 
 /// Lets errands use `file`, under the same number. Call it before [`appoint_clerk`]. The clerk never closes its copy.
 pub fn share_with_clerk(file: impl AsFd) {

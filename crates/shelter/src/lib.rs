@@ -11,6 +11,7 @@ pub mod floats;
 mod notices;
 pub mod passing;
 mod peeking;
+mod per_process;
 mod posting;
 
 use std::io;
@@ -21,6 +22,7 @@ pub use annexes::{Kept, Poller};
 pub use clerk::{Courier, appoint_clerk, make, make_pair, privately, share_with_clerk, use_private_descriptors};
 pub use notices::{keep_standard_error, say};
 pub use peeking::{peek, stop_peeking};
+pub use per_process::{Latest, PerProcess, begin_anew};
 pub use posting::{post, start_posting};
 
 /// Descriptors from this number on cannot be sheltered.

@@ -3,11 +3,12 @@
 //! Only the kernel can do that safely, by `process_vm_readv`. Sandboxes often forbid that call, and kill whoever makes it. Nothing
 //! depends on these copies, so in such a sandbox they all fail.
 
+use crate::PerProcess;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
-static UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
+static UNDER_WAY: PerProcess<AtomicUsize> = PerProcess::empty();
 
 /// Copies `range`, up to the first page that cannot be read. Returns how many bytes. It may set `errno`.
 pub fn peek(range: Range<usize>, into: &mut [u8]) -> usize {

@@ -3,6 +3,7 @@
 //! So one thread does the writing, and does nothing else. While it keeps up, a message has been written when [`post`] returns, and
 //! none is lost at an exit. Once it has fallen behind, nobody waits for it until it has caught up.
 
+use crate::PerProcess;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -16,14 +17,15 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const MOST_WAITING: usize = 256;
 const STACK_BYTES: usize = 128 << 10;
 
+#[derive(Default)]
 struct Queue {
     waiting: VecDeque<String>,
     is_writing: bool,
     is_behind: bool,
 }
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { waiting: VecDeque::new(), is_writing: false, is_behind: false });
-static CHANGED: Condvar = Condvar::new();
+static QUEUE: PerProcess<Mutex<Queue>> = PerProcess::empty();
+static CHANGED: PerProcess<Condvar> = PerProcess::empty();
 /// The process that has the writing thread. A forked child has not.
 static WRITER: AtomicU32 = AtomicU32::new(0);
 

@@ -172,3 +172,27 @@ fn a_job_that_a_job_starts_is_its_own() {
     night.let_go();
     assert!(job.finish().success().ends_with("ok\n"));
 }
+
+#[test]
+fn forked_workers_have_far_heaps_beside_those_that_they_inherit() {
+    let (night, workers) = (Night::new(), Program::compile("workers.c", &["-pthread"]).stock);
+    // The first heap is wholly local at its fork in one case, and mostly far in the other. The fifth generation stays local.
+    for (mib, generations, heaps) in [(16, 5, 4), (150, 3, 3)] {
+        let output = night.script(&[], &format!("exec {} {mib} {generations}", workers.display())).success();
+        assert_eq!(output, (0..generations).rev().map(|it| format!("ok {it}\n")).collect::<String>());
+        assert!(night.stats().peak_reserved_bytes >= heaps * mib * MIB, "{:?}", night.stats().peak_reserved_bytes);
+        night.await_empty_cluster();
+    }
+}
+
+#[test]
+fn forked_workers_outlive_a_lender() {
+    let cluster = Cluster::start(4, "512MiB");
+    let job = cluster
+        .run(&["--local-memory=64MiB"], Program::compile("workers.c", &["-pthread"]).stock)
+        .args(["80", "3"])
+        .start();
+    wait_until("a worker's heap", || !job.is_running() || cluster.status().used_bytes() > 330 * MIB);
+    cluster.kill(0);
+    assert_eq!(job.finish().success(), "ok 2\nok 1\nok 0\n");
+}

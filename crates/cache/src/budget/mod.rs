@@ -144,6 +144,10 @@ impl Budget {
         })
     }
 
+    pub fn far_addresses(&self) -> Range<usize> {
+        self.config.addresses.clone()
+    }
+
     /// The addresses of all frames.
     pub fn frames(&self) -> Range<usize> {
         self.region.range()

@@ -535,6 +535,8 @@ impl Lanes {
                 lane.threads.fetch_sub(1, Relaxed);
             }
         }
+        // In a forked child this is one of its parent's.
+        OWN.set(None);
         let mut exit_key = 0;
         // SAFETY: `exit_key` outlives the call.
         match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {

@@ -10,7 +10,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use farside_critical::SpinWait;
+use rustix_futex_sync::{Mutex, RwLock, RwLockReadGuard};
 
 use crate::sys::Lock;
 
@@ -27,7 +28,10 @@ pub(crate) struct ForkClock {
     spans: Lock<BTreeMap<Fork, Range<u64>>>,
     has_spans: AtomicBool,
     /// A fork holds it exclusively while the phase is odd.
+    /// A fork never queues for it, as a thread that holds it could then not take it again.
     exclusion: RwLock<()>,
+    /// A fork holds this from the moment that it wants the above.
+    turnstile: Mutex<()>,
 }
 
 impl ForkClock {
@@ -68,17 +72,24 @@ impl ForkClock {
     /// Keeps forks out while dirty pages are unmapped for a moment: a child would lack them, and so would the lenders.
     /// Call it before locking a line.
     pub fn exclude(&self) -> RwLockReadGuard<'_, ()> {
+        if self.turnstile.is_locked() {
+            drop(self.turnstile.lock());
+        }
         self.exclusion.read()
     }
 
     /// The same without waiting, so a line may be locked. `None` during a fork.
     pub fn try_exclude(&self) -> Option<RwLockReadGuard<'_, ()>> {
-        self.exclusion.try_read_recursive()
+        self.exclusion.try_read()
     }
 
     /// Waits for all who [`exclude`](Self::exclude) forks, and makes later ones wait.
     pub fn begin_fork(&self) -> Fork {
-        std::mem::forget(self.exclusion.write());
+        std::mem::forget(self.turnstile.lock());
+        let mut wait = SpinWait::default();
+        while self.exclusion.try_write().map(std::mem::forget).is_none() {
+            wait.pause();
+        }
         let fork = Fork(self.phase.fetch_add(1, SeqCst) + 1);
         self.change_spans(|spans| _ = spans.insert(fork, self.time()..u64::MAX));
         fork
@@ -89,8 +100,8 @@ impl ForkClock {
     pub unsafe fn end_fork(&self) {
         let fork = Fork(self.phase.fetch_add(1, SeqCst));
         self.narrow(fork, 0..self.tick());
-        // SAFETY: `begin_fork` leaked this hold.
-        unsafe { self.exclusion.force_unlock_write() };
+        // SAFETY: `begin_fork` leaked these holds.
+        unsafe { (self.exclusion.force_unlock_write(), self.turnstile.force_unlock()) };
     }
 
     /// Notes that a fork's time is one of these.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use farside_abi::LINE_BYTES;
 use farside_governor::paging::victims::reserve_bytes;
 
-use crate::address::{FAR_LINES, LineId, PageSet, addresses};
+use crate::address::{LineId, PageSet, addresses};
 use crate::lines::{Layout, Lines};
 use crate::protocol::Event;
 use crate::sys;
@@ -58,7 +58,7 @@ impl Lines {
             let _ = sys::populate(&id.range());
         }
         // This waits for the kernel's faults in progress, so a page that is missing afterwards stays so.
-        let far = addresses(&(0..FAR_LINES));
+        let far = self.budget.far_addresses();
         self.userfault.watch(&far).unwrap_or_else(|error| sys::broken("intercept faults on far memory", &error));
         for id in lines {
             let mut line = self.line(id);

@@ -121,7 +121,7 @@ impl Forks {
         let unsaved = lines.filter(|id| !is_saved(id) || restrictions.is_ceded(*id));
         let mut start = FAR_RANGE.start;
         for gap in unsaved.map(LineId::range).chain(std::iter::once(FAR_RANGE.end..FAR_RANGE.end)) {
-            let run = std::mem::replace(&mut start, gap.end)..gap.start;
+            let run = std::mem::replace(&mut start, gap.end).max(self.config.addresses.start)..gap.start;
             if !run.is_empty() {
                 visit(run);
             }
@@ -136,7 +136,7 @@ impl Forks {
     /// In the child: unmaps and reports the pages that it has touched before it could fetch them. The kernel has filled
     /// them with zeros. Without `/proc` nothing is found.
     pub fn unmap_premature_pages(&self, mut report: impl FnMut(Range<usize>)) {
-        let _ = sys::visit_present(&addresses(&(0..FAR_LINES)), |present| {
+        let _ = sys::visit_present(&self.config.addresses, |present| {
             let lines =
                 lines_touched(&present).map(LineId::new).filter(|id| self.table.home(id.start()) != Home::Mapped);
             for line in lines.filter_map(|id| self.lines.try_line(id)).filter(|line| line.state() != State::Vacant) {

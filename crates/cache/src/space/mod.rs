@@ -90,9 +90,9 @@ struct Space {
 }
 
 impl Space {
-    fn new() -> Self {
+    fn new(gaps: Gaps) -> Self {
         let (holdings, places, free_ids, sites) = Default::default();
-        Self { gaps: Gaps::new(), holdings, places, free_ids, sites }
+        Self { gaps, holdings, places, free_ids, sites }
     }
 
     fn holding(&mut self, object: Object) -> &mut Holding {
@@ -109,6 +109,7 @@ pub struct AddressSpace {
     /// The room for a copy of the local pool.
     pub pool_room: PoolRoom,
     space: Lock<Space>,
+    untouched: Arc<std::sync::atomic::AtomicUsize>,
     /// The vacant lines in which stray reads have been given zeros, oldest first. Its lock keeps them vacant.
     strays: Lock<VecDeque<LineId>>,
     /// The phase of the forks in which an allocation was last refused after waiting for children.
@@ -128,9 +129,11 @@ pub struct AddressSpace {
 impl AddressSpace {
     pub(crate) fn new(store: Arc<Store>, cores: usize, evictor: &'static Evictor, sharing: &'static Sharing) -> Self {
         let &Evictor { config, counters, table, budget, lanes, lines, .. } = evictor;
+        let gaps = Gaps::new(crate::address::lines_touched(&config.addresses));
         Self {
             pool_room: PoolRoom::new(Arc::clone(&store)),
-            space: Lock::new(Space::new()),
+            untouched: Arc::clone(&gaps.untouched),
+            space: Lock::new(Space::new(gaps)),
             strays: Lock::default(),
             waited_in_vain: AtomicU64::new(0),
             store,
@@ -144,6 +147,11 @@ impl AddressSpace {
             evictor,
             sharing,
         }
+    }
+
+    /// The addresses that no object has ever had, nor been next to. It takes no lock.
+    pub fn untouched(&self) -> Range<usize> {
+        addresses(&(self.untouched.load(std::sync::atomic::Ordering::SeqCst) + 1..crate::address::FAR_LINES))
     }
 
     /// Makes an object with nothing committed: an arena.

@@ -1,12 +1,14 @@
 //! How an object's lines are laid over slabs, and which far addresses are free. This is pure bookkeeping.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use farside_abi::LINE_BYTES;
 use farside_store::Slab;
 use rangemap::RangeSet;
 
-use crate::address::{FAR_LINES, narrow};
+use crate::address::narrow;
 
 /// Slabs of this size (64 MiB) are placed easily and repaired quickly.
 const SLAB_LINES: usize = 32;
@@ -74,17 +76,22 @@ pub(crate) fn slab_sizes(lines: usize, count: usize) -> Vec<u64> {
 }
 
 /// The free lines of the far range.
-pub(crate) struct Gaps(RangeSet<usize>);
+pub(crate) struct Gaps {
+    free: RangeSet<usize>,
+    /// No line from this one on has ever been taken. A forked child reads it without the lock.
+    pub untouched: Arc<AtomicUsize>,
+}
 
 impl Gaps {
     /// All lines but the first and the last, so that a pointer just outside any object is still far.
-    pub fn new() -> Self {
-        Self(std::iter::once(1..FAR_LINES - 1).collect())
+    pub fn new(lines: Range<usize>) -> Self {
+        let inner = lines.start + 1..lines.end - 1;
+        Self { untouched: Arc::new(inner.start.into()), free: std::iter::once(inner).collect() }
     }
 
     /// Takes the lowest run that fits, which keeps the touched parts of the tables dense.
     pub fn take(&mut self, lines: usize, align_lines: usize) -> Option<Range<usize>> {
-        let run = self.0.iter().find_map(|gap| {
+        let run = self.free.iter().find_map(|gap| {
             let start = gap.start.checked_next_multiple_of(align_lines)?;
             Some(start..start.checked_add(lines)?).filter(|run| run.end <= gap.end)
         })?;
@@ -93,16 +100,17 @@ impl Gaps {
 
     /// Takes `run`, if all of it is free.
     pub fn take_exactly(&mut self, run: &Range<usize>) -> bool {
-        let is_free = self.0.gaps(run).next().is_none();
+        let is_free = self.free.gaps(run).next().is_none();
         if is_free && !run.is_empty() {
-            self.0.remove(run.clone());
+            self.free.remove(run.clone());
+            self.untouched.fetch_max(run.end, SeqCst);
         }
         is_free
     }
 
     pub fn give_back(&mut self, run: Range<usize>) {
         if !run.is_empty() {
-            self.0.insert(run);
+            self.free.insert(run);
         }
     }
 }
@@ -147,12 +155,12 @@ mod tests {
 
     #[test]
     fn gaps_split_and_join() {
-        let mut gaps = Gaps::new();
+        let mut gaps = Gaps::new(0..crate::address::FAR_LINES);
         let runs = [gaps.take(3, 1), gaps.take(2, 8), gaps.take(4, 1), gaps.take(1, 1)].map(Option::unwrap);
         assert_eq!(runs, [1..4, 8..10, 4..8, 10..11]);
         assert!(!gaps.take_exactly(&(10..12)));
         assert_eq!(gaps.take(usize::MAX, 1), None);
         runs.into_iter().for_each(|run| gaps.give_back(run));
-        assert_eq!(gaps.0, Gaps::new().0);
+        assert_eq!(gaps.0, Gaps::new(0..crate::address::FAR_LINES).0);
     }
 }

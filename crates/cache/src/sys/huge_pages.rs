@@ -3,14 +3,14 @@
 //! One of the tests for references is to collapse a frame. So the cache turns the switch back for that one call. The program's own
 //! calls to set or read it wait meanwhile, and so it finds the switch as it has left it. A `fork` or an `exec` does not wait, and may lose it.
 
+use farside_shelter::PerProcess;
 use std::ffi::{c_int, c_long};
 use std::io;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use super::{Lock, checked};
 
-static TURN: LazyLock<Lock<()>> = LazyLock::new(Lock::default);
+static TURN: PerProcess<Lock<()>> = PerProcess::empty();
 static MAY_SWITCH: AtomicBool = AtomicBool::new(true);
 
 /// For a process whose seccomp filter forbids those calls.

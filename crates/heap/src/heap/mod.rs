@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
-use parking_lot::Mutex;
+use rustix_futex_sync::Mutex;
 
 use crate::arena::{Arena, Ground};
 use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};

@@ -11,7 +11,7 @@ use crate::{Access, MappingError};
 const MIB: usize = 1 << 20;
 const SITE: Site = Site { label: "bins", stripe_width: 2, density: 1.0 };
 
-fn state(heap: &Heap<Fake>) -> parking_lot::MutexGuard<'_, State> {
+fn state(heap: &Heap<Fake>) -> rustix_futex_sync::MutexGuard<'_, State> {
     heap.ground.backing.0.lock()
 }
 

@@ -11,7 +11,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use farside_abi::{FAR_BASE, PAGE_BYTES};
+use farside_abi::PAGE_BYTES;
 use farside_cache::Fork;
 use rustix::io::Errno;
 use rustix::net::{
@@ -65,8 +65,9 @@ pub(super) enum Alarm {
 impl Alarm {
     pub const ALL: [Self; 2] = [Self::CannotFork, Self::Ended];
 
-    pub fn page(self) -> usize {
-        FAR_BASE + self as usize * PAGE_BYTES
+    /// In the heap whose addresses begin at `start`.
+    pub fn page(self, start: usize) -> usize {
+        start + self as usize * PAGE_BYTES
     }
 }
 

@@ -2,11 +2,12 @@
 //!
 //! The child inherits the pages that are mapped, as it inherits all other memory. If far memory has never left the
 //! machine, that is all. Otherwise the [`child`] hands its faults to the job's [`server`], which reads the rest from the
-//! cache's snapshot. If a child cannot be served, the whole job ends with status 78.
+//! cache's snapshot. If a child cannot be served, the whole job ends with status 78. A child that has grown has a heap too, so its own children may have a [`connection`] to each of several servers.
 //!
 //! `vfork`, `posix_spawn`, `system` and `popen` need none of this: their children share the job's memory until `exec`.
 
 mod child;
+mod connection;
 mod feint;
 mod filters;
 mod messages;
@@ -18,13 +19,14 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::io;
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::ptr;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use farside_abi::{EXIT_REFUSED, PAGE_BYTES};
 use farside_cache::{Fork, SignalMask, Wire};
 use farside_gate::{Call, bypass};
+use farside_shelter::PerProcess;
 use libc::pid_t;
 use rustix::net::SendFlags;
 
@@ -35,24 +37,20 @@ use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::wires::keep_writable;
 pub(crate) use child::WINDOW_NAME;
+use connection::Connection;
 pub(crate) use filters::expect_filter;
 use messages::{Alarm, Message};
 use server::Parting;
 use spares::Room;
 
-static SERVER: OnceLock<server::Handle> = OnceLock::new();
-/// In a descendant that the job serves: its connection, and the inode by which to tell that it has not been replaced.
-static CONNECTION: AtomicI32 = AtomicI32::new(-1);
-static CONNECTION_INODE: AtomicU64 = AtomicU64::new(0);
-/// That descendant's process id.
-static CONNECTION_OWNER: AtomicU32 = AtomicU32::new(0);
+static SERVER: PerProcess<server::Handle> = PerProcess::empty();
 /// Held during a fork.
 static TURN: Mutex<()> = Mutex::new(());
 
 /// A fork that the kernel has not finished.
 struct Forking {
-    /// The child's end of its connection to the server.
-    socket: io::Result<OwnedFd>,
+    /// Why the child has no connection to this process's own server.
+    failure: Option<io::Error>,
     /// If the connection needed it.
     room: Option<Room>,
     /// The stack may be far, as a fiber's is, and the child uses it before it is served.
@@ -76,7 +74,11 @@ pub(crate) fn watch() -> io::Result<()> {
         in_parent();
         streams::release();
     }
-    register(before, after, in_child)
+    extern "C" fn after_in_child() {
+        in_child();
+        crate::job::allow_worker();
+    }
+    register(before, after, after_in_child)
 }
 
 /// Keeps signals waiting during the forks of a profiling run. `fork` holds all of the allocator's locks, and the profiler
@@ -102,7 +104,7 @@ fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Resul
     }
     // `pthread_atfork` would name this library, whose handlers `exit` then removes, even in the middle of a fork.
     // SAFETY: the handlers live as long as the process.
-    match unsafe { __register_atfork(before, in_parent, in_child, std::ptr::null_mut()) } {
+    match unsafe { __register_atfork(before, in_parent, in_child, ptr::null_mut()) } {
         0 => Ok(()),
         error => Err(io::Error::from_raw_os_error(error)),
     }
@@ -134,20 +136,14 @@ pub(crate) fn with_spare_descriptors<T>(work: impl FnOnce() -> T) -> T {
 
 /// Call it before this process asks for a signal at its parent's end.
 pub(crate) fn expect_death_signal(signal: c_int) {
-    let _ = socket_to_server().filter(|_| is_served()).map(|socket| Message::DeathSignal(signal).send(socket, None));
+    connection::servers()
+        .filter_map(|(_, it)| it.socket())
+        .for_each(|socket| _ = Message::DeathSignal(signal).send(socket, None));
 }
 
-/// Where this process announces its forks. The child of a `vfork` has none, nor has one that has closed it.
+/// One of the sockets on which this process announces its forks.
 fn socket_to_server() -> Option<BorrowedFd<'static>> {
-    let connection = CONNECTION.load(Relaxed);
-    let is_connected = || {
-        CONNECTION_OWNER.load(Relaxed) == std::process::id()
-            && spares::is_socket(connection, CONNECTION_INODE.load(Relaxed))
-    };
-    // SAFETY: it is open, and the runtime never closes it.
-    server()
-        .map(|server| server.births.as_fd())
-        .or_else(|| is_connected().then(|| unsafe { BorrowedFd::borrow_raw(connection) }))
+    server().map(|server| server.births.as_fd()).or_else(|| connection::servers().find_map(|(_, it)| it.socket()))
 }
 
 fn server() -> Option<&'static server::Handle> {
@@ -195,58 +191,61 @@ pub(crate) fn kill_children() {
 /// Ends the whole job with status 78, from whichever of its processes. The caller has said why.
 pub(crate) fn end_job() -> ! {
     condemn_children();
-    raise(Alarm::Ended);
+    connection::servers().for_each(|(job, _)| raise(Alarm::Ended, job));
     exit_now(EXIT_REFUSED)
 }
 
-/// It returns only if this process does not depend on the job.
-fn raise(alarm: Alarm) {
-    if is_served() {
-        // SAFETY: the page is mapped. The job never serves it, and this process is killed meanwhile.
-        unsafe { std::ptr::with_exposed_provenance::<u8>(alarm.page()).read_volatile() };
-    }
+/// It returns only if this process no longer depends on that `ancestor`.
+fn raise(alarm: Alarm, ancestor: &Job) {
+    // SAFETY: the page is mapped. The ancestor never serves it, and this process is killed meanwhile.
+    unsafe { ptr::with_exposed_provenance::<u8>(alarm.page(ancestor.cache.addresses().start)).read_volatile() };
 }
 
-/// Whether this is a descendant whose faults the job serves.
+/// Whether an ancestor serves some of this process's faults.
 pub(crate) fn is_served() -> bool {
-    CONNECTION.load(Relaxed) >= 0
+    connection::servers().next().is_some()
+}
+
+/// No other thread forks meanwhile.
+pub(crate) fn without_forks<T>(work: impl FnOnce() -> T) -> T {
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    work()
 }
 
 /// Runs a call that unmaps or discards far memory in a descendant. The server must know which side of a fork it is on.
 pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
-    // The other forks do not take turns, so their children could inherit the lock.
-    let _turn = (is_served() || server().is_some()).then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner));
-    call()
+    // In any other process a bare fork is let through, and its child could inherit the lock.
+    if is_served() || server().is_some() { without_forks(call) } else { call() }
 }
 
 fn prepare() {
-    let (Some(job), Some(server)) = (JOB.get(), SERVER.get()) else { return };
+    let Some(job) = JOB.get() else { return };
     job.place.commons.note_spawn();
-    let is_job = Mode::get() == Mode::Far;
-    if !is_job && !is_served() {
-        return;
-    }
     let signals = SignalMask::block();
-    let here = (&raw const is_job).addr();
+    let here = (&raw const signals).addr();
     Thread::current().inside(|| {
         let stack = [here - PAGE_BYTES, here, here + PAGE_BYTES].map(keep_writable);
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut room = None;
-        let pair = filters::check()
-            .and_then(|()| if is_job { crate::usual_addresses::check_exits() } else { Ok(()) })
-            .and_then(|()| messages::pair().or_else(|_| (room = Some(Room::make()), messages::pair()).1));
-        let socket = if is_job {
-            let fork = job.cache.forks.begin_fork();
-            pair.and_then(|pair| announce(fork, pair, server.births.as_fd()))
-                .inspect_err(|_| job.cache.forks.release(fork))
-        } else {
-            let announced = pair.and_then(announce_grandchild).inspect_err(|_| raise(Alarm::CannotFork));
-            farside_cache::set_inherited(true);
-            // The job has left, and has given this process all of its snapshot. From now on its forks are ordinary ones.
-            let Ok(socket) = announced else { return CONNECTION.store(-1, Relaxed) };
-            Ok(socket)
+        let (mut room, mut failure) = (None, None);
+        let mut pair = || {
+            filters::check()?;
+            messages::pair().or_else(|_| (room.get_or_insert_with(Room::make), messages::pair()).1)
         };
-        FORKING.set(Some(ManuallyDrop::new(Forking { socket, room, stack, _turn: turn, _signals: signals })));
+        for (ancestor, connection) in connection::servers() {
+            let announced = pair().and_then(|pair| announce_grandchild(pair, connection));
+            let announced = announced.inspect_err(|_| raise(Alarm::CannotFork, ancestor));
+            farside_cache::set_inherited(true);
+            // Otherwise the ancestor has left, and has given this process all of its snapshot.
+            announced.map_or_else(|_| connection.forget(), |socket| connection.keep_childs(socket));
+        }
+        if let (Mode::Far, Some(job), Some(server)) = (Mode::get(), JOB.get(), SERVER.get()) {
+            let (pair, fork) =
+                (crate::usual_addresses::check_exits().and_then(|()| pair()), job.cache.forks.begin_fork());
+            let announced = pair.and_then(|pair| announce(fork, pair, server.births.as_fd()));
+            let announced = announced.inspect_err(|_| job.cache.forks.release(fork));
+            failure = announced.map(|socket| Connection::to(job).keep_childs(socket)).err();
+        }
+        FORKING.set(Some(ManuallyDrop::new(Forking { failure, room, stack, _turn: turn, _signals: signals })));
     });
 }
 
@@ -256,13 +255,8 @@ fn announce(fork: Fork, (childs_end, servers_end): (OwnedFd, OwnedFd), to: Borro
 }
 
 /// Returns once the server has noted how this process's memory is mapped.
-fn announce_grandchild(pair: (OwnedFd, OwnedFd)) -> io::Result<OwnedFd> {
-    let connection = CONNECTION.load(Relaxed);
-    if !spares::is_socket(connection, CONNECTION_INODE.load(Relaxed)) {
-        return Err(io::ErrorKind::NotConnected.into());
-    }
-    // SAFETY: it is open.
-    let socket = announce(Fork(0), pair, unsafe { BorrowedFd::borrow_raw(connection) })?;
+fn announce_grandchild(pair: (OwnedFd, OwnedFd), connection: &Connection) -> io::Result<OwnedFd> {
+    let socket = announce(Fork(0), pair, connection.socket().ok_or(io::ErrorKind::NotConnected)?)?;
     Message::receive(&socket)?;
     Ok(socket)
 }
@@ -276,13 +270,13 @@ fn in_parent() {
         let (Some(forking), Some(job)) = (take_forking(), JOB.get()) else { return };
         if Mode::get() == Mode::Far {
             job.cache.forks.end_fork();
-            if let (Err(error), false) = (&forking.socket, job.cache.forks.is_wholly_inherited()) {
+            if let (Some(error), false) = (&forking.failure, job.cache.forks.is_wholly_inherited()) {
                 job.cache.forks.end_job(Some(&format!("cannot give the child of a `fork` its far memory: {error}")));
             }
-        } else {
+        } else if is_served() {
             farside_cache::set_inherited(false);
         }
-        drop(forking.socket);
+        connection::lineage().for_each(|job| drop(Connection::to(job).take_childs()));
         if let Some(room) = forking.room
             && let Some(socket) = socket_to_server()
         {
@@ -292,29 +286,36 @@ fn in_parent() {
 }
 
 /// It takes no lock and allocates nothing, for only `fork` itself makes the C library's locks usable in a child.
-extern "C" fn in_child() {
+fn in_child() {
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
-        let (Some(Forking { socket, room, stack, _turn, _signals }), Some(job)) = (take_forking(), JOB.get()) else {
+        let (Some(Forking { failure, room, stack, _turn, _signals }), Some(job)) = (take_forking(), JOB.get()) else {
             return;
         };
         // The wires are the parent's.
-        std::mem::forget(stack);
+        std::mem::forget((stack, failure));
         let (errno, is_jobs_child) = (glibc::errno(), Mode::get() == Mode::Far);
+        if !is_jobs_child && !is_served() {
+            return;
+        }
         Mode::Forked.set();
         farside_sections::note_forked();
         Thread::current().leave_heap(false);
         let room = room.unwrap_or_else(Room::make);
-        spares::close_if(CONNECTION.load(Relaxed), CONNECTION_INODE.load(Relaxed));
-        descriptors::close_sheltered(&[socket.as_ref().map_or(-1, AsRawFd::as_raw_fd)]);
-        if !job.cache.forks.is_wholly_inherited() {
-            // Without a connection the parent ends the job.
-            connect(job, socket.unwrap_or_else(|_| exit_now(EXIT_REFUSED)), is_jobs_child);
-            if let Some(socket) = socket_to_server() {
-                room.give_back(socket);
+        connection::servers().for_each(|(_, connection)| connection.close_parents());
+        descriptors::close_sheltered(&Connection::all_childs());
+        for ancestor in connection::lineage() {
+            let (socket, is_parent) = (Connection::to(ancestor).take_childs(), is_jobs_child && ptr::eq(ancestor, job));
+            match socket {
+                _ if ancestor.cache.forks.is_wholly_inherited() => {}
+                Some(socket) => connect(ancestor, socket, is_parent),
+                // The parent ends the job.
+                None if is_parent => exit_now(EXIT_REFUSED),
+                None => {}
             }
-        } else {
-            drop((socket, room));
+        }
+        if let Some(socket) = socket_to_server() {
+            room.give_back(socket);
         }
         glibc::set_errno(errno);
     });
@@ -332,9 +333,7 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
         exit_now(EXIT_REFUSED)
     });
     farside_cache::set_inherited(false);
-    CONNECTION_OWNER.store(std::process::id(), Relaxed);
-    CONNECTION_INODE.store(status.st_ino, Relaxed);
-    CONNECTION.store(socket.into_raw_fd(), Relaxed);
+    Connection::to(job).set(socket, status.st_ino);
 }
 
 /// Makes a fork that the C library does not announce to its handlers. `fork` returns `in_the_child` there.

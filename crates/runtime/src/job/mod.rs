@@ -1,5 +1,6 @@
 //! One process of a job: the one that `farside run` became, or a descendant. Each has a far heap of its own.
 
+mod growth;
 mod place;
 mod reporting;
 mod stats;
@@ -7,8 +8,8 @@ mod stats;
 use std::error::Error;
 use std::ops::Range;
 use std::ptr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -16,6 +17,7 @@ use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
 use farside_cache::{Cache, MAX_POOL_BYTES, MIN_BUDGET_BYTES};
 use farside_heap::{Exhausted, Heap};
 use farside_launch::{Commons, Feed, Settings};
+use farside_shelter::Latest;
 use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
@@ -23,8 +25,8 @@ use crate::backing::FarMemory;
 use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
+pub(crate) use growth::{MOST_GENERATIONS, allow_worker, forbid_workers, is_for_far_memory, note_local_free};
 use place::Place;
-pub(crate) use place::{is_for_far_memory, note_local_free};
 use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, say_goodbye};
 use stats::Timeline;
@@ -47,6 +49,9 @@ pub(crate) struct Job {
     pub(crate) cache: &'static Cache,
     pub(crate) budget_bytes: usize,
     pub(crate) place: Place,
+    /// The ancestor whose heap a worker has inherited.
+    pub(crate) older: Option<&'static Job>,
+    start_worker: fn(&'static Job),
     store: Arc<Store>,
     /// It has given its far memory back, so what is read from now on means nothing.
     pub(crate) has_left: AtomicBool,
@@ -57,24 +62,39 @@ pub(crate) struct Job {
     reporter: Reporter,
 }
 
+/// What the rest of the runtime does for a job.
+pub(crate) struct Hooks {
+    /// Called every second.
+    pub(crate) tidy: fn(),
+    /// Called if the cache ends the job.
+    pub(crate) before_exit: fn(i32),
+    /// Tries to give a forked child of this process a heap of its own.
+    pub(crate) start_worker: fn(&'static Job),
+}
+
 impl Job {
+    /// How many heaps it has inherited.
+    pub(crate) fn generation(&self) -> usize {
+        std::iter::successors(self.older, |job| job.older).count()
+    }
+
     /// A child of `vfork` shares our memory, so only its id tells it from the job.
     pub(crate) fn is_this_process(&self) -> bool {
         self.process_id == std::process::id()
     }
 }
 
-pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
+/// This process; or, in a forked child that has no heap, its parent.
+pub(crate) static JOB: Latest<Job> = Latest::empty();
 
-/// Connects to the cluster, and makes the heap far. `tidy` is called every second, and `before_exit` if the cache ends
-/// the job. The error names its cure.
+/// Connects to the cluster, and makes the heap far. The error names its cure.
 pub(crate) fn start(
     settings: Settings,
     feed: Feed,
     commons: &'static Commons,
-    tidy: fn(),
-    before_exit: fn(i32),
+    hooks: Hooks,
 ) -> Result<(), Box<dyn Error>> {
+    let (Hooks { tidy, before_exit, start_worker }, older) = (hooks, JOB.get());
     let Settings {
         job,
         seat,
@@ -123,13 +143,15 @@ pub(crate) fn start(
         before_exit,
         share: place::exchange,
         before_write: crate::soft_dirty::refuse_if_tracked,
-        ..farside_cache::Config::new(budget_bytes)
+        addresses: older.map_or(FAR_RANGE, |older| older.cache.space.untouched()),
+        ..farside_cache::Config::new(budget_bytes + place.inherited_bytes)
     };
     let cache = Cache::start(config, Arc::clone(&store))?;
 
     // What cannot be given back is sized for an even share among the processes that there are.
     let even_bytes = (budget_bytes / (seat + 1)).max(MIN_BUDGET_BYTES);
-    let pool = map_pool(even_bytes)?;
+    let far = cache.addresses();
+    let pool = if older.is_some() { far.start..far.start } else { map_pool(even_bytes)? };
     let config = farside_sections::Config {
         prefetch: !without.prefetch,
         fields: !without.fields,
@@ -138,16 +160,18 @@ pub(crate) fn start(
         block_around: |address, reach_bytes| HEAP.get()?.block_around(address, reach_bytes),
         heap: crate::growth::BLOCKS,
     };
-    farside_sections::start(cache, config);
+    if older.is_none() {
+        farside_sections::start(cache, config);
+    }
     let config = farside_heap::Config {
         pool,
-        far: FAR_RANGE,
+        far,
         idle_bytes: even_bytes / IDLE_DIVISOR,
         plot_bytes: even_bytes / PLOT_DIVISOR,
         bitmap_bytes: budget_bytes / BITMAP_DIVISOR,
     };
-    let heap = Heap::new(config, FarMemory::new(cache))?;
-    let heap = HEAP.get_or_init(|| heap);
+    let heap = Heap::new(config, FarMemory::new(cache, HEAP.get()))?;
+    let heap = HEAP.set(heap);
     std::thread::Builder::new().name("farside-trim".into()).spawn(move || {
         loop {
             std::thread::sleep(TRIM_PERIOD);
@@ -157,7 +181,9 @@ pub(crate) fn start(
     })?;
 
     let program = std::env::current_exe().ok().and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned()));
-    let job = JOB.get_or_init(|| Job {
+    let job = JOB.set(Job {
+        older,
+        start_worker,
         cache,
         budget_bytes,
         place,

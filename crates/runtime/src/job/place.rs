@@ -1,22 +1,17 @@
 //! This process's place among those of its job: its share of the budget, and when it comes to use the lenders.
-//!
-//! Most children are small. So one begins *dormant*: its first blocks are the C library's, and it calls no lender.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
 use farside_launch::{Commons, Invitation, Member, Seat};
-use parking_lot::Mutex;
 use rustix::process::{WaitId, WaitIdOptions};
+use rustix_futex_sync::Mutex;
 
 use super::{JOB, Job};
 use crate::glibc::say;
-use crate::thread::Thread;
 
-/// What a child may allocate and stay dormant.
-const DORMANT_BYTES: isize = 8 << 20;
 /// The longest that a child waits for its first share. Its agent may have been killed.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
@@ -26,11 +21,11 @@ pub(crate) struct Place {
     pub(crate) seat: &'static Seat,
     /// `None` if children are to be local.
     pub(crate) invitation: Option<Invitation>,
-    /// What it may still allocate while it is dormant.
-    allowance_bytes: AtomicIsize,
+    /// What a worker had in local memory when it became one. Its parent shares that.
+    pub(super) inherited_bytes: usize,
     /// The lenders, until the store has been told of any.
     members: Mutex<Option<Vec<Member>>>,
-    /// Set when it stops being dormant. False if its job had ended by then.
+    /// Set when it wakes. False if its job had ended by then.
     is_far: OnceLock<bool>,
 }
 
@@ -41,14 +36,24 @@ impl Place {
         invitation: Option<Invitation>,
         members: Vec<Member>,
     ) -> Self {
-        let (allowance_bytes, members) = (DORMANT_BYTES.into(), Mutex::new(Some(members)));
+        let resident =
+            JOB.get().and_then(|_| farside_launch::memory::process_bytes(std::process::id(), "status", "RssAnon:"));
+        commons.seats[seat].inherited_bytes.store(resident.unwrap_or(0), SeqCst);
+        let (inherited_bytes, members) =
+            (resident.and_then(|it| it.try_into().ok()).unwrap_or(0), Mutex::new(Some(members)));
         let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
-        Self { commons, seat: &commons.seats[seat], invitation, allowance_bytes, members, is_far }
+        Self { commons, seat: &commons.seats[seat], invitation, inherited_bytes, members, is_far }
     }
 
     /// Whether this is the process that `farside run` became.
     pub(crate) fn is_first(&self) -> bool {
         std::ptr::eq(self.seat, &raw const self.commons.seats[0])
+    }
+
+    /// Whether it is far, once that is settled.
+    #[inline]
+    pub(super) fn has_woken(&self) -> Option<bool> {
+        self.is_far.get().copied()
     }
 
     pub(crate) fn is_far(&self) -> bool {
@@ -81,7 +86,7 @@ impl Place {
 }
 
 impl Job {
-    /// Ends its dormancy. False if it has to stay local. Call it inside the runtime.
+    /// Has a child begin to use the lenders. False if it has to stay local. Call it inside the runtime.
     pub(crate) fn wake(&self) -> bool {
         let Place { commons, seat, members, is_far, .. } = &self.place;
         *is_far.get_or_init(|| {
@@ -107,41 +112,24 @@ impl Job {
     }
 }
 
-/// Whether the program's new block of this size is to be far. Call it only in [`Mode::Far`](crate::mode::Mode::Far).
-#[inline]
-pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
-    let Some(job) = JOB.get() else { return false };
-    job.place.is_far.get().copied().unwrap_or_else(|| {
-        let take = |left: isize| left.checked_sub_unsigned(bytes).filter(|&left| left >= 0);
-        job.place.allowance_bytes.fetch_update(Relaxed, Relaxed, take).is_err()
-            && Thread::current().inside(|| job.wake())
-    })
-}
-
-/// Notes that the program has freed one of the C library's blocks.
-pub(crate) fn note_local_free(bytes: impl FnOnce() -> usize) {
-    if let Some(job) = JOB.get().filter(|job| job.place.is_far.get().is_none()) {
-        let (allowance_bytes, bytes) = (&job.place.allowance_bytes, bytes());
-        let _ = allowance_bytes
-            .fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_add_unsigned(bytes).min(DORMANT_BYTES)));
-    }
-}
-
 /// Tells the agent how the cache stands, and returns the share that it may use.
 pub(super) fn exchange(standing: Standing) -> Option<usize> {
-    let Job { place: Place { seat, .. }, cache, store, .. } = JOB.get()?;
+    let Job { place: Place { seat, inherited_bytes, .. }, cache, store, .. } = JOB.get()?;
     let Standing { local_bytes, fixed_bytes, cached_bytes, heap_bytes } = standing;
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
     seat.activity.store(activity, SeqCst);
     for (figure, bytes) in [
-        (&seat.local_bytes, local_bytes),
-        (&seat.fixed_bytes, fixed_bytes),
+        (&seat.local_bytes, local_bytes.saturating_sub(*inherited_bytes)),
+        (&seat.fixed_bytes, fixed_bytes.saturating_sub(*inherited_bytes)),
         (&seat.cached_bytes, cached_bytes),
         (&seat.heap_bytes, heap_bytes),
     ] {
         figure.store(bytes as u64, SeqCst);
     }
-    usize::try_from(seat.share_bytes.load(SeqCst)).ok().filter(|&bytes| bytes > 0)
+    usize::try_from(seat.share_bytes.load(SeqCst))
+        .ok()
+        .filter(|&bytes| bytes > 0)
+        .map(|bytes| bytes + fixed_bytes.min(*inherited_bytes))
 }
 
 /// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.

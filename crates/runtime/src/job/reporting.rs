@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Report, Stats};
-use parking_lot::{Condvar, Mutex};
+use rustix_futex_sync::{Condvar, Mutex};
 
 use super::{JOB, Job};
 use crate::glibc::{exit_now, post, say};
@@ -152,7 +152,7 @@ fn write_last_stats(status: i32, cut_short: bool) {
     let Some(path) = &reporter.stats_path else { return };
     if is_heard {
         let is_awaited = |findings: &mut Findings| !findings.are_final;
-        reporter.new_findings.wait_while_for(&mut reporter.findings.lock(), is_awaited, FINDINGS_TIMEOUT);
+        drop(reporter.new_findings.wait_timeout_while(reporter.findings.lock(), FINDINGS_TIMEOUT, is_awaited));
     }
     if !job.place.is_first() {
         return;

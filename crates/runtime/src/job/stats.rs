@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farside_launch::{BudgetSample, Cost, Costs, LenderStats, LineStats, PrefetchStats, SectionStats, Stats};
-use parking_lot::Mutex;
+use rustix_futex_sync::Mutex;
 
 use super::Job;
 
@@ -38,9 +38,10 @@ impl Job {
     }
 
     pub(super) fn stats(&self) -> Stats {
-        let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
+        // A worker's loops run their original code, and the sections' counters are its parent's.
+        let own = self.older.is_none().then(|| (farside_sections::stats(), farside_sections::prefetch_stats()));
+        let (cache, (mut sections, streams)) = (self.cache.stats(), own.unwrap_or_default());
         let peaks = self.cache.peaks();
-        let mut sections = farside_sections::stats();
         let (findings, totals) = (self.reporter.findings(), farside_sampler::totals());
         let lines = findings.apportion(totals);
         sections.extend(by_line(shared_misses(&cache), &lines, Cost::SharedMisses));

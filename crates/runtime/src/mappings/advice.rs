@@ -76,7 +76,9 @@ pub(super) fn advise_process(call: &Call) -> Verdict {
         let mut done_bytes = 0;
         for [start, bytes] in ranges {
             let range = start..start.saturating_add(bytes);
-            let result = if range.start < FAR_RANGE.end && range.end > FAR_RANGE.start {
+            let result = if super::forked::is_inherited(start) {
+                Err(libc::EINVAL)
+            } else if range.start < FAR_RANGE.end && range.end > FAR_RANGE.start {
                 advise(start, bytes, advice)
             } else {
                 if advice == MADV_GUARD_INSTALL {

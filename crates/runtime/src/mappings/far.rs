@@ -7,7 +7,8 @@ use std::ops::Range;
 use farside_abi::FAR_RANGE;
 use farside_cache::{Cache, Change};
 use farside_heap::{Heap, MappingError, PAGE_BYTES};
-use parking_lot::Mutex;
+use farside_shelter::PerProcess;
+use rustix_futex_sync::Mutex;
 
 use crate::backing::FarMemory;
 use crate::glibc::{read_memory, say};
@@ -62,7 +63,7 @@ pub(super) fn errno_of(error: MappingError, bytes: usize) -> c_int {
 
 /// Says, the first time, why a call that the kernel would have granted fails with `error`.
 pub(super) fn refuse(call: &'static str, why: &str, error: c_int) -> c_int {
-    static SAID: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    static SAID: PerProcess<Mutex<BTreeSet<&str>>> = PerProcess::empty();
     if SAID.try_lock().is_none_or(|mut said| said.insert(call)) {
         say(format_args!("refused {call}: {why}"));
     }

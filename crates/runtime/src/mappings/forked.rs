@@ -1,4 +1,4 @@
-//! The calls that change a mapping, in a forked child. It has no cache, so the kernel does what it asks.
+//! The calls that change a mapping, in a forked child. No cache of its own serves what it has inherited, so the kernel does what it asks.
 //!
 //! But its far memory is a patchwork of anonymous mappings and of its window's file, whose missing pages the job serves by
 //! their addresses. Calls that need one anonymous mapping get a local copy first.
@@ -16,8 +16,28 @@ use super::growth::{copy_pages, protection_of};
 use crate::backing::is_far;
 use crate::fork;
 use crate::glibc::addresses_of;
+use crate::mode::is_own;
 
 const ANONYMOUS: usize = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as usize;
+
+/// Whether an address is far memory that a worker has inherited.
+pub(super) fn is_inherited(address: usize) -> bool {
+    is_far(address) && !is_own(address)
+}
+
+/// If a worker's call names such memory, says whether it names the worker's own too.
+pub(super) fn concerns_inherited_memory(call: &Call) -> Option<bool> {
+    let [address, bytes, new_bytes, _, target, _] = call.arguments;
+    let ends = |start: usize, bytes: usize| [start, start.saturating_add(bytes.saturating_sub(1))];
+    let ranges = match call.number {
+        libc::SYS_shmat => [ends(call.arguments[1], 0); 2],
+        libc::SYS_mremap if call.int(3) & MREMAP_FIXED != 0 => [ends(address, bytes), ends(target, new_bytes)],
+        libc::SYS_io_uring_setup | libc::SYS_process_madvise | libc::SYS_ioctl | libc::SYS_munlockall => return None,
+        _ => [ends(address, bytes); 2],
+    };
+    let mut named = ranges.into_iter().flatten();
+    named.clone().any(is_inherited).then(|| named.any(is_own))
+}
 
 pub(super) fn serve(call: &Call) -> Verdict {
     let [address, bytes, _, _, target, _] = call.arguments;

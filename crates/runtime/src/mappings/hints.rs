@@ -11,7 +11,8 @@ use std::sync::Once;
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_cache::Home;
 use farside_gate::{Call, bypass};
-use parking_lot::Mutex;
+use farside_shelter::PerProcess;
+use rustix_futex_sync::Mutex;
 
 use super::far::cache;
 use crate::glibc::say;
@@ -29,7 +30,7 @@ struct Tries {
     in_a_row: usize,
 }
 
-static TRIES: Mutex<Option<Tries>> = Mutex::new(None);
+static TRIES: PerProcess<Mutex<Option<Tries>>> = PerProcess::empty();
 
 /// Makes a mapping that may be far, by `map_far` unless the program insists on `hint`.
 pub(crate) fn map_with_hint(

@@ -43,6 +43,14 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         // Its address is only a suggestion.
         libc::SYS_mmap if call.int(3) & libc::MAP_FIXED == 0 => Verdict::Proceed,
         _ if Mode::get() == Mode::Forked => forked::serve(call),
+        _ if let Some(is_mixed) = forked::concerns_inherited_memory(call) => match is_mixed {
+            true => done(Err(refuse(
+                "a call on both inherited and new far memory",
+                "a forked child has two heaps",
+                libc::EINVAL,
+            ))),
+            false => forked::serve(call),
+        },
         libc::SYS_io_uring_setup => io_uring::set_up(call),
         libc::SYS_process_madvise => advice::advise_process(call),
         libc::SYS_mremap => {

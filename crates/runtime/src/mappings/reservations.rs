@@ -5,13 +5,13 @@
 
 use std::ffi::c_int;
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use farside_gate::Call;
 use farside_heap::PAGE_BYTES;
-use parking_lot::Mutex;
+use farside_shelter::PerProcess;
 use rangemap::RangeMap;
+use rustix_futex_sync::Mutex;
 
 use super::far::refuse;
 use crate::job::JOB;
@@ -21,7 +21,7 @@ const BUDGET_DIVISOR: usize = 8;
 
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 /// Whether each part has been writable.
-static PARTS: LazyLock<Mutex<RangeMap<usize, bool>>> = LazyLock::new(Mutex::default);
+static PARTS: PerProcess<Mutex<RangeMap<usize, bool>>> = PerProcess::empty();
 
 fn pages_of(start: usize, bytes: usize) -> Option<Range<usize>> {
     Some(start..start.checked_add(bytes.checked_next_multiple_of(PAGE_BYTES)?)?).filter(|pages| !pages.is_empty())

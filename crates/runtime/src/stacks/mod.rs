@@ -61,10 +61,8 @@ extern "C" fn farside_grow_stacks() {
     IS_TUNED.store(true, Relaxed);
     let errno = crate::glibc::errno();
     crate::usual_addresses::explain_to_tuned_code();
-    // Look-ahead cannot read the blocks of a dormant process.
-    if crate::mode::Mode::get() == crate::mode::Mode::Far {
-        crate::job::is_for_far_memory(usize::MAX);
-    }
+    // Look-ahead cannot read the C library's blocks, which a small child gets.
+    crate::job::is_for_far_memory(usize::MAX);
     if let Some(top) = top_of_main_stack() {
         // The room ends where the extension begins. That is as large as the limit, and grows with it if the program raises it.
         let start = match EXTENSION.get_or_init(extend_main_stack) {

@@ -257,6 +257,7 @@ impl Tree {
                 far.push(*seat);
             }
         }
+        others_bytes += far.iter().map(|seat| seat.inherited_bytes.load(SeqCst)).max().unwrap_or(0);
         let shares = divide(self.settings.local_memory_bytes, others_bytes, &claims);
         far.iter().zip(shares).for_each(|(seat, bytes)| seat.share_bytes.store(bytes, SeqCst));
         if self.programs.len() > 1 || others_bytes > 0 {

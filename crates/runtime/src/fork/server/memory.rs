@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES, PAGE_BYTES};
+use farside_abi::{FAR_RANGE, LINE_BYTES, PAGE_BYTES};
 use rangemap::RangeSet;
 
 use super::snapshot::Snapshot;
@@ -45,6 +45,8 @@ pub(super) struct Memory {
     /// A page that is missing there reads as zeros.
     discarded: RangeSet<usize>,
     last_read: Range<usize>,
+    /// Of our cache's addresses.
+    start: usize,
 }
 
 fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
@@ -52,6 +54,10 @@ fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
 }
 
 impl Memory {
+    pub fn new(start: usize) -> Self {
+        Self { start, ..Self::default() }
+    }
+
     pub fn describe(&mut self, mapping: Mapping, range: Range<usize>) {
         match mapping {
             Mapping::Inherited => self.inherited.insert(range),
@@ -111,7 +117,7 @@ impl Memory {
     ) -> Result<Option<Range<usize>>, Ending> {
         let start = page / CHUNK_BYTES * CHUNK_BYTES;
         let chunk = start..start + CHUNK_BYTES;
-        match Alarm::ALL.into_iter().find(|alarm| alarm.page() == page) {
+        match Alarm::ALL.into_iter().find(|alarm| alarm.page(self.start) == page) {
             Some(Alarm::Ended) => return Err(Ending(None)),
             Some(Alarm::CannotFork) => {
                 return Err(Ending::because(
@@ -167,7 +173,7 @@ impl Memory {
         let without = |parts: Vec<Range<usize>>, set: &RangeSet<usize>| {
             parts.iter().flat_map(|part| set.gaps(part)).collect::<Vec<_>>()
         };
-        let past_alarms = FAR_BASE + Alarm::ALL.len() * PAGE_BYTES..FAR_RANGE.end;
+        let past_alarms = self.start + Alarm::ALL.len() * PAGE_BYTES..FAR_RANGE.end;
         let parts = mapped.overlapping(range).map(|part| overlap(&overlap(part, range), &past_alarms));
         without(without(parts.filter(|part| !part.is_empty()).collect(), &self.discarded), &self.premature)
     }

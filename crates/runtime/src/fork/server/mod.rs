@@ -304,7 +304,7 @@ impl Server {
     fn hear_births(&mut self, births: &OwnedFd) -> Result<(), Ending> {
         while let Ok((Message::Birth(fork), socket)) = Message::receive(births) {
             let snapshot = Rc::new(RefCell::new(Snapshot::new(self.job.cache, fork)));
-            self.admit(socket, Memory::default(), snapshot)?;
+            self.admit(socket, Memory::new(self.job.cache.addresses().start), snapshot)?;
         }
         Ok(())
     }
