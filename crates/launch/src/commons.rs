@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 /// Any further processes are local.
 const SEATS: usize = 256;
 /// A child that is left behind at once has this long to start and to grow, before its job ends without it.
-const YOUTH: Duration = Duration::from_millis(500);
+const YOUTH: Duration = Duration::from_secs(1);
 
 const OPEN: u32 = 0;
 const CLOSED: u32 = u32::MAX;
@@ -29,6 +29,8 @@ pub struct Commons {
     spawned_at_ms: AtomicU64,
     /// How many seccomp filters the first process has started under. A child with more is in a sandbox, and stays local.
     pub filters: AtomicU32,
+    /// Some forked child has come to have a heap of its own.
+    pub has_had_workers: AtomicBool,
     /// The most that the heaps have had on lenders together.
     pub peak_reserved_bytes: AtomicU64,
     /// The first is that of the process which `farside run` became.
@@ -94,6 +96,11 @@ impl Commons {
         let is_in_the_way = |seat: &Seat| matters(seat) && seat.pid.load(SeqCst) != own && seat.is_alive();
         self.door.fetch_update(SeqCst, SeqCst, |door| (door != CLOSED).then_some(own)).is_err()
             || !self.seats.iter().any(is_in_the_way) && self.door.compare_exchange(own, CLOSED, SeqCst, SeqCst).is_ok()
+    }
+
+    /// Whether the job has ended.
+    pub fn is_closed(&self) -> bool {
+        self.door.load(SeqCst) == CLOSED
     }
 
     /// Notes what one heap has on the lenders or is about to ask for, and returns the sum of all. Of two that race, one sees the other's.

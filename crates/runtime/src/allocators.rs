@@ -5,6 +5,7 @@
 //! with `-ljemalloc`, each call is passed on to it, except for blocks that must be local.
 
 use std::ffi::{CStr, c_int, c_void};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 
 use farside_heap::MIN_ALIGN_BYTES;
@@ -137,7 +138,9 @@ pub(crate) fn without_the_programs<T>(start: impl FnOnce() -> T) -> T {
     extern "C" fn calloc_locally(count: usize, bytes: usize) -> Block {
         local::allocate(count.saturating_mul(bytes), MIN_ALIGN_BYTES, true)
     }
-    let (theirs, ours) = (symbols::first(c"calloc"), (calloc_locally as *const ()).addr());
+    // A worker must not search again, which would clear the program's `dlerror`.
+    static THEIRS: LazyLock<usize> = LazyLock::new(|| symbols::first(c"calloc"));
+    let (theirs, ours) = (*THEIRS, (calloc_locally as *const ()).addr());
     if Caller(theirs).is_runtime() {
         return start();
     }

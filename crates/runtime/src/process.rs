@@ -221,7 +221,6 @@ fn leave(status: c_int) {
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
         let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
-        job::JOB.get().inspect(|job| job.place.await_young_children(|| _ = halt_the_program()));
         job::finish(status);
         job::say_goodbye(|| _ = halt_the_program());
         exit_now(status)

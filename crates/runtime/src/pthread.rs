@@ -254,8 +254,8 @@ pub(crate) fn end_with_the_last_thread() -> io::Result<()> {
     let stat = farside_shelter::shelter(File::open("/proc/self/stat")?);
     STAT.get_or_init(|| stat);
     // SAFETY: glibc shows it to debuggers, and changes it atomically.
-    let count = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"__nptl_nthreads".as_ptr()).cast::<AtomicU32>().as_ref() };
-    count.map(|count| C_LIBRARYS_COUNT.set(count));
+    let find = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"__nptl_nthreads".as_ptr()).cast::<AtomicU32>().as_ref() };
+    C_LIBRARYS_COUNT.get().copied().or_else(find).map(|count| C_LIBRARYS_COUNT.set(count));
     ExitKey::new(main_thread_ended).arm(NonNull::dangling());
     Ok(())
 }

@@ -63,7 +63,7 @@ as_on_local_memory! {
     child_under_a_limit_on_file_sizes 256
     bare_fork_in_a_child 256
     fork_on_a_far_stack 256
-    child_resizes_its_mappings 256
+    child_resizes_its_mappings 768
     child_resizes_a_mapping_with_no_descriptor_to_spare 256
     fork_under_filters_that_kill 256
     child_empties_pages_by_bare_advice 256

@@ -6,7 +6,8 @@ use farside_e2e::{Cluster, Program, Run, command, scratch, tools};
 use farside_launch::Stats;
 
 const BUDGET_MIB: u64 = 48;
-const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
+/// The programs' children make calls that a far heap refuses.
+const OPTIONS: [&str; 3] = ["--local-memory", "48MiB", "--children=local"];
 const ROUTES: [&str; 3] = ["wrapper", "syscall", "inline"];
 
 fn calls() -> (Program, Cluster) {

@@ -59,6 +59,21 @@ impl Forks {
         fork
     }
 
+    /// Evicts whole dirty lines beyond `most_bytes`, as far as they will go. A child would keep them local for as long as it lives.
+    pub fn lighten(&self, most_bytes: usize) {
+        let is_due = |line: &LineGuard| line.state() == State::Dirty && !line.is_stuck;
+        let mut lines = if self.is_wholly_inherited() { Vec::new() } else { self.lines.budget.all_lines() };
+        lines.retain(|&id| is_due(&self.lines.line(id)));
+        lines.truncate(lines.len().saturating_sub(most_bytes / LINE_BYTES));
+        for id in lines {
+            let mut wait = SpinWait::default();
+            while self.evictor.is_window_full() {
+                self.lanes.help_writes(&mut wait);
+            }
+            self.evictor.evict(id, is_due);
+        }
+    }
+
     fn evict_surplus_split_lines(&self) {
         let is_due = |line: &LineGuard| line.state() == State::DirtyPages && !line.is_stuck;
         let mut lines = self.lines.budget.lines(&[Rank::Split]);

@@ -239,6 +239,8 @@ fn prepare() {
             announced.map_or_else(|_| connection.forget(), |socket| connection.keep_childs(socket));
         }
         if let (Mode::Far, Some(job), Some(server)) = (Mode::get(), JOB.get(), SERVER.get()) {
+            job.cache.forks.lighten(job.bytes_for_forks());
+            job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), std::sync::atomic::Ordering::Relaxed);
             let (pair, fork) =
                 (crate::usual_addresses::check_exits().and_then(|()| pair()), job.cache.forks.begin_fork());
             let announced = pair.and_then(|pair| announce(fork, pair, server.births.as_fd()));

@@ -40,6 +40,7 @@ const IDLE_DIVISOR: usize = 32;
 const PLOT_DIVISOR: usize = 16;
 /// The heap's bitmaps may take this fraction of the budget. At 8% local, that is all that they can ever need.
 const BITMAP_DIVISOR: usize = 8;
+const FORKS_DIVISOR: usize = 4;
 /// The heap gives idle lines back, this often: lenders reclaim whole slabs, so one idle line may hold many.
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Refusals that come closer together than this are reported as one.
@@ -55,6 +56,7 @@ pub(crate) struct Job {
     store: Arc<Store>,
     /// It has given its far memory back, so what is read from now on means nothing.
     pub(crate) has_left: AtomicBool,
+    pub(crate) has_forked: AtomicBool,
     process_id: u32,
     pub(crate) program: String,
     started: Instant,
@@ -73,6 +75,13 @@ pub(crate) struct Hooks {
 }
 
 impl Job {
+    /// How much of this heap its forked children may keep local by inheriting it, and as much by reading it. Workers need the rest for theirs.
+    pub(crate) fn bytes_for_forks(&self) -> usize {
+        let may_have_workers = self.place.commons.has_had_workers.load(Relaxed)
+            || self.place.invitation.is_some() && !self.has_forked.load(Relaxed);
+        self.budget_bytes / if may_have_workers { FORKS_DIVISOR } else { 1 }
+    }
+
     /// How many heaps it has inherited.
     pub(crate) fn generation(&self) -> usize {
         std::iter::successors(self.older, |job| job.older).count()
@@ -189,6 +198,7 @@ pub(crate) fn start(
         place,
         store,
         has_left: AtomicBool::new(false),
+        has_forked: AtomicBool::new(false),
         process_id: std::process::id(),
         program: program.unwrap_or_default(),
         started: Instant::now(),

@@ -39,6 +39,7 @@ impl Place {
         let resident =
             JOB.get().and_then(|_| farside_launch::memory::process_bytes(std::process::id(), "status", "RssAnon:"));
         commons.seats[seat].inherited_bytes.store(resident.unwrap_or(0), SeqCst);
+        commons.has_had_workers.fetch_or(resident.is_some(), SeqCst);
         let (inherited_bytes, members) =
             (resident.and_then(|it| it.try_into().ok()).unwrap_or(0), Mutex::new(Some(members)));
         let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
@@ -60,24 +61,13 @@ impl Place {
         self.is_far.get() == Some(&true)
     }
 
-    /// Call it as the process exits. It gives a child that has just been started the time to make itself known.
-    pub(crate) fn await_young_children(&self, while_waiting: impl Fn()) {
-        let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        while self.invitation.is_some()
-            && self.is_first()
-            && self.commons.has_young()
-            && std::process::id() != 1
-            && matches!(rustix::process::waitid(WaitId::All, only_look), Ok(None))
-            && !self.commons.seats[1..].iter().any(|seat| seat.is_far.load(SeqCst))
-        {
-            while_waiting();
-            std::thread::sleep(POLL_PERIOD);
-        }
-    }
-
-    /// Likewise. Says whether that is the end of the job, as it is whenever a container's first process exits.
+    /// Call it as the process exits. Says whether that is the end of the job, as it is whenever a container's first process exits.
     pub(super) fn end_job(&self) -> bool {
+        let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let is_last = match self.is_first() {
+            true if self.invitation.is_some() && self.commons.has_young() => {
+                rustix::process::waitid(WaitId::All, only_look).is_err() && self.commons.close(|_| true)
+            }
             true => self.commons.close(|seat| seat.is_far.load(SeqCst)),
             false => self.is_far() && !self.commons.has_young() && self.commons.close(|_| true),
         };

@@ -1,6 +1,6 @@
 //! A job's processes, as its agent keeps them: it gives each program a seat and a heap, moves the budget among them, and frees what they leave.
 //!
-//! The job ends with its first process, unless a child has far memory then. In that case it ends with the last that has a seat.
+//! The job ends with its first process, unless a child has far memory then, or has just been started and soon gets some. In that case it ends with the last that has a seat.
 
 mod audience;
 mod locals;
@@ -134,15 +134,16 @@ impl Tree {
 
     /// Then serves those that it has left, until the job has ended. A cancellation keeps even small ones in it.
     pub fn serve_the_rest(&mut self) {
-        if self.audience.is_cancelled()
-            || !self.commons.close(|seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != self.first.0)
-        {
-            loop {
-                self.turn(Vec::new());
-                if self.programs.is_empty() && !self.commons.has_young() && self.commons.close(|_| false) {
-                    break;
-                }
+        let (first, mut lasts) = (self.first.0, self.audience.is_cancelled());
+        let is_far = |seat: &Seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != first;
+        loop {
+            let has_others = self.programs.values().any(|program| !program.has_ended());
+            lasts |= self.programs.values().any(|program| is_far(program.seat) && !program.has_ended());
+            let expects_more = self.door.is_some() && self.commons.has_young() && !self.commons.is_closed();
+            if !(lasts && has_others || expects_more) && self.commons.close(|seat| has_others && is_far(seat)) {
+                break;
             }
+            self.turn(Vec::new());
         }
         // Those that call from now on are local.
         (self.door, self.callers) = (None, Vec::new());
@@ -229,7 +230,7 @@ impl Tree {
         self.watch.end(index);
         if !seat.is_far.load(SeqCst) {
             self.unused_heaps.push(heap);
-        } else if index != FIRST_SEAT || !self.programs.is_empty() || stays {
+        } else if index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed() {
             let (audience, secret) = (self.audience.clone(), self.settings.secret.clone());
             let free = move || audience.forget_lenders(&freeing::free_heap(heap, &audience.members(), &secret));
             self.freeing.push(std::thread::spawn(free));

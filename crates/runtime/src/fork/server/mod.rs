@@ -33,7 +33,7 @@ use self::userfault::{Event, Userfault};
 use super::messages::{self, Message};
 use crate::job::Job;
 
-/// Each window may hold half of the budget, and all of them together the whole. But none is smaller than this.
+/// Each window may hold half of the budget, and all of them together [what is for forks](Job::bytes_for_forks). But none is smaller than this.
 const LEAST_WINDOW_BYTES: usize = 24 << 20;
 /// One descendant has this many of its messages or events heard at a time.
 const TURN: usize = 64;
@@ -285,7 +285,8 @@ impl Server {
                 Ok(())
             }
             Notice::Read { number, range, bytes } => {
-                let window_bytes = (self.job.budget_bytes / self.descendants.len().max(2)).max(LEAST_WINDOW_BYTES);
+                let even_bytes = self.job.bytes_for_forks() / self.descendants.len().max(1);
+                let window_bytes = even_bytes.min(self.job.budget_bytes / 2).max(LEAST_WINDOW_BYTES);
                 let Some(one) = self.descendants.get_mut(&number) else { return Ok(()) };
                 let mut snapshot = one.snapshot.borrow_mut();
                 let (Some(userfault), Some(time)) = (&one.userfault, snapshot.time()) else { return Ok(()) };
