@@ -31,23 +31,10 @@ It passed a script whose steps ran locally, chose budgets below the size of the 
 - **It measures the whole tree of processes from outside,** by proportional sizes, so that a forked child's shared pages count once.
 - Four lenders now have 2.9 times what is mapped, not 4: 4.5 GiB for a pandas job with a peak of 0.94.
 
-## A job as a tree of processes: not built yet
-
-What reading the code, and one measurement, have settled:
-
-- **A child must start as a job, and cannot become one when it has grown.** By then it has threads, handlers, protections and direct I/O that the runtime has not seen.
-- **A start takes 14 ms today,** against a mark of 10: a chain of 100 `env`s took 1.49 s as a job and 0.10 outside. It has 41 threads, most of them for faults, and connects to every lender at once. Both can wait for the first far allocation.
-  `cat` allocates 128 KiB, so a child's first megabytes must be local.
-- **One diversion of glibc's own `execve`** reaches `system`, `popen` and `posix_spawn` too. It runs in children of `vfork`, so `check_program` must stop allocating.
-- **The agent needs a named socket,** as Python closes a child's descriptors. It hands out the secret, so both ends must check the user.
-- **Holds and leases should go by a job's number, and slabs by a heap's number within it.** That would also delete the handing over of a reservation at an `exec`.
-- **The cache's capacity already follows a measure at every tick,** so a budget that moves is mostly one number there. The agent must lower one share, and see it met, before it raises another.
-- Workers that never `exec` need more: the child's far range is its snapshot, and the cache and the heap exist once in a process.
-
 ## Attempts to break it
 
 - **Held:** a thrashing Python job, whose frames the agent was reading, forked, replaced itself, stopped for six seconds, and was killed while stopped. Each had the right status, also in the history, and `--max-thrashing` added up across `exec`.
   So did 30 exits and execs beside six threads in `farside.stats()` and `farside.sync()`, 5,000 failed execs, limits of zero, and control characters in a name.
   A rehearsal failed when only its second far run had another output, or failed.
-- **Not mended:** SIGTERM to `farside rehearse` alone ends its lenders, but not the job that it is running.
+- **Since mended:** SIGTERM to `farside rehearse` alone ended its lenders, but not the job that it was running.
 - **Not tried:** `--local-memory auto` in a cgroup with a limit, and a lender's death during these runs.

@@ -16,7 +16,6 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::environment::{self, Strings};
 use crate::job::JOB;
-use crate::syscalls::returned;
 use crate::thread::ExitKey;
 
 /// For the variables' names, and the invitation.
@@ -30,7 +29,7 @@ pub(crate) fn prepare() {
     unsafe extern "C" fn execve(name: *const c_char, arguments: Strings, given: Strings) -> c_int {
         let call = |list: Strings| Call::new(libc::SYS_execve, &[name.addr(), arguments.addr(), list.addr()]);
         // SAFETY: the caller's contract is passed on.
-        unsafe { start(name, given, |list| _ = returned(bypass(&call(list)))) };
+        unsafe { start(name, given, |list| _ = bypass(&call(list)).map_err(crate::glibc::set_errno)) };
         -1
     }
     SHEETS.get_or_init(|| ExitKey::new(Sheet::unmap));

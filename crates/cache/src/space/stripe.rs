@@ -161,6 +161,6 @@ mod tests {
         assert!(!gaps.take_exactly(&(10..12)));
         assert_eq!(gaps.take(usize::MAX, 1), None);
         runs.into_iter().for_each(|run| gaps.give_back(run));
-        assert_eq!(gaps.0, Gaps::new(0..crate::address::FAR_LINES).0);
+        assert_eq!(gaps.free, Gaps::new(0..crate::address::FAR_LINES).free);
     }
 }
