@@ -39,6 +39,7 @@ mod mappings;
 mod mmap;
 mod mode;
 mod mutexes;
+mod namespaces;
 mod own_copies;
 mod pool;
 mod process;

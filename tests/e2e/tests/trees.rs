@@ -196,3 +196,13 @@ fn forked_workers_outlive_a_lender() {
     cluster.kill(0);
     assert_eq!(job.finish().success(), "ok 2\nok 1\nok 0\n");
 }
+
+#[test]
+fn a_step_that_must_have_one_thread_is_told_what_to_do() {
+    let outcome =
+        Night::new().script(&[], "FARSIDE_CHILDREN=local unshare -U true || exit 9; unshare -U true").finish();
+    if outcome.status == 9 {
+        return farside_e2e::skip("user namespaces are forbidden");
+    }
+    outcome.failure(1, &["FARSIDE_CHILDREN=local"]);
+}
