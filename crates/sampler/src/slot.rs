@@ -56,7 +56,9 @@ pub(crate) fn slots() -> &'static [Slot] {
 
 /// Drops the figures that a forked child has inherited.
 pub(crate) fn forget_totals() {
-    OWN.set(None);
+    // SAFETY: the call has no arguments and cannot fail.
+    let (own, id) = (Slot::own(), unsafe { libc::gettid() }.cast_unsigned());
+    [&own.owner, &own.subject].iter().for_each(|thread| thread.store(id, Relaxed));
     for slot in slots() {
         slot.activity.store(IN_PROGRAM, Relaxed);
         slot.totals.iter().chain(&slot.charged).chain([&slot.fault_ns]).for_each(|total| total.store(0, Relaxed));
