@@ -39,6 +39,7 @@ A hundred `cat`s in a row took 1.18 s, against 0.21 with local children: 9.7 ms 
 - **That the first process could wait half a second at its exit** for a child that it had just started. `daemon` then returned late enough to change a test's output. The agent waits instead.
 - A child that had called the agent, and then chose to be local, kept a seat with a size of 0, and was never named.
 - A worker's start called `dlsym`, which cleared the program's `dlerror`.
+- Clearing the sampler for a worker gave every main thread two slots. Its faults then went uncounted, so a loop was neither relieved nor named. Two older tests showed it.
 
 ## Not done
 

@@ -8,7 +8,7 @@ The job is [`ledger.c`](../bench/real-size/ledger.c), tuned at 1.6 GB. Its rate 
 
 ## The answer
 
-It stays right, and keeps the pace of the network. One run, with the runtime of 7ebd0b34 plus [child processes](README.md): 302 GB, 8 threads, 23 lenders. All 37,748,736,000 words were right, and the updates added up.
+It stays right, and keeps the pace of the network. One run, with the runtime of 7ebd0b34 plus [child processes](a-tree-of-processes.md): 302 GB, 8 threads, 23 lenders. All 37,748,736,000 words were right, and the updates added up.
 The machines were virtual, with EPYC cores. Their traffic went through tunnels that use those cores, with round trips of 2 ms or more, so the rates say nothing of a real network's.
 
 | Phase | Seconds | GB/s | Bare sockets, GB/s |
