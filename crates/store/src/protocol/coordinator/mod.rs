@@ -332,12 +332,12 @@ impl Coordinator {
 
     /// Acts on the time and on all events so far. Returns how soon it should be called again at the latest.
     pub fn advance(&mut self) -> Duration {
-        let sleep = self.take_steps();
+        let sleep = self.do_what_is_due();
         (self.count_reserved)(self.reserved_bytes(), self.reservations.is_empty());
         sleep
     }
 
-    fn take_steps(&mut self) -> Duration {
+    fn do_what_is_due(&mut self) -> Duration {
         for peer in self.peers.watch() {
             self.handle_loss(peer, Loss::Silent);
         }
