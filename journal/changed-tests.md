@@ -176,6 +176,6 @@ Before it moves rows, a generated program now adds a digest of the whole view to
 | All of `mappings.rs`, `a_process_that_asks_to_be_a_job…`, `a_job_makes_no_32_bit_calls…` | Their children are kept local, as they test calls that only a local process may make |
 | `child_resizes_its_mappings` | Its lenders are larger, as its children's new blocks are now far |
 | `messages_go_to_the_standard_error…` | It provokes a refused allocation, as the notice about children is gone |
-| `python_behind_wrappers…` | It no longer expects that notice. `trees.rs` checks the one about large local children |
+| `python_behind_wrappers…` | It expects its workers to have the runtime, and no such notice. `trees.rs` checks the one about large local children |
 | `a_script_whose_step_exceeds_the_budget_locally_fails` | The step now passes, and must still fail if it is kept local |
 | The ledger's test of holds | A job's heaps share its hold, where one used to inherit it |
