@@ -25,9 +25,12 @@ pub(crate) fn open_shelter() {
     farside_shelter::open(farside_shelter::floor_under(raised));
 }
 
-/// Whether the hard limit leaves room for a connection to each of many lenders.
+/// Whether the hard limit leaves room for a connection to each of many lenders. False without `/proc`.
 pub(crate) fn has_room_for_shelter() -> bool {
-    getrlimit(Resource::Nofile).maximum.is_none_or(|files| files >= libc::FD_SETSIZE as u64)
+    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64);
+    let room = libc::FD_SETSIZE as u64 / 2;
+    // The folder's size is the number of open files.
+    rustix::fs::stat(c"/proc/self/fd").is_ok_and(|folder| folder.st_size.cast_unsigned().max(room) + room <= limit)
 }
 
 /// A forked child must not hold its parent's connections open.

@@ -87,9 +87,8 @@ fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
 }
 
 fn admit_child(link: Link) -> Option<Admission> {
-    let can_be_far = farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok()
-        && std::fs::exists("/proc/self/fd").unwrap_or(false)
-        && descriptors::has_room_for_shelter();
+    let can_be_far =
+        farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
     let admission = can_be_far.then(|| Admission::receive(link))?.ok()?;
     let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
     is_unconfined.then(descriptors::open_shelter).map(|()| admission)
@@ -120,12 +119,14 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     })
 }
 
-/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. Its other threads may be running.
+/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. It must have only this thread.
 fn start_worker(parent: &'static Job) {
     let (addresses, _signals) = (parent.cache.space.untouched(), farside_cache::SignalMask::block());
     let has_room = children::has_addresses() && addresses.len() >= farside_abi::FAR_RANGE.len() / 8;
+    let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
+    let can_have_threads = namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children");
     fork::without_forks(|| {
-        let invitation = parent.place.invitation.as_ref().filter(|_| has_room);
+        let invitation = parent.place.invitation.as_ref().filter(|_| has_room && can_have_threads);
         let Some(admission) = invitation.and_then(|it| it.call().ok()).and_then(admit_child) else { return };
         let start = || {
             farside_shelter::begin_anew();

@@ -62,6 +62,7 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: that is its signature.
     let create = unsafe { next!(c"pthread_create" as Create) };
     if !Caller(routine as usize).is_runtime() {
+        crate::job::become_worker();
         // SAFETY: the caller's contract is passed on, and the copy has all that the original has but a stack.
         return unsafe {
             let mut stack_bytes = 0;
@@ -219,8 +220,12 @@ pub(crate) fn is_only_thread() -> bool {
 /// At least as many as the program has threads, if that is known.
 pub(crate) fn program_threads() -> Option<usize> {
     let own = OWN_THREADS.load(SeqCst);
-    let all = C_LIBRARYS_COUNT.get()?.load(SeqCst) as usize;
-    all.checked_sub(own).filter(|_| OWN_THREADS.load(SeqCst) == own)
+    all_threads()?.checked_sub(own).filter(|_| OWN_THREADS.load(SeqCst) == own)
+}
+
+/// The program's threads and ours, as the C library counts them.
+pub(crate) fn all_threads() -> Option<usize> {
+    Some(C_LIBRARYS_COUNT.get()?.load(SeqCst) as usize)
 }
 
 /// The job's status, if the system call `exit` has ended its main thread, and the others have ended too.

@@ -206,3 +206,23 @@ fn a_step_that_must_have_one_thread_is_told_what_to_do() {
     }
     outcome.failure(1, &["FARSIDE_CHILDREN=local"]);
 }
+
+#[test]
+fn a_worker_starts_its_runtime_before_its_first_thread() {
+    let program =
+        Program::compile("worker_starts.c", &["-pthread", "-u", "malloc", "-l:libjemalloc_pic.a", "-lm"]).stock;
+    let night = Night::new();
+    for case in ["loading", "idle_main_thread"] {
+        assert_eq!(night.script(&[], &format!("exec {} {case}", program.display())).success(), "ok\n", "{case}");
+        assert!(night.stats().peak_reserved_bytes >= 32 * MIB, "{case}");
+        night.await_empty_cluster();
+    }
+}
+
+#[test]
+fn a_forked_child_that_cannot_start_a_runtime_stays_local() {
+    let (night, program) = (Night::new(), Program::compile("worker_starts.c", &["-pthread"]).stock);
+    for case in ["namespace", "descriptors"] {
+        assert_eq!(night.script(&[], &format!("exec {} {case}", program.display())).success(), "ok\n", "{case}");
+    }
+}

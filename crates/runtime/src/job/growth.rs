@@ -44,16 +44,20 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
     let wake = || Thread::current().inside(|| Mode::get() == Mode::Far && JOB.get().is_some_and(Job::wake));
     match Mode::get() {
         Mode::Far => job.place.has_woken().unwrap_or_else(|| has_grown() && wake()),
-        Mode::Forked
-            if has_grown() && IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id() =>
-        {
-            if job.generation() + 1 < MOST_GENERATIONS {
-                Thread::current().inside(|| (job.start_worker)(job));
-            }
-            wake()
-        }
+        Mode::Forked => has_grown() && become_worker() && wake(),
         _ => false,
     }
+}
+
+/// Gives a forked child its one chance to start a runtime, and says whether it tried. Call it also before the program starts a thread.
+///
+/// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
+pub(crate) fn become_worker() -> bool {
+    let may = IS_MAIN_THREAD.replace(false)
+        && CANDIDATE.load(Relaxed) == std::process::id()
+        && crate::pthread::all_threads() == Some(1);
+    let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MOST_GENERATIONS);
+    parent.map(|job| Thread::current().inside(|| (job.start_worker)(job))).is_some()
 }
 
 /// Notes that the program has freed one of the C library's blocks.

@@ -25,7 +25,9 @@ use crate::backing::FarMemory;
 use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
-pub(crate) use growth::{MOST_GENERATIONS, allow_worker, forbid_workers, is_for_far_memory, note_local_free};
+pub(crate) use growth::{
+    MOST_GENERATIONS, allow_worker, become_worker, forbid_workers, is_for_far_memory, note_local_free,
+};
 use place::Place;
 use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, say_goodbye};

@@ -39,7 +39,6 @@ impl Place {
         let resident =
             JOB.get().and_then(|_| farside_launch::memory::process_bytes(std::process::id(), "status", "RssAnon:"));
         commons.seats[seat].inherited_bytes.store(resident.unwrap_or(0), SeqCst);
-        commons.has_had_workers.fetch_or(resident.is_some(), SeqCst);
         let (inherited_bytes, members) =
             (resident.and_then(|it| it.try_into().ok()).unwrap_or(0), Mutex::new(Some(members)));
         let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
@@ -84,6 +83,7 @@ impl Job {
                 say(format_args!("{} has outlived its job, and goes on in local memory", self.program));
                 return false;
             }
+            commons.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
             members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
             let start = Instant::now();
             while seat.share_bytes.load(SeqCst) == 0 && start.elapsed() < SHARE_TIMEOUT {
