@@ -43,4 +43,21 @@ A hundred `cat`s in a row took 1.18 s, against 0.21 with local children: 9.7 ms 
 
 ## Not done
 
-Workers run untuned. What they write of inherited memory stays local. A worker whose main thread never allocates stays local, as only that thread can join the gate.
+Workers run untuned. What they write of inherited memory stays local.
+
+## Attempts to break it
+
+**What broke:** [a worker's start](bugs/worker-starts-beside-other-threads.md), beside its other threads, after `unshare`, and with few descriptors. No run gave a wrong byte or left memory on a lender.
+
+**What held:**
+
+- During a worker's start: timers whose handlers read inherited memory, `SIGSTOP`, and `SIGKILL` at 60 different moments. Before it: `closefrom`, `setuid`, `chroot` and lowered limits.
+- Workers whose threads allocate, map, fork, spawn, exit and set handlers; jemalloc, tcmalloc, mimalloc, C++ and Rust; 120 workers at once; 320 programs at once; scripts nested 120 deep.
+- 31 of 32 torture cases, moved into workers. The other lowers its limit to 64 files, which a far process refuses.
+- A daemon that forks again, and a worker whose parent exits or calls `exec`. What they inherit becomes local, and exceeds the budget.
+- Killing each of three generations; stopping or killing the agent; three nested jobs; a container's first process.
+- A tuned program as a step and as a forking parent. Python's `fork` and `forkserver` pools while a lender was killed; `loky` and Dask.
+
+**Slow:** a tuned program whose workers gather and scatter at random, in inherited and in new memory, had not finished after 80 s with arrays of 48 MiB.
+
+**Not tried:** a quota among forked workers, a user who is not root, a limit on threads, and lenders that are paused or cut off.

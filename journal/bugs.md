@@ -317,6 +317,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job that waited for its lenders in a sync or in `malloc` ignored `SIGTERM`](bugs/waiting-sync-or-malloc-ignores-sigterm.md)
 - [After a failed sync, an atomic update in a tuned job spun for ever](bugs/atomics-spin-after-a-failed-sync.md)
 - [A job ended with status 78 if a large forked child waited for the end of its output](bugs/forked-logger-waits-for-the-jobs-output.md)
+- [A worker's start crashed it, or ended the job](bugs/worker-starts-beside-other-threads.md)
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)
 - [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
 - [Two hosts needed more memory than the rule of sizing says](bugs/two-hosts-need-more-memory.md)

@@ -169,13 +169,16 @@ Before it moves rows, a generated program now adds a digest of the whole view to
 | The fuzzer's random plans | They draw the new kind too |
 | The fuzzer's programs of other shapes | They also grow vectors |
 | The fuzzer's coverage | Only a long campaign must have run a growth log, as with ranking. A short one may pass without any |
+
 ## Children with far memory
 
 | Test | Change |
 |---|---|
-| All of `mappings.rs`, `a_process_that_asks_to_be_a_job…`, `a_job_makes_no_32_bit_calls…` | Their children are kept local, as they test calls that only a local process may make |
+| Three in `mappings.rs`, `a_process_that_asks_to_be_a_job…`, `a_job_makes_no_32_bit_calls…` | Their children are kept local, as they test calls that only a local process may make |
 | `child_resizes_its_mappings` | Its lenders are larger, as its children's new blocks are now far |
 | `messages_go_to_the_standard_error…` | It provokes a refused allocation, as the notice about children is gone |
 | `python_behind_wrappers…` | It expects its workers to have the runtime, and no such notice. `trees.rs` checks the one about large local children |
 | `a_script_whose_step_exceeds_the_budget_locally_fails` | The step now passes, and must still fail if it is kept local |
 | The ledger's test of holds | A job's heaps share its hold, where one used to inherit it |
+
+A second reader found the end-to-end ones as strict as before, and did not read the ledger's. At first all of `mappings.rs` kept its children local; the 29 that do not need that have their old options again.

@@ -67,7 +67,7 @@ static void stacks_from_the_heap(void) {
   }
 }
 
-// The job says at its exit that it has had a child.
+// The job says that it has refused the allocation.
 static void output_on_descriptor_2(void) {
   close(2);
   CHECK(open(argument, O_WRONLY | O_CREAT | O_CLOEXEC, 0600) == 2 && write(2, "data", 4) == 4);
