@@ -119,14 +119,15 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     })
 }
 
-/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. It must have only this thread.
+/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. One with other threads stays local.
 fn start_worker(parent: &'static Job) {
     let (addresses, _signals) = (parent.cache.space.untouched(), farside_cache::SignalMask::block());
     let has_room = children::has_addresses() && addresses.len() >= farside_abi::FAR_RANGE.len() / 8;
     let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
     let can_have_threads = namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children");
+    let may_start = has_room && can_have_threads && pthread::all_threads() == Some(1);
     fork::without_forks(|| {
-        let invitation = parent.place.invitation.as_ref().filter(|_| has_room && can_have_threads);
+        let invitation = parent.place.invitation.as_ref().filter(|_| may_start);
         let Some(admission) = invitation.and_then(|it| it.call().ok()).and_then(admit_child) else { return };
         let start = || {
             farside_shelter::begin_anew();

@@ -53,9 +53,7 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
 ///
 /// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
 pub(crate) fn become_worker() -> bool {
-    let may = IS_MAIN_THREAD.replace(false)
-        && CANDIDATE.load(Relaxed) == std::process::id()
-        && crate::pthread::all_threads() == Some(1);
+    let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
     let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MOST_GENERATIONS);
     parent.map(|job| Thread::current().inside(|| (job.start_worker)(job))).is_some()
 }
