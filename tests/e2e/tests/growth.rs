@@ -42,3 +42,13 @@ fn no_append_is_lost_with_a_lender() {
     cluster.kill(cluster.wait_for_busiest());
     assert_eq!(job.finish().success(), program.stock_output(&["4000000"]));
 }
+
+#[test]
+fn large_blocks_that_are_freed_do_not_pile_up_behind_small_ones() {
+    let (program, cluster) = (Program::compile("growth/small_then_large.c", &[]), Cluster::start(3, "192MiB"));
+    let (tuned, arguments) = (program.tune(&["800000", "0"]), ["200000", "1000"]);
+    let plan = cluster.farside(&["explain", tuned.to_str().unwrap()]).finish().success();
+    assert!(plan.contains("\n  growth"), "{plan}");
+    let job = cluster.run(&["--local-memory", "48MiB", "--without", "governor"], tuned).args(arguments).finish();
+    assert_eq!(job.success(), program.stock_output(&arguments));
+}

@@ -46,14 +46,15 @@ impl Frame {
         let claimed = self.growth_section().and_then(|section| self.claims.of(section, block));
         let bytes = claimed
             .and_then(|claimed| (self.job.config.heap.block_bytes)(block).filter(|bytes| block + bytes <= claimed.end));
-        let Some((bytes, log)) = bytes.zip(self.growth_log()) else {
+        let Some((bytes, log)) = bytes.filter(|&bytes| bytes as u64 <= BRIEF_RANGE_BYTES).zip(self.growth_log()) else {
             self.guard_block(block);
             return false;
         };
         log.note_free(bytes);
-        self.freed.push_back(block);
-        // A few at a time stay in the thread's cache of free blocks, for the next vectors that grow.
-        self.return_freed(2);
+        self.freed.push_back(block..block + bytes);
+        // A few at a time stay in the thread's cache of free blocks, for the next vectors that grow. More bytes go than come, so
+        // the queue never outgrows what the log itself may hold.
+        self.return_freed(2 * bytes);
         true
     }
 
@@ -84,10 +85,15 @@ impl Frame {
         self.claimed_around_block(block).inspect(|object| self.make_way(object, true, None));
     }
 
-    /// Gives the heap up to so many freed blocks, of those that the log has done with.
-    pub(super) fn return_freed(&mut self, most: usize) {
+    /// Gives the heap freed blocks that the log has done with, until they come to so many bytes.
+    pub(super) fn return_freed(&mut self, mut bytes: usize) {
         let held = self.growth_log().map_or(0, |log| log.held_frees());
-        let count = most.min(self.freed.len() - held);
-        self.freed.drain(..count).for_each(self.job.config.heap.free);
+        while bytes > 0
+            && self.freed.len() > held
+            && let Some(block) = self.freed.pop_front()
+        {
+            bytes = bytes.saturating_sub(block.len());
+            (self.job.config.heap.free)(block.start);
+        }
     }
 }

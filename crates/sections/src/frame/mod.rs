@@ -48,7 +48,7 @@ pub(crate) struct Frame {
     tangle: Tangle,
     watch: EpochWatch,
     /// The blocks that the program has freed, and that the growth log has kept from the heap so far; the oldest first.
-    freed: VecDeque<usize>,
+    freed: VecDeque<Range<usize>>,
     /// The first shared section that has a slice.
     sharing: Option<usize>,
     /// A shared section has met an object that is not pinned.
@@ -241,6 +241,7 @@ impl Frame {
         self.runaheads.slices.iter_mut().for_each(SliceState::rest);
         (self.is_sharing, self.tangle) = (false, Tangle::default());
         self.watch.hold(None);
+        self.return_freed(usize::MAX);
     }
 
     /// Begins a call that may read what the loop itself has not asked for.
