@@ -8,12 +8,15 @@ use farside_launch::Stats;
 use farside_plan::{Document, Outcome, Report};
 use object::{Object, ObjectSection};
 
+use crate::generate::Family;
+
 /// The kinds of section that move data, and the one rewrite that makes no section. A guard only checks.
 const KINDS: [&str; 8] = ["tile", "stream", "fields", "combining", "gather", "scatter", "shared", CHUNKS];
-/// Ranking runs in about one program of five, if the governor's timed trials favour it; and a growth log mostly in the
-/// programs of other shapes. So only a long campaign must have those.
-const RARE_KINDS: [&str; 2] = ["ranking", "growth"];
-const PROGRAMS_FOR_RARE_KINDS: u64 = 200;
+/// Ranking runs in about one program of five, if the governor's timed trials favour it. So only a long campaign must have it.
+const RARE_KINDS: [&str; 1] = ["ranking"];
+/// A campaign of so many programs of a family fails unless these kinds were made and used.
+const DEMANDS: [(Family, u64, &[&str]); 3] =
+    [(Family::Loops, 16, &KINDS), (Family::Loops, 200, &RARE_KINDS), (Family::Shapes, 10, &["growth"])];
 const CHUNKS: &str = "chunks";
 /// A generated program imports this only if the pass has lengthened its OpenMP chunks.
 const CHUNKS_IMPORT: &[u8] = b"__kmpc_bound_num_threads";
@@ -72,9 +75,10 @@ impl Coverage {
     }
 
     /// The kinds that never ran, of those that so many programs should use.
-    pub fn gaps(&self, programs: u64) -> Vec<&'static str> {
-        let rare = RARE_KINDS.into_iter().filter(|_| programs >= PROGRAMS_FOR_RARE_KINDS);
-        KINDS.into_iter().chain(rare).filter(|&kind| self.0.get(kind).is_none_or(|counts| counts.ran == 0)).collect()
+    pub fn gaps(&self, family: Family, programs: u64) -> Vec<&'static str> {
+        let demands = DEMANDS.into_iter().filter(|&(of, fewest, _)| of == family && programs >= fewest);
+        let kinds = demands.flat_map(|(.., kinds)| kinds).copied();
+        kinds.filter(|&kind| self.0.get(kind).is_none_or(|counts| counts.ran == 0)).collect()
     }
 }
 

@@ -22,7 +22,8 @@ use clap::Parser;
 use rayon::prelude::*;
 
 use coverage::Coverage;
-use trial::{Bench, Family};
+use generate::Family;
+use trial::Bench;
 
 /// Compares the stock and the far builds of generated programs. Needs a cluster, such as `farside playground` gives.
 #[derive(Parser)]
@@ -50,9 +51,6 @@ struct Options {
     folder: PathBuf,
 }
 
-/// A campaign of this many programs of loops fails unless every kind of section was made and used.
-const PROGRAMS_FOR_COVERAGE: u64 = 16;
-
 fn main() -> Result<ExitCode> {
     let options = Options::parse();
     std::env::var_os("FARSIDE_CLUSTER").context("there is no cluster; run this under `farside playground --`")?;
@@ -75,8 +73,7 @@ fn main() -> Result<ExitCode> {
 
     let (tried, failures) = (tried.into_inner(), failures.into_inner());
     println!("{coverage}\n{tried} programs, {failures} failures");
-    let must_cover = options.family == Family::Loops && tried >= PROGRAMS_FOR_COVERAGE;
-    let gaps = if must_cover { coverage.gaps(tried) } else { Vec::new() };
+    let gaps = coverage.gaps(options.family, tried);
     gaps.iter().for_each(|kind| println!("the rewrite `{kind}` never ran"));
     Ok(if failures == 0 && gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

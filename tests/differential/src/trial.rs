@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 
 use crate::coverage::Coverage;
-use crate::generate::{self, Dialect, pick};
+use crate::generate::{self, Dialect, Family, pick};
 
 /// Turns a hang into a failure. A bad plan may be slow, so it is generous.
 const PATIENCE_SECONDS: &str = "300";
@@ -23,15 +23,6 @@ const LENGTHENED: &str = "lengthened";
 
 /// Links the program around a generated library.
 const LINK_HOST: &str = "clang-22 -rdynamic ../support.o";
-
-/// A kind of generated program.
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Family {
-    /// C and Rust, with threads, and loops for every kind of section
-    Loops,
-    /// C and C++, with many shapes of control flow, at every level of optimisation, and in libraries
-    Shapes,
-}
 
 /// What is shared by all trials.
 pub struct Bench {

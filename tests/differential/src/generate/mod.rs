@@ -36,6 +36,15 @@ use phase::Style;
 pub const SUPPORT: &str =
     concat!(include_str!("support.c"), include_str!("hazards.c"), include_str!("exits.c"), include_str!("janitor.c"));
 
+/// A kind of generated program.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Family {
+    /// C and Rust, with threads, and loops for every kind of section
+    Loops,
+    /// C and C++, with many shapes of control flow, at every level of optimisation, and in libraries
+    Shapes,
+}
+
 /// The source of the program with this seed.
 pub fn program(seed: u64, dialect: Dialect) -> String {
     let mut rng = Rng::with_seed(seed);
