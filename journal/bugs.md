@@ -243,6 +243,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [A growth log kept freed blocks from the heap, until allocations were refused](bugs/growth-log-hoards-freed-blocks.md)
 - [Threads that had finished their rounds kept their sockets for good](bugs/sleeping-threads-keep-their-sockets.md)
 - [The room for repair did not return to a full cluster while a job was suspended](bugs/suspended-job-keeps-promises-without-room.md)
 - [A job copied slabs back to a lender that moved no data, and its writes waited behind each copy](bugs/writes-stand-still-behind-copies-to-a-bad-lender.md)

@@ -22,7 +22,11 @@ int main(int, char **argv) {
     std::vector<std::string> keys(rows);
     for (uint64_t row = 0; row < rows; row++) keys[row] = key(mix(row) % (rows / 2));
     std::unordered_map<std::string, Totals> members(rows / 2);
+#ifdef COMPUTES_KEYS
+    for (uint64_t member = 0; member < rows / 2; member++) members[key(member)];
+#else
     for (uint64_t row = 0; row < rows / 2; row++) members[keys[row]];
+#endif
     for (volatile uint64_t pass = 0; pass < 8; pass++)
         for (uint64_t row = 0, share = pass; row < rows; row++) {
             if (mix(~row) % 8 != share) continue;
