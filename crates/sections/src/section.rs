@@ -35,6 +35,10 @@ const SCRAP_ROWS: usize = 16 << 10;
 /// A gather that changes from one object to another this often in a batch is taken to alternate between them.
 const MOST_TURNS: u32 = 32;
 
+/// How often rivals may end a section's claim between two reports. Each time costs a round trip, so a loop whose reports are on
+/// time never gets there.
+const MOST_EVICTIONS: u32 = 256;
+
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub handles: Vec<AccessHandle>,
@@ -66,6 +70,8 @@ pub(crate) struct Section {
     shared: Option<Range<usize>>,
     /// It can have no buffers for the moment, whatever its mode. It asks again when it is renewed.
     is_starved: bool,
+    /// How often rivals have ended its claim since it was renewed.
+    evictions: u32,
     tile: Option<Tile>,
     pins: Vec<Arc<Pin>>,
     /// The start of the object that it was refused last, and when.
@@ -98,6 +104,7 @@ impl Section {
             is_tangled: false,
             shared: None,
             is_starved: false,
+            evictions: 0,
             tile: None,
             pins: Vec::new(),
             refused: (0, Duration::ZERO),
@@ -206,6 +213,13 @@ impl Section {
         self.buffers.iter_mut().for_each(|buffers| buffers.clear());
         self.handles.iter().for_each(|handle| handle.close_views());
         self.claimed = 0..0;
+    }
+
+    /// A rival has ended its claim. If that keeps happening, it works in place until it is renewed: the governor may not hear
+    /// of it for thousands of iterations. The buffers stay, as a slice may be running.
+    pub fn note_eviction(&mut self) {
+        self.evictions += 1;
+        self.is_starved |= self.evictions >= MOST_EVICTIONS;
     }
 
     /// Works in place until it is renewed. It has been cleared.
@@ -318,6 +332,7 @@ impl Section {
     /// Notes that its pinned objects are in use, and stops relying on those that are pinned no more. If it was refused
     /// buffers or a pin, its next access in place asks again.
     pub fn renew(&mut self, cache: &Cache, now: Duration) {
+        self.evictions = 0;
         let before = self.pins.len();
         self.pins.retain(|pin| pin.renew(now) && pin.fits(cache));
         let was_refused = self.refused.0 != 0 && now >= self.refused.1 + PERIOD;

@@ -479,6 +479,7 @@ impl Frame {
             }
             let stopwatch = Stopwatch::start();
             self.clear(section);
+            self.sections[section].note_eviction();
             self.sections[section].cycles += stopwatch.cycles();
         }
     }
