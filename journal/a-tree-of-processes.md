@@ -57,7 +57,8 @@ Workers run untuned. What they write of inherited memory stays local.
 - A daemon that forks again, and a worker whose parent exits or calls `exec`. What they inherit becomes local, and exceeds the budget.
 - Killing each of three generations; stopping or killing the agent; three nested jobs; a container's first process.
 - A tuned program as a step and as a forking parent. Python's `fork` and `forkserver` pools while a lender was killed; `loky` and Dask.
+- Six workers that raced for a quota of 300 MiB got 288. Steps went on beside a stopped step, and beside a paused lender, which cost each up to a second and a half.
 
 **Slow:** a tuned program whose workers gather and scatter at random, in inherited and in new memory, had not finished after 80 s with arrays of 48 MiB.
 
-**Not tried:** a quota among forked workers, a user who is not root, a limit on threads, and lenders that are paused or cut off.
+**Not tried:** a user who is not root, a limit on threads, and lenders that are cut off.
