@@ -22,7 +22,8 @@ fn a_process_that_asks_to_be_a_job_gains_no_power_over_others() {
 fn no_crowd_of_descendants_uses_up_the_gatekeepers_descriptors() {
     let (program, cluster) = (Program::compile("process/intruder.c", &[]), Cluster::start(3, "128MiB"));
     let mut job = cluster.command("prlimit");
-    job.args(["--nofile=512", "farside", "run"]).args(OPTIONS).arg(&program.stock).arg("hoard");
+    // At a job's addresses their exits would be stopped, and would wait for ever at the sockets that they never read.
+    job.args(["--nofile=512", "farside", "run", "--children=local"]).args(OPTIONS).arg(&program.stock).arg("hoard");
     assert_eq!(job.success(), "status 0, 0 failures\n");
 }
 
