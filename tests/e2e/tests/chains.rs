@@ -76,3 +76,13 @@ fn a_signal_waits_for_one_round_of_a_long_chain() {
     let Stats { fetch_rounds, .. } = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
     assert!(3 * ticks > fetch_rounds, "{ticks} ticks in {fetch_rounds} rounds");
 }
+
+#[test]
+fn a_paused_episode_survives_protections_jumps_forks_and_fibers() {
+    let program = Program::compile("speculation/pauses.c", &[]);
+    let tuned = program.tune(&["32", "4000", "nnnnnnnn"]);
+    let cluster = Cluster::with_options(4, &["--capacity", "320MiB", "--latency", "1ms"], false);
+    let arguments = ["128", "1000", "ptjsf"];
+    let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], &tuned);
+    assert_eq!(job.args(arguments).success(), program.stock_output(&arguments));
+}
