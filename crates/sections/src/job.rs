@@ -59,10 +59,13 @@ pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn
 /// Says that this process is a forked child, whose loops run their original code. It is async-signal-safe.
 pub fn note_forked() {
     FORKED.store(true, Relaxed);
+    JOB.get().inspect(|job| job.cache.sharing.note_forked());
 }
 
 impl Job {
     /// The job, unless this process is not one. A forked child is not: the connections are its parent's.
+    ///
+    /// A signal's handler may fork, so the answer lasts only within a critical section.
     pub fn current() -> Option<&'static Job> {
         JOB.get().filter(|_| !FORKED.load(Relaxed))
     }

@@ -64,10 +64,10 @@ thread_local! {
     static INSIDE: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Enters a nest. `None` in a handler that has interrupted another, and in a thread that is ending.
+/// Enters a nest. `None` in a handler that has interrupted another, in a forked child, and in a thread that is ending.
 #[inline]
 pub(crate) fn enter(job: &'static Job, nest: &'static Nest) -> Option<NonNull<Frame>> {
-    if INSIDE.replace(true) {
+    if Job::current().is_none() || INSIDE.replace(true) {
         return None;
     }
     let frame = THREAD.try_with(|thread| {
@@ -95,7 +95,8 @@ pub(crate) fn with_original<T>(known: &nests::NestState, visit: impl FnOnce(&mut
 }
 
 /// Starts to time a nest's original version in the governor's present modes. Returns the first allowance.
-pub(crate) fn begin_original(job: &'static Job, known: &'static nests::NestState) -> Option<usize> {
+pub(crate) fn begin_original(known: &'static nests::NestState) -> Option<usize> {
+    let job = Job::current()?;
     let begin = |thread: &Thread| {
         let own = thread.0.get_or_init(|| Own::new(job));
         let mut originals = own.originals.try_borrow_mut().ok()?;

@@ -78,6 +78,13 @@ fn general_code_survives_exceptions_jumps_handlers_forks_and_the_unloading_of_tw
 }
 
 #[test]
+fn a_child_that_a_handler_has_forked_finishes_the_access_that_it_was_in() {
+    let (program, cluster) = (Program::compile("speculation/forking_handler.c", &[]), Cluster::start(4, "256MiB"));
+    let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], program.tune(&["4", "0"]));
+    assert_eq!(job.args(["128", "50"]).success(), "0 children failed\n");
+}
+
+#[test]
 fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
     let program = Program::compile("speculation/containers.cpp", &["-std=c++17"]);
     let tuned = program.tune(&[]);

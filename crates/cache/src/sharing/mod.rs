@@ -52,6 +52,8 @@ pub struct Sharing {
     is_open: AtomicBool,
     /// A sync has told the program that it could not save the sectors. They stay until they are needed, or another sync.
     is_unsaved: AtomicBool,
+    /// This process is a forked child.
+    is_forked: AtomicBool,
     /// Lines are shared only under this lock.
     ledger: Box<Lock<Ledger>>,
     table: Table,
@@ -65,7 +67,7 @@ impl Sharing {
     pub(crate) fn new(evictor: &'static Evictor, bytes: usize, cores: usize) -> io::Result<Self> {
         let &Evictor { table, budget, lanes, lines, .. } = evictor;
         let layout = Layout::new(bytes / BUDGET_DIVISOR, cores);
-        let reserve = |bytes| Region::aligned(bytes).and_then(Region::for_frames).map(Region::leak);
+        let reserve = |bytes| Region::aligned(bytes).and_then(Region::for_sectors).map(Region::leak);
         let (index, data) = (reserve(layout.index_bytes())?, reserve(layout.data_bytes())?);
         let lenders = SectorLanes { table, lanes, evictor, counters: evictor.counters };
         // SAFETY: both regions are fresh, as large as the layout says, and never unmapped.
@@ -76,6 +78,7 @@ impl Sharing {
             data,
             is_open: AtomicBool::new(false),
             is_unsaved: AtomicBool::new(false),
+            is_forked: AtomicBool::new(false),
             ledger: Box::default(),
             table,
             budget,
@@ -112,10 +115,17 @@ impl Sharing {
         self.is_open.load(Relaxed)
     }
 
+    /// In a forked child. If a signal's handler has forked, the child may return into the middle of an access. All lines were recalled
+    /// before the fork, so that finds every way vacant, and must then go on in place.
+    pub fn note_forked(&self) {
+        self.is_forked.store(true, Relaxed);
+    }
+
     /// A line that was never written is mapped for nothing, and is often about to be filled.
     #[inline]
     fn may_share(&self, address: usize) -> bool {
         self.table.home(address) != Home::Zero
+            && !self.is_forked.load(Relaxed)
             && !self.budget.is_roomy()
             && !self.lines.restrictions.is_restricted(address, Intent::Write)
             && self.table.object_at(address).is_some_and(|object| !object.is_pinned())

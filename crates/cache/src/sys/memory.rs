@@ -69,6 +69,17 @@ impl Region {
         Ok(self)
     }
 
+    /// Like [`Self::for_frames`], but a forked child finds zeros there.
+    pub fn for_sectors(self) -> io::Result<Self> {
+        let region = self.for_frames()?;
+        // SAFETY: none of this advice changes what this process reads.
+        unsafe {
+            advise(&region.0, libc::MADV_WIPEONFORK)?;
+            advise(&region.0, libc::MADV_DOFORK)?;
+        }
+        Ok(region)
+    }
+
     /// Keeps the addresses for the life of the process.
     pub fn leak(self) -> Range<usize> {
         std::mem::ManuallyDrop::new(self).range()

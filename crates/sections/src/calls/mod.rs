@@ -93,10 +93,10 @@ fn job_short_of_memory() -> Option<&'static Job> {
 
 /// The iterations after which a timed version without a frame must report.
 #[inline(always)]
-fn original_allowance(job: &'static Job, known: &'static nests::NestState) -> usize {
+fn original_allowance(known: &'static nests::NestState) -> usize {
     let _section = Critical::begin();
     let allowance = thread::with_original(known, |meter| meter.allowance()).flatten();
-    allowance.or_else(|| outside_nest(|| thread::begin_original(job, known))).unwrap_or(UNTIMED_ALLOWANCE)
+    allowance.or_else(|| outside_nest(|| thread::begin_original(known))).unwrap_or(UNTIMED_ALLOWANCE)
 }
 
 #[unsafe(no_mangle)]
@@ -105,7 +105,7 @@ extern "C" fn farside_enter_2(nest: &'static Nest) -> Entry {
     let Some(job) = job_short_of_memory() else { return original(UNTIMED_ALLOWANCE) };
     let unplanned = || (nest.switching == Switching::OnlyToGeneral).then(|| outside_nest(|| nests::get(nest)));
     if let Some(known) = nests::find(nest).or_else(unplanned).filter(|known| known.governed.runs_original()) {
-        return original(original_allowance(job, known));
+        return original(original_allowance(known));
     }
     enter(nest, job, true).map_or(original(UNTIMED_ALLOWANCE), |frame| Entry { frame: frame.as_ptr(), allowance: 0 })
 }
@@ -114,10 +114,12 @@ extern "C" fn farside_enter_2(nest: &'static Nest) -> Entry {
 /// it, but only once page faults have proved dearer.
 #[unsafe(no_mangle)]
 extern "C" fn farside_overstayed(nest: &'static Nest) -> usize {
-    let Some(job) = job_short_of_memory() else { return UNTIMED_ALLOWANCE };
+    if job_short_of_memory().is_none() {
+        return UNTIMED_ALLOWANCE;
+    }
     match nests::find(nest).filter(|known| known.governed.runs_original()) {
         Some(known) if known.governed.needs_no_frame() => 0,
-        Some(known) => original_allowance(job, known),
+        Some(known) => original_allowance(known),
         None if outside_nest(overstay::is_crawling) => 0,
         None => UNTIMED_ALLOWANCE,
     }

@@ -65,8 +65,9 @@ unsafe extern "C" fn farside_run_ahead(
     let (values, list) = unsafe { (from_raw_parts(values, bytes), std::mem::take(&mut (*pace.as_ptr()).list)) };
     let launch = Launch { twin, entry, values, stack_pointer, list };
     let run = |pause| {
-        let job = Job::current().filter(|_| !stack::is_unfit())?;
+        Job::current().filter(|_| !stack::is_unfit())?;
         farside_critical::run(|| {
+            let job = Job::current()?;
             let _call = Call::new(Cost::LookAheadTime);
             // SAFETY: compiled code passes its own thread's pace, and a twin that the pass has built. After a pause it is
             // used only in the thread that has paused.

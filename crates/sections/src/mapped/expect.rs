@@ -20,7 +20,7 @@ pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
     let Some(job) = Job::current().filter(wanted) else { return };
     let Some(object) = job.cache.object_at(bytes.start) else { return };
     farside_critical::run(|| {
-        let _errno = KeptErrno::new();
+        let (Some(job), _errno) = (Job::current(), KeptErrno::new()) else { return };
         let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
         for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
             job.cache.pager.prefetch(line, intent);

@@ -145,9 +145,9 @@ extern "C" fn farside_sort_begin(
     buffer_count: usize,
     finds_runs: usize,
 ) -> Option<Box<Sort>> {
-    let job = job_short_of_memory().filter(|_| buffer_policy::may_buffer() && !stack::is_unfit())?;
+    job_short_of_memory().filter(|_| buffer_policy::may_buffer() && !stack::is_unfit())?;
     let array = Array { start, count, width, buffer, finds_runs: finds_runs != 0 };
-    in_runtime(|| (buffer_count >= count.div_ceil(2)).then(|| begin(job, array))?)
+    in_runtime(|| (buffer_count >= count.div_ceil(2)).then(|| begin(Job::current()?, array))?)
 }
 
 #[unsafe(no_mangle)]
