@@ -34,6 +34,28 @@ What is left of PageRank is mostly its iterations, which stream 21 GB: 7 s at th
 
 The sorts hold 8 to 24 more bytes for each key while they run. If those cannot be had, numpy's own code runs.
 
+## Whole scripts at 4 GiB and 8%
+
+Commit d64ac197, on a quiet machine of 32 EPYC cores. Each job had two cores, and four lenders on four more; the jobs ran side by side, and memory was not warmed. All four packages were tuned in 208 s,
+on `pandas_orders` at a tenth of the size. So **the other three scripts were not tuned on**. Each run had a new seed, and every far run that ended gave the stock answer.
+
+| Script | Stock, all-local (s) | Tuned, far (s) | Slowdown | Mark |
+|---|---|---|---|---|
+| `pandas_orders` | 21.1, 20.8, 23.2 | 37.3, 38.1, 40.3 | 1.74-1.83x | 2x |
+| `scipy_pagerank` | 45.0 | 72.2 | 1.60x | 2x |
+| `pandas_many_to_many` | 2.6, 2.4, 2.9 | 10.8, 10.8, 13.2 | **4.2-4.6x** | 3x |
+| `igraph_pagerank` | 106.0 | Stopped at 120, by too short a limit | | 3x |
+| The same, far on the crowded machine, where it was tuned on no script | | 163.6 | About 1.5x, across two machines | |
+| `bincount` alone | 2.06 | 18.7 | **9.1x** | 4x |
+| A group-by alone | 9.6 | 31.0 | 3.2x | 4x |
+
+**The many-to-many merge is still slower tuned.** The stock wheels take 8.0, 8.7 and 9.6 s on far memory. Most of the difference is in the merge: 5.7-6.9 s against 3.8-4.5.
+Our guess is that a tuned loop sends its output from its own thread, where the pager has threads to do that. At 2 GiB the gathers moved little. All-local, the tuned packages take 4%, 21% and 14% longer there.
+
+With a lender killed and 192 MiB local, these suites end as the stock wheels' do locally: pandas' `groupby`, `reshape`, `libs`, `algos`, `take` and `sorting`; numpy's `lib` and `random`, and five files of its `_core`;
+scipy's `csgraph`; and igraph's. **All of `_core` in one process crawled**: it had done 7% after six minutes, and was stopped some minutes later. The file that it was then in takes 11 s alone. It was not compared with the stock wheel on far memory.
+numpy 2.2.6 and pandas 2.2.3 also tune, and pass the training's comparison.
+
 ## What failed
 
 - **Tuning the sorts themselves.** The merges got tiles, and the stable `argsort` took 42 s, against 10.9 s by page faults. Now only the gather of the keys is tuned.

@@ -55,7 +55,7 @@ all-local because numpy's recipe sends it to `take`.
 
 [Sorts, searches and igraph's PageRank](driver-python-chains.md) and [random updates](sections-former-sets.md) came next, and have pages of their own.
 
-1. The many-to-many merge takes rows in order, and probably pays for gathers that the training asked for. A gather should notice a sweep.
+1. The many-to-many merge [is still slower tuned](driver-python-chains.md#whole-scripts-at-4-gib-and-8) than stock.
 2. The merge's probes still miss 7,400 times, at a round each.
 3. Not measured: `matrix[index] = rows`, text keys (pyarrow's code), scikit-learn and NetworKit. pyarrow, DuckDB and polars are left alone; [the engines](plan-engines.md) were tried earlier, and pyarrow not at all.
 

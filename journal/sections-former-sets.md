@@ -20,6 +20,8 @@ about 21 ns in the loop, 11 in the slice, 13 in sorting the stores, 5 in sorting
 | `bincount`: the gather's waits; the whole | 3.7 s; 7.2 s | 0.6 s; 4.7 s |
 | A group-by: all waits; the whole | 2.0 s; 9.1 s | 1.6 s; 8.2 s |
 
+On a quiet machine at 4 GiB, `bincount` then took 105 ns an update, or 9.1x. The old code was not timed there, so the gain in time is not confirmed.
+
 **What it costs.** One more probe for each record, 1-2% of a group-by's time, and a second set of about 1.4 MB for each thread. That is made only while pins and buffers have under a third of the budget.
 
 **The check.** With the overwriting taken out, the model test of `sections` fails.
