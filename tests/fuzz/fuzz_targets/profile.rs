@@ -27,6 +27,7 @@ fn outline(number: usize, counter_count: usize) -> FunctionOutline {
         callee: None,
         synchronises: index % 2 == 0,
         is_call: index % 4 != 0,
+        resizes: index % 8 == 1,
         location: Location::default(),
     };
     FunctionOutline {
