@@ -211,6 +211,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A forked child that dropped root kept a thread that was root](bugs/forked-child-keeps-root-thread.md)
 - [A forked child that ended by the system call `exit` lived on](bugs/forked-child-never-ends.md)
 - [A `fork` on a far stack killed the child](bugs/fork-from-fiber-kills-child.md)
+- [A child that a signal's handler had forked died in the access that it returned to](bugs/child-of-a-handler-dies-in-an-access.md)
 - [A bare `fork` in a forked child made a process without a heap](bugs/bare-fork-in-child-segfaults.md)
 - [A program with mimalloc or TBB's proxy deadlocked](bugs/mimalloc-program-deadlocks.md)
 - [A program linked with `-ljemalloc` gave one allocator's blocks to another](bugs/jemalloc-program-segfaults.md)

@@ -159,6 +159,8 @@ Before it moves rows, a generated program now adds a digest of the whole view to
 | `a_dense_line_comes_in_long_runs…` | It expects the missing pages on both sides of a mapped one. Its line passes only the weaker test of density; one that passes the stronger must come to single pages too |
 | `a_page_gains_heat_only_if…` | For a line's own ghosts. It no longer looks for other lines' in a shared table, and its budget changes |
 
+A second reader found each as strict for the new design: all still demand exact sets or heats. The first allows four more pages on purpose. The check that was dropped from the third can no longer fail, as lines share no table.
+
 ## The growth log joins the random tests
 
 [The new kind of section](growth.md) changes what a given seed draws. No check of an older kind was removed. These await a second reader.

@@ -66,9 +66,8 @@ These ran four at a time on a quiet machine, at 4 GiB in 520 MiB, each with 4 th
 
 So the medians fell by 8% and 16%, which is within the spread, and 4 to 12% more was read.
 
-**One DuckDB run of those 21 with the new steps ended early, and we do not know why.** It had read three quarters of the usual bytes, and its message and status were not kept. Every other answer was right.
-We first took it for a refused allocation, as DuckDB reserves 5,300 to 5,600 MiB and those lenders could hold about 5,700. But with too little room it fails only in its last report, which is later.
-It did not recur in 27 runs of b16defdb at that size, ten of them on the same lenders.
+**One DuckDB run of those 21 with the new steps ended early, most likely because its lenders were full.** It had read three quarters of the usual bytes, and its message and status were not kept.
+We first ruled a refusal out, as we had seen those only in the last report. It did not recur in 27 runs of b16defdb, but [it did later](#attempts-to-break-it).
 
 | Also tried, on DuckDB | Result | Commit |
 |---|---|---|
@@ -78,6 +77,26 @@ It did not recur in 27 runs of b16defdb at that size, ten of them on the same le
 | Ghosts that last twice as long; no reserve for runs; only runs of 7/8 of the oldest's age leave; a degree of heat counts 3 times, not 8 | None gained more than chance | The same |
 
 On paper, moving pages in and out instead of copying and freeing them saves about 0.5 s for each GB. But each move interrupts all of the job's cores, which would cost more than that with 16 threads.
+
+## Attempts to break it
+
+**The early end recurred** in one of 7 runs of b44bf3f7 with longer polling, at the same size and on like lenders. An allocation of 10 MiB was refused, with the usual message, and DuckDB raised its error for that.
+It was in `best_customers`, the last report but one, which spans 69 to 86% of the bytes read. By [the rule](../docs/sizing.md#lenders-memory), four lenders of 3,800 MiB hold a heap of 5,430 MiB.
+
+| Four lenders of | Local | Runs | Had a refusal | Died of it | MiB of heap at the peak |
+|---|---|---|---|---|---|
+| 3,800 MiB | 7 GiB | 16 | 14 | 0 | 5,316-5,490 |
+| 3,600 MiB, for a heap of 5,140 | 7 GiB | 7 | 7 | 0 | 5,092-5,176 |
+| The same | 520 MiB | The first 2 | 2 | 1, in `best_customers` | 5,190 in that one |
+
+So the trial stood at the cluster's limit. DuckDB mostly survives the refusal of a large block. That the first run died in this way is an inference.
+
+**What held,** with no wrong answer and no panic:
+
+- 58 runs of DuckDB at 1 GiB in 220 or 300 MiB, on roomy lenders; and one at 4 GiB with a lender paused for its last two reports.
+- 27 new seeds of `heap_fuzz`, and 53 of a program whose 2 to 16 threads touch the start of an extent and at once discard, protect, resize or unmap it, or fork. Budgets were under 270 MiB, on 5 cores and on 32.
+
+Reading `runs.rs`, `sweeps.rs` and the paging out of code found no race. **Not tried:** a piece whose read fails, and paging out data files under load.
 
 ## What is left
 

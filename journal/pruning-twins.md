@@ -71,6 +71,15 @@ In the two earlier pairs only `cdr_rating` ended, at 2.9x before and 4.0x after.
 We wrote one that collects the order lines of each shopper's friends through a `std::function`, and sorts them; its phase `suggest` takes 0.9 s all local. At 1 GiB in 113 MiB, the whole took 7.5x and 7.6x before.
 **Its first runs afterwards took 7.4x and 6.5x.** It then showed the lost spine, and took 5.0x to 6.1x once that was mended.
 
+## Attempts to break it
+
+- **Pauses held** against a handler that protects a page, jumps or switches fiber, and against another thread's `mprotect`. That is now a test in `chains.rs`.
+  When a resumed pass was made to remember what had been readable, its program crashed in 4 runs of 4.
+- **A handler's fork broke** something older: [the child died in the access that it returned to](bugs/child-of-a-handler-dies-in-an-access.md).
+- **Write-backs and loans held** in three runs of random atomic updates, in 64, 128 and 512 MiB, by 732 threads that came and went. Some called `farside_sync`. In each run a lender was killed,
+  and the others were paused 16 to 30 times, for up to 4 s. The answers were right, and the peaks that the jobs reported were within their budgets.
+- **Not tried:** a handler that unloads a library during a pause, which was only read; and a sync that fails.
+
 ## What comes next
 
 - Misses within a window cost a tenth of most phases. A strand that stores to over 32 sectors loses its way, and so does every strand behind a rehash.
