@@ -163,7 +163,7 @@ A second reader found each as strict for the new design: all still demand exact 
 
 ## The growth log joins the random tests
 
-[The new kind of section](growth.md) changes what a given seed draws. No check of an older kind was removed. These await a second reader.
+[The new kind of section](growth.md) changes what a given seed draws. No check of an older kind was removed.
 
 | Test | Change |
 |---|---|
@@ -171,6 +171,15 @@ A second reader found each as strict for the new design: all still demand exact 
 | The fuzzer's random plans | They draw the new kind too |
 | The fuzzer's programs of other shapes | They also grow vectors |
 | The fuzzer's coverage | Only a long campaign must have run a growth log, as with ranking. A short one may pass without any |
+
+**A second reader's verdict.** The first three check as strictly as before. Random plans now give about a quarter of their stores to the new kind, but 16 new programs of loops still ran every older kind.
+The fourth was an easing, and is undone: the ten programs of other shapes in `make test` must run a growth log. They ran 56.
+
+`share_of_a_join.cpp` was eased too, in 61358012: it failed on a loop that builds each key just before inserting it, and lost that loop. The first form gives the right answer, but waits 298,973 times
+where the test allows 150,000. It is now [an open bug](../tests/bugs/computed-string-keys-are-not-foreseen/run), with the same load and limit.
+
+**This awaits a second reader:** the fuzzer now lets a job say that a lender is far slower than the others, as it may say that it is thrashing. Seed 81002 failed on that new notice, under a load average of 200.
+Any other word about a lender still fails it.
 
 ## Children with far memory
 

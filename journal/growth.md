@@ -63,3 +63,25 @@ Seconds of the phase that appends. The corpus ran at 600 MiB with 12% local, on 
 - A batch waits for its copies' sources. The next batch could be logged meanwhile.
 - With a few hundred vectors (`spill_join`) the log sends each append by itself, where runs could be joined.
 - A copy of over 1 MiB goes by page faults, as before.
+
+## Attempts to break it
+
+By a tester who wrote none of it, in 48 MiB, under load averages of 90 to 470. **No answer was wrong.**
+
+**What broke:** [the log hoarded freed blocks](bugs/growth-log-hoards-freed-blocks.md), until a small job was refused memory.
+
+| What held | Governor |
+|---|---|
+| Vectors of 13 types: ones that point to themselves, or count or swap as they are copied; packed, padded, wide and over-aligned ones; `std::string` and `std::unique_ptr` | Off; on for the packed one |
+| Reads, erasures, assignments and `shrink_to_fit` between appends; `longjmp` and `fork` in the loop; threads that pass lists on under locks, while another forks and calls `mprotect`. Only two of these loops used a log | Off, and restless |
+| An exception in the loop; a full cluster, with `std::bad_alloc`, and with a new-handler that reads every vector and jumps out; all under a timer's signals | Off, and restless |
+| A lender killed, or paused for 6 s, during the appends. With all four killed, the job ended with status 69 | Off; restless too for the kill |
+| Rust with an allocator that adds a header, one that counts, fat and thin LTO, and a panic in the loop | On, or off |
+| Two hops whose lists change under the loop, sorts whose keys change, and updates of wide nodes, all trained without such aliasing | Off, and restless |
+| The differential fuzzer on new seeds: 26 programs of other shapes from 70000, and 16 of loops from 81000 | Any |
+
+**What was slow:** a dozen runs were stopped after 170 s, with right output so far. All had the governor off or restless. In two, the log and the gather of the headers drained each other at nearly every append,
+probably because their blocks shared an arena. With the governor on, the same loops ended.
+
+**Not tried:** Rust to its end under a restless governor, cut links, libc++, and growth in a tuned library. The sections' model has no heap, so it never puts a free off. The fuzzer still generates neither
+libstdc++'s nor Rust's vectors.

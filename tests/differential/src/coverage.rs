@@ -12,8 +12,9 @@ use crate::generate::Family;
 
 /// The kinds of section that move data, and the one rewrite that makes no section. A guard only checks.
 const KINDS: [&str; 8] = ["tile", "stream", "fields", "combining", "gather", "scatter", "shared", CHUNKS];
-/// Ranking runs in about one program of five, if the governor's timed trials favour it. So only a long campaign must have it.
-const RARE_KINDS: [&str; 1] = ["ranking"];
+/// Ranking runs in about one program of five, if the governor's timed trials favour it; and programs of loops get a growth log
+/// only from a random plan. So only a long campaign of them must have these.
+const RARE_KINDS: [&str; 2] = ["ranking", "growth"];
 /// A campaign of so many programs of a family fails unless these kinds were made and used.
 const DEMANDS: [(Family, u64, &[&str]); 3] =
     [(Family::Loops, 16, &KINDS), (Family::Loops, 200, &RARE_KINDS), (Family::Shapes, 10, &["growth"])];
