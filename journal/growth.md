@@ -80,7 +80,7 @@ By a tester who wrote none of it, in 48 MiB, under load averages of 90 to 470. *
 | Two hops whose lists change under the loop, sorts whose keys change, and updates of wide nodes, all trained without such aliasing | Off, and restless |
 | The differential fuzzer on new seeds: 26 programs of other shapes from 70000, and 16 of loops from 81000 | Any |
 
-**What was slow:** a dozen runs were stopped after 170 s, with right output so far. All had the governor off or restless. In two, the log and the gather of the headers drained each other at nearly every append,
+**What was slow:** eleven runs were stopped after 170 s, with right output so far. All had the governor off or restless. In two, the log and the gather of the headers drained each other at nearly every append,
 probably because their blocks shared an arena. With the governor on, the same loops ended.
 
 **Not tried:** Rust to its end under a restless governor, cut links, libc++, and growth in a tuned library. The sections' model has no heap, so it never puts a free off. The fuzzer still generates neither
