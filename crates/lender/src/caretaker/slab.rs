@@ -107,7 +107,7 @@ pub(super) struct Planner<'a> {
     pub tasks: Vec<(LenderId, Task)>,
     /// Whether somebody is waiting for the next round.
     pub is_busy: bool,
-    /// Whether every lender has answered.
+    /// Whether a half-made copy's slab is gone if no source for it is seen.
     pub sees_all: bool,
 }
 
