@@ -89,6 +89,13 @@ impl Fill {
         self.recount();
     }
 
+    /// The copy has all its `bytes`. Those of pieces that were written whole, and never landed, are still noted one by one.
+    pub(crate) fn finish(&mut self, bytes: usize) {
+        self.blocks = FxHashMap::default();
+        self.runs.insert(0..bytes);
+        self.recount();
+    }
+
     fn is_in_a_run(&self, bytes: &Range<usize>) -> bool {
         bytes.is_empty() || self.runs.get(&bytes.start).is_some_and(|run| bytes.end <= run.end)
     }

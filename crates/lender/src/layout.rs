@@ -125,7 +125,7 @@ impl Policy {
         }
         let (saved, lost) = match shape.pattern {
             Pattern::Range => (0, RANGE_SLOWDOWN),
-            // Writes earn nothing, so a copy that is still being filled stays plain.
+            // Writes earn nothing, so a copy that is only being filled stays plain.
             Pattern::Rows if suited == Some(self.candidate) && shape.is_write => (0, 0),
             Pattern::Rows if suited == Some(self.candidate) => (LINE_BYTES, words * WORD_BYTES),
             // Each further word is another cache line.

@@ -775,6 +775,18 @@ mod tests {
     }
 
     #[test]
+    fn a_finished_copy_keeps_no_notes_of_pieces_that_never_had_to_land() {
+        let mut ledger = ledger_with_slab(1);
+        assert!(starts_pull(&mut ledger, 2, None));
+        let copy = Arc::clone(ledger.copy(JOB, SlabId(2)).unwrap());
+        (0..1 << 16).for_each(|word| copy.fill().note(word * 8..word * 8 + 8));
+        let pull = copy.making.lock().pull.unwrap();
+        ledger.finish_pull(JOB, &pull, &copy, true);
+        ledger.max_notes_bytes = 1000;
+        assert!(starts_pull(&mut ledger, 3, None) && ledger.admit_write(JOB, SlabId(3), Epoch(1)).is_ok());
+    }
+
+    #[test]
     fn a_fence_stops_new_writes_and_waits_for_admitted_ones() {
         let mut ledger = ledger_with_slab(1);
         let permit = ledger.admit_write(JOB, SLAB, Epoch(0)).unwrap();

@@ -134,6 +134,7 @@ impl<M> Ledger<M> {
         if copy.awaits(pull) {
             copy.end_pull();
             if is_filled {
+                copy.fill().finish(copy.bytes.try_into().expect("it is in memory"));
                 copy.is_complete.store(true, Ordering::Release);
                 outcome = Outcome::Pulled(pull.slab, pull.epoch);
                 if copy.is_frozen() {
