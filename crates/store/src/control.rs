@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_wire::control::{self, Answer, MAX_ANSWER_BYTES};
 use farside_wire::handshake::Role;
 use farside_wire::{LenderId, Member, random_bytes};
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::thread::futex;
 
 use crate::clock::Clock;
 use crate::pool::Pool;
@@ -44,7 +45,6 @@ pub(crate) enum Order {
     Sync(u64),
     Release(Vec<Slab>),
     Notice(Notice),
-    Goodbye,
     Stop,
 }
 
@@ -54,7 +54,6 @@ struct Desk {
     last_ticket: u64,
     grants: BTreeMap<u64, Grant>,
     syncs: BTreeMap<u64, Result<(), Unreachable>>,
-    has_said_goodbye: bool,
 }
 
 /// What the store, its channels and its thread share.
@@ -75,6 +74,9 @@ pub(crate) struct Shared {
     desk: Mutex<Desk>,
     answered: Condvar,
     bell: OwnedFd,
+    wants_goodbye: AtomicBool,
+    /// A futex, which is 1 once the lenders have heard it.
+    has_said_goodbye: AtomicU32,
 }
 
 impl Shared {
@@ -111,7 +113,7 @@ impl Shared {
         // Counts of traffic can wait until the thread wakes anyway.
         let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_) | Notice::Waited(..)));
         self.desk().orders.push(order);
-        if is_urgent && let Err(error) = rustix::io::write(&self.bell, &1_u64.to_ne_bytes()) {
+        if is_urgent && let Err(error) = self.ring() {
             farside_shelter::say(&format!("farside: cannot wake the store's thread: {error}; the job ends here\n"));
             // SAFETY: it takes no pointer, and runs none of the program's code.
             unsafe { libc::syscall(libc::SYS_exit_group, farside_abi::EXIT_REFUSED) };
@@ -127,14 +129,29 @@ impl Shared {
         self.ask(Order::Sync, |desk| &mut desk.syncs)
     }
 
+    /// It takes no lock and allocates nothing: a crash may have interrupted this thread anywhere.
     pub fn say_goodbye(&self, if_slow: fn()) {
-        self.post(Order::Goodbye);
-        let wait = |time| drop(self.answered.wait_timeout_while(self.desk(), time, |desk| !desk.has_said_goodbye));
-        wait(PROMPT_GOODBYE_TIME);
-        if !self.desk().has_said_goodbye {
+        self.wants_goodbye.store(true, Ordering::SeqCst);
+        // If that fails, the thread still wakes for its heartbeat.
+        let _ = self.ring();
+        if !self.await_goodbye(PROMPT_GOODBYE_TIME) {
             if_slow();
-            wait(GOODBYE_TIME - PROMPT_GOODBYE_TIME);
+            self.await_goodbye(GOODBYE_TIME - PROMPT_GOODBYE_TIME);
         }
+    }
+
+    /// False if it has not been heard in this time.
+    fn await_goodbye(&self, time: Duration) -> bool {
+        let began = Instant::now();
+        while self.has_said_goodbye.load(Ordering::SeqCst) == 0 {
+            let Some(Ok(left)) = time.checked_sub(began.elapsed()).map(TryInto::try_into) else { return false };
+            let _ = futex::wait(&self.has_said_goodbye, futex::Flags::PRIVATE, 0, Some(&left));
+        }
+        true
+    }
+
+    fn ring(&self) -> rustix::io::Result<usize> {
+        rustix::io::write(&self.bell, &1_u64.to_ne_bytes())
     }
 
     /// Posts an order with a new ticket, and waits until that is among the `answers`.
@@ -179,6 +196,8 @@ impl Control {
             pool: Mutex::default(),
             desk: Mutex::default(),
             answered: Condvar::new(),
+            wants_goodbye: AtomicBool::new(false),
+            has_said_goodbye: AtomicU32::new(0),
             bell: farside_shelter::shelter(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?),
         });
         let coordinator = Coordinator::new(Arc::clone(&shared.view), &shared.config, !seed);
@@ -265,6 +284,7 @@ impl Driver {
             }
             // The bell is silenced first, so that an order posted meanwhile rings it again.
             let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
+            let wants_goodbye = self.shared.wants_goodbye.swap(false, Ordering::SeqCst);
             let mut orders = std::mem::take(&mut self.shared.desk().orders);
             if let Some(members) = self.coordinator.poll_members().filter(|members| *members != self.members) {
                 orders.insert(0, Order::Members(members));
@@ -287,9 +307,11 @@ impl Driver {
                     Order::Sync(ticket) => self.coordinator.handle_sync(ticket),
                     Order::Release(slabs) => slabs.into_iter().for_each(|slab| self.coordinator.handle_release(slab)),
                     Order::Notice(notice) => self.coordinator.handle_notice(notice),
-                    Order::Goodbye => self.coordinator.handle_goodbye(),
                     Order::Stop => return,
                 }
+            }
+            if wants_goodbye {
+                self.coordinator.handle_goodbye();
             }
             if let Some((members, _)) = &self.waiting {
                 self.admit(members.clone());
@@ -309,8 +331,8 @@ impl Driver {
                 self.shared.answered.notify_all();
             }
             if self.coordinator.has_said_goodbye() {
-                self.shared.desk().has_said_goodbye = true;
-                self.shared.answered.notify_all();
+                self.shared.has_said_goodbye.store(1, Ordering::SeqCst);
+                let _ = futex::wake(&self.shared.has_said_goodbye, futex::Flags::PRIVATE, i32::MAX.unsigned_abs());
             }
         }
     }
@@ -417,5 +439,24 @@ impl Driver {
             }
         }
         lost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::{JobId, Secret};
+
+    use super::*;
+
+    #[test]
+    fn a_goodbye_returns_although_its_thread_has_crashed_at_the_desk() {
+        let (returned, has_returned) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let control = Control::start(Config::new(JobId(1), Secret::from_bytes(b""))).unwrap();
+            let _desk = control.shared.desk();
+            control.shared.say_goodbye(|| ());
+            returned.send(()).unwrap();
+        });
+        has_returned.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 }
