@@ -184,8 +184,8 @@ pub(crate) struct Dispatcher<P: Payload> {
     tag: u32,
     now: Duration,
     check_at: Duration,
-    /// When a late read may next be taken to another copy.
-    hedge_at: Duration,
+    /// From which lender a late read was last taken to another copy, and when.
+    last_hedge: Option<(Peer, Duration)>,
     waits: Waits,
     gone_down: Vec<Peer>,
     abandoned: Vec<LinkId>,
@@ -218,7 +218,7 @@ impl<P: Payload> Dispatcher<P> {
             tag: 0,
             now: Duration::ZERO,
             check_at: Duration::ZERO,
-            hedge_at: Duration::ZERO,
+            last_hedge: None,
             waits: Waits::default(),
             gone_down: Vec::new(),
             abandoned: Vec::new(),

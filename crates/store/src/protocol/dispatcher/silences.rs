@@ -20,13 +20,7 @@ impl<P: Payload> Dispatcher<P> {
                     self.abandoned.push(link);
                     self.clear(link);
                 }
-                Silence::Probe if self.is_late_alone(link) => {
-                    self.hedge_at = self.now + self.patience;
-                    self.abandoned.push(link);
-                    self.doubt(link);
-                    self.notices.push(Notice::Stalled(link.peer));
-                    self.lenders.clear(link).for_each(|slot| self.leave_link(slot, false));
-                }
+                Silence::Probe if self.is_late_alone(link) => self.hedge(link),
                 Silence::Probe => self.doubt(link),
                 Silence::Abandon => {
                     self.notices.push(match link.tail {
@@ -38,6 +32,19 @@ impl<P: Payload> Dispatcher<P> {
                 }
             }
         }
+    }
+
+    /// Takes the link's reads to other copies. That would hide a path which loses large packets, so the lender is probed with one,
+    /// but only if it has answered nothing as large since the last time. On a full link each such probe makes more reads late.
+    fn hedge(&mut self, link: LinkId) {
+        let mute_since = self.lenders.mute_since(link, Some(self.pending[self.lenders.queue(link).slot(0)].load()));
+        if self.last_hedge.replace((link.peer, self.now)).is_some_and(|(peer, at)| peer == link.peer && mute_since < at)
+        {
+            self.notices.push(Notice::Stalled(link.peer));
+        }
+        self.abandoned.push(link);
+        self.doubt(link);
+        self.lenders.clear(link).for_each(|slot| self.leave_link(slot, false));
     }
 
     /// Where the slabs are that the link's oldest request reads.
@@ -62,7 +69,7 @@ impl<P: Payload> Dispatcher<P> {
                 && self.lenders.queue(link).quiet_for(self.now) >= self.patience / LATE_DIVISOR
         };
         self.balances
-            && self.now >= self.hedge_at
+            && self.last_hedge.is_none_or(|(_, at)| self.now >= at + self.patience)
             && is_late(link)
             && self.lenders.busy().iter().all(|&other| other.peer == link.peer || !is_late(other))
             && self.pending[self.lenders.queue(link).slot(0)].failures == 0
@@ -70,5 +77,52 @@ impl<P: Payload> Dispatcher<P> {
                 .copies_awaited(link)
                 .iter()
                 .all(|copies| copies.iter().any(|&peer| peer != link.peer && self.lenders.is_well(peer, self.now)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use farside_wire::{Epoch, JobId, LenderId, Secret};
+
+    use super::super::{Config, Contact, Part, Peer, Route, View, Writing};
+    use super::*;
+
+    struct Read;
+
+    impl Payload for Read {
+        type Gather = ();
+
+        fn is_write(&self) -> bool {
+            false
+        }
+
+        fn bytes(&self) -> u32 {
+            2048
+        }
+
+        fn stamp(&mut self, _: SlabId, _: Epoch, _: u32) {}
+
+        fn bundle(_: &[Part<()>], _: u32) -> Self {
+            Self
+        }
+    }
+
+    #[test]
+    fn one_late_read_goes_elsewhere_and_costs_its_lender_no_large_probe() {
+        let (view, patience) = (Arc::<View>::default(), Duration::from_millis(400));
+        let (id, address, slowest_request) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
+        let contact = Contact { id, address, is_up: true, is_copying: false, relays: false, slowest_request };
+        let (id, epoch, copies, writing) = (Slab(0).id(1), Epoch(0), (0..2).map(Peer).collect(), Writing::Open);
+        let route = Route { id, bytes: 0, epoch, copies, filling: None, stale: Vec::new(), writing, lacks_room: false };
+        view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));
+        let mut dispatcher = Dispatcher::new(view, &Config::new(JobId(1), Secret::from_bytes(b"")), 0);
+        dispatcher.handle_request(Slab(0), Class::Demand, 0, Read);
+        let first = dispatcher.busy_links()[0];
+        [Duration::ZERO, patience / 2].into_iter().for_each(|now| dispatcher.handle_time(now));
+        assert_ne!(dispatcher.busy_links()[0], first);
+        assert!(!dispatcher.poll_notices().any(|notice| notice == Notice::Stalled(first.peer)));
     }
 }
