@@ -162,6 +162,13 @@ fn a_slow_lender_is_left_but_never_many_and_none_of_a_cluster_that_is_slow_all_o
 }
 
 #[test]
+fn a_slow_lender_that_was_left_takes_copies_again_when_it_is_one_of_the_last_two() {
+    for seed in [400_298, 400_468, 400_586] {
+        World::new(seed).run_beside_slow_lenders(seed, 1, 1000);
+    }
+}
+
+#[test]
 fn whatever_is_granted_leaves_room_for_its_repair() {
     run_in_clusters(0..200, capacity::run);
 }

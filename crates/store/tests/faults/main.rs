@@ -1,5 +1,6 @@
 //! The store on real sockets, while lenders die, fall silent or are drained, and frames are damaged.
 
+mod flapping;
 mod packing;
 mod proxy;
 mod repairs;

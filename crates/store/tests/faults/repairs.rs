@@ -29,7 +29,7 @@ fn patched_heap(slabs: usize) -> (LocalCluster, Arc<Store>, Heap, [Arc<Mischief>
     (cluster, store, heap, [lost, source])
 }
 
-fn check_every_byte(heap: &mut Heap) {
+pub fn check_every_byte(heap: &mut Heap) {
     for (slab, contents) in &heap.slabs {
         assert!(testing::read(&mut heap.channel, *slab, 0, SLAB_BYTES).unwrap() == *contents);
     }
@@ -73,6 +73,20 @@ fn a_new_copy_never_answers_for_bytes_that_it_lacks() {
         eventually(|| cluster.lender(2).counters().requests > requests);
         *lost.detour.lock().unwrap() = None;
     });
+}
+
+#[test]
+fn a_new_copy_that_is_scanned_into_columns_is_finished_in_them() {
+    let (mut cluster, store, mut heap, [lost, source]) = patched_heap(1);
+    heap.write_column(0, 20);
+    cluster.kill(1);
+    source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
+    heap.check_column(0, 20);
+    *lost.detour.lock().unwrap() = None;
+    heap.check_column(0, 24);
+    store.sync().unwrap();
+    cluster.kill(2);
+    check_every_byte(&mut heap);
 }
 
 #[test]

@@ -31,8 +31,13 @@ impl World {
         }
         self.control.coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES; LENDERS], Placement::new(0));
         self.reserving += 1;
+        let mut was_left = false;
         while self.network.now < 5 * FAULTY_TIME {
             self.step(true);
+            // Once only one other lender lives, the slow one must take the second copies again.
+            if self.lenders[1..].iter().filter(|lender| lender.is_alive).count() >= 2 {
+                was_left = self.lenders[0].ledger.used_bytes() == 0;
+            }
             // Or a slab could move for its heat.
             self.control.notices.retain(|notice| !matches!(notice, Notice::Read(..)));
         }
@@ -42,7 +47,7 @@ impl World {
         assert!(left.iter().all(|index| named.contains(index)), "{left:?} were left");
         // Lenders crash meanwhile, and a dead one's books stay as they were.
         let is_due = slow == 1 && write_ms >= 1000 && self.lenders[0].is_alive;
-        assert!(!is_due || left == [0], "the slow lender was not left");
+        assert!(!is_due || was_left, "the slow lender was not left");
         assert!(slow != LENDERS || named.is_empty(), "a busy cluster was taken for {named:?}");
         while self.network.now < 6 * FAULTY_TIME {
             if self.network.one_in(self.calm_steps) {
