@@ -87,7 +87,7 @@ It was in `best_customers`, the last report but one, which spans 69 to 86% of th
 |---|---|---|---|---|---|
 | 3,800 MiB | 7 GiB | 16 | 14 | 0 | 5,316-5,490 |
 | 3,600 MiB, for a heap of 5,140 | 7 GiB | 7 | 7 | 0 | 5,092-5,176 |
-| The same | 520 MiB | The first 2 | 2 | 1, in `best_customers` | 5,190 in that one |
+| The same | 520 MiB | 6 | 5 | 2, one in `best_customers` | 5,158-5,248 |
 
 So the trial stood at the cluster's limit. DuckDB mostly survives the refusal of a large block. That the first run died in this way is an inference.
 
@@ -95,8 +95,9 @@ So the trial stood at the cluster's limit. DuckDB mostly survives the refusal of
 
 - 58 runs of DuckDB at 1 GiB in 220 or 300 MiB, on roomy lenders; and one at 4 GiB with a lender paused for its last two reports.
 - 27 new seeds of `heap_fuzz`, and 53 of a program whose 2 to 16 threads touch the start of an extent and at once discard, protect, resize or unmap it, or fork. Budgets were under 270 MiB, on 5 cores and on 32.
+- One run in which all lenders were paused beyond `--unreachable-timeout` just after a fault's first piece. The later pieces stayed unmapped, the job went on, and it read them rightly afterwards.
 
-Reading `runs.rs`, `sweeps.rs` and the paging out of code found no race. **Not tried:** a piece whose read fails, and paging out data files under load.
+Reading `runs.rs`, `sweeps.rs` and the paging out of code found no race. **Not tried:** paging out data files under load.
 
 ## What is left
 
