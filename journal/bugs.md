@@ -422,3 +422,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [An untuned partition wrote five times as much as it used to](bugs/many-cursors-make-tables.md)
 - [A mapped file kept a job over its budget](bugs/mapped-file-keeps-a-job-over-its-budget.md)
 - [Strands outgrew the budget's slack when many threads began at once](bugs/strands-outgrow-the-slack.md)
+- [A drain dropped a patch whose sources were only away](bugs/drain-drops-a-patch.md) \*
+- [A finished patch kept its notes](bugs/finished-patch-keeps-its-notes.md)
+- [A crashed job could hang in its goodbye](bugs/crash-hangs-in-its-goodbye.md)
+- [Late reads flooded a full link with probes](bugs/late-reads-flood-a-link-with-probes.md)

@@ -136,7 +136,10 @@ Strands only added tests, and changed one line of context in `twin-stores-in-pla
 
 ## Writes during a repair, by patches
 
-[The design](store-patches.md) lets a write complete on a copy that is incomplete, so the tests that demanded that it wait had to change. They await a second reader.
+[The design](store-patches.md) lets a write complete on a copy that is incomplete, so the tests that demanded that it wait had to change.
+
+A second reader finds them as strict as the new design allows, and the check of a sync unchanged. Two demand less than before. The rule for the next crash no longer kills a source after its patch's lender:
+that sequence used to be survived after a pause, and [is not now](store-patches.md#attempts-to-break-it). And beside a hopeless repair only a write that follows the failed sync must fail. The plants apply; they were not run again.
 
 | Test | Change |
 |---|---|
@@ -194,3 +197,8 @@ Any other word about a lender still fails it.
 | The ledger's test of holds | A job's heaps share its hold, where one used to inherit it |
 
 A second reader found the end-to-end ones as strict as before, and did not read the ledger's. At first all of `mappings.rs` kept its children local; the 29 that do not need that have their old options again.
+
+## The slow lender may be one of the last two
+
+The simulator's story demanded that the slow lender be empty at its end. Seeds 400298, 400468 and 400586 failed. In each the lender had been named and emptied; then 14 of the 15 others crashed, and it rightly took the second copies.
+The story now demands that it be empty at the last step at which two other lenders live. Where two live to the end, that is the same demand. It awaits a second reader.

@@ -51,3 +51,15 @@ Pieces that have been written whole are not asked for.
   Another stale copy was left. It is now kept. If such a pull fails before the news comes, the copy is still dropped.
 
 The first two were faults of the report. No seed returned a wrong byte.
+
+## Attempts to break it
+
+**What held.** `flapping.rs` in the store's fault tests sends every kind of request over real sockets, while one or two lenders pause and return. In 24 runs it killed 72 lenders, one at a time, and found no wrong, stale or lost byte.
+A patch that has been scanned into columns is finished rightly.
+
+**What broke.** [A drain dropped a patch](bugs/drain-drops-a-patch.md), and [a finished patch kept its notes](bugs/finished-patch-keeps-its-notes.md).
+
+**What is weaker than at 1229e506,** by reading. A single failure is survived as before. But a paused lender's return used to end the risk at once, and now that lasts until the patch is complete.
+If its source and its lender both die by then, data is lost, synced data too, that the returned lender would have kept. Caretakers never overwrite a stale copy, so for a suspended job whose patch has died the risk lasts until another lender has room.
+
+**Not tried:** a suspended job on real processes, and kills of real lender processes; the lenders here ran inside the test.

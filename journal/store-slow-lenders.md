@@ -34,3 +34,16 @@ A first version, 6cdd9d4d, was taken back because it never named the lender on r
 | Asking the other copy hid a lender that loses large packets, as its connection was never given up | A late read also has its lender probed with a large packet |
 
 **Not done.** A job whose data is on fewer than four lenders finds none slow. One that only reads avoids a slow lender, but may never name it. Writes go to the slow lender until their slab has moved.
+
+## Attempts to break it
+
+The flood's `records` ran once for each figure, on five cores of a crowded machine.
+
+| | 1229e506 | e25f57c8 | With [fewer probes](bugs/late-reads-flood-a-link-with-probes.md) |
+|---|---|---|---|
+| 6 jobs and 18 lenders: a demand read's p99 wait at depths 0, 1, 8 and 4,096, ms | 3.4, 4.9, 5.8, 16 | 2.1, 131, 16, 2.9 | 1.7, 2.4, 2.4, 4.9 |
+| The same without credits, where every read is late: MB/s from depth 8 on | 20-22 | 20-22 | not run |
+| 40 jobs and 120 lenders, from depth 8 on | 2-3 MB/s, waits of 2.5-5 s | 2-3 MB/s, waits of 3-8 s, beside a build | not run |
+
+All three miss the mark for the wait at the small size. The collapse at the full size is older than late reads, and its cause was not looked for.
+A reader that follows a writer while lenders pause never read a stale value (`flapping.rs`). [The simulator's story](changed-tests.md#the-slow-lender-may-be-one-of-the-last-two) demanded too much on three seeds.
