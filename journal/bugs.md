@@ -127,6 +127,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Under `-fcommon`, a variable lost the value that a library gives it](bugs/common-symbol-loses-a-librarys-initial-value.md) \*
 - [A loop that lost its buffers took a whole line for each store, for minutes](bugs/starved-loop-crawls-until-its-next-poll.md)
 - [Two accesses that shared an array took round trips at every iteration, for minutes](bugs/rival-accesses-crawl-until-the-next-poll.md)
+- [Lines that idle tiles held never yielded to slow page faults](bugs/idle-tiles-starve-slow-faults.md)
 - [A library that was named by its bare file name failed the link under `--as-needed`](bugs/as-needed-fails-the-link-of-a-bare-library-name.md)
 - [Dead code that the second link kept failed the tuning](bugs/dead-code-that-is-kept-fails-the-tuning.md)
 - [After an upgrade, a killed tuning's stand-in stayed in the library's place](bugs/earlier-releases-stand-in-replaces-the-library.md)

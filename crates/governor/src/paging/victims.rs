@@ -79,7 +79,7 @@ pub enum Need {
     Demand,
     /// A prefetch: nothing that is pinned, in use, or not used yet.
     Prefetch,
-    /// Nobody needs it yet: as for a prefetch, but spares are left as they are.
+    /// Nobody needs it yet: as for a prefetch, but spares are left as they are, and faults that thrash get their floor.
     Cleaning,
 }
 
@@ -239,11 +239,17 @@ impl<L: Copy + Ord> Queues<L> {
         };
         let above_floor =
             self.bytes(Rank::Ordinary) + self.bytes(Rank::Split) > (capacity_bytes / 4).min(MAX_FLOOR_BYTES);
+        // Slow faults make pages that are in use look idle. If they keep coming back, an old hint's line goes in their place.
+        let or_old_hint = |victim: Victim<L>| {
+            let is_starved = !above_floor && need != Need::Prefetch && victim.part != Part::Runs(Heat::default());
+            let hint = oldest(Rank::Reserved, LASTING_NS).or_else(|| oldest(Rank::Held, LASTING_NS));
+            hint.filter(|_| is_starved).unwrap_or(victim)
+        };
 
         let cheap = (oldest(Rank::Spare, 0).filter(|_| need != Need::Cleaning))
             .or_else(|| oldest(Rank::Prefetched, LASTING_NS))
             .or_else(|| oldest(Rank::Stuck, LASTING_NS))
-            .or_else(|| ordinary(if above_floor { GRACE_NS } else { IN_USE_NS }));
+            .or_else(|| ordinary(if above_floor { GRACE_NS } else { IN_USE_NS }).map(or_old_hint));
         // A write-back in flight, or the end of a grace, will soon give room at less cost than any of the rest.
         if cheap.is_some() || need != Need::Demand || above_floor || self.bytes(Rank::Writing) > 0 {
             return cheap;
@@ -329,6 +335,26 @@ mod tests {
     fn an_old_hold_yields_to_a_pinned_object() {
         assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Demand, IN_USE_NS), Some(Rank::Held));
         assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Prefetch, IN_USE_NS), None);
+    }
+
+    #[test]
+    fn pages_that_keep_coming_back_win_their_floor_from_old_hints() {
+        let victim = |rank, need, lines: usize, now_ns| {
+            let mut queues = queues(&[rank]);
+            let (since_ns, bytes) = (now_ns - IN_USE_NS, lines * LINE_BYTES);
+            let runs = Run::whole(Heat::ALL[1], since_ns);
+            let entry = QueueEntry { rank: Rank::Split, since_ns, bytes, writing_bytes: 0, spare_since_ns: None, runs };
+            queues.update(1, None, Some(entry));
+            queues.victim(need, CAPACITY_BYTES, now_ns).map(|victim| [rank, Rank::Split][victim.line])
+        };
+        for rank in [Rank::Held, Rank::Reserved] {
+            for need in [Need::Demand, Need::Cleaning] {
+                assert_eq!(victim(rank, need, 1, LASTING_NS), Some(rank));
+                assert_eq!(victim(rank, need, 1, LASTING_NS - 1), Some(Rank::Split));
+                assert_eq!(victim(rank, need, 5, LASTING_NS), Some(Rank::Split));
+            }
+            assert_eq!(victim(rank, Need::Prefetch, 1, LASTING_NS), Some(Rank::Split));
+        }
     }
 
     #[test]
