@@ -5,26 +5,47 @@ Each mark's latest figure, and the commit that it was measured on. Slowdowns are
 
 | What | Mark | Latest | Commit |
 |---|---|---|---|
-| `join`, `rollup`, `pagerank`: 16 GiB, 16 threads, 16 lenders | 1.5x each; the goal is 1.2x | 1.90 (1.81-1.91), 1.58 (1.51-1.61), 2.03 (2.00-2.05) | df1f1ec5 |
+| `join`, `rollup`, `pagerank`: 16 GiB, 16 threads, 16 lenders | 1.5x each; the goal is 1.2x | 2.00 (1.88-2.01), 1.47 (1.45-1.53), 1.89 (1.87-1.96) | e25f57c8 |
 | The same on 120 lenders, 100 Gbit/s, one killed | 1.5x each | 2.17 (2.16-2.50), 1.58 (1.45-1.80), 1.98 (1.92-2.35) | ef186fea |
 | The same on 16 lenders, 25 Gbit/s, 100 µs | 1.6x, 1.6x, 2.0x | 2.11, 2.09, 2.35 | e301a37 |
 | `join`'s probe | 1.35x | 1.5-1.7x, single runs | [The rounds](store-rounds.md) |
 | `rollup` generates; `pagerank` builds | 1.3 s; 4 s | 1.7-1.8 s; 7.2-7.4 s, single runs | [Held blocks](sections-held-blocks.md) |
-| `join` at 4% local | No cliff | It has one | [The rounds](store-rounds.md) |
-| Lenders' processor time | 0.7 of the all-local job's | 1.5, 1.1, 0.9 | df1f1ec5 |
+| `join` at 4% local | No cliff | 19.0 s, one run of a variant | [Batches](sections-batch-length.md) |
+| Lenders' processor time | 0.7 of the all-local job's | 1.6, 1.0, 0.9 | e25f57c8 |
 | Stock DuckDB and polars, 8 GiB, 4 threads | 2.5x each | 2.99, 3.30, single runs | Just before 4505e264 |
 | Their GB read; and written, one copy | Under 20; under 14 | 18.4 and 17.3; 16.6 and 14.2. e301a37 had 33 and 25-30; 27 and 17-18 | The same runs |
 | The same at 16 GiB and 16 threads | 3x | 3.7, 7.1, single runs under `perf` | The same |
 | Stock `pandas_orders`, `pandas_many_to_many`, `numpy_sort` | 2.5x | 1.5, 3.0, 1.3, single runs. A slow all-local input flatters the first and last | The same |
-| Tuned `scipy_pagerank`, `pandas_orders`; `igraph_pagerank`, `pandas_many_to_many` | 2x; 3x | About 2x, 2x; over 12x, 6-7x. At 1-2 GiB and 10-16% local, on a busy machine | [Packages](driver-python-packages.md) |
+| Tuned `scipy_pagerank`, `pandas_orders`; `igraph_pagerank`, `pandas_many_to_many`, at 4 GiB | 2x; 3x | 1.60 (one run), 1.74-1.83; not timed whole on one machine, 4.2-4.6, where stock takes 3.1-3.6 | d64ac197 |
+| Tuned group-by; `bincount` | 4x | 3.2; 9.1, single runs | d64ac197 |
 | `bench/unseen`, 4 GiB, 4 threads | Median 3x, all within 10x | Median over 5x; five stopped at 7-10x. [Some since, at 1-2 GiB](cliffs.md) | e301a37 |
-| A sector in the general tier | 0.4 µs | 0.5-3.0 µs, on a busy machine | [Strands](strands.md) |
+| A sector in the general tier | 0.4 µs | About 1 µs, on a busy machine | [Pruning](pruning-twins.md) |
 | An empty lender's share; pairs that share data | 3 times; a tenth | 0.5-2.3 times; 3-5%. In the simulator only | [One placer](store-one-placer.md) |
 | 1,000 idle lenders; 200 jobs at once | 2 cores; all admitted | 1.27 cores; all admitted. One run each | [etcd](fleet-reruns-and-etcd.md) |
-| A slow lender; the stall after a kill; 600 GB in small blocks | 0.9 of the speed; 250 ms; 1.5 times | Not built | |
+| A slow lender | 0.9 of the speed within 10 s | 0.88-0.89 after 8-13 s, on a busy machine | [Slow lenders](store-slow-lenders.md) |
+| The stall after a kill, with slabs of 1 GiB | 250 ms | **Met:** 16-21 ms, from 908-957 | [Patches](store-patches.md) |
+| 600 GB in blocks of 4 MiB and of 16 KiB | 1.5 times the cost at 20 GB | Neither has finished | [The real size](scale-the-real-size.md) |
+| 300 GB of real bytes, through two failures | Right | **Met,** at the network's pace | [Real bytes](scale-real-bytes.md) |
+| joblib's pools: `loky`, `spawn`, `fork`, `forkserver` | 1.25 times one process | 1.36, 1.10, 0.90, 1.05, single runs on a busy machine | [Processes](a-tree-of-processes.md) |
+| A small child's start | 10 ms more | 9.7 ms, on a busy machine | The same |
 | A rehearsal's forecast at ten times the input | Within 30% | Not checked | |
-| Tunables in the crates that decide speed | Under 300 | 487, from 470 | ef186fea |
+| Tunables in the crates that decide speed | Under 300 | 490, from 470 | b852ca9f |
 | CI on 32 cores | 12 minutes | **Met:** 7 minutes, beside other work | 40d21504 |
+
+## The core jobs on e25f57c8, against 1229e506
+
+With 16 lenders. Alternately, three runs each, in their order. Every answer was right.
+
+| | Commit | Slowdown | Far, s | All-local, s | GB read; by faults |
+|---|---|---|---|---|---|
+| `join` | 1229e506 | 1.81, 1.96, 1.67 | 17.6, 16.3, 16.2 | 9.7, 8.3, 9.7 | 40; 0% |
+| | e25f57c8 | 1.88, 2.00, 2.01 | **18.5, 17.2, 17.9** | 9.9, 8.6, 8.9 | 41-42; 2-4% |
+| `rollup` | 1229e506 | 1.88, 1.57, 1.28 | 9.9, 9.2, 8.9 | 5.3, 5.8, 6.9 | 29 |
+| | e25f57c8 | 1.47, 1.53, 1.45 | 9.2, 9.0, 8.9 | 6.3, 5.9, 6.2 | 29 |
+| `pagerank` | 1229e506 | 2.05, 1.92, 2.10 | 19.8, 19.0, 20.0 | 9.7, 9.9, 9.5 | 85 |
+| | e25f57c8 | 1.96, 1.89, 1.87 | 19.2, 19.0, 18.9 | 9.8, 10.0, 10.1 | 85-87 |
+
+`join` is 5-10% slower in each pair. The others' gains are within the old commit's spread, so `rollup`'s median of under 1.5x shows no more than that it lies near the mark.
 
 ## The core jobs on df1f1ec5, against 286d7bff
 
