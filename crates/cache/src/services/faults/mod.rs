@@ -3,6 +3,7 @@
 //! Each handler thread serves one fault at a time on its own lane, and there are more handlers than cores, so the
 //! faults of several threads overlap. A handler wakes the thread first, and only then reads ahead and cleans.
 
+macro_rules! knob { ($n:literal) => {{ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).map_or(0, |v| v.parse().unwrap())); *K }} }
 mod runs;
 mod sweeps;
 
@@ -68,7 +69,7 @@ impl Faults {
             habits: std::array::from_fn(|_| Habits::default()),
             repeats: Repeats::default(),
             ahead: sweeps::LinesAhead::new()?,
-            handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
+            handlers: (if knob!("ONE") > 0 { cores } else { 2 * cores }).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
             counters,
             table,
@@ -90,7 +91,7 @@ impl Faults {
 }
 
 pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
-    for _ in 0..faults.handlers {
+    for index in 0..faults.handlers {
         let listener = faults.userfault.listener(Some(&faults.ahead.bell))?;
         sys::spawn("farside-fault", move || {
             let mut handler = Handler {
@@ -100,16 +101,27 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                 look_ahead: None,
                 to_wake: PageSet::default(),
             };
+            if knob!("PIN") > 0 { unsafe {
+                let mut set: libc::cpu_set_t = std::mem::zeroed();
+                libc::sched_getaffinity(0, 128, &mut set);
+                let cpu = (0..1024).filter(|&c| libc::CPU_ISSET(c, &set)).nth(index % libc::CPU_COUNT(&set) as usize).unwrap();
+                libc::CPU_ZERO(&mut set); libc::CPU_SET(cpu, &mut set);
+                libc::sched_setaffinity(0, 128, &set);
+            }}
+            if knob!("POL") > 0 { unsafe { libc::sched_setscheduler(0, knob!("POL") as i32, &std::mem::zeroed()); }}
+            let mut polls = 0;
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
                     Some(fault) => {
                         handler.serve(fault);
                         served_at = Some(Instant::now());
+polls = knob!("POLLS");
                     }
                     None if faults.bring_line_ahead() => {}
                     // What is left of a write-back is sent only while somebody pumps.
                     None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
+None if polls > 0 => { polls -= 1; std::thread::yield_now(); }
                     None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
@@ -183,6 +195,7 @@ impl Handler {
         let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
 
+        if knob!("PRE") > 1 { self.map_pieces_ahead(); faults.evictor.clean_ahead(); }
         drop((stall, sampled));
         // A thread that is woken in vain faults again, and a second handler fetches its page too.
         if is_whole {

@@ -70,6 +70,7 @@ impl Handler {
         let pages = if faults.config.prefetch { pages } else { next_piece(&pages, page) };
         let mut order = Order::new(line, pages, &miss, access.intent);
         self.ask(&mut order, true);
+if knob!("PRE") > 0 { faults.evictor.clean_ahead(); }
         let mapped = self.map_next_piece(&mut order);
         self.order = Some(order);
         mapped.is_some_and(|mapped| mapped.contains(page))
@@ -159,6 +160,10 @@ impl Handler {
     fn map_next_piece(&mut self, order: &mut Order) -> Option<PageSet> {
         let (faults, Piece { pages, buffer, tickets }) = (self.faults, order.pieces.pop_front()?);
         let &mut Order { intent, epoch, heat, .. } = order;
+        let since = std::time::Instant::now();
+        while !tickets.iter().all(|ticket| ticket.is_done()) && since.elapsed().as_micros() < knob!("SPIN") as u128 {
+            faults.lanes.own().poll();
+        }
         tickets.into_iter().for_each(Ticket::finish);
         faults.evictor.charge_for_fault(pages.bytes());
         if faults.lines.line(order.line).pages().mapped.is_empty() {
