@@ -161,7 +161,7 @@ impl Cache {
         let pager = leak(Pager::new(evictor, sharing));
         let space = leak(AddressSpace::new(store.clone(), cores, evictor, sharing));
         far.leak();
-        faults::start_handlers(leak(Faults::new(pager, space, cores)))?;
+        faults::start_handlers(leak(Faults::new(pager, space, cores)?))?;
         janitor::start(evictor)?;
         keeper::start(config, lines, lanes, store.clone())?;
         sharing.start()?;

@@ -213,9 +213,7 @@ impl LineGuard<'_> {
 
     pub(super) fn drop_frame(&mut self) {
         (self.was_retired, self.is_hinted, self.heat, self.policy.is_table) = Default::default();
-        if std::mem::take(&mut self.is_prefetched) {
-            self.lines.counters.add(Counter::PrefetchWasted, LINE_BYTES);
-        }
+        self.end_prefetch(Counter::PrefetchWasted);
         match (self.frame.take(), self.record.pages.as_mut().map(|split| std::mem::take(&mut split.writing))) {
             (Some(frame), Some(written)) => self.lines.budget.release(frame, written.bytes()),
             (Some(frame), None) => self.give_up(frame),

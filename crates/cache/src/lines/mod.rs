@@ -276,14 +276,20 @@ impl LineGuard<'_> {
     pub fn try_map(&mut self, intent: Intent) -> bool {
         match (self.state(), intent) {
             (State::Staged, _) => {
-                if std::mem::take(&mut self.is_prefetched) {
-                    self.lines.counters.add(Counter::PrefetchUsed, LINE_BYTES);
-                }
+                self.end_prefetch(Counter::PrefetchUsed);
                 self.fire(Event::Map(intent))
             }
             (State::Clean, Intent::Write) => self.fire(Event::Write),
             (state, _) => matches!(state, State::Clean | State::Dirty),
         }
+    }
+
+    /// Counts what has become of the line, if it was prefetched, and says whether it was.
+    pub fn end_prefetch(&mut self, outcome: Counter) -> bool {
+        if self.is_prefetched && self.line.backing == Backing::Stored {
+            self.lines.counters.add(outcome, LINE_BYTES);
+        }
+        std::mem::take(&mut self.is_prefetched)
     }
 
     /// Commits a vacant line to a place that holds `backing`.

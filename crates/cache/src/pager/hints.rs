@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Rank;
 
@@ -117,8 +116,7 @@ impl Pager {
         let is_idle = |line: &LineGuard| line.holds == 0 && line.waiters == 0 && !line.is_pinned();
         let Some(mut line) = self.lines.line_at(line).filter(is_idle) else { return };
         let (id, state) = (line.id, line.state());
-        if state == State::Staged && std::mem::take(&mut line.is_prefetched) {
-            self.counters.add(Counter::PrefetchWasted, LINE_BYTES);
+        if state == State::Staged && line.end_prefetch(Counter::PrefetchWasted) {
             line.requeue(None);
         }
         if !matches!(state, State::Clean | State::Dirty) || std::mem::replace(&mut line.was_retired, true) {

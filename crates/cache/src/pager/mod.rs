@@ -94,9 +94,7 @@ impl Pager {
                 return true;
             }
             waiter.get_or_insert_with(|| Waiter::new(self.lines, &mut line, true));
-            if std::mem::take(&mut line.is_prefetched) {
-                self.counters.add(Counter::PrefetchLate, LINE_BYTES);
-            }
+            line.end_prefetch(Counter::PrefetchLate);
             let (machine, ticket) = (line.machine(), line.ticket);
             drop(line);
             match machine.state {

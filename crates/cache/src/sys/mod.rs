@@ -31,7 +31,7 @@ pub(crate) use memory::{
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
 pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};
-pub use userfault::{Fault, FaultListener, Userfault};
+pub use userfault::{Bell, Fault, FaultListener, Userfault};
 
 /// Nanoseconds since the first call, on the monotonic clock.
 pub(crate) fn now_ns() -> u64 {

@@ -235,14 +235,35 @@ impl Userfault {
         })
     }
 
-    /// A place for one handler to sleep. A fault wakes only one of those that do.
-    pub fn listener(&self) -> io::Result<FaultListener> {
+    /// A place for one handler to sleep. A fault wakes only one of those that do, and so does the `bell`.
+    pub fn listener(&self, bell: Option<&Bell>) -> io::Result<FaultListener> {
         // SAFETY: the call takes no pointer, and its descriptor is nobody else's.
         let epoll = shelter(unsafe { OwnedFd::from_raw_fd(checked(libc::epoll_create1(libc::EPOLL_CLOEXEC))?) });
-        let mut event = libc::epoll_event { events: (libc::EPOLLIN | libc::EPOLLEXCLUSIVE).cast_unsigned(), u64: 0 };
-        // SAFETY: `event` outlives the call.
-        checked(unsafe { libc::epoll_ctl(epoll.as_raw_fd(), libc::EPOLL_CTL_ADD, self.0.as_raw_fd(), &mut event) })?;
+        for (source, flags) in bell.map(|bell| (&bell.0, libc::EPOLLET)).into_iter().chain([(&self.0, 0)]) {
+            let mut event =
+                libc::epoll_event { events: (libc::EPOLLIN | libc::EPOLLEXCLUSIVE | flags).cast_unsigned(), u64: 0 };
+            // SAFETY: `event` outlives the call.
+            checked(unsafe {
+                libc::epoll_ctl(epoll.as_raw_fd(), libc::EPOLL_CTL_ADD, source.as_raw_fd(), &mut event)
+            })?;
+        }
         Ok(FaultListener(epoll))
+    }
+}
+
+/// Wakes a handler for other work than a fault.
+pub struct Bell(OwnedFd);
+
+impl Bell {
+    pub(crate) fn new() -> io::Result<Self> {
+        // SAFETY: the call takes no pointer, and its descriptor is nobody else's.
+        Ok(Self(shelter(unsafe { OwnedFd::from_raw_fd(checked(libc::eventfd(0, libc::EFD_CLOEXEC))?) })))
+    }
+
+    /// It is heard only by a handler that is asleep, or about to be.
+    pub(crate) fn ring(&self) {
+        // SAFETY: the call takes no pointer.
+        unsafe { libc::eventfd_write(self.0.as_raw_fd(), 1) };
     }
 }
 

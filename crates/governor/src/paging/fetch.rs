@@ -195,6 +195,17 @@ impl Miss {
 pub struct Habits {
     /// Faults that continued a stream, or began an extent.
     reads_on: Share,
+    /// Faults of sweeps that had to wait for their line.
+    outruns: Share,
+}
+
+impl Habits {
+    /// How many lines to bring in ahead of a sweep, whose latest line `was_ready` or not. They take room and grow old before they
+    /// are used, so a slow thread gets only one.
+    pub fn lines_ahead(&self, was_ready: bool, capacity_lines: usize) -> usize {
+        self.outruns.note(!was_ready, 1, 4 * RECENT_FAULTS);
+        (1 + self.outruns.of(4 * RECENT_FAULTS)).min(RECENT_FAULTS / 2).min(capacity_lines / 12)
+    }
 }
 
 /// How much of the last budget's worth of a job's fetches was for pages that keep coming straight back. If it counted faults, the
@@ -213,6 +224,10 @@ impl Share {
     fn note(&self, counts: bool, amount: usize, recent: usize) {
         let old = self.0.load(Relaxed);
         self.0.store(old - old / recent * amount + usize::from(counts) * (Self::WHOLE / recent * amount), Relaxed);
+    }
+
+    fn of(&self, amount: usize) -> usize {
+        self.0.load(Relaxed) * amount / Self::WHOLE
     }
 
     fn is_above(&self, one_in: usize) -> bool {

@@ -4,6 +4,7 @@
 //! faults of several threads overlap. A handler wakes the thread first, and only then reads ahead and cleans.
 
 mod runs;
+mod sweeps;
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,7 +15,6 @@ use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
 use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES, Repeats};
-use farside_governor::paging::victims::Need;
 use farside_transport::Spinner;
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
@@ -31,14 +31,10 @@ use crate::stats::{Counter, Counters};
 use crate::sys::{self, Fault, Userfault};
 use crate::table::{Home, Table};
 
-/// The most lines that a stream gets for one fault.
-const MAX_WINDOW_LINES: usize = 4;
 /// A stream over lines that come whole anyway may skip this many pages at their edge.
 const EDGE_PAGES: usize = 16;
 /// How long a handler looks out for the next fault before it sleeps. Being woken costs a third of a page fault.
 const POLL_TIME: Duration = Duration::from_micros(200);
-/// How long a handler stays with its write-backs before it leaves them to the janitor.
-const PUMP_NS: u64 = 5_000_000;
 /// Threads whose ids differ by a multiple of this share their [`Habits`].
 const THREAD_SLOTS: usize = 256;
 
@@ -48,6 +44,7 @@ pub(crate) struct Faults {
     lone_faults: AtomicU64,
     habits: [Habits; THREAD_SLOTS],
     repeats: Repeats,
+    ahead: sweeps::LinesAhead,
     cores: usize,
     handlers: usize,
     config: &'static Config,
@@ -64,13 +61,14 @@ pub(crate) struct Faults {
 }
 
 impl Faults {
-    pub(crate) fn new(pager: &'static Pager, space: &'static AddressSpace, cores: usize) -> Self {
+    pub(crate) fn new(pager: &'static Pager, space: &'static AddressSpace, cores: usize) -> io::Result<Self> {
         let &Pager { config, counters, table, budget, lanes, lines, evictor, sharing, .. } = pager;
         let userfault = lines.userfault;
-        Self {
+        Ok(Self {
             lone_faults: AtomicU64::new(0),
             habits: std::array::from_fn(|_| Habits::default()),
             repeats: Repeats::default(),
+            ahead: sweeps::LinesAhead::new()?,
             cores,
             handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
@@ -84,7 +82,7 @@ impl Faults {
             sharing,
             pager,
             space,
-        }
+        })
     }
 
     /// The most that a handler asks for at once. All their buffers together take little of the budget.
@@ -100,7 +98,7 @@ impl Faults {
 
 pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
     for _ in 0..faults.handlers {
-        let listener = faults.userfault.listener()?;
+        let listener = faults.userfault.listener(Some(&faults.ahead.bell))?;
         sys::spawn("farside-fault", move || {
             let mut handler =
                 Handler { faults, buffer: Vec::new(), pieces: VecDeque::new(), to_wake: PageSet::default() };
@@ -111,6 +109,9 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                         handler.serve(fault);
                         served_at = Some(Instant::now());
                     }
+                    None if faults.bring_line_ahead() => {}
+                    // What is left of a write-back is sent only while somebody pumps.
+                    None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
                     None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
@@ -180,6 +181,7 @@ impl Handler {
                 (direction, direction.history((1..).map_while(behind).map(|line| line.pages().mapped), sweep_pages))
             }),
         };
+        let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
 
         drop((stall, sampled));
@@ -189,15 +191,10 @@ impl Handler {
         }
         self.wake_for_pieces(&access);
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
-            self.read_ahead(&access, direction);
+            faults.want_lines_ahead(&access, direction, was_ready);
         }
         self.map_pieces_ahead(&access);
         faults.evictor.clean_ahead();
-        // What is left of a write-back is sent only while somebody pumps.
-        let mut wait = SpinWait::default();
-        while faults.lanes.own().write_back_bytes() >= LINE_BYTES && wait.waited_ns() < PUMP_NS {
-            faults.lanes.own().lock().wait();
-        }
     }
 
     /// Makes the access possible, and says whether its line is whole.
@@ -318,49 +315,5 @@ impl Handler {
             line.policy.note_whole_fetch(job);
         }
         is_wanted && is_due
-    }
-
-    /// Maps a window of a stream's lines, as long as its mapped history, and requests the next. The stream faults
-    /// again when it gets there, which is how we learn that it goes on.
-    fn read_ahead(&self, access: &Access, direction: Direction) {
-        let faults = self.faults;
-        let object = faults.table.object_at(access.line.start());
-        // A tile does its own reading ahead.
-        let is_held = faults.lines.line_at(access.line.start()).is_some_and(|line| line.holds > 0);
-        if !faults.config.prefetch || is_held {
-            return;
-        }
-        let walk = |sign: isize| {
-            let lines = (1..).map_while(move |steps| access.line.step(sign * steps * direction as isize));
-            lines.take_while(move |line| faults.table.object_at(line.start()) == object)
-        };
-        let share =
-            (faults.budget.capacity_bytes() / LINE_BYTES / (8 * faults.cores.min(16))).clamp(1, MAX_WINDOW_LINES);
-        let window =
-            walk(-1).take(share).take_while(|line| faults.table.home(line.start()) == Home::Mapped).count().max(1);
-        let requested = walk(1)
-            .take(2 * window - 1)
-            .take_while(|&line| faults.pager.prefetch_line(line, access.intent, Cause::Fault) != Prefetch::Declined)
-            .count();
-        for id in walk(1).take(requested.min(window - 1)) {
-            let Some((machine, ticket)) = faults.lines.line_at(id.start()).map(|line| (line.machine(), line.ticket))
-            else {
-                return;
-            };
-            match machine.state {
-                State::Fetching => ticket.finish(),
-                State::Absent if machine.backing != Backing::Stored && access.intent == Intent::Write => {
-                    let Some(frame) = faults.evictor.take_frame(Need::Prefetch) else { return };
-                    faults.pager.stage_zeros(id, frame);
-                }
-                _ => {}
-            }
-            let mut line = faults.lines.line(id);
-            if line.state() == State::Staged {
-                line.try_map(access.intent);
-            }
-            drop(line);
-            faults.evictor.clean_ahead();
-        }
     }
 }
