@@ -10,8 +10,6 @@
 //! | whole | it is wanted again soon after the last whole fetch | enough of its pages are in use |
 //! | sectors | it is recalled soon after it could be shared again | enough time has passed |
 
-/// Faults. Fetching the longest run takes about as long as this many faults of a page.
-const DENSE_FAULTS: u32 = 4;
 /// Setbacks in a row before a choice is made harder. A line that a few phases each use once is not thrashing.
 const FREE_SETBACKS: u32 = 3;
 /// The condition stops growing at half of a line's pages, where pages cost more than the line, and at 160 ms.
@@ -59,9 +57,8 @@ impl Backoff {
 /// One line's history.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinePolicy {
-    /// Its faults since the job's `counted_from`th.
-    faults: u32,
-    counted_from: u64,
+    /// The job's lone fault at which it will have had no more than its share of them.
+    even_at: u64,
     /// On the clock of fetched bytes.
     whole: Backoff,
     /// On the clock of nanoseconds.
@@ -72,14 +69,13 @@ pub struct LinePolicy {
 
 impl LinePolicy {
     /// Counts the job's `fault`th lone fault against this line, and says whether the line is used densely: whether it draws so
-    /// large a share that all such lines would fit in half of the `frames`. A count alone would not do, since under random access
-    /// to a large table every line reaches any count in the end.
-    pub fn is_dense_after(&mut self, fault: u64, frames: usize) -> bool {
-        if fault.saturating_sub(self.counted_from) > u64::from(DENSE_FAULTS) * frames as u64 / 2 {
-            (self.counted_from, self.faults) = (fault, 0);
-        }
-        self.faults += 1;
-        self.faults >= DENSE_FAULTS
+    /// large a share that all such lines would fit in half of the `frames`, and has had over `lead` faults more than that. A count
+    /// alone would not do, since under random access to a large table every line reaches any count in the end.
+    pub fn is_dense_after(&mut self, fault: u64, frames: usize, lead: usize) -> bool {
+        let [share, lead] = [frames / 2, lead * frames / 2].map(|faults| faults as u64);
+        let ahead = self.even_at.saturating_sub(fault);
+        self.even_at = fault + ahead.min(2 * lead) + share;
+        ahead > lead
     }
 
     /// Whether a fault that wants the line whole gets it, with `mapped_pages` in use.
@@ -148,7 +144,7 @@ mod tests {
     fn only_a_working_set_that_fits_counts_as_dense() {
         let dense_faults = |count: usize| {
             let mut lines = vec![LinePolicy::default(); count];
-            (0..100_000).filter(|&fault| lines[fault % count].is_dense_after(fault as u64, 100)).count()
+            (0..100_000).filter(|&fault| lines[fault % count].is_dense_after(fault as u64, 100, 1)).count()
         };
         assert!(dense_faults(40) > 0);
         assert_eq!(dense_faults(200), 0);

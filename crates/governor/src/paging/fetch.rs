@@ -14,14 +14,15 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use farside_abi::LINE_BYTES;
-
 use super::ages::Heat;
 use super::extents::Extent;
 use super::{LINE_PAGES, PageSet};
 
 /// The longest run of pages that is fetched without the rest of its line.
 pub const MAX_RUN_PAGES: usize = 64;
+/// A run, with the pages that come because they lie beside it.
+pub const MAX_PIECE_PAGES: usize = MAX_RUN_PAGES + FIRST_RUN_PAGES;
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).map_or($d, |v| v.parse().unwrap())); *K }} }
 /// The run for a thread that mostly reads on, if nothing leads up to its fault. This many pages cost about as much as a fault.
 const FIRST_RUN_PAGES: usize = 32;
 /// A fault next to this many mapped pages continues a stream. Fewer are often there by chance.
@@ -95,6 +96,14 @@ pub fn to_unprotect(page: usize, fetched: Range<usize>, dirty: &PageSet, clean: 
     run.start.min(fetched.start)..run.end.max(fetched.end)
 }
 
+/// Those of `pages` that are fetched and mapped next, if `page` is wanted first.
+pub fn next_piece(pages: &PageSet, page: usize) -> PageSet {
+    let start = (page + 1).saturating_sub(MAX_RUN_PAGES);
+    let near = pages.within(&(start..LINE_PAGES).into());
+    let pages = if pages.len() <= MAX_PIECE_PAGES { return *pages } else if near.is_empty() { *pages } else { near };
+    pages.within(&(0..pages.runs().flatten().nth(MAX_RUN_PAGES).unwrap_or(LINE_PAGES)).into())
+}
+
 /// A fault on a page that is not mapped.
 #[derive(Debug)]
 pub struct Miss {
@@ -108,6 +117,8 @@ pub struct Miss {
     pub outside: usize,
     /// By what the line looked like when it was written back.
     pub extent: Extent,
+    /// The extents in its line that are like that one.
+    pub alike: PageSet,
     /// The heat that the page will have.
     pub heat: Heat,
     /// Its bytes have not left the machine yet.
@@ -119,71 +130,73 @@ pub struct Miss {
 /// The pages to map for a [`Miss`].
 #[derive(Debug, PartialEq, Eq)]
 pub struct Fetch {
-    /// Those that its thread waits for.
-    pub now: Range<usize>,
-    /// How many of the following ones to map once it has woken.
-    pub ahead_pages: usize,
+    /// Its thread waits only for their [first piece](next_piece).
+    pub pages: PageSet,
+    /// They end with the line, and the thread is likely to read on in the next.
+    pub goes_on: bool,
     /// The line is part of a table that is used at random, and would be better as one huge page.
     pub is_table: bool,
 }
 
 impl Fetch {
     /// Just these pages.
-    pub fn only(now: Range<usize>) -> Self {
-        Self { now, ahead_pages: 0, is_table: false }
+    pub fn only(pages: impl Into<PageSet>) -> Self {
+        Self { pages: pages.into(), goes_on: false, is_table: false }
     }
 }
 
 impl Miss {
     /// Chooses, and updates the `habits` of the thread that has faulted. If the fault stands alone, `is_dense` is called to
     /// [count it](crate::line::LinePolicy::is_dense_after).
-    pub fn fetch(&self, habits: &Habits, job: &Repeats, is_dense: impl FnOnce() -> bool) -> Fetch {
+    pub fn fetch(&self, habits: &Habits, job: &Repeats, is_dense: impl FnOnce(usize) -> bool) -> Fetch {
         let fetch = self.choose(habits, job, is_dense);
-        job.0.note(self.heat.is_highest(), fetch.now.len() + fetch.ahead_pages, self.capacity_pages);
+        job.0.note(self.heat.is_highest(), fetch.pages.len(), self.capacity_pages);
         fetch
     }
 
-    fn choose(&self, habits: &Habits, job: &Repeats, is_dense: impl FnOnce() -> bool) -> Fetch {
+    /// From its page on. A small budget takes less at once.
+    pub fn rest_of_extent(&self) -> Range<usize> {
+        let most_pages = (self.capacity_pages / 128).max(MAX_RUN_PAGES);
+        self.page..self.page + self.extent.pages.min(most_pages).min(self.available.run_from(self.page))
+    }
+
+    fn choose(&self, habits: &Habits, job: &Repeats, is_dense: impl FnOnce(usize) -> bool) -> Fetch {
         let Self { page, mapped, available, outside, ref extent, .. } = *self;
-        let continues = history(page, &mapped, outside).into_iter().any(|pages| pages >= STREAM_PAGES);
+        let [below, above] = history(page, &mapped, outside);
+        let continues = below.max(above) >= STREAM_PAGES;
         let starts = extent.begins && extent.pages > 2 * STREAM_PAGES;
         habits.reads_on.note(continues || starts, 1, RECENT_FAULTS);
-        let reads_on = habits.reads_on.is_above(4);
+        habits.reads_far.note(below > MAX_PIECE_PAGES || continues && extent.pages > MAX_PIECE_PAGES, 1, RECENT_FAULTS);
+        let (reads_on, reads_far) = (habits.reads_on.is_above(4), habits.reads_far.is_above(knob!("FAR", 4)));
         let is_thrashing = self.heat > Heat::default() && job.0.is_above(2);
-        let room = available.run_from(page);
 
-        if is_thrashing && !continues {
+        let is_dense = !continues && !starts && is_dense(if is_thrashing { knob!("LEAD", 16) } else { 1 });
+        if is_thrashing && !continues && !is_dense {
             return Fetch::only(page..page + 1);
         }
         let is_scan = reads_on && self.heat == Heat::default();
-        if !continues && (self.is_local || !starts && is_dense() && !is_scan) {
+        if !continues && (self.is_local || is_dense && !is_scan) {
             let first = page / MAX_RUN_PAGES * MAX_RUN_PAGES;
-            let run = first.max(page - available.run_before(page))..(first + MAX_RUN_PAGES).min(page + room);
             // A thread that also reads extents is an engine's, whose lines hold a mixture.
             let is_random = !habits.reads_on.is_above(2 * RECENT_FAULTS);
             // Many cursors half fill their lines too, and would have all of each written again and again.
             let fits = !job.0.is_above(2 * RECENT_FAULTS);
-            return Fetch { is_table: is_random && fits && 2 * mapped.bytes() >= LINE_BYTES, ..Fetch::only(run) };
+            let block = Fetch::only(available.within(&(first..first + MAX_RUN_PAGES).into()));
+            return Fetch { is_table: is_random && fits && 2 * mapped.len() >= LINE_PAGES, ..block };
         }
-        let least = if self.is_local {
-            MAX_RUN_PAGES
-        } else if reads_on {
-            FIRST_RUN_PAGES
-        } else {
-            1
-        };
-        let run = run(page, &mapped, &available, outside, least);
-        if self.is_local || !reads_on || run.start != page && !starts {
-            return Fetch::only(run);
+        if self.is_local || !reads_on {
+            return Fetch::only(run(page, &mapped, &available, outside, if self.is_local { MAX_RUN_PAGES } else { 1 }));
         }
-        let pages = match (starts, continues) {
-            (true, _) => extent.pages,
-            // A stream that goes on where its extent seemed to end has shown that the guess was poor.
-            (false, true) => extent.pages.max(FIRST_RUN_PAGES / 2),
-            (false, false) => extent.pages.min(FIRST_RUN_PAGES),
+        let run = match (run(page, &mapped, &available, outside, FIRST_RUN_PAGES), self.rest_of_extent()) {
+            (down, _) if down.start != page && !starts => down,
+            (_, rest) if starts || continues || reads_far => rest,
+            (_, rest) => page..rest.end.min(page + FIRST_RUN_PAGES),
         };
-        let pages = pages.min(room);
-        Fetch { ahead_pages: pages.saturating_sub(MAX_RUN_PAGES), ..Fetch::only(page..page + pages.min(MAX_RUN_PAGES)) }
+        if is_thrashing { return Fetch::only(run) }
+        let [start, end] = [run.start.min(page.saturating_sub(knob!("BACK", 8))), run.end.max(page + knob!("MINF", 16).max((below * knob!("HIST", 0) / 4).min(64))).min(LINE_PAGES)];
+        let gap = |pages: usize| if pages < knob!("GAP", 8) { pages } else { 0 };
+        let around = start - gap(available.run_before(start))..end + gap(available.run_from(end));
+        Fetch { goes_on: (knob!("ON", 1) > 0 || reads_far) && run == (page..LINE_PAGES), ..Fetch::only(available.within(&PageSet::from(around).with(&if starts && knob!("SEEK", 1) > 0 && (is_scan || knob!("SEEK", 1) > 1) { self.alike } else { PageSet::default() }))) }
     }
 }
 
@@ -195,6 +208,8 @@ impl Miss {
 pub struct Habits {
     /// Faults that continued a stream, or began an extent.
     reads_on: Share,
+    /// Those that continued a stream that is longer than a piece, or that looks it.
+    reads_far: Share,
     /// Faults of sweeps that had to wait for their line.
     outruns: Share,
 }
@@ -254,7 +269,7 @@ mod tests {
     fn a_job_whose_pages_keep_coming_back_makes_no_tables() {
         let (habits, job) = Default::default();
         let is_table =
-            |heat| Miss { heat, ..miss(400, (0..LINE_PAGES / 2).into()) }.fetch(&habits, &job, || true).is_table;
+            |heat| Miss { heat, ..miss(400, (0..LINE_PAGES / 2).into()) }.fetch(&habits, &job, |_| true).is_table;
         assert!(is_table(Heat::default()));
         (0..RECENT_FAULTS).for_each(|_| _ = is_table(Heat::ALL[2]));
         assert!(!is_table(Heat::default()));
@@ -264,9 +279,9 @@ mod tests {
     fn thrashing_ends_within_a_budget_however_many_threads_share_in_it() {
         let (threads, job): ([Habits; 8], _) = Default::default();
         let miss = |heat| Miss { heat, capacity_pages: 8 * LINE_PAGES, ..miss(70, PageSet::default()) };
-        let runs = threads.iter().cycle().map(|habits| miss(Heat::ALL[2]).fetch(habits, &job, || true).now.len());
+        let runs = threads.iter().cycle().map(|habits| miss(Heat::ALL[2]).fetch(habits, &job, |_| true).now.len());
         assert!(runs.take_while(|&pages| pages > 1).sum::<usize>() <= 8 * LINE_PAGES);
-        assert_eq!(Heat::ALL.map(|heat| miss(heat).choose(&threads[0], &job, || true).now.len()), [64, 1, 1]);
+        assert_eq!(Heat::ALL.map(|heat| miss(heat).choose(&threads[0], &job, |_| true).now.len()), [64, 1, 1]);
     }
 
     #[test]
@@ -275,7 +290,7 @@ mod tests {
         (0..LINE_PAGES)
             .for_each(|page| extents.note(page, Look([40, 60, 160].map(|end| u8::from(page >= end)).iter().sum())));
         let fetch =
-            |page| Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, &job, || false);
+            |page| Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, &job, |_| false);
         (0..16).for_each(|_| _ = fetch(40));
         assert_eq!(fetch(40), Fetch::only(40..62));
         assert_eq!(fetch(59), Fetch { now: 59..123, ahead_pages: 39, is_table: false });
@@ -284,7 +299,7 @@ mod tests {
     #[test]
     fn a_dense_line_comes_in_long_runs_unless_they_keep_coming_back() {
         let (habits, job) = Default::default();
-        let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, &job, || true).now;
+        let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, &job, |_| true).now;
         assert_eq!(Heat::ALL.map(fetch), [64..100, 64..100, 64..100]);
         assert_eq!([Heat::ALL[2]; 512].map(fetch)[511], 70..71);
         assert_eq!(fetch(Heat::default()), 64..100);
@@ -314,7 +329,7 @@ mod tests {
             let faults = pages.filter(|&page| {
                 let is_missing = !mapped.contains(page);
                 if is_missing {
-                    mapped.insert(miss(page, mapped).fetch(&habits, &job, || false).now);
+                    mapped.insert(miss(page, mapped).fetch(&habits, &job, |_| false).now);
                 }
                 is_missing
             });

@@ -37,7 +37,12 @@ impl PageSet {
 
     /// The size of its pages together.
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum::<usize>() * PAGE_BYTES
+        self.len() * PAGE_BYTES
+    }
+
+    /// How many pages it has.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
     /// The pages of both sets.
@@ -98,6 +103,14 @@ impl From<Range<usize>> for PageSet {
             _ => 0,
         };
         Self(std::array::from_fn(|word| from(pages.start, word) & !from(pages.end, word)))
+    }
+}
+
+impl FromIterator<usize> for PageSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(pages: I) -> Self {
+        let mut set = Self::default();
+        pages.into_iter().for_each(|page| set.0[page / 64] |= 1 << (page % 64));
+        set
     }
 }
 

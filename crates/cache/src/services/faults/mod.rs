@@ -6,7 +6,6 @@
 mod runs;
 mod sweeps;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -14,6 +13,7 @@ use std::time::{Duration, Instant};
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
+use farside_governor::paging::extents::Look;
 use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES, Repeats};
 use farside_transport::Spinner;
 
@@ -101,7 +101,7 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
         let listener = faults.userfault.listener(Some(&faults.ahead.bell))?;
         sys::spawn("farside-fault", move || {
             let mut handler =
-                Handler { faults, buffer: Vec::new(), pieces: VecDeque::new(), to_wake: PageSet::default() };
+                Handler { faults, buffers: vec![Vec::new(); 2], order: None, look_ahead: None, to_wake: PageSet::default() };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
@@ -124,9 +124,10 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
 struct Handler {
     faults: &'static Faults,
     /// Where fetched pages land before they are copied into place.
-    buffer: Vec<u8>,
-    /// What it has asked for and not mapped yet, oldest first.
-    pieces: VecDeque<runs::Piece>,
+    buffers: Vec<Vec<u8>>,
+    /// What it has yet to map, and what that looks like if it may go on in the next line.
+    order: Option<runs::Order>,
+    look_ahead: Option<Look>,
     /// The pages whose threads it has yet to wake.
     to_wake: PageSet,
 }
@@ -189,11 +190,11 @@ impl Handler {
         if is_whole {
             self.to_wake = PageSet::ALL;
         }
-        self.wake_for_pieces(&access);
+        self.wake_for_pieces(line);
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             faults.want_lines_ahead(&access, direction, was_ready);
         }
-        self.map_pieces_ahead(&access);
+        self.map_pieces_ahead();
         faults.evictor.clean_ahead();
     }
 
@@ -251,7 +252,7 @@ impl Handler {
                     return false;
                 }
                 self.to_wake = self.to_wake.without(&(access.page..access.page + 1).into());
-                self.map_pieces_ahead(access);
+                self.map_pieces_ahead();
             } else if machine.has_sectors() {
                 drop(line);
                 faults.sharing.recall(access.line);

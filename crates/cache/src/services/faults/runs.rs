@@ -1,20 +1,25 @@
 //! Serving a fault with a run of pages: from the lenders, from the line's spare, or with zeros for a hole.
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Extents;
-use farside_governor::paging::fetch::{Fetch, MAX_RUN_PAGES, Miss};
+use farside_governor::paging::fetch::{Fetch, MAX_PIECE_PAGES, Miss, next_piece};
 use farside_store::{Class, Op};
 
 use super::{Access, Handler};
-use crate::address::{PAGE_BYTES, PageSet, page_range};
-use crate::lanes::Ticket;
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::lanes::{LaneGuard, Ticket};
 use crate::lines::LineGuard;
+use crate::protocol::Intent;
 use crate::stats::Counter;
+use crate::table::Place;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -23,128 +28,172 @@ enum Source {
     Zeros,
 }
 
-/// Pages that are [incoming](crate::lines::Record::incoming).
-pub(super) struct Piece {
-    pages: Range<usize>,
-    /// Where they land in the handler's buffer.
-    bytes: Range<usize>,
-    source: Source,
+/// Pages of one line that a handler has made [incoming](crate::lines::Record::incoming).
+pub(super) struct Order {
+    line: LineId,
+    place: Place,
     epoch: u32,
+    source: Source,
+    intent: Intent,
     heat: Heat,
-    ticket: Ticket,
+    /// The one that is wanted first.
+    page: usize,
+    unasked: PageSet,
+    /// Oldest first. One is mapped while the lender sends the next.
+    pieces: VecDeque<Piece>,
+    /// A piece that nobody was waiting for has not come.
+    has_failed: Arc<AtomicBool>,
+}
+
+struct Piece {
+    pages: PageSet,
+    /// Their bytes, with no gaps.
+    buffer: Vec<u8>,
+    tickets: Vec<Ticket>,
 }
 
 impl Handler {
     /// Maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.
     pub(super) fn fetch_pages(&mut self, mut line: LineGuard, access: &Access) -> bool {
         let (faults, page) = (self.faults, access.page);
-        let miss = Miss {
-            page,
-            mapped: line.pages().mapped,
-            available: available_with(&line, page),
-            outside: access.approach.map_or(0, |(_, history)| history),
-            extent: if line.holes().contains(page) { Extents::default().from(page) } else { line.extents.from(page) },
-            heat: self.heat_of(&line, page),
-            is_local: line.has_spare(),
-            capacity_pages: faults.budget.capacity_bytes() / PAGE_BYTES,
-        };
+        let miss = self.miss(&line, page, access.approach.map_or(0, |(_, history)| history));
         let frames = faults.budget.capacity_bytes() / LINE_BYTES;
-        let is_dense = || line.policy.is_dense_after(faults.lone_faults.fetch_add(1, Relaxed), frames);
-        let Fetch { now, ahead_pages, is_table } = match miss.fetch(access.habits, &faults.repeats, is_dense) {
-            fetch if fetch.now.len() > 1 && faults.evictor.is_cramped() => Fetch::only(page..page + 1),
+        let is_dense = |lead| line.policy.is_dense_after(faults.lone_faults.fetch_add(1, Relaxed), frames, lead);
+        let Fetch { pages, is_table, goes_on } = match miss.fetch(access.habits, &faults.repeats, is_dense) {
+            fetch if fetch.pages.len() > 1 && faults.evictor.is_cramped() => Fetch::only(page..page + 1),
             fetch => fetch,
         };
         if is_table && !std::mem::replace(&mut line.policy.is_table, true) {
             return false;
         }
-        let end =
-            (now.end + if faults.config.prefetch { ahead_pages } else { 0 }).min(now.start + faults.buffer_pages());
-        self.ask(line, now.start..end, miss.heat);
-        self.map_next_piece(access).is_some_and(|mapped| mapped.contains(page))
+        self.look_ahead = (goes_on && faults.config.prefetch).then(|| line.extents.look(LINE_PAGES - 1));
+        let pages = if faults.config.prefetch { pages } else { next_piece(&pages, page) };
+        let mut order = Order::new(line, pages, &miss, access.intent);
+        self.ask(&mut order, true);
+        let mapped = self.map_next_piece(&mut order);
+        self.order = Some(order);
+        mapped.is_some_and(|mapped| mapped.contains(page))
     }
 
-    /// Maps the pieces that have been asked for ahead.
-    pub(super) fn map_pieces_ahead(&mut self, access: &Access) {
-        while self.map_next_piece(access).is_some() {}
-        self.wake_for_pieces(access);
+    /// Maps what has been ordered beside the first piece, and then the rest of its extent in the next line.
+    pub(super) fn map_pieces_ahead(&mut self) {
+        let Some(mut order) = self.order.take() else { return };
+        self.finish(&mut order);
+        let (Some(look), Some(next)) = (self.look_ahead.take(), order.line.step(1)) else { return };
+        let Some(line) = self.faults.lines.line_at(next.start()) else { return };
+        let is_plain = line.machine().may_fetch_pages() && line.holds + line.waiters == 0 && !line.is_ceded();
+        if is_plain && line.place().object == order.place.object && line.extents.look(0) == look && !line.blank_pages().contains(0) {
+            let miss = self.miss(&line, 0, 0);
+            self.finish(&mut Order::new(line, miss.rest_of_extent().into(), &miss, order.intent));
+        }
+    }
+
+    fn finish(&mut self, order: &mut Order) {
+        self.ask(order, false);
+        while self.map_next_piece(order).is_some() {
+            self.ask(order, false);
+        }
+        self.wake_for_pieces(order.line);
     }
 
     /// Other threads may have faulted on these pages meanwhile, and their handlers have left them to us.
-    pub(super) fn wake_for_pieces(&mut self, access: &Access) {
+    pub(super) fn wake_for_pieces(&mut self, line: LineId) {
         for run in std::mem::take(&mut self.to_wake).runs() {
-            self.faults.userfault.wake(&page_range(access.line.start(), &run));
+            self.faults.userfault.wake(&page_range(line.start(), &run));
         }
     }
 
-    /// A page that has been freed starts afresh.
-    fn heat_of(&self, line: &LineGuard, page: usize) -> Heat {
-        if line.holes().contains(page) {
-            Heat::default()
-        } else {
-            line.ghosts.heat(page, &self.faults.evictor.turnover)
-        }
+    fn miss(&self, line: &LineGuard, page: usize, outside: usize) -> Miss {
+        // A page that has been freed starts afresh.
+        let (extent, heat) = match line.holes().contains(page) {
+            true => (Extents::default().from(page), Heat::default()),
+            false => (line.extents.from(page), line.ghosts.heat(page, &self.faults.evictor.turnover)),
+        };
+        let (mapped, available) = (line.pages().mapped, available_with(line, page));
+        let capacity_pages = self.faults.budget.capacity_bytes() / PAGE_BYTES;
+        Miss { page, mapped, available, outside, extent, alike: line.extents.like(page), heat, is_local: line.has_spare(), capacity_pages }
     }
 
-    /// Sends for available pages, all at once but run by run, so that one run is mapped while the lender sends the next.
-    fn ask(&mut self, mut line: LineGuard, all: Range<usize>, heat: Heat) {
-        let (faults, id, place, epoch) = (self.faults, line.id, line.place(), line.machine().epoch);
-        let source = match line.blank_pages().contains(all.start) {
+    /// Sends for a piece for each free buffer. The first may be one that a thread `is_waiting` for.
+    fn ask(&mut self, order: &mut Order, mut is_waiting: bool) {
+        let mut lane = None;
+        while !order.unasked.is_empty()
+            && let Some(mut buffer) = self.buffers.pop()
+        {
+            let (pages, mut tickets) = (next_piece(&order.unasked, order.page), Vec::new());
+            order.unasked = order.unasked.without(&pages);
+            buffer.reserve_exact(MAX_PIECE_PAGES * PAGE_BYTES - buffer.len());
+            buffer.resize(buffer.len().max(pages.bytes()), 0);
+            if order.source == Source::Zeros {
+                buffer[..pages.bytes()].fill(0);
+            } else if order.source == Source::Lenders {
+                let (lane, start) = (lane.get_or_insert_with(|| self.faults.lanes.own().lock()), buffer.as_mut_ptr());
+                for (run, bytes) in packed_runs(pages) {
+                    let into = ptr::slice_from_raw_parts_mut(start.wrapping_add(bytes.start), bytes.len());
+                    let (slab, op) = (order.place.slab, Op::Read { offset: order.place.offset_of(run.start * PAGE_BYTES), into });
+                    let has_failed = Arc::clone(&order.has_failed);
+                    let note = move |has_come: bool| _ = has_failed.fetch_or(!has_come, Relaxed);
+                    // SAFETY: the buffer is left alone until the piece's tickets are done.
+                    tickets.push(unsafe {
+                        if is_waiting { lane.read(slab, Class::Demand, op) } else { lane.read_ahead(slab, Class::Demand, op, note) }
+                    });
+                }
+                self.faults.counters.add(Counter::FaultBytes, pages.bytes());
+            }
+            order.pieces.push_back(Piece { pages, buffer, tickets });
+            is_waiting = false;
+        }
+        lane.iter_mut().for_each(LaneGuard::flush);
+    }
+
+    /// Maps the oldest piece, unless its line has changed meanwhile. Returns all of the line's mapped pages.
+    fn map_next_piece(&mut self, order: &mut Order) -> Option<PageSet> {
+        let (faults, Piece { pages, buffer, tickets }) = (self.faults, order.pieces.pop_front()?);
+        let &mut Order { intent, epoch, heat, .. } = order;
+        tickets.into_iter().for_each(Ticket::finish);
+        faults.evictor.charge_for_fault(pages.bytes());
+        if faults.lines.line(order.line).pages().mapped.is_empty() {
+            faults.evictor.make_room_to_split();
+        }
+        let mut line = faults.lines.line(order.line);
+        line.incoming = line.incoming.without(&pages);
+        self.to_wake = self.to_wake.with(&pages);
+        let is_void = order.has_failed.load(Relaxed) || line.is_ceded() || !pages.within(&line.pages().mapped).is_empty();
+        let is_mapped = |(run, bytes): &(Range<usize>, Range<usize>)| match order.source {
+            _ if is_void => false,
+            Source::Spare => line.map_from_spare(intent, epoch, run.clone(), heat),
+            _ => line.map_pages(intent, epoch, run.clone(), &buffer[bytes.clone()], heat),
+        };
+        let used_bytes: usize = packed_runs(pages).filter(is_mapped).map(|(_, bytes)| bytes.len()).sum();
+        if used_bytes < pages.bytes() {
+            faults.budget.refund(pages.bytes() - used_bytes);
+        }
+        self.buffers.push(buffer);
+        Some(line.pages().mapped)
+    }
+}
+
+impl Order {
+    /// The `pages` are available with the one that is missed.
+    fn new(mut line: LineGuard, pages: PageSet, miss: &Miss, intent: Intent) -> Self {
+        let source = match line.blank_pages().contains(miss.page) {
             true => Source::Zeros,
             false if line.has_spare() => Source::Spare,
             false => Source::Lenders,
         };
-        line.incoming.insert(all.clone());
-        drop(line);
-        for pages in all.clone().step_by(MAX_RUN_PAGES).map(|first| first..all.end.min(first + MAX_RUN_PAGES)) {
-            let bytes = page_range(0, &(pages.start - all.start..pages.end - all.start));
-            self.pieces.push_back(Piece { pages, bytes, source, epoch, heat, ticket: Ticket::DONE });
-        }
-        let all_bytes = all.len() * PAGE_BYTES;
-        self.buffer.reserve_exact(all_bytes.max(faults.buffer_pages() * PAGE_BYTES).saturating_sub(self.buffer.len()));
-        self.buffer.resize(self.buffer.len().max(all_bytes), 0);
-        if source == Source::Zeros {
-            self.buffer[..all_bytes].fill(0);
-        } else if source == Source::Lenders {
-            let (mut lane, buffer) = (faults.lanes.own().lock(), self.buffer.as_mut_ptr());
-            for piece in &mut self.pieces {
-                let into = ptr::slice_from_raw_parts_mut(buffer.wrapping_add(piece.bytes.start), piece.bytes.len());
-                let op = Op::Read { offset: place.offset_of(page_range(id.start(), &piece.pages).start), into };
-                // SAFETY: this part of the buffer is the piece's until its ticket is done, and the buffer grows only with no piece left.
-                piece.ticket = unsafe { lane.read(place.slab, Class::Demand, op) };
-            }
-            lane.flush();
-            faults.counters.add(Counter::FaultBytes, all_bytes);
-        }
+        line.incoming = line.incoming.with(&pages);
+        let (&Miss { page, heat, .. }, place, epoch) = (miss, line.place(), line.machine().epoch);
+        let (pieces, has_failed) = Default::default();
+        Self { line: line.id, place, epoch, source, intent, heat, page, unasked: pages, pieces, has_failed }
     }
+}
 
-    /// Maps the oldest piece, unless its line has changed meanwhile. Returns all of the line's mapped pages.
-    fn map_next_piece(&mut self, access: &Access) -> Option<PageSet> {
-        let (faults, Piece { pages, bytes, source, epoch, heat, ticket }) = (self.faults, self.pieces.pop_front()?);
-        ticket.finish();
-        faults.evictor.charge_for_fault(bytes.len());
-        if faults.lines.line(access.line).pages().mapped.is_empty() {
-            faults.evictor.make_room_to_split();
-        }
-        // SAFETY: the piece has arrived, and later ones land elsewhere in the buffer.
-        let bytes = unsafe { std::slice::from_raw_parts(self.buffer.as_ptr().add(bytes.start), bytes.len()) };
-
-        let mut line = faults.lines.line(access.line);
-        line.incoming = line.incoming.without(&pages.clone().into());
-        self.to_wake.insert(pages.clone());
-        let mut unused_bytes = bytes.len();
-        for part in PageSet::from(pages.clone()).without(&line.pages().mapped).runs() {
-            let bytes = &bytes[(part.start - pages.start) * PAGE_BYTES..][..part.len() * PAGE_BYTES];
-            let is_mapped = match source {
-                Source::Spare => line.map_from_spare(access.intent, epoch, part, heat),
-                _ => line.map_pages(access.intent, epoch, part, bytes, heat),
-            };
-            unused_bytes -= if is_mapped { bytes.len() } else { 0 };
-        }
-        if unused_bytes > 0 {
-            faults.budget.refund(unused_bytes);
-        }
-        Some(line.pages().mapped)
-    }
+/// Each run of `pages`, and where it lies in their buffer.
+fn packed_runs(pages: PageSet) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
+    pages.runs().scan(0, |end, run| {
+        let start = std::mem::replace(end, *end + run.len() * PAGE_BYTES);
+        Some((run, start..*end))
+    })
 }
 
 /// The pages that may be fetched together with `page`.
