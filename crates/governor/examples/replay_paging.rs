@@ -11,7 +11,7 @@ use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_governor::line::LinePolicy;
 use farside_governor::paging::ages::{Heat, Run, Runs};
 use farside_governor::paging::extents::{Extents, Look, PAGE_WORDS};
-use farside_governor::paging::fetch::{Direction, Habits, MAX_RUN_PAGES, Miss, Repeats, to_unprotect, worth_skipping};
+use farside_governor::paging::fetch::{Direction, Habits, Miss, Repeats, next_piece, to_unprotect, worth_skipping};
 use farside_governor::paging::ghosts::{Ghosts, Turnover};
 use farside_governor::paging::victims::{Need, Part, QueueEntry, Queues, Rank};
 use farside_governor::paging::{LINE_PAGES, PageSet};
@@ -103,18 +103,19 @@ impl Memory {
             is_local: false,
             capacity_pages: self.capacity_bytes / PAGE_BYTES,
         };
-        let fetch = miss.fetch(self.habits.entry(thread).or_default(), &self.repeats, || {
+        let fetch = miss.fetch(self.habits.entry(thread).or_default(), &self.repeats, |lead| {
             self.lone_faults += 1;
-            line.policy.is_dense_after(self.lone_faults, self.capacity_bytes / LINE_BYTES)
+            line.policy.is_dense_after(self.lone_faults, self.capacity_bytes / LINE_BYTES, lead)
         });
-        let all = fetch.now.start..fetch.now.end + fetch.ahead_pages;
-        for run in all.clone().step_by(MAX_RUN_PAGES).map(|first| first..all.end.min(first + MAX_RUN_PAGES)) {
+        let mut left = fetch.pages;
+        while let Some(run) = next_piece(&left, page).runs().next() {
             self.now_ns += PAGE_NS * run.len() as u64;
+            left = left.without(&run.clone().into());
             line.runs.push(run, heat, self.now_ns);
         }
-        line.mapped.insert(all.clone());
-        self.note(index, if zeros.contains(page) { "fills with zeros" } else { "reads" }, all.len() * PAGE_BYTES);
-        all.into()
+        line.mapped = line.mapped.with(&fetch.pages);
+        self.note(index, if zeros.contains(page) { "fills with zeros" } else { "reads" }, fetch.pages.bytes());
+        fetch.pages
     }
 
     fn make_room(&mut self) {

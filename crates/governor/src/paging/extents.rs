@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use farside_abi::PAGE_BYTES;
 
-use super::{LINE_PAGES, PageSet};
+use super::LINE_PAGES;
 
 /// The words in a page.
 pub const PAGE_WORDS: usize = PAGE_BYTES / size_of::<u64>();
@@ -50,24 +50,11 @@ impl Extents {
         self.0.as_ref().map_or(Look::default(), |looks| looks[page.min(LINE_PAGES - 1)])
     }
 
-    /// The extents that look like the one that begins at `page`, and are about as long. A column's segments often lie apart.
-    pub fn like(&self, page: usize) -> PageSet {
-        let (model, own_pages) = (self.model(page), self.from(page).pages);
-        let same = PageSet::from_iter((0..LINE_PAGES).filter(|&page| self.look(page) == model));
-        let runs = same.runs().filter(|run| run.len().abs_diff(own_pages) <= own_pages / 4);
-        runs.flat_map(|run| run.start.saturating_sub(1)..LINE_PAGES.min(run.end + 1)).collect()
-    }
-
-    /// What the extent from `page` on looks like.
-    fn model(&self, page: usize) -> Look {
-        let [second, third, fourth] = [1, 2, 3].map(|step| self.look(page + step));
-        if second == fourth { second } else { third }
-    }
-
     /// An extent's first and last pages are shared with its neighbours, or hold a header or a trailer, and so may look like
     /// anything. One odd page does not end it.
     pub fn from(&self, page: usize) -> Extent {
-        let model = self.model(page);
+        let [second, third, fourth] = [1, 2, 3].map(|step| self.look(page + step));
+        let model = if second == fourth { second } else { third };
         let is_other = |first: usize| self.look(first) != model && self.look(first + 1) != model;
         let end = (page + 2..LINE_PAGES).find(|&first| is_other(first)).map_or(LINE_PAGES, |first| first + 2);
         Extent { pages: end.min(LINE_PAGES) - page, begins: page.checked_sub(2).is_some_and(is_other) }

@@ -7,8 +7,8 @@
 //! | A fault | Takes |
 //! |---|---|
 //! | on a page that has come straight back, while most of what the job fetches keeps doing so | that page: the job is thrashing, and more would push out what is in use |
-//! | alone, in a line that draws many faults, or whose bytes are still local | the aligned run around it; or the whole line, once half of that has come so, unless the job's pages keep coming back |
-//! | of a thread that mostly reads on from where it faults | the rest of its extent, of which all but the first run is mapped after the thread has woken |
+//! | alone, in a line that draws many faults, or whose bytes are still local | what is missing of the aligned run around it; or the whole line, once half of that has come so, unless the job's pages keep coming back |
+//! | of a thread that mostly reads on from where it faults | the rest of its extent, with margins, and on into the next line; all but the first piece is mapped after the thread has woken |
 //! | any other | twice as many pages as lead up to it |
 
 use std::ops::Range;
@@ -22,7 +22,6 @@ use super::{LINE_PAGES, PageSet};
 pub const MAX_RUN_PAGES: usize = 64;
 /// A run, with the pages that come because they lie beside it.
 pub const MAX_PIECE_PAGES: usize = MAX_RUN_PAGES + FIRST_RUN_PAGES;
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).map_or($d, |v| v.parse().unwrap())); *K }} }
 /// The run for a thread that mostly reads on, if nothing leads up to its fault. This many pages cost about as much as a fault.
 const FIRST_RUN_PAGES: usize = 32;
 /// A fault next to this many mapped pages continues a stream. Fewer are often there by chance.
@@ -98,9 +97,12 @@ pub fn to_unprotect(page: usize, fetched: Range<usize>, dirty: &PageSet, clean: 
 
 /// Those of `pages` that are fetched and mapped next, if `page` is wanted first.
 pub fn next_piece(pages: &PageSet, page: usize) -> PageSet {
+    if pages.len() <= MAX_PIECE_PAGES {
+        return *pages;
+    }
     let start = (page + 1).saturating_sub(MAX_RUN_PAGES);
     let near = pages.within(&(start..LINE_PAGES).into());
-    let pages = if pages.len() <= MAX_PIECE_PAGES { return *pages } else if near.is_empty() { *pages } else { near };
+    let pages = if near.is_empty() { *pages } else { near };
     pages.within(&(0..pages.runs().flatten().nth(MAX_RUN_PAGES).unwrap_or(LINE_PAGES)).into())
 }
 
@@ -117,8 +119,6 @@ pub struct Miss {
     pub outside: usize,
     /// By what the line looked like when it was written back.
     pub extent: Extent,
-    /// The extents in its line that are like that one.
-    pub alike: PageSet,
     /// The heat that the page will have.
     pub heat: Heat,
     /// Its bytes have not left the machine yet.
@@ -166,12 +166,13 @@ impl Miss {
         let continues = below.max(above) >= STREAM_PAGES;
         let starts = extent.begins && extent.pages > 2 * STREAM_PAGES;
         habits.reads_on.note(continues || starts, 1, RECENT_FAULTS);
-        habits.reads_far.note(below > MAX_PIECE_PAGES || continues && extent.pages > MAX_PIECE_PAGES, 1, RECENT_FAULTS);
-        let (reads_on, reads_far) = (habits.reads_on.is_above(4), habits.reads_far.is_above(knob!("FAR", 4)));
+        habits.reads_far.note(below > MAX_PIECE_PAGES || starts && extent.pages > MAX_PIECE_PAGES, 1, RECENT_FAULTS);
+        let (reads_on, reads_far) = (habits.reads_on.is_above(4), habits.reads_far.is_above(4));
         let is_thrashing = self.heat > Heat::default() && job.0.is_above(2);
 
-        let is_dense = !continues && !starts && is_dense(if is_thrashing { knob!("LEAD", 16) } else { 1 });
-        if is_thrashing && !continues && !is_dense {
+        // A small table that is in use now must not suffer for what has thrashed before it, unless that goes on.
+        let is_dense = !continues && !starts && is_dense(if is_thrashing { RECENT_FAULTS } else { 1 });
+        if is_thrashing && !continues && (!is_dense || job.0.of(4) >= 3) {
             return Fetch::only(page..page + 1);
         }
         let is_scan = reads_on && self.heat == Heat::default();
@@ -192,11 +193,20 @@ impl Miss {
             (_, rest) if starts || continues || reads_far => rest,
             (_, rest) => page..rest.end.min(page + FIRST_RUN_PAGES),
         };
-        if is_thrashing { return Fetch::only(run) }
-        let [start, end] = [run.start.min(page.saturating_sub(knob!("BACK", 8))), run.end.max(page + knob!("MINF", 16).max((below * knob!("HIST", 0) / 4).min(64))).min(LINE_PAGES)];
-        let gap = |pages: usize| if pages < knob!("GAP", 8) { pages } else { 0 };
-        let around = start - gap(available.run_before(start))..end + gap(available.run_from(end));
-        Fetch { goes_on: (knob!("ON", 1) > 0 || reads_far) && run == (page..LINE_PAGES), ..Fetch::only(available.within(&PageSet::from(around).with(&if starts && knob!("SEEK", 1) > 0 && (is_scan || knob!("SEEK", 1) > 1) { self.alike } else { PageSet::default() }))) }
+        if is_thrashing {
+            return Fetch::only(run);
+        }
+        Fetch { goes_on: run == (page..LINE_PAGES), ..Fetch::only(self.with_margins(run, below)) }
+    }
+
+    /// An extent's header lies a little before it, the guess of its end may be short, and a gap that is left would cost a fault
+    /// for a few pages. A stream that has come `below` pages is given half as many again.
+    fn with_margins(&self, run: Range<usize>, below: usize) -> PageSet {
+        let Self { page, available, .. } = *self;
+        let start = run.start.min(page.saturating_sub(STREAM_PAGES));
+        let end = run.end.max(page + (below / 2).clamp(FIRST_RUN_PAGES / 2, MAX_RUN_PAGES)).min(LINE_PAGES);
+        let gap = |pages: usize| if pages < FIRST_RUN_PAGES / 4 * 3 { pages } else { 0 };
+        available.within(&(start - gap(available.run_before(start))..end + gap(available.run_from(end))).into())
     }
 }
 
@@ -227,6 +237,13 @@ impl Habits {
 /// single pages that the guard against thrashing fetches would keep it on.
 #[derive(Debug, Default)]
 pub struct Repeats(Share);
+
+impl Repeats {
+    /// Notes a whole line that a sweep has entered. Otherwise the few runs with which sweeps begin would stand for all of them.
+    pub fn note_swept_line(&self, capacity_pages: usize) {
+        self.0.note(false, LINE_PAGES, capacity_pages);
+    }
+}
 
 /// A moving average of how much of something has counted.
 #[derive(Debug, Default)]
@@ -279,30 +296,41 @@ mod tests {
     fn thrashing_ends_within_a_budget_however_many_threads_share_in_it() {
         let (threads, job): ([Habits; 8], _) = Default::default();
         let miss = |heat| Miss { heat, capacity_pages: 8 * LINE_PAGES, ..miss(70, PageSet::default()) };
-        let runs = threads.iter().cycle().map(|habits| miss(Heat::ALL[2]).fetch(habits, &job, |_| true).now.len());
+        let runs =
+            threads.iter().cycle().map(|habits| miss(Heat::ALL[2]).fetch(habits, &job, |lead| lead == 1).pages.len());
         assert!(runs.take_while(|&pages| pages > 1).sum::<usize>() <= 8 * LINE_PAGES);
-        assert_eq!(Heat::ALL.map(|heat| miss(heat).choose(&threads[0], &job, |_| true).now.len()), [64, 1, 1]);
+        assert_eq!(
+            Heat::ALL.map(|heat| miss(heat).choose(&threads[0], &job, |lead| lead == 1).pages.len()),
+            [64, 1, 1]
+        );
     }
 
     #[test]
-    fn a_scan_takes_each_extent_and_no_more() {
+    fn a_scan_takes_each_extent_and_little_more() {
         let ((habits, job), mut extents) = (Default::default(), Extents::default());
         (0..LINE_PAGES)
             .for_each(|page| extents.note(page, Look([40, 60, 160].map(|end| u8::from(page >= end)).iter().sum())));
-        let fetch =
-            |page| Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, &job, |_| false);
+        let fetch = |page| {
+            Miss { extent: extents.from(page), ..miss(page, PageSet::default()) }.fetch(&habits, &job, |_| false)
+        };
         (0..16).for_each(|_| _ = fetch(40));
-        assert_eq!(fetch(40), Fetch::only(40..62));
-        assert_eq!(fetch(59), Fetch { now: 59..123, ahead_pages: 39, is_table: false });
+        assert_eq!(fetch(40), Fetch::only(36..62));
+        assert_eq!(fetch(59), Fetch::only(55..162));
+        assert_eq!(next_piece(&fetch(59).pages, 59), (55..119).into());
+        assert_eq!(fetch(500), Fetch { goes_on: true, ..Fetch::only(496..512) });
     }
 
     #[test]
     fn a_dense_line_comes_in_long_runs_unless_they_keep_coming_back() {
         let (habits, job) = Default::default();
-        let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, &job, |_| true).now;
-        assert_eq!(Heat::ALL.map(fetch), [64..100, 64..100, 64..100]);
-        assert_eq!([Heat::ALL[2]; 512].map(fetch)[511], 70..71);
-        assert_eq!(fetch(Heat::default()), 64..100);
+        let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, &job, |lead| lead == 1).pages;
+        let block = PageSet::from(64..100).with(&(101..128).into());
+        assert_eq!(Heat::ALL.map(fetch), [block; 3]);
+        assert_eq!([Heat::ALL[2]; 512].map(fetch)[511], (70..71).into());
+        assert_eq!(fetch(Heat::default()), block);
+        let in_small_table = Miss { heat: Heat::ALL[2], ..miss(70, (100..101).into()) };
+        let fetches = [(); 512].map(|()| in_small_table.fetch(&habits, &job, |_| true).pages);
+        assert_eq!([fetches[0], fetches[511]], [block, (70..71).into()]);
     }
 
     #[test]
@@ -329,7 +357,7 @@ mod tests {
             let faults = pages.filter(|&page| {
                 let is_missing = !mapped.contains(page);
                 if is_missing {
-                    mapped.insert(miss(page, mapped).fetch(&habits, &job, |_| false).now);
+                    mapped = mapped.with(&miss(page, mapped).fetch(&habits, &job, |_| false).pages);
                 }
                 is_missing
             });

@@ -106,14 +106,6 @@ impl From<Range<usize>> for PageSet {
     }
 }
 
-impl FromIterator<usize> for PageSet {
-    fn from_iter<I: IntoIterator<Item = usize>>(pages: I) -> Self {
-        let mut set = Self::default();
-        pages.into_iter().for_each(|page| set.0[page / 64] |= 1 << (page % 64));
-        set
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

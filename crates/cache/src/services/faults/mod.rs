@@ -14,7 +14,7 @@ use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
 use farside_governor::paging::extents::Look;
-use farside_governor::paging::fetch::{self, Direction, Habits, MAX_RUN_PAGES, Repeats};
+use farside_governor::paging::fetch::{self, Direction, Habits, Repeats};
 use farside_transport::Spinner;
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
@@ -23,7 +23,7 @@ use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::{Lanes, MAX_HANDLERS};
 use crate::lines::{LineGuard, Lines};
-use crate::pager::{Cause, Pager, Prefetch, Waiter};
+use crate::pager::{Cause, Pager, Waiter};
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sharing::Sharing;
 use crate::space::AddressSpace;
@@ -45,7 +45,6 @@ pub(crate) struct Faults {
     habits: [Habits; THREAD_SLOTS],
     repeats: Repeats,
     ahead: sweeps::LinesAhead,
-    cores: usize,
     handlers: usize,
     config: &'static Config,
     counters: &'static Counters,
@@ -69,7 +68,6 @@ impl Faults {
             habits: std::array::from_fn(|_| Habits::default()),
             repeats: Repeats::default(),
             ahead: sweeps::LinesAhead::new()?,
-            cores,
             handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
             counters,
@@ -85,11 +83,6 @@ impl Faults {
         })
     }
 
-    /// The most that a handler asks for at once. All their buffers together take little of the budget.
-    fn buffer_pages(&self) -> usize {
-        MAX_RUN_PAGES * (self.budget.capacity_bytes() / self.handlers / (8 * LINE_BYTES)).clamp(1, 4)
-    }
-
     fn progress(&self) -> Progress {
         let fetched_bytes = self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes);
         Progress { fetched_bytes, capacity_bytes: self.budget.capacity_bytes() as u64 }
@@ -100,8 +93,13 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
     for _ in 0..faults.handlers {
         let listener = faults.userfault.listener(Some(&faults.ahead.bell))?;
         sys::spawn("farside-fault", move || {
-            let mut handler =
-                Handler { faults, buffers: vec![Vec::new(); 2], order: None, look_ahead: None, to_wake: PageSet::default() };
+            let mut handler = Handler {
+                faults,
+                buffers: vec![Vec::new(); 2],
+                order: None,
+                look_ahead: None,
+                to_wake: PageSet::default(),
+            };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
@@ -192,6 +190,7 @@ impl Handler {
         }
         self.wake_for_pieces(line);
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
+            faults.repeats.note_swept_line(faults.budget.capacity_bytes() / PAGE_BYTES);
             faults.want_lines_ahead(&access, direction, was_ready);
         }
         self.map_pieces_ahead();
@@ -308,7 +307,8 @@ impl Handler {
             return true;
         }
         let job = faults.progress();
-        let is_stream = access.stream(0).is_some() && !line.has_spare();
+        // One of many cursors may stand at the edge of a line, and the others would have to leave it.
+        let is_stream = access.stream(0).is_some() && !line.has_spare() && line.state() != State::DirtyPages;
         let is_wanted =
             is_stream || line.policy.is_table || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
         let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
@@ -82,7 +82,11 @@ impl Handler {
         let (Some(look), Some(next)) = (self.look_ahead.take(), order.line.step(1)) else { return };
         let Some(line) = self.faults.lines.line_at(next.start()) else { return };
         let is_plain = line.machine().may_fetch_pages() && line.holds + line.waiters == 0 && !line.is_ceded();
-        if is_plain && line.place().object == order.place.object && line.extents.look(0) == look && !line.blank_pages().contains(0) {
+        if is_plain
+            && line.place().object == order.place.object
+            && line.extents.look(0) == look
+            && !line.blank_pages().contains(0)
+        {
             let miss = self.miss(&line, 0, 0);
             self.finish(&mut Order::new(line, miss.rest_of_extent().into(), &miss, order.intent));
         }
@@ -111,7 +115,7 @@ impl Handler {
         };
         let (mapped, available) = (line.pages().mapped, available_with(line, page));
         let capacity_pages = self.faults.budget.capacity_bytes() / PAGE_BYTES;
-        Miss { page, mapped, available, outside, extent, alike: line.extents.like(page), heat, is_local: line.has_spare(), capacity_pages }
+        Miss { page, mapped, available, outside, extent, heat, is_local: line.has_spare(), capacity_pages }
     }
 
     /// Sends for a piece for each free buffer. The first may be one that a thread `is_waiting` for.
@@ -130,12 +134,17 @@ impl Handler {
                 let (lane, start) = (lane.get_or_insert_with(|| self.faults.lanes.own().lock()), buffer.as_mut_ptr());
                 for (run, bytes) in packed_runs(pages) {
                     let into = ptr::slice_from_raw_parts_mut(start.wrapping_add(bytes.start), bytes.len());
-                    let (slab, op) = (order.place.slab, Op::Read { offset: order.place.offset_of(run.start * PAGE_BYTES), into });
+                    let (slab, op) =
+                        (order.place.slab, Op::Read { offset: order.place.offset_of(run.start * PAGE_BYTES), into });
                     let has_failed = Arc::clone(&order.has_failed);
                     let note = move |has_come: bool| _ = has_failed.fetch_or(!has_come, Relaxed);
                     // SAFETY: the buffer is left alone until the piece's tickets are done.
                     tickets.push(unsafe {
-                        if is_waiting { lane.read(slab, Class::Demand, op) } else { lane.read_ahead(slab, Class::Demand, op, note) }
+                        if is_waiting {
+                            lane.read(slab, Class::Demand, op)
+                        } else {
+                            lane.read_ahead(slab, Class::Demand, op, note)
+                        }
                     });
                 }
                 self.faults.counters.add(Counter::FaultBytes, pages.bytes());
@@ -158,7 +167,8 @@ impl Handler {
         let mut line = faults.lines.line(order.line);
         line.incoming = line.incoming.without(&pages);
         self.to_wake = self.to_wake.with(&pages);
-        let is_void = order.has_failed.load(Relaxed) || line.is_ceded() || !pages.within(&line.pages().mapped).is_empty();
+        let is_void =
+            order.has_failed.load(Relaxed) || line.is_ceded() || !pages.within(&line.pages().mapped).is_empty();
         let is_mapped = |(run, bytes): &(Range<usize>, Range<usize>)| match order.source {
             _ if is_void => false,
             Source::Spare => line.map_from_spare(intent, epoch, run.clone(), heat),

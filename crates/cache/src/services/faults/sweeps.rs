@@ -85,6 +85,10 @@ impl Faults {
 
     fn bring(&self, Wanted { line: id, intent, is_marker }: Wanted) {
         let Some(machine) = self.lines.line_at(id.start()).map(|line| line.machine()) else { return };
+        // Somebody is using its pages, which would have to leave first.
+        if machine.state == State::DirtyPages {
+            return;
+        }
         if machine.state == State::Absent && machine.backing != Backing::Stored && intent == Intent::Write {
             let Some(frame) = self.evictor.take_frame(Need::Prefetch) else { return };
             self.pager.stage_zeros(id, frame);
