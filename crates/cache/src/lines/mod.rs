@@ -426,6 +426,7 @@ impl LineGuard<'_> {
             // Its dirty pages could not leave before its write-back has completed.
             let runs = match rank {
                 Rank::Split if !self.line.is_writing => self.runs.oldest(),
+                Rank::Ordinary if self.is_only_swept() => Run::whole(Heat::PASSING, since_ns),
                 Rank::Ordinary => Run::whole(self.heat, since_ns),
                 _ => Default::default(),
             };
@@ -436,6 +437,10 @@ impl LineGuard<'_> {
             self.lines.budget.requeue(self.id, old, new);
             self.queue_entry = new;
         }
+    }
+
+    fn is_only_swept(&self) -> bool {
+        self.state() == State::Clean && self.heat == Heat::default() && !self.is_hinted && !self.policy.is_table
     }
 
     fn rank(&self) -> Option<Rank> {

@@ -9,26 +9,29 @@ use std::ops::Range;
 use super::{LINE_PAGES, PageSet};
 
 /// How many degrees of heat there are.
-pub const HEATS: usize = 3;
+pub const HEATS: usize = 4;
 /// Each degree makes a run stay this many times as long.
 const HEAT_FACTOR: u64 = 8;
 
 /// How many times in a row a run has been wanted straight back, up to a limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Heat(u8);
+pub struct Heat(i8);
 
 impl Heat {
+    /// Less than none: that of pages which a scan has only read. They are seldom wanted again, and leave for nothing, whereas pages
+    /// that have been written are often used and freed soon.
+    pub const PASSING: Self = Self(-1);
     /// From the coldest to the hottest.
-    pub const ALL: [Self; HEATS] = [Self(0), Self(1), Self(2)];
+    pub const ALL: [Self; HEATS] = [Self::PASSING, Self(0), Self(1), Self(2)];
 
     /// Its place in [`Self::ALL`].
     pub fn index(self) -> usize {
-        self.0.into()
+        self.0.abs_diff(Self::PASSING.0).into()
     }
 
     /// What an age counts for at this heat. The greatest leaves first.
     pub fn weigh(self, age: u64) -> u64 {
-        age / HEAT_FACTOR.pow(self.0.into())
+        if self.0 < 0 { age * knob!("PASS", 4) as u64 } else { age / (knob!("HF", 8) as u64).pow(self.0 as u32) }
     }
 
     /// Whether the run has come straight back so often that keeping it longer has not helped.
@@ -76,7 +79,7 @@ impl Runs {
     /// Makes the runs that have any of these pages the newest.
     pub fn renew(&mut self, pages: &PageSet, now: u64) {
         let renewed: Vec<_> = self.0.extract_if(.., |run| run.pages().any(|page| pages.contains(page))).collect();
-        self.0.extend(renewed.into_iter().map(|run| Run { since: now, ..run }));
+        self.0.extend(renewed.into_iter().map(|run| Run { since: now, heat: run.heat.max(Heat::default()), ..run }));
     }
 
     /// Forgets the runs that are not `mapped` any more. Runs leave whole.
@@ -94,7 +97,7 @@ impl Runs {
     /// half as near. Each eviction interrupts the job's cores, and a line has one write-back at a time, so neighbours go together.
     pub fn due(&self, heat: Heat, now: u64) -> PageSet {
         let age = |run: &Run| now.saturating_sub(run.since);
-        let least = self.oldest()[heat.index()].map_or(u64::MAX, |oldest| age(&oldest) / 2);
+        let least = self.oldest()[heat.index()].map_or(u64::MAX, |oldest| age(&oldest) / 8 * knob!("DUE", 4) as u64);
         let is_due = |run: &&Run| age(run) >= least && run.heat.weigh(age(run)) >= heat.weigh(least);
         self.0.iter().filter(is_due).fold(PageSet::default(), |due, run| due.with(&run.pages().into()))
     }
@@ -111,7 +114,7 @@ mod tests {
 
     #[test]
     fn runs_leave_with_those_whose_turn_is_near() {
-        let ([cold, warm, _], mut runs) = (Heat::ALL, Runs::default());
+        let ([_, cold, warm, _], mut runs) = (Heat::ALL, Runs::default());
         for (pages, heat, since) in [(0..4, warm, 0), (4..8, cold, 200), (20..21, cold, 300), (8..12, cold, 900)] {
             runs.push(pages, heat, since);
         }

@@ -288,7 +288,7 @@ mod tests {
         let is_table =
             |heat| Miss { heat, ..miss(400, (0..LINE_PAGES / 2).into()) }.fetch(&habits, &job, |_| true).is_table;
         assert!(is_table(Heat::default()));
-        (0..RECENT_FAULTS).for_each(|_| _ = is_table(Heat::ALL[2]));
+        (0..RECENT_FAULTS).for_each(|_| _ = is_table(Heat::ALL[3]));
         assert!(!is_table(Heat::default()));
     }
 
@@ -297,7 +297,7 @@ mod tests {
         let (threads, job): ([Habits; 8], _) = Default::default();
         let miss = |heat| Miss { heat, capacity_pages: 8 * LINE_PAGES, ..miss(70, PageSet::default()) };
         let runs =
-            threads.iter().cycle().map(|habits| miss(Heat::ALL[2]).fetch(habits, &job, |lead| lead == 1).pages.len());
+            threads.iter().cycle().map(|habits| miss(Heat::ALL[3]).fetch(habits, &job, |lead| lead == 1).pages.len());
         assert!(runs.take_while(|&pages| pages > 1).sum::<usize>() <= 8 * LINE_PAGES);
         assert_eq!(
             Heat::ALL.map(|heat| miss(heat).choose(&threads[0], &job, |lead| lead == 1).pages.len()),
@@ -326,9 +326,9 @@ mod tests {
         let fetch = |heat| Miss { heat, ..miss(70, (100..101).into()) }.fetch(&habits, &job, |lead| lead == 1).pages;
         let block = PageSet::from(64..100).with(&(101..128).into());
         assert_eq!(Heat::ALL.map(fetch), [block; 3]);
-        assert_eq!([Heat::ALL[2]; 512].map(fetch)[511], (70..71).into());
+        assert_eq!([Heat::ALL[3]; 512].map(fetch)[511], (70..71).into());
         assert_eq!(fetch(Heat::default()), block);
-        let in_small_table = Miss { heat: Heat::ALL[2], ..miss(70, (100..101).into()) };
+        let in_small_table = Miss { heat: Heat::ALL[3], ..miss(70, (100..101).into()) };
         let fetches = [(); 512].map(|()| in_small_table.fetch(&habits, &job, |_| true).pages);
         assert_eq!([fetches[0], fetches[511]], [block, (70..71).into()]);
     }

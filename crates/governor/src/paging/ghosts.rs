@@ -20,7 +20,7 @@ pub struct Turnover(AtomicUsize);
 impl Turnover {
     /// Counts evicted pages.
     pub fn advance(&self, pages: usize, budget_pages: usize) {
-        self.0.fetch_add(((pages * TICKS) << FRACTION_BITS) / budget_pages.max(1), Relaxed);
+        self.0.fetch_add(((pages * TICKS) << FRACTION_BITS) / (budget_pages.max(1) * knob!("HOR", 2) / 2), Relaxed);
     }
 
     fn tick(&self) -> usize {
@@ -55,7 +55,7 @@ impl Ghosts {
 
     /// The heat of a page that is wanted again: more than before if twice the budget would have kept it, and otherwise none.
     pub fn heat(&self, page: usize, clock: &Turnover) -> Heat {
-        let [cold, warm, hot] = Heat::ALL;
+        let [_, cold, warm, hot] = Heat::ALL;
         let Some(recent) = &self.0 else { return cold };
         let ticks = TICKS.saturating_sub(clock.tick().wrapping_sub(recent.tick));
         match recent.by_age[..ticks].iter().any(|pages| pages.contains(page)) {
@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn a_page_gains_heat_only_if_it_is_wanted_back_soon() {
-        let ([cold, warm, hot], mut ghosts, clock) = (Heat::ALL, Ghosts::default(), Turnover::default());
+        let ([_, cold, warm, hot], mut ghosts, clock) = (Heat::ALL, Ghosts::default(), Turnover::default());
         for (before, after) in [(cold, warm), (warm, hot), (hot, hot), (cold, warm)] {
             ghosts.note(3..5, before, &clock);
             clock.advance(32, 64);

@@ -13,6 +13,7 @@
 //!
 //! journal/paging-by-the-run.md has the measurements.
 
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).map_or($d, |v| v.parse().unwrap())); *K }} }
 pub mod ages;
 pub mod extents;
 pub mod fetch;

@@ -163,7 +163,7 @@ impl<L: Copy + Ord> Queues<L> {
         let idle_bytes = (self.bytes(Rank::Spare) + self.bytes(Rank::Writing)).saturating_add_signed(free_bytes);
         let unhinted_bytes = idle_bytes + self.bytes(Rank::Ordinary) + self.bytes(Rank::Split);
         // Runs leave no spare that could be taken back, so room that is made ahead for them lies unused.
-        let whole_bytes = capacity_bytes.saturating_sub(self.bytes(Rank::Split) / 3 * 2);
+        let whole_bytes = capacity_bytes.saturating_sub(self.bytes(Rank::Split) / 3 * knob!("RES", 2));
         idle_bytes < reserve_bytes(whole_bytes.min(4 * unhinted_bytes))
     }
 

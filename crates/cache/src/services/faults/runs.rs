@@ -193,6 +193,8 @@ impl Order {
         };
         line.incoming = line.incoming.with(&pages);
         let (&Miss { page, heat, .. }, place, epoch) = (miss, line.place(), line.machine().epoch);
+        let is_scanned = intent == Intent::Read && heat == Heat::default() && pages.len() > 1;
+        let heat = if is_scanned { Heat::PASSING } else { heat };
         let (pieces, has_failed) = Default::default();
         Self { line: line.id, place, epoch, source, intent, heat, page, unasked: pages, pieces, has_failed }
     }
