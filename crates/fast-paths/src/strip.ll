@@ -223,3 +223,26 @@ define linkonce_odr hidden void @farside.prefetch(ptr %address) alwaysinline nou
   call void @llvm.prefetch.p0(ptr %defined, i32 0, i32 2, i32 1)
   ret void
 }
+
+; Narrows a view, so that no access of %width within it overlaps the %bytes at %hole. It keeps the side that %near is on.
+define linkonce_odr hidden void @farside.cut_out(ptr %view, ptr %near, i64 %width, ptr %hole, i64 %bytes) alwaysinline nounwind {
+  %low = call i64 @farside.get(ptr %view, i64 $View.low)
+  %span = call i64 @farside.get(ptr %view, i64 $View.span)
+  %end = add i64 %low, %span
+  %hole.bits = ptrtoint ptr %hole to i64
+  %first = freeze i64 %hole.bits
+  %above = add i64 %first, %bytes
+  %reach = sub i64 %width, 1
+  %below = call i64 @llvm.usub.sat.i64(i64 %first, i64 %reach)
+  %near.bits = ptrtoint ptr %near to i64
+  %is_above = icmp uge i64 %near.bits, %above
+  %is_higher = icmp ugt i64 %above, %low
+  %rises = and i1 %is_above, %is_higher
+  %new.low = select i1 %rises, i64 %above, i64 %low
+  %lowered = call i64 @llvm.umin.i64(i64 %end, i64 %below)
+  %new.end = select i1 %is_above, i64 %end, i64 %lowered
+  %new.span = call i64 @llvm.usub.sat.i64(i64 %new.end, i64 %new.low)
+  call void @farside.set(ptr %view, i64 $View.low, i64 %new.low)
+  call void @farside.set(ptr %view, i64 $View.span, i64 %new.span)
+  ret void
+}

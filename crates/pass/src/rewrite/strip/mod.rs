@@ -8,7 +8,9 @@
 //! The quick copy calls nothing, so no view changes while it runs. An access whose address moves by an exact
 //! stride is inside its view if the strip's first and last are. An array's base that the loop reloads is tested for
 //! being the same, and any other access for being in its view. If a test fails, the copy hands the rest of the iteration to the checked loop.
+//! Where those tests can keep the stores off the loop's variables, the variables are [loaded once](fixed).
 
+mod fixed;
 mod prefetch;
 mod track;
 
@@ -82,6 +84,8 @@ struct Quick<'a> {
     tracks: HashMap<usize, Track>,
     blocks: HashMap<Block, Block>,
     twins: HashMap<Value, Value>,
+    /// The loop's loads that the strip makes only once.
+    fixed: Vec<Value>,
     /// How many iterations of the strip came before this one.
     done: Value,
 }
@@ -112,7 +116,8 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>) -> Block {
     let tracks: HashMap<_, _> = tracks.collect();
     let blocks: HashMap<_, _> = inner.blocks.iter().map(|&block| (block, function.add_block("quick"))).collect();
     let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
-    let mut quick = Quick { nest, inner, runahead, checks: &checks, tracks, blocks, twins: HashMap::new(), done };
+    let mut quick = Quick { nest, inner, runahead, checks: &checks, tracks, blocks, twins: HashMap::new(), fixed: Vec::new(), done };
+    quick.fixed = fixed::loads(&quick);
 
     copy_instructions(&inner.blocks, &quick.blocks, &mut quick.twins, Some(inner.header));
     let margin = prefetch::insert(&quick);
@@ -127,18 +132,19 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>) -> Block {
     let least = |left, right| call(&builder, "farside.least", &[left, right]);
     let length = limits.into_iter().reduce(least).expect("there is a track").named("length");
     quick.connect(length, countdown.is_some());
-    let misses = quick.settle_checks(&builder);
+    let misses = quick.settle_checks(&builder, &mut last_seen);
     quick.set_appends_apart();
+    let entry = function.add_block("strip");
+    fixed::hoist(&mut quick, entry);
 
     // Only now does the checked loop change, so that all of the above could analyse it.
     for (call, index) in &checks {
-        quick.tracks.get(index).into_iter().for_each(|track| last_seen.record(*call, track));
+        last_seen.record(*call, quick.tracks.get(index));
     }
     let head = Block::split_before(inner.header.first_insertion_point(), "head");
     Builder::at_end(head).jump(first);
     quick.require_pinned(&Builder::at_end(first), measuring);
     let any = builder.compare(Predicate::LLVMIntNE, length, unit.i64(0));
-    let entry = function.add_block("strip");
     builder.branch(any, entry, inner.header).set_branch_weights(&[200, 1]);
     quick.enter_from(entry, head);
     for &(check, _) in &misses {
@@ -249,7 +255,7 @@ impl Quick<'_> {
 
     /// Replaces each check of the copy by its track, or by a test. Returns the checks that are tested, each with the
     /// unfinished block that its test leads to on a miss.
-    fn settle_checks(&mut self, start: &Builder) -> Vec<(Value, Block)> {
+    fn settle_checks(&mut self, start: &Builder, last_seen: &mut LastSeen) -> Vec<(Value, Block)> {
         let mut misses = Vec::new();
         for &(original, index) in self.checks {
             let twin = self.twins[&original];
@@ -264,6 +270,9 @@ impl Quick<'_> {
                 track.access(&Builder::before(twin), self.done)
             } else {
                 let (kind, slot) = (self.kind(index), track::copy_view(start, self.nest.frame.slot(start, index)));
+                if fixed::stores_in_view(self, original, index) {
+                    fixed::cut_out(self, start, (original, index), slot, last_seen);
+                }
                 let hits = track::hits(&Builder::before(twin), kind, slot, twin);
                 misses.push((original, self.leave_unless(hits, original)));
                 // A field is found as usual; after the test, the optimiser sees that it cannot miss.

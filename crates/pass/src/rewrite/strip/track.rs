@@ -96,18 +96,23 @@ pub fn after_hit(builder: &Builder, kind: Kind, slot: Value, fast_path: Value) -
     }
 }
 
+/// For a guard of a fixed address, whether that is far.
+pub fn needed_only_if(kind: Kind, fast_path: Value) -> Option<Value> {
+    fast_path.arguments().get(3).copied().filter(|_| kind == Kind::Guard)
+}
+
 /// Whether a guard of a fixed address need not be made at all.
 fn exemption(builder: &Builder, kind: Kind, fast_path: Value) -> Option<Value> {
-    let far = fast_path.arguments().get(3).copied().filter(|_| kind == Kind::Guard)?;
+    let far = needed_only_if(kind, fast_path)?;
     Some(builder.binary(Opcode::LLVMXor, far, far.ty().constant(1)))
 }
 
-/// The values that steady parts last had in the checked loop, each in a stack slot.
+/// The values that steady parts and addresses last had in the checked loop, each in a stack slot.
 #[derive(Default)]
 pub struct LastSeen(Vec<(Value, Value, Value)>);
 
 impl LastSeen {
-    fn value(&mut self, start: &Builder, part: Value) -> Value {
+    pub fn value(&mut self, start: &Builder, part: Value) -> Value {
         if let Some(&(_, _, value)) = self.0.iter().find(|seen| seen.0 == part) {
             return value;
         }
@@ -118,9 +123,10 @@ impl LastSeen {
         value
     }
 
-    /// Makes the checked loop fill the slots, at each check that has those parts.
-    pub fn record(&self, fast_path: Value, track: &Track) {
-        for &(part, slot, _) in self.0.iter().filter(|seen| track.steady.iter().any(|steady| steady.0 == seen.0)) {
+    /// Makes the checked loop fill the slots, at each check whose track has those parts, or that has such an address.
+    pub fn record(&self, fast_path: Value, track: Option<&Track>) {
+        let has = |part| track.map_or(part == fast_path.operand(1), |track| track.steady.iter().any(|steady| steady.0 == part));
+        for &(part, slot, _) in self.0.iter().filter(|seen| has(seen.0)) {
             Builder::after(fast_path).store(part, slot);
         }
     }
