@@ -11,8 +11,8 @@ use crate::backoff::Backoff;
 /// The first batch is short, as nothing is known of the buffers that it needs.
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
-/// Longer batches leave the processor's cache (journal/sections-gathers.md).
-const MOST_ITERATIONS: usize = 32 << 10;
+/// Compiled code numbers a batch's iterations in 16 bits.
+pub const MOST_ITERATIONS: usize = 1 << u16::BITS;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
 /// Beyond this length, a batch saves less than a few such misses cost.
 const AMPLE_ITERATIONS: usize = 8 << 10;
@@ -95,8 +95,8 @@ impl Batches {
         *self = Self { former_iterations, past_end: self.past_end, fetching: self.fetching, ..Self::default() };
     }
 
-    /// Plans the next batch. During the last one, the thread had `misses` in the shared cache.
-    pub fn next(&mut self, misses: usize) -> Batch {
+    /// Plans the next batch, of at most `most_iterations`. During the last one, the thread had `misses` in the shared cache.
+    pub fn next(&mut self, misses: usize, most_iterations: usize) -> Batch {
         let given_up = self.used.take();
         let Outcome { visited, end, full, gathered } = self.last;
         if !gathered {
@@ -111,7 +111,7 @@ impl Batches {
         } else if self.ceiling < self.overflow_iterations / 8 * 7 || self.growth.take_chance() {
             self.ceiling += self.ceiling / 16 + 1;
         }
-        self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
+        self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, most_iterations);
 
         let used = given_up.unwrap_or(visited);
         let wanted = match given_up {
@@ -125,7 +125,7 @@ impl Batches {
             Some(_) => self.past_end.succeed(),
             None => {}
         }
-        let (past_end, fuel) = (self.past_end.take_chance(), TRIPS_PER_ITERATION * MOST_ITERATIONS);
+        let (past_end, fuel) = (self.past_end.take_chance(), TRIPS_PER_ITERATION * most_iterations);
         Batch { iterations: self.iterations, past_end, fuel, is_local: false }
     }
 
@@ -191,7 +191,7 @@ mod tests {
             for left in (1..=1000).rev() {
                 credit -= 1;
                 if credit < 0 {
-                    let Batch { iterations, past_end, .. } = batches.next(0);
+                    let Batch { iterations, past_end, .. } = batches.next(0, MOST_ITERATIONS);
                     let visited = if past_end { iterations } else { iterations.min(left) };
                     let end = (left <= visited).then_some(left);
                     batches.finish(Outcome { visited, end, full: false, gathered: true });
@@ -223,7 +223,7 @@ mod tests {
     fn a_slice_that_never_wants_anything_is_seldom_sent_far() {
         let (mut batches, mut far) = (Batches::default(), 0);
         for _ in 0..10_000 {
-            far += usize::from(!batches.next(0).is_local);
+            far += usize::from(!batches.next(0, MOST_ITERATIONS).is_local);
             batches.finish(Outcome { visited: 1, ..Outcome::default() });
             batches.give_up(0);
         }
@@ -234,7 +234,7 @@ mod tests {
     fn batches_seldom_outgrow_buffers_that_stay_the_same() {
         let (mut batches, mut overflows, mut visited) = (Batches::default(), 0, 0);
         for _ in 0..1000 {
-            let iterations = batches.next(0).iterations;
+            let iterations = batches.next(0, MOST_ITERATIONS).iterations;
             let full = iterations > 5000;
             batches.finish(Outcome { visited: if full { 1 } else { iterations }, end: None, full, gathered: true });
             (overflows, visited) = (overflows + usize::from(full), visited + batches.iterations());

@@ -14,7 +14,7 @@ const OUTBID: f32 = 2.0;
 /// An idle one gives way to any bid once it has been idle for this many times as long as the swap would take.
 const IDLE_SWAPS: u32 = 2;
 /// One that no loop has used for this long leaves unasked.
-const FORGOTTEN: Duration = Duration::from_secs(2);
+pub const FORGOTTEN: Duration = Duration::from_secs(2);
 
 /// An object whose sweeps have moved this many times its size is taken to be swept again. If it is not, pinning it has
 /// added a third to its traffic.
@@ -166,8 +166,8 @@ pub fn thread_share_bytes(budget_bytes: usize, threads: usize) -> usize {
 pub enum Use {
     /// The ring of one stream buffer.
     StreamBuffer,
-    /// One gather buffer that is read in order, with the second set that its slice fills meanwhile.
-    OrderedGather,
+    /// All of a nest's gather buffers that are read in order, each with the second set that its slice fills meanwhile.
+    OrderedGathers,
     /// One gather buffer whose records are found by hashing, with its second set.
     HashedGather,
     /// A hashed gather buffer while most of the budget is free.
@@ -197,14 +197,14 @@ impl Use {
         let (parts, of) = match self {
             Self::Trifle => (1, 64),
             Self::Runahead => (1, 24),
-            Self::StreamBuffer | Self::OrderedGather => (1, 16),
+            Self::StreamBuffer => (1, 16),
             Self::HashedGather | Self::WriteLog => (1, 8),
             Self::LinesAhead => (1, 6),
             Self::Buffers => (1, 4),
             Self::AmpleHashedGather => (1, 3),
             Self::WriteCombining => (2, 5),
             Self::BuffersWithReserve => (9, 20),
-            Self::MappedLines => (1, 2),
+            Self::MappedLines | Self::OrderedGathers => (1, 2),
         };
         thread_bytes / of * parts
     }

@@ -37,6 +37,8 @@ const MOST_TURNS: u32 = 32;
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub handles: Vec<AccessHandle>,
+    /// How many gathers its nest has.
+    gathers: usize,
     pub writes: bool,
     pub mode: Mode,
     /// The time that it has taken since the frame's last report.
@@ -67,9 +69,10 @@ pub(crate) struct Section {
 }
 
 impl Section {
-    pub fn new(spec: &'static farside_abi::Section, handles: Vec<AccessHandle>) -> Self {
+    pub fn new(spec: &'static farside_abi::Section, handles: Vec<AccessHandle>, gathers: usize) -> Self {
         Self {
             spec,
+            gathers,
             writes: handles.iter().any(|handle| handle.stores()),
             forecaster: handles.iter().find_map(|handle| handle.forecaster()),
             mode: Mode::all(spec.kind)[0],
@@ -152,7 +155,7 @@ impl Section {
     /// Makes the buffers if there are none yet. False if there can be none.
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && self.may_buffer() {
-            self.buffers = create_buffers(job, self.spec, &self.handles);
+            self.buffers = create_buffers(job, self.spec, &self.handles, self.gathers);
             if self.buffers.is_none() {
                 self.do_without_buffers();
             }
@@ -186,7 +189,7 @@ impl Section {
     pub fn rest(&mut self) {
         self.handles.iter().for_each(|handle| handle.close());
         let (mode, takes_forecasts) = (self.mode, self.takes_forecasts);
-        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.handles)) };
+        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.handles), self.gathers) };
     }
 
     /// How it reaches a random object that is not pinned. This goes by its kind and not by its mode, or a trial of page
@@ -327,6 +330,7 @@ fn create_buffers(
     job: &'static Job,
     section: &farside_abi::Section,
     handles: &[AccessHandle],
+    gathers: usize,
 ) -> Option<Box<dyn Buffer>> {
     let counters = || Counters::of_buffers(section);
     Some(match section.kind {
@@ -338,7 +342,7 @@ fn create_buffers(
         Kind::Gather if section.lookup == Lookup::Hashed => {
             Box::new(HashedGather::new(job, section, handles, counters())?)
         }
-        Kind::Gather => Box::new(OrderedGather::new(job, section, handles, counters())?),
+        Kind::Gather => Box::new(OrderedGather::new(job, section, handles, gathers, counters())?),
         Kind::Shared => Box::new(Shared::new(job, handles, counters())),
         Kind::ListRanking => Box::new(ListRanking::new(job, section, counters())?),
         Kind::Scatter => Box::new(Scatter::new(job, handles, counters())?),

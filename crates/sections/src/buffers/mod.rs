@@ -71,6 +71,11 @@ pub(crate) trait Batched {
     /// Queues requests for what the last round wanted. False if it wanted nothing.
     fn send(&mut self) -> bool;
 
+    /// Whether the slice and the loop pass over it in order, so that it need not fit the processor's cache.
+    fn is_swept(&self) -> bool {
+        false
+    }
+
     /// Whether what the last round wanted had better go with a later one, if there will be one.
     fn can_wait(&self) -> bool {
         false

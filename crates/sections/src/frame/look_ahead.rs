@@ -8,7 +8,7 @@
 use std::ptr::NonNull;
 
 use farside_cache::SignalMask;
-use farside_governor::batch::{Batch, Outcome};
+use farside_governor::batch::{Batch, MOST_ITERATIONS, Outcome};
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
@@ -207,8 +207,10 @@ impl Frame {
 
     /// The batch that a slice is to run next, or `None` if it is not worth running.
     fn next_batch(&mut self, runahead: usize) -> Option<Batch> {
+        // A batch costs about the same sends however long it is. But a table that is probed at random has to stay in the processor's cache.
+        let most = MOST_ITERATIONS >> u32::from(!self.fed_by(runahead).all(|buffers| buffers.is_swept()));
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
-        let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)));
+        let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)), most);
         slice.is_local = batch.is_local;
         if !self.job.config.prefetch || batch.is_local && !slice.prefetches {
             return None;

@@ -82,7 +82,8 @@ impl Frame {
         let members = |section: usize| {
             handles.iter().copied().filter(|handle| handle.access.section as usize == section).collect()
         };
-        let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
+        let gathers = specs.iter().filter(|spec| spec.kind == Kind::Gather).count();
+        let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index), gathers)).collect();
         let runahead_slots = (1 + accesses.len()..count).map(|index| slot(index).cast());
         // SAFETY: those slots are the slices' alone.
         let runaheads = unsafe { Runaheads::new(runahead_slots, handles.len(), specs.len()) };

@@ -3,22 +3,23 @@
 use std::ops::Range;
 
 use farside_abi::{GatherEntry, MAX_WIDTH, Order};
-use farside_governor::budget::Use;
+use farside_governor::batch::MOST_ITERATIONS;
 
-use super::records::{MOST_RECORDS, Records};
+use super::records::Records;
 use super::table::Table;
 use super::trace::Trace;
 use crate::buffers::memory::BufferMemory;
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
+use crate::mapped::pinned::PINNED;
 
 /// The smallest capacity. A quarter of it, the least that the table holds, covers the widest access in records of one
 /// byte.
 pub(crate) const FEWEST_RECORDS: usize = 5 * MAX_WIDTH;
-/// The most bytes of records in a batch. More would not stay in the processor's cache between their arrival and their
-/// use.
-const MOST_DATA_BYTES: usize = 1280 << 10;
+/// The most bytes of records in a batch. By then a reply takes far longer to copy than to ask for, and more would only crowd the
+/// processor's cache.
+const MOST_DATA_BYTES: usize = 2560 << 10;
 
 pub(crate) struct BatchBuffer {
     pub capacity: usize,
@@ -47,12 +48,18 @@ impl BatchBuffer {
         (capacity / 16).max(FEWEST_RECORDS / 4)
     }
 
-    /// The largest batch that the budget allows. A gather may have two.
-    pub fn most_records(job: &Job, record_bytes: usize) -> usize {
+    /// The largest batch that the budget allows each of a nest's `gathers`. A gather may have two.
+    pub fn most_records(job: &Job, record_bytes: usize, gathers: usize) -> usize {
         /// A record's entry, order and offset, and its share of the table.
         const BOOKKEEPING_BYTES: usize = 26;
-        let records = job.most_bytes(Use::OrderedGather) / (2 * (BOOKKEEPING_BYTES + record_bytes));
-        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_RECORDS)
+        let records = job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (2 * (BOOKKEEPING_BYTES + record_bytes));
+        // A probe of a hash table takes two records, and sometimes a third.
+        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, 3 * MOST_ITERATIONS)
+    }
+
+    /// A capacity with an eighth or more to spare. It moves in steps, so that batches that vary a little share one.
+    pub fn capacity_for(records: usize) -> usize {
+        (records + records / 8).next_multiple_of(records.next_power_of_two().div_ceil(8))
     }
 
     pub fn new(job: &Job, record_bytes: usize, capacity: usize, counters: &'static Counters) -> Option<Self> {

@@ -28,6 +28,8 @@ pub(crate) struct Forecast {
     counters: &'static Counters,
     handles: Vec<AccessHandle>,
     record_bytes: usize,
+    /// How many the nest has.
+    gathers: usize,
     filling: Option<BatchBuffer>,
     /// Oldest first. The gather's trace may point into any of them.
     ready: VecDeque<BatchBuffer>,
@@ -49,7 +51,7 @@ pub(crate) struct Forecast {
 impl Forecast {
     pub fn new(
         job: &'static Job,
-        record_bytes: usize,
+        (record_bytes, gathers): (usize, usize),
         handles: Vec<AccessHandle>,
         counters: &'static Counters,
     ) -> Self {
@@ -61,6 +63,7 @@ impl Forecast {
             counters,
             handles,
             record_bytes,
+            gathers,
             filling,
             ready,
             spare,
@@ -204,9 +207,9 @@ impl Batched for Forecast {
             return self.spare.extend(old);
         }
         let records = (self.last.0 * iterations / self.last.1).max(iterations);
-        let capacity = (records.next_power_of_two() / 8 * 9)
-            .clamp(FEWEST_RECORDS, BatchBuffer::most_records(self.job, self.record_bytes));
-        let old = old.filter(|old| old.capacity >= capacity);
+        let capacity = BatchBuffer::capacity_for(records)
+            .clamp(FEWEST_RECORDS, BatchBuffer::most_records(self.job, self.record_bytes, self.gathers));
+        let old = old.filter(|old| old.capacity >= capacity.min(records + records / 16));
         let mut batch = old.or_else(|| BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters));
         if let Some(batch) = &mut batch {
             batch.empty(0);
@@ -236,6 +239,10 @@ impl Batched for Forecast {
 
     fn is_right(&self) -> bool {
         self.is_followed || 2 * self.served >= self.fetched
+    }
+
+    fn is_swept(&self) -> bool {
+        true
     }
 
     fn has_arrived(&self) -> bool {

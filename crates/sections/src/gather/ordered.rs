@@ -23,6 +23,8 @@ pub(crate) struct OrderedGather {
     counters: &'static Counters,
     handles: Vec<AccessHandle>,
     record_bytes: usize,
+    /// How many the nest has.
+    gathers: usize,
     batch: DoubleBuffer<BatchBuffer>,
     forecast: Option<Forecast>,
     runs: Runs,
@@ -35,6 +37,7 @@ impl OrderedGather {
         job: &'static Job,
         section: &Section,
         handles: &[AccessHandle],
+        gathers: usize,
         counters: &'static Counters,
     ) -> Option<Self> {
         let record_bytes = section.record_bytes as usize;
@@ -45,12 +48,13 @@ impl OrderedGather {
         let (batch, runs) = (BatchBuffer::new(job, record_bytes, FEWEST_RECORDS, counters)?, Runs::NONE);
         let (forecasts, handles): (Vec<AccessHandle>, _) =
             handles.iter().partition(|handle| handle.forecaster().is_some());
-        let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, record_bytes, forecasts, counters));
+        let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, (record_bytes, gathers), forecasts, counters));
         let gather = Self {
             job,
             counters,
             handles,
             record_bytes,
+            gathers,
             batch: DoubleBuffer::new(batch),
             forecast,
             runs,
@@ -165,8 +169,8 @@ impl Batched for OrderedGather {
         let last = self.batch.of_loop();
         let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
         let capacity =
-            (records.next_power_of_two() / 4 * 5).min(BatchBuffer::most_records(self.job, self.record_bytes));
-        if records > self.batch.capacity && capacity > self.batch.capacity + self.batch.capacity / 8 {
+            BatchBuffer::capacity_for(records).min(BatchBuffer::most_records(self.job, self.record_bytes, self.gathers));
+        if records + records / 32 > self.batch.capacity && capacity > self.batch.capacity + self.batch.capacity / 16 {
             BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters)
                 .into_iter()
                 .for_each(|batch| *self.batch = batch);
@@ -206,6 +210,10 @@ impl Batched for OrderedGather {
 
     fn seal(&mut self) {
         self.batch.seal();
+    }
+
+    fn is_swept(&self) -> bool {
+        true
     }
 
     fn has_arrived(&self) -> bool {

@@ -4,7 +4,7 @@
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::ops::Range;
 
-use farside_abi::{GatherEntry, LINE_BYTES};
+use farside_abi::{GatherEntry, LINE_BYTES, PAGE_BYTES};
 use farside_cache::{Class, Gather, Home, Homes, Object, Slab};
 use rustc_hash::FxHashSet;
 
@@ -25,7 +25,7 @@ const MOST_OVER_MEAN: usize = 3;
 const SMALLEST_PIECE_BYTES: usize = 8 << 10;
 /// A sort in one pass has paid if it leaves at most one want in this many to the other kind.
 const MOST_LEFT_DIVISOR: usize = 8;
-/// The most records in one buffer. Compiled code numbers them in 16 bits, and capacities are rounded up.
+/// The most records in a hashed gather. Compiled code numbers them in 16 bits, and capacities are rounded up.
 pub(super) const MOST_RECORDS: usize = 60 << 10;
 
 pub(crate) struct Records {
@@ -62,7 +62,7 @@ impl Records {
         stores: bool,
         counters: &'static Counters,
     ) -> Option<Self> {
-        assert!(capacity < MOST_ELEMENTS, "a round is sorted all at once");
+        assert!(!stores || capacity < MOST_ELEMENTS, "a drain is sorted all at once");
         let outbox = || Outbox::new(job, capacity, record_bytes, Some(capacity * record_bytes), counters);
         Some(Self {
             record_bytes,
@@ -137,6 +137,10 @@ impl Records {
 
     /// Gives each want its place, in two passes. Returns the positions that are to be fetched from each slab.
     fn sort(&mut self, wants: &mut [GatherEntry], mut in_place: impl FnMut(usize)) -> Vec<(Slab, Range<usize>)> {
+        wants.chunks_mut(MOST_ELEMENTS - 1).flat_map(|part| self.sort_part(part, &mut in_place)).collect()
+    }
+
+    fn sort_part(&mut self, wants: &mut [GatherEntry], mut in_place: impl FnMut(usize)) -> Vec<(Slab, Range<usize>)> {
         assert!(self.used + wants.len() <= self.capacity, "a gather wants no more than it has room for");
         // A record that comes back must have what was stored to it.
         self.finish_drains();
@@ -305,7 +309,10 @@ unsafe fn deal(
     (offsets, data, record_bytes): (*mut u32, usize, usize),
 ) -> usize {
     let mut place = |want: &mut GatherEntry| {
-        let (slab, offset) = homes.on_lenders(want.record).filter(|_| !straddles(want.record, record_bytes))?;
+        let record = want.record;
+        // SAFETY: a prefetch never faults. A long round's first wants have left the processor's cache by its end.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_mut(want).wrapping_byte_add(PAGE_BYTES / 2).cast()) };
+        let (slab, offset) = homes.on_lenders(record).filter(|_| !straddles(record, record_bytes))?;
         let position = runs.get_mut(slab.0 as usize)?.next()? as usize;
         // SAFETY: the caller's.
         unsafe { offsets.add(position).write(offset) };

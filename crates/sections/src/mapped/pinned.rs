@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Intent, Object};
-use farside_governor::budget::{Bid, Budget, Fallback, Pinned};
+use farside_governor::budget::{Bid, Budget, FORGOTTEN, Fallback, Pinned};
 use parking_lot::Mutex;
 
 use super::prefetch::prefetch;
@@ -57,7 +57,7 @@ impl Pin {
 
 /// All that the job has pinned.
 pub(crate) static PINNED: PinnedObjects =
-    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0) };
+    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0), needed_bytes: AtomicUsize::new(0), needed_until_ms: AtomicU64::new(0) };
 
 pub(crate) struct PinnedObjects {
     pins: Mutex<Vec<Arc<Pin>>>,
@@ -65,12 +65,38 @@ pub(crate) struct PinnedObjects {
     line_fetch_ns: AtomicU64,
     /// See [`MANY_PINS`].
     rests_until_ms: AtomicU64,
+    needed_bytes: AtomicUsize,
+    needed_until_ms: AtomicU64,
 }
 
 impl PinnedObjects {
+    /// The room that objects which are used at random have lately needed. One that buffers have pushed out or kept out still
+    /// counts, or they would grow into its place for good.
+    pub fn needed_bytes(&self, now: Duration) -> usize {
+        if millis(now) < self.needed_until_ms.load(Relaxed) { self.needed_bytes.load(Relaxed) } else { 0 }
+    }
+
+    /// Notes what the pins need, with an object that bids if it would fit beside them.
+    fn note_need(&self, pins: &[Arc<Pin>], cache: &Cache, bidder: Option<(Object, Bid)>, now: Duration) {
+        let random = pins.iter().filter(|pin| pin.bid.fallback != Fallback::Sweeps);
+        let pinned_bytes: usize = random.map(|pin| pin.object.committed_bytes()).sum();
+        let with_bidder = bidder.and_then(|(object, Bid { fallback, .. })| {
+            let bytes = pinned_bytes + object.committed_bytes();
+            (fallback != Fallback::Sweeps && bytes <= Budget::most_pinned_bytes(cache.budget_bytes(), fallback)).then_some(bytes)
+        });
+        let bytes = with_bidder.unwrap_or(pinned_bytes);
+        if bytes >= self.needed_bytes(now) {
+            self.needed_bytes.store(bytes, Relaxed);
+            self.needed_until_ms.store(millis(now + FORGOTTEN), Relaxed);
+        }
+    }
+
     /// Unpins the objects that the budget can no longer hold, or that no loop has used for a long time.
     pub fn expire(&self, cache: &Cache, now: Duration) {
-        self.pins.try_lock().into_iter().for_each(|mut pins| prune(&mut pins, cache, now));
+        if let Some(mut pins) = self.pins.try_lock() {
+            prune(&mut pins, cache, now);
+            self.note_need(&pins, cache, None, now);
+        }
     }
 
     /// The object's pin, if it has one or `bid` wins it one.
@@ -110,6 +136,7 @@ impl PinnedObjects {
         }
 
         let bid = bid.unwrap_or(Bid { density: object.density(), fallback: Fallback::Buffers });
+        self.note_need(pins, cache, Some((object, bid)), now);
         let line_time = Duration::from_nanos(self.line_fetch_ns.load(Relaxed));
         let fetch_time = |bytes: usize| line_time.saturating_mul((bytes / LINE_BYTES).try_into().unwrap_or(u32::MAX));
         let leaving = budget(cache).admit(&describe(pins, now), (object.committed_bytes(), bid), fetch_time);

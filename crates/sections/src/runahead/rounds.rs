@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use farside_abi::{FanOut, PAGE_BYTES, Runahead, SliceDescriptor, Start};
-use farside_governor::batch::{Batch, Outcome};
+use farside_governor::batch::{Batch, MOST_ITERATIONS, Outcome};
 use farside_governor::budget::Use;
 
 use super::group_prefetch::GroupPrefetch;
@@ -13,8 +13,6 @@ use crate::job::Job;
 
 /// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
 const MOST_ROUNDS: usize = 64;
-/// The most suspended iterations. No gather has more records for them to wait for.
-const MOST_CONTEXTS: usize = 64 << 10;
 
 /// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -93,7 +91,7 @@ impl Rounds {
         let context_bytes = self.descriptor().context_bytes as usize;
         let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
         let wanted_bytes = if self.descriptor().fan_out == FanOut::One { 0 } else { expected_bytes };
-        let most_bytes = (job.most_bytes(Use::Runahead) / self.parts()).min(MOST_CONTEXTS * context_bytes);
+        let most_bytes = (job.most_bytes(Use::Runahead) / self.parts()).min(MOST_ITERATIONS * context_bytes);
         let wanted_bytes = wanted_bytes.max(iterations * context_bytes).min(most_bytes);
         if wanted_bytes > self.part_bytes() {
             self.memory = None;
