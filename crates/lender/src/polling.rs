@@ -4,7 +4,11 @@
 //! a worker polls for a moment after each request that somebody is waiting for. A prefetch is long and has time to spare, and
 //! a stream of them would keep the worker polling for ever. On a shared core it never polls, even with yields: the kernel
 //! would take the core for busy, and make a lender that has real work queue for another.
+//!
+//! Polling takes from whoever shares the processor's core or its power, and is paid for. Where requests take longer than waking does,
+//! as the rounds of a large gather do, it saves little. There a worker polls only for about as long as a few wake-ups take.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use farside_transport::Spinner;
@@ -20,8 +24,13 @@ const SHARED_PREEMPTION_GAP: Duration = Duration::from_millis(2);
 /// proves nothing.
 const SHARED_FOR: Duration = Duration::from_secs(1);
 
+/// About what it takes to wake a worker, for the client and the worker together.
+const WAKING: Duration = Duration::from_micros(16);
+
 pub(crate) struct Polling {
     after_request: Duration,
+    /// A moving average of the turns after which it polls.
+    usual_turn: Duration,
     until: Instant,
     /// It notices a neighbour that runs seldom, but for a whole time slice.
     spinner: Spinner,
@@ -34,6 +43,7 @@ impl Polling {
     pub fn new(after_request: Duration, now: Instant) -> Self {
         Self {
             after_request,
+            usual_turn: Duration::ZERO,
             until: now,
             spinner: Spinner::default(),
             checked_at: now,
@@ -43,7 +53,7 @@ impl Polling {
     }
 
     /// A connection of this queue has had a turn. `preemptions` gives the thread's count so far.
-    pub fn handle_turn(&mut self, queue: Queue, now: Instant, preemptions: impl FnOnce() -> u32) {
+    pub fn handle_turn(&mut self, queue: Queue, Range { start, end: now }: Range<Instant>, preemptions: impl FnOnce() -> u32) {
         if matches!(queue, Queue::Control | Queue::Data(_, Class::Prefetch)) {
             return;
         }
@@ -54,8 +64,10 @@ impl Polling {
                 self.shared_until = now + SHARED_FOR;
             }
         }
+        self.usual_turn = (7 * self.usual_turn + (now - start)) / 8;
         if now >= self.shared_until {
-            self.until = now + self.after_request;
+            let is_bulk = self.usual_turn > WAKING;
+            self.until = now + if is_bulk { self.after_request.min(4 * WAKING) } else { self.after_request };
         }
     }
 
@@ -88,7 +100,7 @@ mod tests {
         let mut polling = Polling::new(moment, start);
         let mut polls_after = |ms, preemptions| {
             let now = start + Duration::from_millis(ms);
-            polling.handle_turn(Queue::Data(JobId(1), Class::Demand), now, || preemptions);
+            polling.handle_turn(Queue::Data(JobId(1), Class::Demand), now..now, || preemptions);
             polling.until == now + moment
         };
         assert!(polls_after(10, 1));
@@ -98,11 +110,23 @@ mod tests {
     }
 
     #[test]
+    fn polling_is_short_while_turns_are_long() {
+        let (start, moment) = (Instant::now(), Duration::from_micros(400));
+        let mut polling = Polling::new(moment, start);
+        let mut polls_after = |turn_us| {
+            let now = start + Duration::from_micros(turn_us);
+            (0..30).for_each(|_| polling.handle_turn(Queue::Data(JobId(1), Class::Demand), start..now, || 0));
+            polling.until - now
+        };
+        assert_eq!([3, 100, 3].map(&mut polls_after), [moment, 4 * WAKING, moment]);
+    }
+
+    #[test]
     fn a_prefetch_neither_begins_nor_ends_a_time_of_polling() {
         let (now, moment) = (Instant::now(), Duration::from_micros(100));
         let mut polling = Polling::new(moment, now);
         let mut polls_after = |class| {
-            polling.handle_turn(Queue::Data(JobId(1), class), now, || 0);
+            polling.handle_turn(Queue::Data(JobId(1), class), now..now, || 0);
             polling.until > now
         };
         assert_eq!([Class::Prefetch, Class::Demand, Class::Prefetch].map(&mut polls_after), [false, true, true]);

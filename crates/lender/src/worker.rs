@@ -336,7 +336,7 @@ impl Worker {
         }
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         let has_written = received_bytes > 0 && connection.is_for_writes();
-        self.polling.handle_turn(connection.queue(), self.now, preemptions);
+        self.polling.handle_turn(connection.queue(), started_at..self.now, preemptions);
         if has_written {
             self.note_postponed();
         }
