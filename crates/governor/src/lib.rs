@@ -33,3 +33,12 @@ pub mod runs;
 pub mod traffic;
 pub mod trials;
 pub mod trips;
+
+/// A switch for an experiment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<Option<usize>> = std::sync::OnceLock::new();
+        VALUE.get_or_init(|| std::env::var($name).ok().and_then(|it| it.parse().ok())).unwrap_or($default)
+    }};
+}

@@ -66,7 +66,7 @@ impl Polling {
         }
         self.usual_turn = (7 * self.usual_turn + (now - start)) / 8;
         if now >= self.shared_until {
-            let is_bulk = self.usual_turn > WAKING;
+            let is_bulk = self.usual_turn > WAKING && farside_governor::knob!("K_POLL", 1) == 1;
             self.until = now + if is_bulk { self.after_request.min(4 * WAKING) } else { self.after_request };
         }
     }

@@ -103,7 +103,7 @@ impl RunningFrame<'_> {
         let outcome = rounds.outcome;
         let fewest = if frame.is_sharing { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
         let goes_on = outcome.gathered && rounds.breadth() >= fewest && rounds.can_go_on();
-        frame.runaheads.slices[runahead].open(outcome, if goes_on { INTERVALS } else { 1 });
+        frame.runaheads.slices[runahead].open(outcome, if goes_on { farside_governor::knob!("K_INT", INTERVALS as usize) as i64 } else { 1 });
         if goes_on {
             frame.begin_ahead(runahead);
         }
@@ -208,11 +208,11 @@ impl Frame {
     /// The batch that a slice is to run next, or `None` if it is not worth running.
     fn next_batch(&mut self, runahead: usize) -> Option<Batch> {
         // A batch costs about the same sends however long it is. But a table that is probed at random has to stay in the processor's cache.
-        let most = MOST_ITERATIONS >> u32::from(!self.fed_by(runahead).all(|buffers| buffers.is_swept()));
+        let most = farside_governor::knob!("K_BATCH", MOST_ITERATIONS) >> u32::from(!self.fed_by(runahead).all(|buffers| buffers.is_swept()));
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
         let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)), most);
         slice.is_local = batch.is_local;
-        if !self.job.config.prefetch || batch.is_local && !slice.prefetches {
+        if !self.job.config.prefetch || batch.is_local && (!slice.prefetches || farside_governor::knob!("K_SLICE", 1) == 0) {
             return None;
         }
         if GroupPrefetch::is_for(batch.iterations) {

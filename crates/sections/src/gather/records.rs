@@ -102,6 +102,7 @@ impl Records {
         assert!(self.outbox.is_none(), "marks are cleared only by the sort in two passes");
         let requests = self.sort_by_shares(wants).unwrap_or_else(|| self.sort(wants, drop));
         let gathers = self.gathers_for(&requests);
+        if farside_governor::knob!("K_DBG", 0) == 1 { eprintln!("XR w{} n {} parts {} used {} cap {}", self.record_bytes, wants.len(), gathers.len(), self.used, self.capacity); }
         self.shares.learn(&gathers, wants.len());
         // SAFETY: these positions are not used before `wait`.
         unsafe { self.transfer.gather(self.record_bytes, gathers) };

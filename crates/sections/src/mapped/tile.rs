@@ -138,7 +138,7 @@ impl Tile {
 
     fn run_ahead(&mut self, job: &Job, object: &Range<usize>, line: usize, step: isize) {
         let cache = job.cache;
-        let depth_lines = (step.unsigned_abs() + 1).min(job.most_bytes(Use::LinesAhead) / LINE_BYTES).max(1);
+        let depth_lines = (step.unsigned_abs() + farside_governor::knob!("K_TILE", 1)).min(job.most_bytes(Use::LinesAhead) / LINE_BYTES).max(1);
         let towards = step.signum() * LINE_BYTES.cast_signed();
         let ahead = std::iter::successors(Some(line), |line| line.checked_add_signed(towards)).skip(1);
         let ahead: Vec<usize> = ahead.take(depth_lines).take_while(|line| object.contains(line)).collect();

@@ -80,6 +80,7 @@ impl Rounds {
 
     pub fn begin(&mut self, job: &Job, Batch { iterations, past_end, fuel, .. }: Batch) {
         self.make_room(job, iterations);
+        if farside_governor::knob!("K_DBG", 0) == 1 { eprintln!("XB it {iterations} ctx {} part {} last {:?} rounds {}", self.descriptor().context_bytes, self.part_bytes(), self.outcome, self.round); }
         self.group_prefetch.begin(iterations);
         (self.past_end, self.fuel, self.round, self.needed_bytes) = (past_end, fuel.cast_signed() as i64, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };

@@ -77,9 +77,9 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(job: &'static Job, shape: Shape, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
-        let buffers = if shape.writes() { 2 * RING_CHUNKS } else { RING_CHUNKS };
+        let buffers = if shape.writes() { 2 * RING_CHUNKS } else { farside_governor::knob!("K_RING", RING_CHUNKS) };
         let chunk_bytes =
-            (job.most_bytes(Use::StreamBuffer) / buffers).clamp(SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES) & !63;
+            (job.most_bytes(Use::StreamBuffer) / buffers).clamp(SMALLEST_CHUNK_BYTES, farside_governor::knob!("K_CHUNK", LARGEST_CHUNK_BYTES >> 10) << 10) & !63;
         let most_rows = (chunk_bytes / shape.row_bytes).min(LINE_BYTES.div_ceil(shape.stride));
         let buffer_bytes = (most_rows * shape.buffer_bytes_per_row()).next_multiple_of(64);
         let fewest_rows = (SMALLEST_CHUNK_BYTES / shape.row_bytes).min(most_rows);

@@ -53,8 +53,8 @@ impl Placement {
             // With an odd few, each lender is in two pairs, so that none is left out.
             0 if lenders % 2 == 1 && lenders < MAX_USEFUL_PAIRS => lenders,
             0 => (lenders / 2).clamp(1, MAX_USEFUL_PAIRS),
-            width => width,
-        }
+            width => width.min(farside_governor::knob!("K_NARROW", 99)),
+        }.min(farside_governor::knob!("K_PAIRS", 99))
     }
 
     pub(super) fn pairs(&self, lenders: usize) -> usize {
