@@ -215,8 +215,8 @@ look:
   %a = ptrtoint ptr %address to i64
   %start = sub i64 %a, %offset
   %head = call ptr @farside.head(ptr %access)
-  %latest.short = load i32, ptr %latest
-  %latest.index = zext i32 %latest.short to i64
+  %latest.short = load i16, ptr %latest
+  %latest.index = zext i16 %latest.short to i64
   %entry = call ptr @farside.entry(ptr %head, i64 %latest.index, i64 %start)
   %is_latest = icmp ne ptr %entry, null
   br i1 %is_latest, label %same, label %note
@@ -225,8 +225,8 @@ note:
   %noted = call i1 @farside.note(ptr %access, ptr %head, i64 %start, i32 %order)
   br i1 %noted, label %remember, label %slow
 remember:
-  %index = trunc i64 %len to i32
-  store i32 %index, ptr %latest
+  %index = trunc i64 %len to i16
+  store i16 %index, ptr %latest
   br label %later
 same:
   %place = call i64 @farside.get(ptr %entry, i64 $GatherEntry.place)
@@ -245,8 +245,8 @@ slow:
   %new.head = call ptr @farside.head(ptr %access)
   %new.len = call i64 @farside.get(ptr %new.head, i64 $TraceHead.len)
   %last = sub i64 %new.len, 1
-  %last.short = trunc i64 %last to i32
-  store i32 %last.short, ptr %latest
+  %last.short = trunc i64 %last to i16
+  store i16 %last.short, ptr %latest
   ret ptr %found
 }
 

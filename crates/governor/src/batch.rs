@@ -11,8 +11,8 @@ use crate::backoff::Backoff;
 /// The first batch is short, as nothing is known of the buffers that it needs.
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
-/// Compiled code numbers a batch's iterations in 16 bits.
-pub const MOST_ITERATIONS: usize = 1 << u16::BITS;
+/// Compiled code numbers a gather's records in 16 bits, and some iterations want more than one.
+pub const MOST_ITERATIONS: usize = 60 << 10;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
 /// Beyond this length, a batch saves less than a few such misses cost.
 const AMPLE_ITERATIONS: usize = 8 << 10;

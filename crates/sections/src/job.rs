@@ -64,11 +64,11 @@ impl Job {
         purpose.most_bytes(self.thread_share_bytes())
     }
 
-    /// The most that a thread may give to each in-order gather of a nest that has so many. A longer batch saves far less than a pin
-    /// does, so they share what pins leave; and one alone takes no more than one of three.
+    /// The most that a thread may give to each in-order gather of a nest that has so many, or to its slice's contexts. A longer
+    /// batch saves far less than a pin does, so they share what pins leave.
     pub fn gather_bytes(&self, gathers: usize, pinned_bytes: usize) -> usize {
         let unpinned_bytes = self.cache.budget_bytes().saturating_sub(pinned_bytes);
-        Use::OrderedGathers.most_bytes(thread_share_bytes(unpinned_bytes, self.readable.thread_count())) / gathers.max(3)
+        Use::OrderedGathers.most_bytes(thread_share_bytes(unpinned_bytes, self.readable.thread_count())) / (gathers + 1)
     }
 
     pub fn rest_other_frames(&self) {

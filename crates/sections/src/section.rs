@@ -38,7 +38,7 @@ pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub handles: Vec<AccessHandle>,
     /// How many gathers its nest has.
-    gathers: usize,
+    pub gathers: usize,
     pub writes: bool,
     pub mode: Mode,
     /// The time that it has taken since the frame's last report.

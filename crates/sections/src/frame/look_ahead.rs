@@ -9,11 +9,13 @@ use std::ptr::NonNull;
 
 use farside_cache::SignalMask;
 use farside_governor::batch::{Batch, MOST_ITERATIONS, Outcome};
+use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::Batched;
 use crate::governing::meter::Stopwatch;
+use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
 use crate::runahead::{GroupPrefetch, Launch, Phase};
 use crate::section::Section;
@@ -86,14 +88,14 @@ impl RunningFrame<'_> {
         } else if frame.follows_forecasts(runahead) {
             return frame.runaheads.slices[runahead].stand_by();
         } else {
-            let Some(batch) = frame.next_batch(runahead) else {
+            let Some((batch, room_bytes)) = frame.next_batch(runahead) else {
                 return frame.runaheads.slices[runahead]
                     .open(Outcome { visited: RESTING_ITERATIONS, ..Outcome::default() }, 1);
             };
             frame.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
             let rounds = &mut frame.runaheads.slices[runahead].rounds;
             rounds.launch(launch);
-            rounds.begin(frame.job, batch);
+            rounds.begin(frame.job, batch, room_bytes);
             self.run(runahead, usize::MAX, true);
         }
         self.finish(runahead);
@@ -205,10 +207,11 @@ impl Frame {
             && fed.all(|section| section.fed_by(runahead).is_some_and(|buffers| buffers.follow_forecast()))
     }
 
-    /// The batch that a slice is to run next, or `None` if it is not worth running.
-    fn next_batch(&mut self, runahead: usize) -> Option<Batch> {
+    /// The batch that a slice is to run next and the room for its contexts, or `None` if it is not worth running.
+    fn next_batch(&mut self, runahead: usize) -> Option<(Batch, usize)> {
         // A batch costs about the same sends however long it is. But a table that is probed at random has to stay in the processor's cache.
-        let most = farside_governor::knob!("K_BATCH", MOST_ITERATIONS) >> u32::from(!self.fed_by(runahead).all(|buffers| buffers.is_swept()));
+        let is_swept = self.fed_by(runahead).map(|buffers| buffers.is_swept()).min() == Some(true);
+        let most = farside_governor::knob!("K_BATCH", MOST_ITERATIONS) >> u32::from(!is_swept);
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
         let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)), most);
         slice.is_local = batch.is_local;
@@ -221,7 +224,11 @@ impl Frame {
                 .flat_map(|section| &section.handles)
                 .for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
         }
-        Some(batch)
+        let room_bytes = match is_swept {
+            true => self.job.gather_bytes(self.sections[0].gathers, PINNED.needed_bytes(self.job.now())),
+            false => self.job.most_bytes(Use::Runahead),
+        };
+        Some((batch, room_bytes))
     }
 
     /// Turns a slice's sections to the next batch, or back to the loop's. If one cannot hold two, the slice gives the
@@ -241,11 +248,11 @@ impl Frame {
 
     fn begin_ahead(&mut self, runahead: usize) {
         if self.select_next(runahead, true)
-            && let Some(batch) = self.next_batch(runahead)
+            && let Some((batch, room_bytes)) = self.next_batch(runahead)
         {
             self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
             let slice = &mut self.runaheads.slices[runahead];
-            slice.rounds.begin(self.job, batch);
+            slice.rounds.begin(self.job, batch, room_bytes);
             slice.is_ahead = true;
         }
         self.select_next(runahead, false);

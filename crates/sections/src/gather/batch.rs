@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use farside_abi::{GatherEntry, MAX_WIDTH, Order};
-use farside_governor::batch::MOST_ITERATIONS;
 
 use super::records::Records;
 use super::table::Table;
 use super::trace::Trace;
+use crate::buffers::by_slab::MOST_ELEMENTS;
 use crate::buffers::memory::BufferMemory;
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -53,13 +53,17 @@ impl BatchBuffer {
         /// A record's entry, order and offset, and its share of the table.
         const BOOKKEEPING_BYTES: usize = 26;
         let records = job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (2 * (BOOKKEEPING_BYTES + record_bytes));
-        // A probe of a hash table takes two records, and sometimes a third.
-        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, 3 * MOST_ITERATIONS)
+        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_ELEMENTS - 16)
     }
 
     /// A capacity with an eighth or more to spare. It moves in steps, so that batches that vary a little share one.
-    pub fn capacity_for(records: usize) -> usize {
-        (records + records / 8).next_multiple_of(records.next_power_of_two().div_ceil(8))
+    pub fn capacity_for(records: usize, most: usize) -> usize {
+        (records + records / 8).next_multiple_of(records.next_power_of_two().div_ceil(4)).clamp(FEWEST_RECORDS, most)
+    }
+
+    /// Whether it will do for a batch of about so many records, while the budget allows `most`.
+    pub fn suits(&self, records: usize, most: usize) -> bool {
+        ((records + records / 32).min(most - most / 32)..=most + most / 4).contains(&self.capacity)
     }
 
     pub fn new(job: &Job, record_bytes: usize, capacity: usize, counters: &'static Counters) -> Option<Self> {

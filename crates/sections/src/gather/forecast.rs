@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use farside_abi::{GatherEntry, View};
 use farside_governor::backoff::Backoff;
 
-use super::batch::{BatchBuffer, FEWEST_RECORDS, Full, Source};
+use super::batch::{BatchBuffer, Full, Source};
 use super::trace::NEAR_ENTRIES;
 use crate::buffers::{Ahead, Batched, Miss};
 use crate::counters::Counters;
@@ -207,9 +207,9 @@ impl Batched for Forecast {
             return self.spare.extend(old);
         }
         let records = (self.last.0 * iterations / self.last.1).max(iterations);
-        let capacity = BatchBuffer::capacity_for(records)
-            .clamp(FEWEST_RECORDS, BatchBuffer::most_records(self.job, self.record_bytes, self.gathers));
-        let old = old.filter(|old| old.capacity >= capacity.min(records + records / 16));
+        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
+        let capacity = BatchBuffer::capacity_for(records, most);
+        let old = old.filter(|old| old.suits(records, most));
         let mut batch = old.or_else(|| BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters));
         if let Some(batch) = &mut batch {
             batch.empty(0);

@@ -168,9 +168,9 @@ impl Batched for OrderedGather {
         self.stop_following();
         let last = self.batch.of_loop();
         let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
-        let capacity =
-            BatchBuffer::capacity_for(records).min(BatchBuffer::most_records(self.job, self.record_bytes, self.gathers));
-        if records + records / 32 > self.batch.capacity && capacity > self.batch.capacity + self.batch.capacity / 16 {
+        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
+        if !self.batch.suits(records, most) {
+            let capacity = BatchBuffer::capacity_for(records, most);
             BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters)
                 .into_iter()
                 .for_each(|batch| *self.batch = batch);

@@ -62,7 +62,7 @@ impl Records {
         stores: bool,
         counters: &'static Counters,
     ) -> Option<Self> {
-        assert!(!stores || capacity < MOST_ELEMENTS, "a drain is sorted all at once");
+        assert!(capacity < MOST_ELEMENTS, "a round is sorted all at once");
         let outbox = || Outbox::new(job, capacity, record_bytes, Some(capacity * record_bytes), counters);
         Some(Self {
             record_bytes,
@@ -102,7 +102,6 @@ impl Records {
         assert!(self.outbox.is_none(), "marks are cleared only by the sort in two passes");
         let requests = self.sort_by_shares(wants).unwrap_or_else(|| self.sort(wants, drop));
         let gathers = self.gathers_for(&requests);
-        if farside_governor::knob!("K_DBG", 0) == 1 { eprintln!("XR w{} n {} parts {} used {} cap {}", self.record_bytes, wants.len(), gathers.len(), self.used, self.capacity); }
         self.shares.learn(&gathers, wants.len());
         // SAFETY: these positions are not used before `wait`.
         unsafe { self.transfer.gather(self.record_bytes, gathers) };
@@ -138,10 +137,6 @@ impl Records {
 
     /// Gives each want its place, in two passes. Returns the positions that are to be fetched from each slab.
     fn sort(&mut self, wants: &mut [GatherEntry], mut in_place: impl FnMut(usize)) -> Vec<(Slab, Range<usize>)> {
-        wants.chunks_mut(MOST_ELEMENTS - 1).flat_map(|part| self.sort_part(part, &mut in_place)).collect()
-    }
-
-    fn sort_part(&mut self, wants: &mut [GatherEntry], mut in_place: impl FnMut(usize)) -> Vec<(Slab, Range<usize>)> {
         assert!(self.used + wants.len() <= self.capacity, "a gather wants no more than it has room for");
         // A record that comes back must have what was stored to it.
         self.finish_drains();

@@ -6,19 +6,22 @@ use std::ops::Range;
 use farside_cache::{Gather, Slab};
 use farside_governor::backoff::Backoff;
 
+use crate::buffers::by_slab::MOST_ELEMENTS;
 use crate::buffers::narrow;
 
 /// A round is long if it has this many wants for each slab. Chance then leaves under 4% of them without a position.
 const LONG_RUN: usize = 128;
-/// The shares add up to two to this power, at most.
-const SHARE_BITS: u32 = 16;
+/// The shares are those of about this many of the last wants, which is a few of the longest rounds.
+const REMEMBERED_WANTS: usize = 4 * MOST_ELEMENTS;
 
 #[derive(Default)]
 pub(super) struct Shares {
-    /// By slab.
+    /// By slab: its count of wants, which fades.
     shares: Vec<u32>,
     /// How many of them were not zero.
     slabs: usize,
+    /// The wants of the longest recent round.
+    longest: usize,
     /// By slab: the positions that it has been given, and those that are left of them.
     firsts: Vec<u32>,
     runs: Vec<Range<u32>>,
@@ -28,17 +31,22 @@ pub(super) struct Shares {
 impl Shares {
     /// Takes in the requests that were made for so many wants.
     pub fn learn(&mut self, gathers: &[Gather], wants: usize) {
-        if wants < LONG_RUN * gathers.len().min(self.slabs.max(1)) || gathers.is_empty() {
+        let fade = |count: usize| count - (count * wants).div_ceil(REMEMBERED_WANTS);
+        self.longest = fade(self.longest).max(wants);
+        if !self.is_long(wants, gathers.len().min(self.slabs.max(1))) {
             return;
         }
-        // Earlier rounds keep three quarters of the weight.
-        let new_bits = if self.slabs == 0 { SHARE_BITS } else { SHARE_BITS - 2 };
-        self.shares.iter_mut().for_each(|share| *share -= share.div_ceil(4));
+        self.shares.iter_mut().for_each(|share| *share = narrow(fade(*share as usize)));
         for Gather { slab, offsets, .. } in gathers {
             self.shares.resize(self.shares.len().max(slab.0 as usize + 1), 0);
-            self.shares[slab.0 as usize] += narrow((offsets.len() << new_bits) / wants);
+            self.shares[slab.0 as usize] += narrow(offsets.len());
         }
         self.slabs = self.shares.iter().filter(|&&share| share > 0).count();
+    }
+
+    /// A batch's stragglers are no fair sample. In a hash table they are the keys that came last, and a few hot ones.
+    fn is_long(&self, wants: usize, slabs: usize) -> bool {
+        slabs > 0 && wants >= (LONG_RUN * slabs).max(self.longest / 4)
     }
 
     /// The wants no longer keep to them.
@@ -49,9 +57,9 @@ impl Shares {
 
     /// Gives each slab its run of the positions for so many wants, from `first` on, if that is likely to pay.
     pub fn plan(&mut self, first: usize, wants: usize) -> Option<&mut [Range<u32>]> {
-        (self.slabs > 0 && wants >= LONG_RUN * self.slabs && self.backoff.take_chance()).then_some(())?;
+        (self.is_long(wants, self.slabs) && self.backoff.take_chance()).then_some(())?;
         let (total, mut sum) = (self.shares.iter().map(|&share| share as usize).sum::<usize>(), 0);
-        let position = |sum: usize| narrow(first + sum * wants / total.max(1 << SHARE_BITS));
+        let position = |sum: usize| narrow(first + sum * wants / total);
         self.runs.clear();
         self.runs.extend(self.shares.iter().map(|&share| {
             sum += share as usize;
@@ -81,6 +89,19 @@ mod tests {
     use super::*;
     use crate::buffers::span;
 
+    fn learn(shares: &mut Shares, counts: &[usize]) {
+        let gather = |(slab, &count)| Gather { slab: Slab(slab), offsets: span(4, count), into: span(1, count) };
+        shares.learn(&(0..).zip(counts).map(gather).collect::<Vec<_>>(), counts.iter().sum());
+    }
+
+    #[test]
+    fn stragglers_neither_move_the_shares_nor_use_them() {
+        let mut shares = Shares::default();
+        [[20_000, 20_000], [0, 1000]].iter().for_each(|counts| learn(&mut shares, counts));
+        assert_eq!(shares.plan(0, 1000), None);
+        assert_eq!(shares.plan(0, 40_000).unwrap(), [0..20_000, 20_000..40_000]);
+    }
+
     proptest! {
         #[test]
         fn runs_lie_side_by_side_within_the_wants(
@@ -88,10 +109,7 @@ mod tests {
             (first, wants) in (0..1000usize, 5120..60_000usize),
         ) {
             let mut shares = Shares::default();
-            for counts in rounds {
-                let gather = |(slab, &count)| Gather { slab: Slab(slab), offsets: span(4, count), into: span(1, count) };
-                shares.learn(&(0..).zip(&counts).map(gather).collect::<Vec<_>>(), counts.iter().sum());
-            }
+            rounds.iter().for_each(|counts| learn(&mut shares, counts));
             let Some(runs) = shares.plan(first, wants) else { return Ok(()) };
             prop_assert!(runs.windows(2).all(|pair| pair[0].start <= pair[0].end && pair[0].end == pair[1].start));
             prop_assert_eq!(runs[0].start as usize, first);

@@ -57,7 +57,7 @@ impl Pin {
 
 /// All that the job has pinned.
 pub(crate) static PINNED: PinnedObjects =
-    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0), needed_bytes: AtomicUsize::new(0), needed_until_ms: AtomicU64::new(0) };
+    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0), random_bytes: AtomicUsize::new(0), refused_bytes: AtomicUsize::new(0), refused_until_ms: AtomicU64::new(0) };
 
 pub(crate) struct PinnedObjects {
     pins: Mutex<Vec<Arc<Pin>>>,
@@ -65,29 +65,31 @@ pub(crate) struct PinnedObjects {
     line_fetch_ns: AtomicU64,
     /// See [`MANY_PINS`].
     rests_until_ms: AtomicU64,
-    needed_bytes: AtomicUsize,
-    needed_until_ms: AtomicU64,
+    /// The size of the pinned objects that are used at random.
+    random_bytes: AtomicUsize,
+    /// The size of the last object that only buffers have kept out, and until when that counts.
+    refused_bytes: AtomicUsize,
+    refused_until_ms: AtomicU64,
 }
 
 impl PinnedObjects {
-    /// The room that objects which are used at random have lately needed. One that buffers have pushed out or kept out still
-    /// counts, or they would grow into its place for good.
+    /// The room that objects which are used at random need. One that no buffer can stand in for counts even if it has been
+    /// refused, or buffers would keep its place for good.
     pub fn needed_bytes(&self, now: Duration) -> usize {
-        if millis(now) < self.needed_until_ms.load(Relaxed) { self.needed_bytes.load(Relaxed) } else { 0 }
+        let is_recent = millis(now) < self.refused_until_ms.load(Relaxed);
+        self.random_bytes.load(Relaxed) + if is_recent { self.refused_bytes.load(Relaxed) } else { 0 }
     }
 
-    /// Notes what the pins need, with an object that bids if it would fit beside them.
-    fn note_need(&self, pins: &[Arc<Pin>], cache: &Cache, bidder: Option<(Object, Bid)>, now: Duration) {
+    fn count_random(&self, pins: &[Arc<Pin>]) {
         let random = pins.iter().filter(|pin| pin.bid.fallback != Fallback::Sweeps);
-        let pinned_bytes: usize = random.map(|pin| pin.object.committed_bytes()).sum();
-        let with_bidder = bidder.and_then(|(object, Bid { fallback, .. })| {
-            let bytes = pinned_bytes + object.committed_bytes();
-            (fallback != Fallback::Sweeps && bytes <= Budget::most_pinned_bytes(cache.budget_bytes(), fallback)).then_some(bytes)
-        });
-        let bytes = with_bidder.unwrap_or(pinned_bytes);
-        if bytes >= self.needed_bytes(now) {
-            self.needed_bytes.store(bytes, Relaxed);
-            self.needed_until_ms.store(millis(now + FORGOTTEN), Relaxed);
+        self.random_bytes.store(random.map(|pin| pin.object.committed_bytes()).sum(), Relaxed);
+    }
+
+    fn note_refusal(&self, cache: &Cache, bytes: usize, fallback: Fallback, now: Duration) {
+        let most_bytes = Budget::most_pinned_bytes(cache.budget_bytes(), fallback);
+        if fallback > Fallback::Buffers && self.random_bytes.load(Relaxed) + bytes <= most_bytes {
+            self.refused_bytes.store(bytes, Relaxed);
+            self.refused_until_ms.store(millis(now + FORGOTTEN), Relaxed);
         }
     }
 
@@ -95,7 +97,7 @@ impl PinnedObjects {
     pub fn expire(&self, cache: &Cache, now: Duration) {
         if let Some(mut pins) = self.pins.try_lock() {
             prune(&mut pins, cache, now);
-            self.note_need(&pins, cache, None, now);
+            self.count_random(&pins);
         }
     }
 
@@ -136,7 +138,6 @@ impl PinnedObjects {
         }
 
         let bid = bid.unwrap_or(Bid { density: object.density(), fallback: Fallback::Buffers });
-        self.note_need(pins, cache, Some((object, bid)), now);
         let line_time = Duration::from_nanos(self.line_fetch_ns.load(Relaxed));
         let fetch_time = |bytes: usize| line_time.saturating_mul((bytes / LINE_BYTES).try_into().unwrap_or(u32::MAX));
         let leaving = budget(cache).admit(&describe(pins, now), (object.committed_bytes(), bid), fetch_time);
@@ -144,6 +145,8 @@ impl PinnedObjects {
         cache.pager.pin(object, leaving.is_some());
         // Without hints nothing can be kept, and a pin would load the whole object again at every miss.
         if !object.is_pinned() {
+            self.count_random(pins);
+            self.note_refusal(cache, object.committed_bytes(), bid.fallback, now);
             return None;
         }
         let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));

@@ -4,8 +4,7 @@
 use std::ops::Range;
 
 use farside_abi::{FanOut, PAGE_BYTES, Runahead, SliceDescriptor, Start};
-use farside_governor::batch::{Batch, MOST_ITERATIONS, Outcome};
-use farside_governor::budget::Use;
+use farside_governor::batch::{Batch, Outcome};
 
 use super::group_prefetch::GroupPrefetch;
 use crate::buffers::BufferMemory;
@@ -13,6 +12,8 @@ use crate::job::Job;
 
 /// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
 const MOST_ROUNDS: usize = 64;
+/// The most suspended iterations. No gather has more records for them to wait for.
+const MOST_CONTEXTS: usize = 64 << 10;
 
 /// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -78,9 +79,9 @@ impl Rounds {
             && (self.past_end || self.outcome.end.is_none())
     }
 
-    pub fn begin(&mut self, job: &Job, Batch { iterations, past_end, fuel, .. }: Batch) {
-        self.make_room(job, iterations);
-        if farside_governor::knob!("K_DBG", 0) == 1 { eprintln!("XB it {iterations} ctx {} part {} last {:?} rounds {}", self.descriptor().context_bytes, self.part_bytes(), self.outcome, self.round); }
+    /// Begins a batch, whose contexts may take `room_bytes`.
+    pub fn begin(&mut self, job: &Job, Batch { iterations, past_end, fuel, .. }: Batch, room_bytes: usize) {
+        self.make_room(job, iterations, room_bytes);
         self.group_prefetch.begin(iterations);
         (self.past_end, self.fuel, self.round, self.needed_bytes) = (past_end, fuel.cast_signed() as i64, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };
@@ -88,13 +89,13 @@ impl Rounds {
         (self.phase, self.at, self.waiting, self.suspended) = (Phase::Running, 0, 0..0, start..start);
     }
 
-    fn make_room(&mut self, job: &Job, iterations: usize) {
+    fn make_room(&mut self, job: &Job, iterations: usize, room_bytes: usize) {
         let context_bytes = self.descriptor().context_bytes as usize;
         let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
         let wanted_bytes = if self.descriptor().fan_out == FanOut::One { 0 } else { expected_bytes };
-        let most_bytes = (job.most_bytes(Use::Runahead) / self.parts()).min(MOST_ITERATIONS * context_bytes);
+        let most_bytes = (room_bytes / self.parts()).min(MOST_CONTEXTS * context_bytes);
         let wanted_bytes = wanted_bytes.max(iterations * context_bytes).min(most_bytes);
-        if wanted_bytes > self.part_bytes() {
+        if wanted_bytes > self.part_bytes() || self.part_bytes() > PAGE_BYTES + most_bytes / 2 * 3 {
             self.memory = None;
             let bytes = wanted_bytes.next_multiple_of(wanted_bytes.next_power_of_two().div_ceil(8));
             // With no room for contexts, every access of the loop would wait for its own round trip.

@@ -56,6 +56,8 @@ pub(crate) struct Stream {
     shape: Shape,
     run: Run,
     lead_time: LeadTime,
+    /// How far a slice has read ahead of the loop in this run. The lead counts from there.
+    slice_rows: usize,
     /// In the order in which the loop will reach them. Those that it has reached come first.
     chunks: VecDeque<Chunk>,
     reached_chunks: usize,
@@ -94,6 +96,7 @@ impl Stream {
             handles: handles.to_vec(),
             run: Run::new(fewest_rows, most_rows),
             lead_time: LeadTime::new(Instant::now()),
+            slice_rows: 0,
             chunks: VecDeque::new(),
             reached_chunks: 0,
             leaving: VecDeque::new(),
@@ -145,13 +148,17 @@ impl Stream {
         // Two chunks at a time, since a send costs as much as 40 KiB.
         self.reclaim_buffers();
         if self.job.config.prefetch && (self.free_buffers.len() >= 2 || self.chunks.len() <= 3) {
-            let lead_rows = self.lead_time.rows();
+            let lead_rows = self.lead_rows();
             while self.run.wants_more(lead_rows) && !self.free_buffers.is_empty() && self.extend(Class::Prefetch, None)
             {
             }
         }
         self.job.cache.lane().flush();
         Some(position)
+    }
+
+    fn lead_rows(&self) -> usize {
+        self.lead_time.rows().saturating_add(self.slice_rows)
     }
 
     /// Whether the next chunk would hold `row`.
@@ -182,7 +189,7 @@ impl Stream {
         }
         self.clear();
         self.run.restart();
-        self.object = object.clone();
+        (self.object, self.slice_rows) = (object.clone(), 0);
         self.frontier = match (self.shape.is_whole(), self.backwards) {
             (false, _) => row,
             (true, false) => row & !(START_BYTES - 1),
@@ -215,7 +222,7 @@ impl Stream {
     /// Requests the chunk at the frontier. False at a boundary or the object's end, or if every buffer holds a chunk.
     fn extend(&mut self, class: Class, needs: Option<usize>) -> bool {
         let rows =
-            if class == Class::Prefetch { self.run.next_rows_of(self.lead_time.rows()) } else { self.run.next_rows() };
+            if class == Class::Prefetch { self.run.next_rows_of(self.lead_rows()) } else { self.run.next_rows() };
         let most = rows.min(self.rows_to_boundary(needs));
         let Some((first, count)) =
             (most > 0).then(|| self.shape.cut(self.frontier, most, self.backwards, &self.object)).flatten()
@@ -325,7 +332,10 @@ impl Buffer for Stream {
             if stream.is_next(row, object) {
                 stream.extend(Class::Demand, None);
             }
-            stream.find(row)
+            let position = stream.find(row)?;
+            let passed = stream.chunks.range(stream.reached_chunks.min(position)..=position);
+            stream.slice_rows = stream.slice_rows.max(passed.map(|chunk| chunk.rows.count).sum());
+            Some(position)
         };
         self.serve(handle, Side::Runahead, address, locate).map_or(Ahead::Full, Ahead::At)
     }

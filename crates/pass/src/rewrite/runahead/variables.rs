@@ -67,7 +67,7 @@ impl<'a> Variables<'a> {
         builder.store(call(builder, "farside.runahead.order", &[number]), self.slots[&Name::Order]);
         for section in 0..self.layout.sections.len() {
             let latest = self.slots.get(&Name::Latest(section));
-            latest.into_iter().for_each(|&slot| _ = builder.store(builder.unit().int(32).constant(u64::MAX), slot));
+            latest.into_iter().for_each(|&slot| _ = builder.store(builder.unit().int(16).constant(u64::MAX), slot));
         }
     }
 
@@ -263,7 +263,7 @@ impl<'a> Variables<'a> {
         };
         let section = self.layout.checks[check].section;
         let is_traced = self.layout.sections[section].kind == Kind::Gather && !self.layout.sections[section].aligned;
-        let latest = is_traced.then(|| self.slot(Name::Latest(section), builder.unit().int(32)));
+        let latest = is_traced.then(|| self.slot(Name::Latest(section), builder.unit().int(16)));
         let hashed_bytes =
             is_hash(load).then(|| call(builder, "farside.bounded", &[self.read(builder, load.operand(1))]));
         let pointer = if let Some(length) = hashed_bytes {
