@@ -107,3 +107,25 @@ The governor's trials are not the cost: with 2 threads, no recording of the thre
 
 `changing_partition.c` stores onto the first or the last byte of a variable that its strip has loaded; it gives a wrong answer if the cut is one byte short. The differential fuzzer's partitions now store near such a word too.
 `tight_pins.rs` fails if gathers ignore the pins.
+
+## Attempts to break it
+
+**Open: `join` pins a column that it cannot keep.** At 16 GiB it reads 41-42 GB, 2-4% of that by faults, and takes 5-10% longer than on 1229e506, which read 39.7 GB.
+A column takes 39% of the budget and the sums take 20%. A gather's pin may bring the total to 55%, so a column would be refused after the sums. But the slice reaches the columns first.
+
+3 GiB, 8% local, 4 lenders and 3 or 4 threads, on a crowded machine. Times there say nothing. The third row's runs were the most crowded.
+
+| A gather waits before it bids | Runs | Columns fetched whole | MB read | MB by faults |
+|---|---|---|---|---|
+| 1229e506: not at all | 2 | One | 7,093, 7,427 | 8, 0 |
+| 4 ms, as now | 4 | Both in three runs | 7,378-7,624 | 78, 4, 61, 0 |
+| Not at all, beside other work | 3 | One | 7,504-7,616 | 147, 140, 226 |
+| Not at all | 3 | One | 7,354-7,398 | 0, 0, 3 |
+| 200 ms | 6 | None | 7,233-7,458 | 0-5 |
+
+- So 4 ms does not do what it was meant to. By reading: until a first pin has loaded, a fetch is taken to cost no time. So every pin counts as idle, and the second column displaces the first, whose load goes on.
+- Every run with over 60 MB of faults had kept a column pinned for a part of the probe. 1229e506 once did so without faults. Our guess is that the larger buffers now leave too little beside both pins. That was not traced.
+- **A wrong guess** was that removing the wait would do. Nor is it the governor: four recordings show no section leaving its planned mode.
+- The wait of 200 ms was not adopted. It only outlasts the race, and was tried on no other program, nor at 16 GiB. A gather should bid once the needier sections have, and a load should stop when its pin ends.
+
+**Variables that a strip loads once** were checked only by reading, with `farside.cut_out`. Nothing was found.

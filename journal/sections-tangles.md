@@ -18,3 +18,15 @@ It makes 19,000 rounds and takes 4.5 s on a crowded machine. Before, it had not 
 eight iterations of one another. It ends when the nest is entered anew, or after 14,336 accesses without a turn.
 
 **Not served.** A gather that writes back, or a stream, runs in place in a tangled object.
+
+## Attempts to break it
+
+A program was trained on two arrays and run within one. It had six loops that copy rows, structs and words with planted conflicts, and random updates through a storing gather with repeated keys.
+Three threads passed arrays round at barriers, and it called `mprotect` and `realloc` between loops.
+
+**What held.** Five runs printed what the stock build did: with one thread and with three, with and without the governor, and one with a lender killed and another paused.
+
+**What is slow.** `to[i] = from[order[i]]` for structs of 40 bytes has a write-combining buffer and a gather. With one page of the array read-only and without the governor, it waited 41 s for 120,000 rows.
+The cause was not found. With the governor that loop goes by faults instead. A sixth run, without the governor and with the same failures of lenders, had not ended after 150 s on very crowded cores.
+
+**Not tried.** `mprotect` or `realloc` during a tangled loop, threads that share a tangled object, and reads that fail for good.
