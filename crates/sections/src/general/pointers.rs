@@ -3,7 +3,7 @@
 //! No type is known: a pointer is a word that leads to a small heap block. A *walk* begins when the twin gets only a few loads further in each pass,
 //! as along a tree's iterator. Pointers are followed from its first miss, depth first and hundreds at a time. From a tree's node that
 //! gives its subtree in order, with the keys and lists that hang there; then come the later subtrees of its ancestors. These guesses
-//! are paid for by those that twins use.
+//! are paid for by those that twins use. Where they do not pay, the other direction is tried: a destructor goes from right to left.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -44,6 +44,8 @@ pub(super) struct Pointers {
     /// How many more sectors may follow this pass, if any may.
     credit: usize,
     may_guess: bool,
+    /// The last of a block's pointers is followed first.
+    is_mirrored: bool,
     walk: Option<Walk>,
     backoff: Backoff,
 }
@@ -104,7 +106,10 @@ impl Pointers {
         match rounds {
             // The first is the pass's own.
             0..=2 => {}
-            _ if rounds > walk.rounds_earned + 2 * used + 1 => self.backoff.fail(),
+            _ if rounds > walk.rounds_earned + 2 * used + 1 => {
+                self.backoff.fail();
+                self.is_mirrored ^= true;
+            }
             _ => self.backoff.succeed(),
         }
         walk.rounds_earned = (walk.rounds_earned + used).saturating_sub(rounds).min(ROUND_SECTORS);
@@ -166,7 +171,8 @@ impl Pointers {
             let is_new = |(ancestor, _): &(Block, usize)| walk.scanned.insert(ancestor.start);
             let new: Vec<_> = ancestors(job, seed.clone()).take_while(is_new).collect();
             for (ancestor, link) in new.into_iter().rev() {
-                targets(job, link + WORD..ancestor.end).rev().for_each(|target| self.pending.push_front(target));
+                let later = if self.is_mirrored { ancestor.start..link } else { link + WORD..ancestor.end };
+                put_first(&mut self.pending, targets(job, later), self.is_mirrored);
             }
         }
         requested.into_iter().rev().for_each(|block| self.follow(job, block));
@@ -177,7 +183,13 @@ impl Pointers {
             walk.scanned.insert(block.start);
         }
         let is_new = |target: &Block| self.walk.as_ref().is_some_and(|walk| !walk.scanned.contains(&target.start));
-        targets(job, block).filter(is_new).rev().for_each(|target| self.pending.push_front(target));
+        put_first(&mut self.pending, targets(job, block).filter(is_new), self.is_mirrored);
+    }
+}
+
+fn put_first(pending: &mut VecDeque<Block>, mut blocks: impl DoubleEndedIterator<Item = Block>, is_mirrored: bool) {
+    while let Some(block) = if is_mirrored { blocks.next() } else { blocks.next_back() } {
+        pending.push_front(block);
     }
 }
 
