@@ -66,6 +66,8 @@ pub struct Held {
     pub base: Epoch,
     /// The latest epoch of which it has all that was written, if any.
     pub whole_in: Option<Epoch>,
+    /// It has bytes that the job has written, so the slab may need it even while it is incomplete.
+    pub is_precious: bool,
     /// What may be done with it.
     pub condition: Condition,
     /// It is marked, and is dropped if the next round sees its replacements again. That round's evidence may be seconds old by

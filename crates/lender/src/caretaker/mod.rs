@@ -24,7 +24,6 @@ mod errands;
 mod slab;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use errands::{Condition, Errand, Held, Stock, Task};
@@ -45,8 +44,6 @@ pub struct Caretaker {
     id: LenderId,
     /// The last that were listed. They hold while the directory is away.
     members: Vec<Member>,
-    /// The lenders that fell off the list without a drain. One whose address no other has may only be paused or cut off.
-    vanished: BTreeMap<LenderId, SocketAddr>,
     jobs: Vec<JobId>,
     was_leaving: bool,
     /// When the next round is due, and how soon it may be if anything changes.
@@ -60,25 +57,13 @@ pub struct Caretaker {
 impl Caretaker {
     /// It does nothing until it has been told of the members.
     pub fn new(id: LenderId) -> Self {
-        let (members, vanished, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
-        Self {
-            id,
-            members,
-            vanished,
-            jobs,
-            was_leaving,
-            due_at,
-            soonest_at,
-            tried,
-            rng: fastrand::Rng::with_seed(id.0),
-        }
+        let (members, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
+        Self { id, members, jobs, was_leaving, due_at, soonest_at, tried, rng: fastrand::Rng::with_seed(id.0) }
     }
 
     /// The cluster's lenders. A list that leaves out this one is ignored.
     pub fn handle_members(&mut self, members: &[Member]) {
         if self.members != members && members.iter().any(|member| member.id == self.id) {
-            self.vanished.extend(self.members.iter().filter(|it| !it.draining).map(|it| (it.id, it.address)));
-            members.iter().for_each(|member| _ = self.vanished.remove(&member.id));
             (self.members, self.due_at) = (members.to_vec(), self.soonest_at);
         }
     }
@@ -100,9 +85,6 @@ impl Caretaker {
         let mut owed_bytes = own.and_then(|stock| stock.owed_bytes).unwrap_or(0);
         let pairs = partners(&Vec::from_iter(&self.members)).into_iter().map(|pair| pair.map(|it| self.members[it].id));
         let partners: BTreeSet<_> = pairs.filter(|pair| pair.contains(&self.id)).flatten().collect();
-        // A patch has two sources. If it sees neither, both have vanished, and one may yet return.
-        let may_hide_a_source = self.vanished.len() >= 2
-            && self.vanished.values().any(|&address| self.members.iter().all(|it| it.address != address));
         for (index, &job) in self.jobs.iter().enumerate() {
             let sites: Vec<Site<'_>> = stocks
                 .iter()
@@ -114,7 +96,7 @@ impl Caretaker {
             }
             let sightings = Sighting::of_slabs_at(own, &sites);
             let mut planner = Planner::new(job, own, sites, owed_bytes, &mut self.tried, &mut self.rng);
-            planner.sees_all = stocks.len() >= self.members.len() && !may_hide_a_source;
+            planner.sees_all = stocks.len() >= self.members.len();
             sightings.iter().for_each(|sighting| planner.plan(sighting));
             (is_busy, owed_bytes) = (is_busy || planner.is_busy, planner.owed_bytes);
             for (lender, task) in planner.tasks {
@@ -138,7 +120,7 @@ mod tests {
     use super::*;
 
     /// Whether a draining lender drops a patch for which it sees no source, once so many lenders are away, and so many restarted.
-    fn drops_its_patch((away, restarted): (usize, usize)) -> bool {
+    fn drops_its_patch((away, restarted): (usize, usize), is_precious: bool) -> bool {
         let member = |number: u16| Member {
             id: LenderId(number.into()),
             address: ([127, 0, 0, 1], number).into(),
@@ -154,7 +136,16 @@ mod tests {
         let nothing = || crate::ledger::Ledger::<()>::new(0).stock(JobId(1));
         let mut stocks = Vec::from_iter(asked.into_iter().map(|member| (member, vec![nothing()])));
         let (slab, bytes, condition) = (SlabId(1), SLAB_UNIT_BYTES, Condition::Filling);
-        let patch = Held { slab, bytes, epoch: Epoch(1), base: Epoch(0), whole_in: None, condition, is_doomed: false };
+        let patch = Held {
+            slab,
+            bytes,
+            epoch: Epoch(1),
+            base: Epoch(0),
+            whole_in: None,
+            condition,
+            is_doomed: false,
+            is_precious,
+        };
         stocks[0].1[0] = Stock { copies: vec![patch], owed_bytes: Some(bytes), ..nothing() };
         let errands = caretaker.end_round(&stocks, Duration::ZERO);
         errands.values().flatten().any(|errand| matches!(errand.task, Task::Drop(..)))
@@ -162,7 +153,8 @@ mod tests {
 
     #[test]
     fn a_drain_keeps_a_patch_whose_other_holders_may_only_be_away() {
-        assert!(![(2, 0), (1, 1)].into_iter().any(drops_its_patch));
-        assert!([(0, 0), (1, 0), (0, 2)].into_iter().all(drops_its_patch));
+        for absences in [(2, 0), (1, 1), (0, 0), (1, 0), (0, 2)] {
+            assert!(!drops_its_patch(absences, true) && drops_its_patch(absences, false));
+        }
     }
 }

@@ -107,7 +107,7 @@ pub(super) struct Planner<'a> {
     pub tasks: Vec<(LenderId, Task)>,
     /// Whether somebody is waiting for the next round.
     pub is_busy: bool,
-    /// Whether a half-made copy's slab is gone if no source for it is seen.
+    /// Whether every lender has answered.
     pub sees_all: bool,
 }
 
@@ -194,7 +194,9 @@ impl<'a> Planner<'a> {
         let mut others = seen.copies.iter().filter(|(site, _)| *site != own_site);
         let sources = others.clone().filter(|(_, it)| it.whole_in >= Some(own.base));
         let source = sources.max_by_key(|(_, it)| (it.condition != Condition::Open, self.rng.u32(..)));
+        // A lender that is paused for long falls off the list, so no source in sight does not prove that there is none.
         let is_useless = self.sees_all
+            && !own.is_precious
             && source.is_none()
             && others.all(|(_, it)| it.condition.is_complete() || own.whole_in < Some(it.base));
         let replacements = seen.complete().filter(|(_, it)| it.epoch >= own.epoch && it.condition != Condition::Marked);

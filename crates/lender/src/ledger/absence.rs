@@ -127,7 +127,8 @@ impl<M> Ledger<M> {
         let held = |(&slab, copy): (_, &Arc<Replica<M>>)| {
             let (whole_in, condition, is_doomed) = (copy.whole_in(), copy.condition(), copy.is_doomed());
             let base = copy.making.lock().base;
-            Held { slab, bytes: copy.bytes, epoch: copy.epoch(), base, whole_in, condition, is_doomed }
+            let is_precious = whole_in.is_some() || copy.is_patch.load(Ordering::Relaxed);
+            Held { is_precious, slab, bytes: copy.bytes, epoch: copy.epoch(), base, whole_in, condition, is_doomed }
         };
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),

@@ -42,6 +42,8 @@ pub struct Replica<M> {
     is_frozen: AtomicBool,
     is_marked: AtomicBool,
     is_doomed: AtomicBool,
+    /// It has taken a write while it was incomplete.
+    is_patch: AtomicBool,
     /// Writes that were admitted and are not yet wholly applied.
     writers: AtomicU32,
     fill: Mutex<Fill>,
@@ -468,6 +470,9 @@ impl<M> Ledger<M> {
             return Err(Status::WrongEpoch);
         }
         copy.writers.fetch_add(1, Ordering::Relaxed);
+        if !copy.is_complete() {
+            copy.is_patch.store(true, Ordering::Relaxed);
+        }
         Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
 
@@ -606,6 +611,7 @@ impl<M> Ledger<M> {
             is_frozen,
             is_marked,
             is_doomed,
+            is_patch: AtomicBool::new(false),
             writers,
             fill: Mutex::new(Fill::new(Arc::clone(&self.notes_bytes))),
             making,
