@@ -126,6 +126,6 @@ A column takes 39% of the budget and the sums take 20%. A gather's pin may bring
 - So 4 ms does not do what it was meant to. By reading: until a first pin has loaded, a fetch is taken to cost no time. So every pin counts as idle, and the second column displaces the first, whose load goes on.
 - Every run with over 60 MB of faults had kept a column pinned for a part of the probe. 1229e506 once did so without faults. Our guess is that the larger buffers now leave too little beside both pins. That was not traced.
 - **A wrong guess** was that removing the wait would do. Nor is it the governor: four recordings show no section leaving its planned mode.
-- The wait of 200 ms was not adopted. It only outlasts the race, and was tried on no other program, nor at 16 GiB. A gather should bid once the needier sections have, and a load should stop when its pin ends.
+- The wait of 200 ms was adopted for those counts. It only outlasts the race, and was tried on no other program, nor at 16 GiB. A gather should bid once the needier sections have, and a load should stop when its pin ends.
 
 **Variables that a strip loads once** were checked only by reading, with `farside.cut_out`. Nothing was found.

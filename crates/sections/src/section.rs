@@ -290,10 +290,11 @@ impl Section {
 
     /// A section that has no buffers would push this one's object out again, after all of that had been fetched.
     fn lets_others_bid_first(&mut self, now: Duration) -> bool {
+        const FIRST_BID_DELAY: Duration = Duration::from_millis(200);
         let is_needier =
             |spec: &farside_abi::Section| matches!(spec.kind, Kind::Shared | Kind::Tile) && spec.density > 0.0;
         self.spec.kind == Kind::Gather
-            && now < *self.first_bid.get_or_insert(now) + PERIOD
+            && now < *self.first_bid.get_or_insert(now) + FIRST_BID_DELAY
             && self.nest.iter().any(is_needier)
     }
 
