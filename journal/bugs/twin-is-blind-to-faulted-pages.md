@@ -20,3 +20,6 @@ That test also failed in its tree, about once in eight runs, for another reason,
 misses, as the destructor goes from right to left and pointers are followed from left to right. In most runs the guesses that are left
 pending happen to be of use, and it takes 30,000-55,000; the limit of 75,000 lay between the two. Four rules for dropping stale guesses each made
 every run take 60,000-107,000. So filling and walking the tree now has a test with half the old limit, and freeing it has one with twice that limit.
+
+Later freeing took 120,000-151,000 misses, so its test failed by chance on a loaded machine. Changing direction whenever a walk did not pay left it at 140,000-151,000.
+A walk now goes towards the side on which more of its ancestors' subtrees are missing. That took 19,000-21,000 in three runs, and the walk in order about 1,000.

@@ -106,8 +106,7 @@ fn general_code_is_foreseen_as_it_fills_and_walks_a_tree() {
     assert_is_foreseen("tree", 300_000, 8);
 }
 
-/// The destructor goes from right to left, and the runtime guesses from left to right. So about a third of the nodes miss,
-/// or a seventh if the guesses that are left over happen to be of use. Without guesses, half do, and as many in the walk.
+/// The destructor goes from right to left. Without guesses half of the nodes miss, and as many in the walk.
 #[test]
 fn general_code_is_partly_foreseen_as_it_frees_a_tree() {
     assert_is_foreseen("freed_tree", 300_000, 2);

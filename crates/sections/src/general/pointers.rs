@@ -3,7 +3,7 @@
 //! No type is known: a pointer is a word that leads to a small heap block. A *walk* begins when the twin gets only a few loads further in each pass,
 //! as along a tree's iterator. Pointers are followed from its first miss, depth first and hundreds at a time. From a tree's node that
 //! gives its subtree in order, with the keys and lists that hang there; then come the later subtrees of its ancestors. These guesses
-//! are paid for by those that twins use. Where they do not pay, the other direction is tried: a destructor goes from right to left.
+//! are paid for by those that twins use. A destructor goes from right to left, which shows in the side on which the ancestors' subtrees are missing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -106,10 +106,7 @@ impl Pointers {
         match rounds {
             // The first is the pass's own.
             0..=2 => {}
-            _ if rounds > walk.rounds_earned + 2 * used + 1 => {
-                self.backoff.fail();
-                self.is_mirrored ^= true;
-            }
+            _ if rounds > walk.rounds_earned + 2 * used + 1 => self.backoff.fail(),
             _ => self.backoff.succeed(),
         }
         walk.rounds_earned = (walk.rounds_earned + used).saturating_sub(rounds).min(ROUND_SECTORS);
@@ -167,6 +164,15 @@ impl Pointers {
         if let Some(walk) = self.walk.as_mut().filter(|walk| walk.rounds == 1)
             && let Some(seed) = requested.first().filter(|seed| seed.contains(&walk.seed))
         {
+            let count_missing = |words| targets(job, words).filter(|target| is_missing(job, target.start)).count();
+            let (left, right) = ancestors(job, seed.clone()).fold((0, 0), |(left, right), (ancestor, link)| {
+                (left + count_missing(ancestor.start..link), right + count_missing(link + WORD..ancestor.end))
+            });
+            if left.abs_diff(right) > 1 && (left > right) != self.is_mirrored {
+                self.is_mirrored ^= true;
+                self.pending.clear();
+                walk.scanned.clear();
+            }
             // An ancestor that it has not looked into is on a new path, so its later subtrees come before all that is pending.
             let is_new = |(ancestor, _): &(Block, usize)| walk.scanned.insert(ancestor.start);
             let new: Vec<_> = ancestors(job, seed.clone()).take_while(is_new).collect();
