@@ -108,8 +108,8 @@ fn general_code_is_foreseen_as_it_fills_and_walks_a_tree() {
 
 /// The destructor goes from right to left. Without guesses half of the nodes miss, and as many in the walk.
 #[test]
-fn general_code_is_partly_foreseen_as_it_frees_a_tree() {
-    assert_is_foreseen("freed_tree", 300_000, 2);
+fn general_code_is_foreseen_as_it_frees_a_tree() {
+    assert_is_foreseen("freed_tree", 300_000, 4);
 }
 
 #[test]
