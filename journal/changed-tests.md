@@ -181,8 +181,8 @@ The fourth was an easing, and is undone: the ten programs of other shapes in `ma
 `share_of_a_join.cpp` was eased too, in 61358012: it failed on a loop that builds each key just before inserting it, and lost that loop. The first form gives the right answer, but waits 298,973 times
 where the test allows 150,000. It is now [an open bug](../tests/bugs/computed-string-keys-are-not-foreseen/run), with the same load and limit.
 
-**This awaits a second reader:** the fuzzer now lets a job say that a lender is far slower than the others, as it may say that it is thrashing. Seed 81002 failed on that new notice, under a load average of 200.
-Any other word about a lender still fails it.
+The fuzzer now lets a job say that a lender is far slower than the others, as it may say that it is thrashing. Seed 81002 failed on that new notice, under a load average of 200.
+Any other word about a lender still fails it. A second reader finds its checks of answers and statuses unchanged. It no longer notices a lender that is named wrongly; only the simulator's story does.
 
 ## Children with far memory
 
@@ -193,7 +193,7 @@ Any other word about a lender still fails it.
 | `messages_go_to_the_standard_error…` | It provokes a refused allocation, as the notice about children is gone |
 | `python_behind_wrappers…` | It expects its workers to have the runtime, and no such notice. `trees.rs` checks the one about large local children |
 | `a_script_whose_step_exceeds_the_budget_locally_fails` | The step now passes, and must still fail if it is kept local |
-| `no_crowd_of_descendants…` | Its children are kept local, as they used to be. It passed without that, but left 200 processes waiting for their own answer to their exit. This change has had no second reader |
+| `no_crowd_of_descendants…` | Its children are kept local, as they used to be. It passed without that, but left 200 processes waiting for their own answer to their exit. A second reader finds the same load and demand as before. No test has such a crowd of far children, which are now the default |
 | The ledger's test of holds | A job's heaps share its hold, where one used to inherit it |
 
 A second reader found the end-to-end ones as strict as before, and did not read the ledger's. At first all of `mappings.rs` kept its children local; the 29 that do not need that have their old options again.
@@ -201,4 +201,4 @@ A second reader found the end-to-end ones as strict as before, and did not read 
 ## The slow lender may be one of the last two
 
 The simulator's story demanded that the slow lender be empty at its end. Seeds 400298, 400468 and 400586 failed. In each the lender had been named and emptied; then 14 of the 15 others crashed, and it rightly took the second copies.
-The story now demands that it be empty at the last step at which two other lenders live. Where two live to the end, that is the same demand. It awaits a second reader.
+The story now demands that it be empty at the last step at which two other lenders live. Where two live to the end, that is the same demand. A second reader agrees that the old demand was wrong, and finds the new one as strict: the line before it still forbids leaving any other lender.
