@@ -114,6 +114,8 @@ fn noted(block: Block, bytes: usize) -> Block {
 fn block_or_null(bytes: usize, allocated: Result<usize, Exhausted>) -> Block {
     ptr::with_exposed_provenance_mut(allocated.unwrap_or_else(|why| {
         job::report_refusal(bytes, &why);
+        // Freeing it may wait for the local heap's lock, which changes `errno`.
+        Thread::current().inside(|| drop(why));
         // A rewritten loop keeps its buffers over `operator new`, which is about to run the program's new-handler.
         // SAFETY: only the program's own allocations reach the heap.
         unsafe { farside_sections::empty_buffers() };
