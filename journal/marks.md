@@ -64,6 +64,8 @@ With 16 lenders. Alternately, three runs each, in their order. Every answer was 
 
 `join` is 5-10% slower in each pair. The others' gains are within the old commit's spread, so `rollup`'s median of under 1.5x shows no more than that it lies near the mark.
 
+On 4c0d9cf9, where a loop waits 200 ms before it bids, `join` took 1.76, 1.84 and 2.08 (far 18.9, 18.0 and 20.8 s). The first run still read 4% by faults, and the third was on a disturbed host. Between them, 1229e506 timed out once, on a disturbed host, and took 1.92 and 1.77 (17.5 and 19.0 s). So the loss is not shown to be cured.
+
 ## The core jobs on df1f1ec5, against 286d7bff
 
 With 16 lenders. Alternately, three runs each, in their order. Every answer was right.
