@@ -425,5 +425,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Strands outgrew the budget's slack when many threads began at once](bugs/strands-outgrow-the-slack.md)
 - [A drain dropped a patch whose sources were only away](bugs/drain-drops-a-patch.md) \*
 - [A finished patch kept its notes](bugs/finished-patch-keeps-its-notes.md)
+- [A paused lender's copy was spoilt, and two deaths then lost the slab](bugs/paused-lenders-copy-is-spoilt.md) \*
+- [A suspended job's stale copy was never refreshed](bugs/stale-copy-is-never-refreshed.md)
 - [A crashed job could hang in its goodbye](bugs/crash-hangs-in-its-goodbye.md)
 - [Late reads flooded a full link with probes](bugs/late-reads-flood-a-link-with-probes.md)

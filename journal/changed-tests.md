@@ -150,6 +150,16 @@ that sequence used to be survived after a pause, and [is not now](store-patches.
 | The simulator's rule for the next crash | A dead lender that holds a stale copy or a patch counts as not yet repaired |
 | The plants `write-reaches-the-new-copy-first` and `carried-piece-is-fetched-too-soon` | Gone, as both orders are now right. Three new plants took their place, and `read-a-copy-that-missed-a-write` was written anew |
 
+### Both easings are undone
+
+Patches are now [only for lenders that seem dead](store-patches.md#only-for-the-dead). No second reader has seen these changes yet.
+
+| Test | Change |
+|---|---|
+| The simulator's rule for the next crash | As at 1229e506: the death of a repair's target holds up no crash. Only the story of broken repairs, which is newer and has firewalls feign deaths, still spares a source whose patch has died |
+| `a_write_fails_if_its_repair_shakes_hands…` | It is back, with the same limits: the first write must fail. Its slab is still filled with noise |
+| `a_sync_and_then_a_write_fail…`, and `flapping.rs` | They run as before, which makes no patches now. So each runs again with lenders that seem dead |
+
 ## The fuzzer's rows no longer hide a partition's stores
 
 Before it moves rows, a generated program now adds a digest of the whole view to its sum. So every byte that the rows overwrite has been judged. No statement was removed.

@@ -57,5 +57,5 @@ So in a cluster of 120 a crash is noticed within 12 s, or when its lease lapses;
   So in a full cluster [some standbys may be missing](bugs/suspended-job-keeps-promises-without-room.md) until the job wakes, and a lender that was sent SIGTERM may wait half of its `--stop-timeout`.
 - A job that still reaches one lender is not silent, and can repair nothing either.
 - The grace of a dead job starts anew on a lender that gets a clone. Once any lender has taken the job's memory, its slabs are only moved, and no longer repaired.
-- Only the newest copies count. A job that was suspended between the two fences of a change leaves one copy an epoch behind, and a third lender is needed to replace it.
+- Only the newest copies count. A job that was suspended between the two fences of a change leaves one copy an epoch behind, which is replaced, or [refreshed](bugs/stale-copy-is-never-refreshed.md) if no lender has room.
 - A job that wakes with no agent, and finds no lender at any address that it knew, cannot find its data.

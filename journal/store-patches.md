@@ -35,8 +35,18 @@ The first column is the patch's gain, and the last that of the packed pulls belo
 There a slab has about 20 MiB, and the whole repair of 500 MiB takes 0.3-0.5 s either way, which is under 5% of the run.
 
 **Limits.** A scattered element takes a note of 32 bytes. A lender allows a quarter of its buffers' size for notes, 40 MiB for each thread, and beyond that writes wait for their slab as before; so do those during a drain.
-A lender that falls silent is noticed only after 400 ms. A slab that was written meanwhile must be copied even if the lender returns. If the source and the patch's lender both die within that repair,
-the slab is lost, where before the write would still have been waiting.
+
+## Only for the dead
+
+At first a patch was used for any suspect. But a write that is confirmed without a living lender spoils its copy, so [a pause and two deaths lost a slab](bugs/paused-lenders-copy-is-spoilt.md) that used to survive them.
+Now a patch is used only if the lost lender's address refuses connections, or has another lender. A dead lender's copy cannot be spoilt, so a kill keeps its gain at no risk. For a silent one, writes wait for the repair.
+
+| Rejected, on paper | Why |
+|---|---|
+| No patches at all | The only design that also survives a rejecting firewall and two deaths. But it breaks promise 13, that writes go on while a dead lender's slabs are copied |
+| Believe a death only after an orderly close, which no firewall sends | A killed process resets each connection that has unread bytes, so a ping at the wrong moment would hide a real death. A proxy still feigns it |
+| The job notes what it has written since, and reads the rest from the stale copy | The written part is lost all the same, and the job ends when it reads that. Unwritten slabs survive already |
+| Send the missed writes to the lender when it returns | It shortens the risk after the return, but not before it |
 
 ## What was never written
 
@@ -59,7 +69,7 @@ A patch that has been scanned into columns is finished rightly.
 
 **What broke.** [A drain dropped a patch](bugs/drain-drops-a-patch.md), and [a finished patch kept its notes](bugs/finished-patch-keeps-its-notes.md).
 
-**What is weaker than at 1229e506,** by reading. A single failure is survived as before. But a paused lender's return used to end the risk at once, and now that lasts until the patch is complete.
-If its source and its lender both die by then, data is lost, synced data too, that the returned lender would have kept. Caretakers never overwrite a stale copy, so for a suspended job whose patch has died the risk lasts until another lender has room.
+**What was weaker than at 1229e506.** [A paused lender's copy was spoilt](bugs/paused-lenders-copy-is-spoilt.md), and [a stale copy was never refreshed](bugs/stale-copy-is-never-refreshed.md) for a suspended job.
+The first remains for a firewall that rejects.
 
 **Not tried:** a suspended job on real processes, and kills of real lender processes; the lenders here ran inside the test.

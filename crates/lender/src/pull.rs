@@ -116,7 +116,11 @@ fn receive_pieces(
             stream.write_all(Header::new(&request).as_bytes())?;
             asked.push_back(piece);
         }
-        let Some(piece) = asked.pop_front() else { return Ok(()) };
+        let Some(piece) = asked.pop_front() else {
+            // A refresh that was called off may have been ordered again.
+            let is_filled = copy.fill().has(0..bytes_of(pieces).start);
+            return if is_filled { Ok(()) } else { Err(io::Error::other("some pieces were no longer wanted")) };
+        };
         let (trailer, packed_bytes) = replies.receive(stream, &mut data)?;
         let reply = trailer.decode(piece, Checksum::of(&data))?;
         if reply.status != Status::Done {

@@ -28,7 +28,8 @@ pub enum Task {
     Doom(SlabId, Epoch, bool),
     /// Drops a copy if it is still doomed, or [being filled](Condition::Filling). Only the lender's own caretaker orders this.
     Drop(SlabId, Epoch),
-    /// Creates a frozen copy from another lender's frozen copy, or finishes one that is [being filled](Condition::Filling).
+    /// Creates a frozen copy from another lender's frozen copy, finishes one that is [being filled](Condition::Filling), or
+    /// refreshes an older one.
     Clone(Pull),
     /// Makes a promise, if there is room for it.
     StandBy(SlabId, Promise),

@@ -17,6 +17,7 @@
 //!    therefore counts two copies that remain. The job, for its part, drops a complete copy only if it is below the floor.
 //! 4. **A copy that the job has left half-made may have the only second copy of some writes.** Its caretaker freezes it, and finishes it
 //!    from any frozen copy that is no older than its base. It is dropped only once two hosts have those writes, or the slab is gone.
+//! 5. **An older copy is refreshed where it lies,** if no lender has room for a clone. It stays complete in its own epoch until that is done.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 

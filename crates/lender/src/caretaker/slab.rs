@@ -249,7 +249,7 @@ impl<'a> Planner<'a> {
             self.hurry(target, self.clone_from(self.own, own, epoch, claim));
             self.tried.insert((self.job, slab, self.id(target)));
             let Site { member, room, .. } = &mut self.sites[target];
-            (room.bytes, room.free_bytes) = (room.bytes.saturating_sub(bytes), room.free_bytes - bytes);
+            (room.bytes, room.free_bytes) = (room.bytes.saturating_sub(bytes), room.free_bytes.saturating_sub(bytes));
             hosts.insert(&member.host);
             is_repair &= self.host(target) == self.host(self.own);
             self.clones += 1;
@@ -257,6 +257,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes room as the job would: its standby's, or any that is not promised, or as a last resort what is promised to others.
+    /// If there is none, an older copy is refreshed.
     fn choose_target(
         &mut self,
         bytes: u64,
@@ -289,7 +290,9 @@ impl<'a> Planner<'a> {
                 && (!self.sites[site].is_leaving() || (is_repair && self.host(site) != self.host(self.own)))
         };
         let offers = self.candidates(bytes, seen).filter(is_eligible).filter_map(|site| Some((site, offer(site)?)));
-        let offers: Vec<_> = offers.collect();
+        let is_older = |&site: &usize| seen.newest().all(|(newest, _)| newest != site) && self.may_ask(site, seen);
+        let older = seen.complete().map(|(site, _)| site).filter(is_older).filter(is_eligible);
+        let offers: Vec<_> = offers.chain(older.map(|site| (site, (3, Claim::Unpromised)))).collect();
         let best = offers.into_iter().min_by_key(|&(site, (rank, _))| {
             let site = &self.sites[site];
             (site.is_leaving(), rank, !site.is_partner, Reverse(site.room.bytes), self.rng.u32(..))
@@ -338,12 +341,12 @@ impl<'a> Planner<'a> {
     /// The sites that could be asked for a copy or a promise.
     fn candidates(&self, bytes: u64, seen: &Sighting) -> impl Iterator<Item = usize> {
         (0..self.sites.len()).filter(move |&site| {
-            let Site { member, stock, room, .. } = self.sites[site];
-            !stock.was_reclaimed
-                && room.free_bytes >= bytes
-                && seen.copy_at(site).is_none()
-                && !self.tried.contains(&(self.job, seen.slab, member.id))
+            self.sites[site].room.free_bytes >= bytes && seen.copy_at(site).is_none() && self.may_ask(site, seen)
         })
+    }
+
+    fn may_ask(&self, site: usize, seen: &Sighting) -> bool {
+        !self.sites[site].stock.was_reclaimed && !self.tried.contains(&(self.job, seen.slab, self.id(site)))
     }
 
     /// The two of these copies that should stay, or fewer if the unmarked ones are not on two hosts.

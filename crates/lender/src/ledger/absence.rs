@@ -45,8 +45,10 @@ impl<M> Replica<M> {
         self.is_doomed.load(Ordering::Relaxed)
     }
 
-    /// The job has moved it on to a later epoch.
+    /// The job has moved it on to a later epoch. No piece of a refresh lands after this.
     pub(super) fn thaw(&self) {
+        let _no_landing = self.fill();
+        self.end_pull();
         self.is_frozen.store(false, Ordering::Relaxed);
         self.mark(false);
     }

@@ -3,6 +3,9 @@
 //! Invariant: **an incomplete copy, laid over any copy that was complete in its *base* epoch or later, is complete in its own epoch.**
 //! The base is the job's floor when the copy was begun, and every write since has come here. So the copy is never dropped for the
 //! failure of a pull: it may be the only second holder of those writes.
+//!
+//! A caretaker may also *refresh* a frozen copy from a later one. It gains only later bytes, so it stays complete in its own epoch
+//! throughout, and enters the later one at the end. That is needed, as only the job knows whether it has missed a write at all.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,7 +37,8 @@ impl<M> Replica<M> {
     /// Lands a piece of a pull of `epoch`, as [`Fill::land`] does, unless a later pull has taken over.
     pub fn land(&self, epoch: Epoch, piece: Range<usize>, store: impl FnMut(Range<usize>)) {
         let mut fill = self.fill();
-        if epoch == self.epoch() {
+        let awaited = if self.is_complete() { self.making.lock().pull.map(|it| it.epoch) } else { Some(self.epoch()) };
+        if awaited == Some(epoch) {
             fill.land(piece, store);
         }
     }
@@ -72,8 +76,8 @@ impl<M> Ledger<M> {
                 old.is_complete.store(false, Ordering::Relaxed);
             }
             old.epoch.store(epoch.0, Ordering::Relaxed);
-            old.thaw();
             drop(fill);
+            old.thaw();
             if old.is_complete() {
                 return answer(self, Outcome::Pulled);
             }
@@ -89,7 +93,7 @@ impl<M> Ledger<M> {
         if pull.is_carried { answer(self, Outcome::Pulling) } else { Step::Pull(pull, copy) }
     }
 
-    /// Carries out a caretaker's order. A copy that the job has left half-made is frozen and finished.
+    /// Carries out a caretaker's order. A copy that the job has left half-made is frozen and finished, and an older one refreshed.
     pub(super) fn begin_clone(
         &mut self,
         job: JobId,
@@ -102,6 +106,17 @@ impl<M> Ledger<M> {
                 let mut making = Some(old.making.lock()).filter(|making| making.base <= pull.source_floor)?;
                 making.pull = Some(pull);
                 self.note(job, pull.slab);
+                Arc::clone(&old)
+            }
+            Some(old) if old.is_complete() && old.epoch() < pull.epoch && pull.source_floor == pull.epoch => {
+                old.freeze();
+                self.note(job, pull.slab);
+                let (mut fill, mut making) = (old.fill(), old.making.lock());
+                if making.pull.is_some() || old.bytes != pull.bytes || old.writers.load(Ordering::Acquire) > 0 {
+                    return None;
+                }
+                *fill = Fill::new(Arc::clone(&self.notes_bytes));
+                making.pull = Some(pull);
                 Arc::clone(&old)
             }
             _ => return None,
@@ -135,6 +150,7 @@ impl<M> Ledger<M> {
             copy.end_pull();
             if is_filled {
                 copy.fill().finish(copy.bytes.try_into().expect("it is in memory"));
+                copy.epoch.store(pull.epoch.0, Ordering::Relaxed);
                 copy.is_complete.store(true, Ordering::Release);
                 outcome = Outcome::Pulled(pull.slab, pull.epoch);
                 if copy.is_frozen() {
@@ -161,5 +177,46 @@ impl<M> Ledger<M> {
     pub fn admit_pull(&self, job: JobId, slab: SlabId, floor: Epoch) -> Result<Arc<Replica<M>>, Status> {
         let copy = self.copy(job, slab)?;
         if copy.whole_in() >= Some(floor) { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use farside_wire::control::{Claim, Command};
+    use farside_wire::{LenderId, SLAB_UNIT_BYTES};
+
+    use super::*;
+
+    #[test]
+    fn a_refresh_waits_for_old_writes_and_ends_at_a_fence() {
+        let (mut ledger, job, slab, bytes) = (Ledger::new(SLAB_UNIT_BYTES), JobId(1), SlabId(1), SLAB_UNIT_BYTES);
+        ledger.open_session(job, 1);
+        ledger.handle_command(job, 1, Command::Reserve { slab, bytes, replaces: None }, |_| Some(()));
+        let (old, epoch) = (Epoch(0), Epoch(1));
+        let pull = Pull {
+            slab,
+            epoch,
+            floor: epoch,
+            source_floor: epoch,
+            bytes,
+            source: LenderId(0),
+            address: ([127, 0, 0, 1], 1).into(),
+            claim: Claim::Unpromised,
+            patience: Duration::ZERO,
+            longest_silence: Duration::ZERO,
+            is_carried: false,
+        };
+        let permit = ledger.admit_write(job, slab, old).unwrap();
+        assert!(ledger.begin_clone(job, pull, |_| None).is_none());
+        drop(permit);
+        let (copy, mut landed) = (ledger.begin_clone(job, pull, |_| None).unwrap(), 0);
+        copy.land(epoch, 0..8, |run| landed += run.len());
+        assert_eq!((landed, copy.whole_in()), (8, Some(old)));
+
+        ledger.handle_command(job, 1, Command::Fence { slab, epoch, floor: old }, |_| None);
+        assert!(ledger.admit_write(job, slab, epoch).is_ok());
+        copy.land(epoch, 8..16, |_| panic!("a piece has landed on a copy that takes writes"));
     }
 }

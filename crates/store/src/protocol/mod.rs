@@ -12,9 +12,9 @@
 //!    submitted, which is after any write that the read must see has completed.
 //! 3. **Nothing lands late.** A write is sent once in an epoch. If its fate is unknown, it is sent again only after
 //!    the slab's copies were fenced, together with all that followed it on its channel, in order.
-//! 4. **Suspicion is never fatal.** A lost lender's copy is kept until two others are complete. If writes go on meanwhile it leaves the
-//!    route, but the new copy has all that it has missed, and can be finished from it. So the slab outlives the source if the lender comes back.
-//!    That holds for one that seems dead too, since a firewall may be what refuses the connections.
+//! 4. **Suspicion is never fatal.** A lost lender's copy is kept until two others are complete. If the lender is only silent, the slab takes
+//!    no writes meanwhile. If it seems dead they go on, and it leaves the route. But a firewall may be what refuses the connections, so the
+//!    new copy has all that it has missed, and can be finished from it: the slab outlives the source if the lender comes back.
 //! 5. **Lenders may act for a job that is silent.** They freeze, clone and drop its copies, in ways that keep all of the above: see
 //!    `caretaker` in `farside-lender`. A copy of theirs joins the route if no write was let go in a later epoch than its own.
 //!

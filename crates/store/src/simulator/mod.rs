@@ -118,6 +118,18 @@ fn writes_that_go_on_beside_a_repair_outlive_its_source_and_its_target() {
 }
 
 #[test]
+fn a_lender_that_was_only_silent_outlives_both_ends_of_its_repair() {
+    let tally = run_each(0..200, |seed| World::new(seed).run_with_needless_repairs());
+    assert!(tally.contains_key("crash in a needless repair"), "{tally:#?}");
+}
+
+#[test]
+fn caretakers_refresh_a_stale_copy_if_no_other_lender_takes_one() {
+    let tally = run_each(0..200, |seed| World::new(seed).run_suspended_with_a_stale_copy());
+    assert!(tally.contains_key("stale copy refreshed"), "{tally:#?}");
+}
+
+#[test]
 fn a_stale_copy_is_kept_although_the_news_of_it_crosses_an_order_to_overwrite_it() {
     World::new(400_477).run_with_broken_repairs();
 }
@@ -289,6 +301,8 @@ fn many_seeds_lose_nothing() {
         ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
         ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
         ("data: suspended with a patch", |seed| World::new(seed).run_suspended_with_a_patch()),
+        ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
+        ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
         ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
     ];
     for (name, play) in with_data.into_iter().filter(|(name, _)| is_chosen(name)) {

@@ -99,7 +99,8 @@ fn count_and_watch(store: &Store, is_over: &AtomicBool) {
     });
 }
 
-fn flap(seed: u64) {
+/// If lenders `seem_dead`, another answers for them while they are away, so that writes go on.
+fn flap(seed: u64, seem_dead: bool) {
     let config = farside_lender::Config::new(64 << 20, farside_wire::Secret::from_bytes(b"only for tests"));
     let mut cluster =
         LocalCluster::start_with(5, &farside_lender::Config { bandwidth_bytes_per_s: Some(8_000_000), ..config });
@@ -107,6 +108,11 @@ fn flap(seed: u64) {
     let (store, mischief) = proxied(&cluster, Config { least_patience, unreachable_timeout, ..cluster.config() });
     let heaps = [(); 3].map(|()| Heap::new(&store, 2).with_noise());
     let (mut rng, mut living, is_over) = (Rng::with_seed(seed), Vec::from_iter(0..5), AtomicBool::new(false));
+    let stranger = LocalCluster::start(1, 4 << 20);
+    let set_away = |index: usize, is_away: bool| {
+        mischief[index].is_frozen.store(is_away && !seem_dead, Ordering::Relaxed);
+        *mischief[index].detour.lock().unwrap() = (is_away && seem_dead).then(|| stranger.members()[0].address);
+    };
     thread::scope(|scope| {
         scope.spawn(|| count_and_watch(&store, &is_over));
         for mut heap in heaps {
@@ -123,14 +129,14 @@ fn flap(seed: u64) {
             for _ in 0..rng.u8(1..=3) {
                 let most = rng.usize(1..=2);
                 let paused = Vec::from_iter((0..most).map(|_| living[rng.usize(..living.len())]));
-                paused.iter().for_each(|&index| mischief[index].is_frozen.store(true, Ordering::Relaxed));
+                paused.iter().for_each(|&index| set_away(index, true));
                 let are_empty = || paused.iter().all(|&index| cluster.lender(index).counters().used_bytes == 0);
                 let began = std::time::Instant::now();
                 eventually(|| {
                     store.stats().under_replicated_bytes > 0 || are_empty() || began.elapsed().as_secs() > 10
                 });
                 thread::sleep(Duration::from_millis(rng.u64(..400)));
-                paused.iter().for_each(|&index| mischief[index].is_frozen.store(false, Ordering::Relaxed));
+                paused.iter().for_each(|&index| set_away(index, false));
                 thread::sleep(Duration::from_millis(rng.u64(..200)));
             }
             println!("seed {seed}: a death with {} bytes at risk", store.stats().under_replicated_bytes);
@@ -144,5 +150,16 @@ fn flap(seed: u64) {
 #[test]
 #[ignore = "takes minutes"]
 fn nothing_is_lost_or_stale_while_lenders_flap_and_one_at_a_time_dies() {
-    thread::scope(|scope| (0..3).for_each(|lane| _ = scope.spawn(move || (lane * 8..lane * 8 + 8).for_each(flap))));
+    flap_with_many_seeds(false);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_while_those_that_flap_seem_dead() {
+    flap_with_many_seeds(true);
+}
+
+fn flap_with_many_seeds(seem_dead: bool) {
+    let run = |lane: u64| (lane * 8..lane * 8 + 8).for_each(|seed| flap(seed, seem_dead));
+    thread::scope(|scope| (0..3).for_each(|lane| _ = scope.spawn(move || run(lane))));
 }

@@ -530,9 +530,22 @@ fn writes_complete_while_a_drain_stands_still() {
     heap.check();
 }
 
-/// It used to wait for 25 minutes, whatever the timeout. The limit here only turns that into a failure.
+#[test]
+fn a_write_fails_if_its_repair_shakes_hands_but_moves_no_data() {
+    fails_beside_a_hopeless_repair(false, |store, slab| testing::write(&mut store.channel(), slab, 0, &[1]));
+}
+
 #[test]
 fn a_sync_and_then_a_write_fail_if_their_repair_shakes_hands_but_moves_no_data() {
+    for seems_dead in [false, true] {
+        fails_beside_a_hopeless_repair(seems_dead, |store, slab| {
+            store.sync().or_else(|_| testing::write(&mut store.channel(), slab, 0, &[1]))
+        });
+    }
+}
+
+/// It used to wait for 25 minutes, whatever the timeout. The limit here only turns that into a failure.
+fn fails_beside_a_hopeless_repair(seems_dead: bool, save: fn(&Store, Slab) -> Result<(), farside_store::Unreachable>) {
     let mut cluster = LocalCluster::start(3, 4 << 20);
     let (unreachable_timeout, least_patience) = (Duration::from_secs(1), Duration::from_millis(50));
     let config = Config { unreachable_timeout, least_patience, ..cluster.config() };
@@ -547,9 +560,10 @@ fn a_sync_and_then_a_write_fail_if_their_repair_shakes_hands_but_moves_no_data()
     eventually(|| testing::write(&mut store.channel(), slab, 0, &noise).is_ok() && store.sync().is_ok());
     eventually(|| cluster.used_bytes() == 2 * SLAB_UNIT_BYTES);
     mischief.iter().for_each(|proxy| proxy.holds_replies_after_bytes.store(400_000, Ordering::Relaxed));
-    cluster.kill((0..3).find(|&index| cluster.lender(index).counters().used_bytes > 0).unwrap());
-    let write =
-        std::thread::spawn(move || store.sync().or_else(|_| testing::write(&mut store.channel(), slab, 0, &[1])));
+    let victim = (0..3).find(|&index| cluster.lender(index).counters().used_bytes > 0).unwrap();
+    *mischief[victim].detour.lock().unwrap() = seems_dead.then(|| cluster.members()[(victim + 1) % 3].address);
+    cluster.kill(victim);
+    let write = std::thread::spawn(move || save(&store, slab));
     eventually(|| write.is_finished());
     assert!(write.join().unwrap().is_err());
 }

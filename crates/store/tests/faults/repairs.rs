@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use farside_store::testing::{self, LocalCluster};
-use farside_store::{SLAB_UNIT_BYTES, Store};
+use farside_store::{Config, SLAB_UNIT_BYTES, Store};
 
 use crate::proxy::{self, Mischief};
 use crate::{Heap, SLAB_BYTES, eventually, heap_whose_repair_will_stand_still, patient};
@@ -12,20 +13,29 @@ use crate::{Heap, SLAB_BYTES, eventually, heap_whose_repair_will_stand_still, pa
 /// The first of three lenders has missed writes, because another lender answers at its address. The third has those writes, and
 /// little else: its pulls from the second stand still.
 fn patched_heap(slabs: usize) -> (LocalCluster, Arc<Store>, Heap, [Arc<Mischief>; 2]) {
+    let (cluster, store, mut heap, [lost, source]) = heap_behind_proxies(slabs, patient);
+    *lost.detour.lock().unwrap() = Some(cluster.members()[2].address);
+    (0..3).for_each(|_| heap.write(|| ()));
+    assert_eq!(store.stats().repaired_bytes, 0);
+    (cluster, store, heap, [lost, source])
+}
+
+/// The first two of three lenders have it. Pulls from the second stand still.
+fn heap_behind_proxies(
+    slabs: usize,
+    config: fn(&LocalCluster) -> Config,
+) -> (LocalCluster, Arc<Store>, Heap, [Arc<Mischief>; 2]) {
     let cluster = LocalCluster::start(3, 64 << 20);
-    let (store, mut members) = (Store::new(patient(&cluster)).unwrap(), cluster.members());
+    let (store, mut members) = (Store::new(config(&cluster)).unwrap(), cluster.members());
     let [lost, source] = [0, 1].map(|index| {
         let mischief;
         (members[index].address, mischief) = proxy::start(members[index].address, 0);
         mischief
     });
     store.set_members(members[..2].to_vec());
-    let mut heap = Heap::new(&store, slabs).with_noise();
-    store.set_members(members.clone());
+    let heap = Heap::new(&store, slabs).with_noise();
+    store.set_members(members);
     source.holds_replies_after_bytes.store(400_000, Ordering::Relaxed);
-    *lost.detour.lock().unwrap() = Some(members[2].address);
-    (0..3).for_each(|_| heap.write(|| ()));
-    assert_eq!(store.stats().repaired_bytes, 0);
     (cluster, store, heap, [lost, source])
 }
 
@@ -48,6 +58,39 @@ fn writes_during_a_repair_outlive_its_source_or_its_target_if_the_lost_lender_re
         cluster.kill(victims[1]);
         check_every_byte(&mut heap);
     }
+}
+
+#[test]
+fn a_paused_lender_that_returns_outlives_both_ends_of_its_repair() {
+    let (mut cluster, store, mut heap, [paused, source]) = heap_behind_proxies(1, LocalCluster::config);
+    // On a busy machine the second may be suspected first.
+    paused.holds_replies_after_bytes.store(400_000, Ordering::Relaxed);
+    store.sync().unwrap();
+    paused.is_frozen.store(true, Ordering::Relaxed);
+    let (slab, mut channel) = (heap.slabs[0].0, store.channel());
+    let write = std::thread::spawn(move || testing::write(&mut channel, slab, 0, &[1]));
+    eventually(|| cluster.lender(2).counters().used_bytes > 0);
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(!write.is_finished(), "the paused lender's copy has missed a write");
+    paused.is_frozen.store(false, Ordering::Relaxed);
+    [2, 1].into_iter().for_each(|lender| cluster.kill(lender));
+    [paused, source].iter().for_each(|proxy| proxy.holds_replies_after_bytes.store(0, Ordering::Relaxed));
+    assert!(testing::read(&mut heap.channel, slab, 1, SLAB_BYTES - 1).unwrap() == heap.slabs[0].1[1..]);
+}
+
+#[test]
+fn lenders_refresh_a_stale_copy_whose_patch_has_died_while_the_job_is_cut_off() {
+    let (mut cluster, _store, mut heap, [lost, source]) = patched_heap(1);
+    let written_bytes = cluster.lender(0).counters().written_bytes;
+    source.is_frozen.store(true, Ordering::Relaxed);
+    cluster.kill(2);
+    (0..2).for_each(|index| cluster.lender(index).set_members(cluster.members()[..2].to_vec()));
+    eventually(|| cluster.lender(0).counters().written_bytes >= written_bytes + SLAB_UNIT_BYTES);
+    cluster.kill(1);
+    source.is_frozen.store(false, Ordering::Relaxed);
+    source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
+    *lost.detour.lock().unwrap() = None;
+    check_every_byte(&mut heap);
 }
 
 #[test]

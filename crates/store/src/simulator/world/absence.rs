@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use farside_wire::{Epoch, Member, SLAB_UNIT_BYTES, SlabId};
 
-use super::repairs::patched;
+use super::repairs::{patch_of, patched};
 use super::{RECOVERY_LIMIT, World};
 use crate::protocol::Loss;
 use crate::simulator::Tally;
@@ -134,6 +134,47 @@ impl World {
         self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: true });
         self.lenders[source].is_alive = false;
         self.restart_all_in_its_absence();
+        self.settle();
+        self.network.tally
+    }
+
+    /// As above, but the patch's lender crashes, and none is in reach but the source and the one that was lost. The job sleeps until
+    /// those are two copies again, or wakes at any moment before.
+    pub fn run_suspended_with_a_stale_copy(mut self) -> Tally {
+        self.wait_for_ever();
+        let route = loop {
+            self.lose_lenders_for_a_while();
+            let route = self.view.read().routes.iter().flatten().find(|route| patch_of(route).is_some()).cloned();
+            match route {
+                Some(route) if self.network.one_in(30) => break route,
+                _ if self.network.now >= RESTLESS_TIME => return self.recover(),
+                _ => {}
+            }
+        };
+        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: true });
+        self.suspend(Duration::MAX);
+        let patch = self.index_of(route.filling.unwrap());
+        self.lenders[patch].is_alive = false;
+        let holders = Vec::from_iter(route.copies.iter().chain(&route.stale).map(|&peer| self.index_of(peer)));
+        for index in self.living().into_iter().filter(|index| !holders.contains(index)) {
+            self.lenders[index].paused_until = Duration::MAX;
+        }
+        self.announce();
+        let is_restless = self.network.rng.bool();
+        self.wait_until("a stale copy to be refreshed", |world| {
+            let newest = world.newest_copies().remove(&route.id).unwrap_or_default();
+            let is_refreshed = world.span_two_hosts(newest);
+            if is_refreshed {
+                world.network.count("stale copy refreshed");
+            }
+            is_refreshed || (is_restless && world.network.one_in(1000))
+        });
+        self.lenders.iter_mut().for_each(|lender| lender.paused_until = Duration::ZERO);
+        self.suspend(self.network.now);
+        let until = self.network.now + FILLING_TIME;
+        while self.network.now < until {
+            self.step(true);
+        }
         self.settle();
         self.network.tally
     }

@@ -484,11 +484,7 @@ impl World {
         let tables = self.view.read();
         let is_dead = |id| self.lenders.iter().any(|lender| lender.member.id == id && !lender.is_alive);
         let was_used = |id| self.lenders.iter().any(|lender| lender.member.id == id && lender.ledger.used_bytes() > 0);
-        let mut copies = tables
-            .routes
-            .iter()
-            .flatten()
-            .flat_map(|route| route.copies.iter().chain(&route.stale).chain(patch_of(route)));
+        let mut copies = tables.routes.iter().flatten().flat_map(|route| route.copies.iter().chain(&route.stale));
         !tables.contacts.iter().any(|contact| contact.is_up && is_dead(contact.id) && was_used(contact.id))
             && !copies.any(|peer| is_dead(tables.contacts[peer.index()].id))
     }

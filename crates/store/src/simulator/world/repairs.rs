@@ -34,7 +34,8 @@ impl World {
             let patch = self.view.read().routes.iter().flatten().find_map(patch_of).copied();
             let victim =
                 if self.network.rng.bool() { self.source_of_a_patch() } else { patch.map(|it| self.index_of(it)) };
-            if let Some(victim) = victim.filter(|_| self.network.one_in(60) && self.is_repaired()) {
+            let is_safe = self.is_repaired() && !self.has_lost_a_patch();
+            if let Some(victim) = victim.filter(|_| self.network.one_in(60) && is_safe) {
                 self.lenders[victim].is_alive = false;
                 if self.network.rng.bool() {
                     self.add_lender(None, 3);
@@ -48,6 +49,37 @@ impl World {
             }
         }
         self.recover()
+    }
+
+    /// Lenders fall silent and return. The repairs that this begins lose their targets and their sources, one straight after the other.
+    pub fn run_with_needless_repairs(mut self) -> Tally {
+        self.wait_for_ever();
+        while self.network.now < 3 * FAULTY_TIME {
+            self.lenders.iter_mut().for_each(|lender| lender.pull_time = Duration::from_millis(600));
+            let (index, until) = (self.network.rng.usize(..self.lenders.len()), self.network.later());
+            let id = self.lenders[index].member.id;
+            let is_copying = self.view.read().contacts.iter().any(|it| it.id == id && it.is_copying);
+            if is_copying && self.network.one_in(15) && self.is_repaired() {
+                self.lenders[index].is_alive = false;
+                self.network.count("crash in a needless repair");
+                self.add_lender(None, 3);
+                self.announce();
+            } else if self.network.one_in(200) {
+                self.lenders[index].paused_until = until;
+            } else if self.network.one_in(200) {
+                self.network.outages[self.lenders[index].machine].from_job = until;
+            }
+            self.allocate();
+            self.step(true);
+            self.live_models().into_iter().for_each(|model| self.check_copies(model));
+        }
+        self.recover()
+    }
+
+    /// Whether a crash has left completed writes with one holder.
+    fn has_lost_a_patch(&self) -> bool {
+        let patches = Vec::from_iter(self.view.read().routes.iter().flatten().filter_map(patch_of).copied());
+        patches.into_iter().any(|patch| !self.lenders[self.index_of(patch)].is_alive)
     }
 
     /// No request may fail, and only the story itself crashes lenders.

@@ -25,7 +25,9 @@ impl Replicas {
     /// Whether writes could go to the `kept` copies and a new one on `target`, while that is being filled.
     pub(super) fn may_write_beside(&self, kept: &[Peer], target: Peer, peers: &Peers) -> bool {
         let span_two_hosts = |copies: &[Peer]| peers.one_per_host(copies.iter().copied()).len() >= 2;
+        let is_only_silent = |peer: &Peer| !kept.contains(peer) && !self.is_in_gap(*peer) && !peers[*peer].seems_dead();
         match &self.gap {
+            _ if self.copies.iter().any(is_only_silent) => false,
             _ if self.failed_pulls >= HOPELESS_PULLS && self.lacks_a_copy(peers) => false,
             Some(gap) => gap.patch == Some(target) && !kept.is_empty(),
             None if span_two_hosts(kept) => kept.len() == self.copies.len(),

@@ -9,7 +9,8 @@
 //! that is dropped the two count as one, so if the other host is lost meanwhile, writes wait for a repair.
 //!
 //! A pull takes as long as its slab is large, so writes that are waiting go on beside it: to the copies that are kept, and to the new one.
-//! In a repair that opens a [`Gap`].
+//! In a repair that opens a [`Gap`], and so is done only without lenders that seem dead. One that is only silent is likely to return,
+//! and misses no write: its copy alone then outlives both the source and the target.
 //!
 //! Where [pulls fail](super::detours), the job carries the pieces from the source to the target. Nothing else differs: it fetches them only
 //! after the source's fence.
