@@ -1,6 +1,6 @@
 # What each technique is worth
 
-[The performance page](../docs/performance.md#what-each-technique-is-worth) has a later table, from a quieter machine. It agrees with this one.
+[The figures of 49eadfa](figures-of-49eadfa.md#what-each-technique-is-worth) have a later table, from a quieter machine. It agrees with this one.
 
 **The same answers.** `switches_change_only_the_speed` (tests/e2e/tests/tuned.rs, part of `make test`) runs the tuned `join`,
 `rollup` and `pagerank` at 64 MB in 48 MiB with each `--without` switch and with all seven, and compares their output with the

@@ -25,10 +25,22 @@ def make(folder, executable, tools=()):
     run(["make", "-s", "-C", folder, f"OUT={executable.parent}", *tools, target], BUILD_TIMEOUT_SECONDS)
 
 
+def is_script(executable: Path) -> bool:
+    return executable.read_bytes().startswith(b"#!")
+
+
+def training_arguments(mb: int, threads: int) -> list[str]:
+    """For runs of `mb`: a tenth of that size, and a seed that no measured run has."""
+    return job_arguments(max(mb // 10, 16), threads, seed=0)
+
+
 def tune(executable, tuned, mb, threads):
-    """Tunes for runs of `mb`: on a tenth of that size, and on a seed that no measured run has."""
-    small = job_arguments(max(mb // 10, 16), threads, seed=0)
-    run(["farside", "tune", "-o", tuned, "--", executable, *small], BUILD_TIMEOUT_SECONDS)
+    run(["farside", "tune", "-o", tuned, "--", executable, *training_arguments(mb, threads)], BUILD_TIMEOUT_SECONDS)
+
+
+def tune_packages(script: Path, packages: Path, mb: int, threads: int) -> None:
+    interpreter = script.read_text().splitlines()[0].removeprefix("#!")
+    run(["farside", "tune", "--packages", packages, "--", interpreter, script, *training_arguments(mb, threads)], BUILD_TIMEOUT_SECONDS)
 
 
 def tpch_definitions():

@@ -1,86 +1,82 @@
-"""Measure Farside with bench/slowdown, keep the figures as JSON, and write docs/performance.md from them.
+"""Measure Farside, keep the runs in docs/performance/runs.csv, and rewrite the tables of docs/performance.md.
 
-  bench/publish                         every section: some hours, on 16 cores and 32 GiB
-  bench/publish latency link            these sections; the saved figures of the others stay
-  bench/publish --render                measure nothing, only write the page again
-  bench/publish --add 'Defaults=a.json' --add 'One lender killed=b.json'
-                                        measure nothing: take files of `bench/slowdown --json` as the headline
-  bench/publish latency --note 'Machine B, 4 GiB' --add '5 µs=a.json' --add '20 µs=b.json'
-                                        likewise for another section
+  bench/publish                             every suite: about two hours, on 32 cores and 128 GiB
+  bench/publish engines unseen              these suites; the saved runs of the others stay
+  bench/publish core --against e301a37      alternately with an earlier commit, which it builds
+  bench/publish --render                    measure nothing, only rewrite the tables
 
-A section is replaced as a whole. One that was never measured is absent from the page.
+Each run is also printed as it ends.
 """
 
 import argparse
-import json
+import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-import measure
-import page
+from harness.commands import output
+
+from publishing import measure, page, runs
+from publishing.suites import BENCH, SUITES
+
+ROOT = BENCH.parent
+PAGE = ROOT / "docs/performance.md"
+SAVED = ROOT / "docs/performance/runs.csv"
 
 
-def labelled_file(text):
-    label, _, path = text.rpartition("=")
-    if not label:
-        raise argparse.ArgumentTypeError("write LABEL=FILE")
-    try:
-        return label, json.loads(Path(path).read_text())
-    except (OSError, ValueError) as error:
-        raise argparse.ArgumentTypeError(f"cannot read {path}: {error}") from error
-
-
-def parse_options():
-    parser = argparse.ArgumentParser(
-        prog="bench/publish", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/publish", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("sections", nargs="*", metavar="SECTION", help=f"any of: {', '.join(measure.SECTIONS)}")
-    add("--out", type=Path, default=measure.ROOT / "docs", help="folder for performance.md and performance/")
+    add("suites", nargs="*", metavar="SUITE", default=list(SUITES), help=f"any of: {', '.join(SUITES)}")
+    add("--runs", type=int, default=3, help="of each job in each case")
+    add("--against", action="append", default=[], metavar="COMMIT", help="time this commit too; may be repeated")
     add("--render", action="store_true", help="measure nothing")
-    add("--add", type=labelled_file, action="append", metavar="LABEL=FILE", help="a file of `bench/slowdown --json`")
-    add("--note", default="", help="printed with the section: the machine, the commit, the size")
-    add("--job", action="append", dest="jobs", help="measure only this job; may be repeated")
-    add("--mb", type=int, default=4096, help="this and the next four are passed to bench/slowdown")
-    add("--threads", type=int, default=4)
-    add("--lenders", type=int, default=12)
-    add("--runs", type=int, default=5)
-    add("--timeout", type=float, default=600)
     options = parser.parse_args()
-    if unknown := set(options.sections) - set(measure.SECTIONS):
-        parser.error(f"no section {unknown.pop()}; there are {', '.join(measure.SECTIONS)}")
-    if options.add and (len(options.sections) > 1 or "duckdb" in options.sections):
-        parser.error("--add fills one section at a time, and not duckdb")
+    if unknown := set(options.suites) - set(SUITES):
+        parser.error(f"no suite {unknown.pop()}; there are {', '.join(SUITES)}")
+    if options.runs < 1:
+        parser.error("--runs must be at least 1")
     return options
 
 
-def main():
+def build_commit(commit: str) -> Path:
+    """Returns the folder of its tools."""
+    tree = ROOT / "target/earlier" / output("git", "-C", ROOT, "rev-parse", "--short", commit).strip()
+    if not tree.exists():
+        archive = subprocess.run(["git", "-C", ROOT, "archive", commit], capture_output=True, check=True).stdout
+        tree.mkdir(parents=True)
+        subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
+    subprocess.run(["make", "-C", tree, "build"], check=True)
+    return tree / "target/release"
+
+
+def measure_suite(suite: str, tools: dict[str, Path], repeats: int) -> list[runs.Run]:
+    measured = []
+    with tempfile.TemporaryDirectory(dir=ROOT / "target") as builds:
+        versions = [measure.Version(commit, folder, Path(builds) / commit) for commit, folder in tools.items()]
+        for version in versions:
+            measure.prepare(version, [suite])
+        for version in versions * repeats:
+            for run in measure.run_all(version, [suite]):
+                runs.print_to(sys.stdout, [run])
+                measured.append(run)
+    return measured
+
+
+def main() -> str | None:
     options = parse_options()
-    saved = options.out / page.FOLDER / "figures.json"
-    figures = json.loads(saved.read_text()) if saved.exists() else {}
-
-    def publish(section, note, cases):
-        figures[section] = {"note": note, "cases": cases}
-        saved.parent.mkdir(parents=True, exist_ok=True)
-        saved.write_text(json.dumps(figures, indent=1, ensure_ascii=False) + "\n")
-        page.write(figures, options.out)
-
-    if options.add:
-        cases = {label: measure.trimmed(results) for label, results in options.add}
-        publish((options.sections or ["headline"])[0], options.note, cases)
-    elif options.render:
-        if not figures:
-            return f"there are no figures in {saved}: run `make bench` first"
-        page.write(figures, options.out)
-    else:
-        bench = measure.Bench(options)
-        for section in options.sections or measure.SECTIONS:
-            publish(section, f"{bench.conditions()} {options.note}".strip(), measure.SECTIONS[section](bench))
-    print(f"wrote {options.out / 'performance.md'}")
-    if wrong := measure.wrong_outputs(figures):
-        return "\n".join(wrong)
-    return 0
+    saved = runs.read(SAVED)
+    if not options.render:
+        measure.lanes(options.suites)  # A machine that is too small is refused before the builds.
+        tools = {output("git", "-C", ROOT, "describe", "--always", "--dirty").strip(): ROOT / "target/release"}
+        tools |= {commit: build_commit(commit) for commit in options.against}
+        for suite in options.suites:
+            saved = [run for run in saved if run.suite != suite] + measure_suite(suite, tools, options.runs)
+            runs.write(SAVED, saved)
+    PAGE.write_text(page.with_tables(PAGE.read_text(), saved))
+    page.draw_core(saved, SAVED.with_name("headline.svg"))
+    return "\n".join(f"{run.commit}, {run.case}, {run.job}: {run.outcome}" for run in saved if not run.is_timed) or None
 
 
 if __name__ == "__main__":

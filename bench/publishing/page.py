@@ -1,151 +1,83 @@
-"""Writes performance.md and its plots from saved figures. It measures nothing."""
+"""Turns runs into the tables and the chart of docs/performance.md. The page's words are written by hand."""
 
-import plots
+import re
+from pathlib import Path
 
-FOLDER = "performance"
+from harness.plots import new_figure, save
 
-OPENING = """\
-# Performance
+from publishing.runs import RIGHT, STOPPED, Run
+from publishing.suites import SUITES
 
-A slowdown is a job's time on far memory, from start to exit, over that of its stock build with all memory local, on the
-same cores. It is the median of alternating runs on fresh seeds; the best and the worst run are in brackets, and at the ends
-of the plots' whiskers. A run counts only if its output is right and its peak is under the cap. Lenders are processes on other
-cores of the same machine, reached by TCP over loopback with added latency; two copies, checksums and authentication are on.
-[`bench/slowdown`](../bench/slowdown) has the rules, and [`bench/jobs`](../bench/jobs/README.md) the jobs.
-
-`make bench` measures and writes this page, from [these figures](performance/figures.json); `bench/publish --help` tells
-how to do a part of it."""
-
-SHARE = "The cap on the whole process, as a share of the job's all-local peak."
-
-LATENCY = "What the lenders add to each round trip, on top of loopback's own time."
-
-LINK = """\
-One link, each way, joins the job to all its lenders (`--job-bandwidth`). The second copy, which one lender relays to another,
-does not cross it."""
-
-TECHNIQUES = """\
-The same tuned programs, with `farside run --without`. Paging with read-ahead is `--without sections,prefetch,hints,fields`.
-"Against the first" divides a row's slowdown by the first row's: it is the gain from what was switched off."""
-
-BASELINE = "Baseline is the first commit on which all three jobs finished at full size."
-
-COSTS = """\
-Bytes and stalls are those of the last run. Bytes are payload, without the headers of frames and packets; written bytes count
-both copies. Lender CPU is user and system time, summed over the lenders, polling included."""
-
-DUCKDB = """\
-The join and group-by of `join`, on the same cores and on tables of the same sizes and distributions. Times leave out the
-making of the tables. Under the cap DuckDB reads them from a database file and spills, with `memory_limit` set to the cap.
-That favours it: the limit does not bound its whole process, and its files stay in the kernel's page cache, which is not
-capped, so it hardly waits for a disk."""
+MARK = 1.5
+# A comment that names a suite, and the table under it.
+TABLE = re.compile(r"^(<!-- suite: (\w+) -->\n)(?:\|.*\n)*", re.MULTILINE)
 
 
-def table(heads, rows):
-    return "\n".join(f"| {' | '.join(row)} |" for row in [heads, ["---"] * len(heads), *rows])
+def median(runs: list[Run]) -> Run:
+    """Of an even number, the slower of the middle two."""
+    return sorted(runs, key=lambda run: run.slowdown)[len(runs) // 2]
 
 
-def missed(result):
-    """The kind of miss. What the job said with it is in the JSON."""
-    return result["miss"].partition(":")[0]
+def figure(run: Run) -> str:
+    return f"over {run.slowdown:.0f}" if run.outcome == STOPPED else f"{run.slowdown:.2f}"
 
 
-def slowdown(result):
-    if result is None:
+def slowdown(runs: list[Run]) -> str:
+    timed = sorted((run for run in runs if run.is_timed), key=lambda run: run.slowdown)
+    parts = [f"**{figure(median(timed))}x**"] if timed else []
+    if len(timed) > 1:
+        parts.append(f"({figure(timed[0])} to {figure(timed[-1])})")
+    if len(timed) < len(runs):
+        parts.append(f"failed in {len(runs) - len(timed)} of {len(runs)}")
+    return " ".join(parts)
+
+
+def details(runs: list[Run]) -> list[str]:
+    right = [run for run in runs if run.outcome == RIGHT]
+    if not right:
+        return [str(len(runs)), "", ""]
+    middle = median(right)
+    return [str(len(runs)), f"{middle.local_seconds:.1f} → {middle.far_seconds:.1f}", f"{middle.read_gb:.0f}; {middle.written_gb:.0f}"]
+
+
+def select(runs: list[Run], commit: str, case: str, job: str) -> list[Run]:
+    return [run for run in runs if (run.commit, run.case, run.job) == (commit, case, job)]
+
+
+def table(suite: str, runs: list[Run]) -> str:
+    """The commit of the suite's first run is the one described; any others stand beside it."""
+    runs = [run for run in runs if run.suite == suite]
+    if not runs:
         return ""
-    if "miss" in result:
-        return missed(result)
-    spread = " ({best:.2f}-{worst:.2f})" if result["best"] < result["worst"] else ""
-    text = "**{slowdown:.2f}x**" + spread + ", {local_seconds:.1f} s → {far_seconds:.1f} s"
-    return text.format(**result)
+    current, *others = dict.fromkeys(run.commit for run in runs)
+    heads = ["Job", f"Slowdown on {current}", "Runs", "Seconds", "GB read; written", *(f"On {commit}" for commit in others)]
+    rows = [heads, ["---"] * len(heads)]
+    for case in SUITES[suite].cases:
+        for job in SUITES[suite].jobs:
+            name = f"`{job}`, {case}" if len(SUITES[suite].cases) > 1 else f"`{job}`"
+            own = select(runs, current, case, job)
+            rows.append([name, slowdown(own), *details(own), *(slowdown(select(runs, commit, case, job)) for commit in others)])
+    return "".join(f"| {' | '.join(row)} |\n" for row in rows)
 
 
-def slowdowns(head, cases):
-    jobs = plots.jobs_of(cases)
-    rows = [[label, *(slowdown(results.get(job)) for job in jobs)] for label, results in cases.items()]
-    return table([head, *(f"`{job}`" for job in jobs)], rows)
+def with_tables(page: str, runs: list[Run]) -> str:
+    return TABLE.sub(lambda found: found[1] + table(found[2], runs), page)
 
 
-def gigabytes(result):
-    return [f"{result['stats'][key] / 1e9:.2f}" for key in ("fetched_bytes", "fault_bytes", "written_bytes")]
-
-
-def gains(cases):
-    rows = []
-    for job in plots.jobs_of(cases):
-        results = {label: each[job] for label, each in cases.items() if job in each}
-        first = next(iter(results.values()))
-        for label, result in results.items():
-            if "miss" in result:
-                rows.append([f"`{job}`", label, missed(result), *[""] * 4])
-                continue
-            gain = f"{result['slowdown'] / first['slowdown']:.2f}x" if "slowdown" in first else ""
-            rows.append([f"`{job}`", label, slowdown(result), gain, *gigabytes(result)])
-    return table(["Job", "Case", "Slowdown", "Against the first", "Fetched, GB", "By faults, GB", "Written, GB"], rows)
-
-
-def costs(cases):
-    rows = []
-    for label, results in cases.items():
-        for job, result in results.items():
-            if "miss" in result:
-                continue
-            cpu = result.get("lender_cpu_seconds")
-            stalls = [f"{result['stats'][key] * 1e3:.2f}" for key in ("stall_p99_seconds", "stall_max_seconds")]
-            peak = f"{result['peak_mib']:.0f}"
-            rows.append([label, f"`{job}`", peak, *gigabytes(result), "" if cpu is None else f"{cpu:.1f}", *stalls])
-    heads = ["Case", "Job", "Peak, MiB", "Fetched, GB", "By faults, GB", "Written, GB", "Lender CPU, s"]
-    return table([*heads, "p99 stall, ms", "Longest stall, ms"], rows)
-
-
-def phases(cases):
-    """Those of the first case only."""
-    label, results = next(iter(cases.items()))
-    rows = []
-    for job, result in results.items():
-        for phase, local in result.get("local_phases", {}).items():
-            far = result["far_phases"][phase]
-            rows.append([f"`{job}`", phase, f"{local:.2f}", f"{far:.2f}", f"{far - local:+.2f}"])
-    return [f"### Seconds by phase: {label}", table(["Job", "Phase", "All local", "Far", "Difference"], rows)] if rows else []
-
-
-def engines(cases):
-    def cell(result):
-        if "miss" in result:
-            return missed(result)
-        return f"{result['seconds']:.2f} s" + (f", peak {result['peak_mib']:.0f} MiB" if "peak_mib" in result else "")
-
-    rows = []
-    for label, results in cases.items():
-        roomy, capped = results["roomy"], results["capped"]
-        ratio = "" if "miss" in roomy or "miss" in capped else f"**{capped['seconds'] / roomy['seconds']:.2f}x**"
-        rows.append([label, cell(roomy), cell(capped), ratio])
-    return table(["", "All in memory", "Under the cap", "Slowdown"], rows)
-
-
-def write(figures, folder):
-    def plot(name, draw, *arguments):
-        draw(figures[name]["cases"], folder / FOLDER / f"{name}.svg", *arguments)
-        return f"![A plot of the slowdowns in the next table]({FOLDER}/{name}.svg)"
-
-    def sweep(name, about, across):
-        return lambda cases: [about, plot(name, plots.lines, across), slowdowns(across, cases)]
-
-    def headline(cases):
-        overview = [plot("headline", plots.bars), slowdowns("Case", cases)]
-        return [*overview, "### Traffic and stalls", COSTS, costs(cases), *phases(cases)]
-
-    sections = [
-        ("headline", "The core jobs", headline),
-        ("share", "Local share", sweep("share", SHARE, "Local share")),
-        ("latency", "Latency", sweep("latency", LATENCY, "Added latency")),
-        ("link", "A limited link", sweep("link", LINK, "The job's link")),
-        ("techniques", "What each technique is worth", lambda cases: [TECHNIQUES, plot("techniques", plots.bars), gains(cases)]),
-        ("baseline", "Against earlier versions", lambda cases: [BASELINE, gains(cases)]),
-        ("duckdb", "Beside DuckDB", lambda cases: [DUCKDB, engines(cases)]),
-    ]
-    blocks = [OPENING]
-    for name, title, body in sections:
-        if cases := figures.get(name, {}).get("cases"):
-            blocks += [f"## {title}", figures[name]["note"], *body(cases)]
-    (folder / "performance.md").write_text("\n\n".join(filter(None, blocks)) + "\n")
+def draw_core(runs: list[Run], path: Path) -> None:
+    runs = [run for run in runs if run.suite == "core" and run.is_timed]
+    cases, jobs = list(SUITES["core"].cases), SUITES["core"].jobs
+    chart = new_figure(3.2)
+    axes = chart.subplots()
+    height = 0.8 / len(jobs)
+    for row, case in enumerate(cases):
+        for index, job in enumerate(jobs):
+            if runs and (own := select(runs, runs[0].commit, case, job)):
+                place = row - 0.4 + (index + 0.5) * height
+                axes.barh(place, median(own).slowdown, height, color=f"C{index}", label=None if row else job)
+                axes.plot([run.slowdown for run in own], [place] * len(own), "k|-", linewidth=0.8)
+    axes.axvline(MARK, color="grey", linestyle="--", linewidth=1, label=f"the aim: {MARK}x")
+    axes.set_yticks(range(len(cases)), cases)
+    axes.set(xlabel="Slowdown against all-local: the median, and each run", ylim=(len(cases) - 0.5, -0.5))
+    chart.legend(loc="outside upper center", ncols=4)
+    save(chart, path)
