@@ -203,7 +203,7 @@ Any other word about a lender still fails it. A second reader finds its checks o
 | `messages_go_to_the_standard_error…` | It provokes a refused allocation, as the notice about children is gone |
 | `python_behind_wrappers…` | It expects its workers to have the runtime, and no such notice. `trees.rs` checks the one about large local children |
 | `a_script_whose_step_exceeds_the_budget_locally_fails` | The step now passes, and must still fail if it is kept local |
-| `no_crowd_of_descendants…` | Its children are kept local, as they used to be. It passed without that, but left 200 processes waiting for their own answer to their exit. A second reader finds the same load and demand as before. No test has such a crowd of far children, which are now the default |
+| `no_crowd_of_descendants…` | Its children are kept local, as they used to be. It passed without that, but left 200 processes waiting for their own answer to their exit. A second reader finds the same load and demand as before. `a_crowd_of_far_steps…`, among the long checks, has 270 ordinary ones that are far |
 | The ledger's test of holds | A job's heaps share its hold, where one used to inherit it |
 
 A second reader found the end-to-end ones as strict as before, and did not read the ledger's. At first all of `mappings.rs` kept its children local; the 29 that do not need that have their old options again.

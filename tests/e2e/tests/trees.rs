@@ -49,6 +49,11 @@ fn resident_bytes(pid: u32) -> u64 {
     farside_launch::memory::process_bytes(pid, "status", "VmRSS:").unwrap()
 }
 
+/// `tree.c` starts no thread of its own.
+fn has_runtime(pid: u32) -> bool {
+    std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().count() > 1
+}
+
 #[test]
 fn a_child_is_far_however_it_is_started() {
     let night = Night::new();
@@ -158,6 +163,24 @@ fn cancelling_ends_every_process() {
     let steps: [_; 3] = holders(&job);
     night.cluster.farside(&["cancel", "--grace=100ms", "night"]).success();
     wait_until("the steps to end", || !steps.into_iter().any(is_alive));
+    night.await_empty_cluster();
+}
+
+#[test]
+#[ignore = "it starts ten thousand threads"]
+fn a_crowd_of_far_steps_ends_and_leaves_nothing_behind() {
+    // More than a job has seats for, so the last ones are local.
+    const STEPS: usize = 270;
+    let night = Night::new();
+    let script = format!("for step in $(seq {STEPS}); do $TREE hold 1 go & done; read line; $TREE work 256; wait");
+    let mut job = night.script(&[], &script).start();
+    let steps: [_; STEPS] = holders(&job);
+    assert!(steps.into_iter().filter(|&pid| has_runtime(pid)).count() > 200);
+    night.let_go();
+    wait_until("the steps to end", || job.stdout().matches("ok").count() == STEPS);
+    job.send_line("");
+    assert_eq!(job.finish().success().matches("ok").count(), STEPS + 1);
+    assert!(!steps.into_iter().any(is_alive));
     night.await_empty_cluster();
 }
 

@@ -153,8 +153,8 @@ fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
     );
     ensure!(
         sizes.childrens_bytes <= HARMLESS_CHILDREN_BYTES || sizes.data_bytes + sizes.code_bytes <= budget_bytes,
-        "the job exceeded its budget of {}: its child processes took {} of local memory. See \"Child \
-         processes\" in docs/limits.md",
+        "the job exceeded its budget of {}: its child processes took {} of local memory. \
+         See docs/limits/processes.md",
         show_size(budget_bytes),
         show_size(sizes.childrens_bytes)
     );

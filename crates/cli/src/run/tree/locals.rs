@@ -84,7 +84,7 @@ impl Locals {
                     if named.insert(name.clone()) {
                         self.audience.say(format!(
                             "the child process {} ({pid}) has {} of local memory, and none of that can go to the \
-                             lenders. See \"Child processes\" in docs/limits.md",
+                             lenders. See docs/limits/processes.md",
                             name.trim_end(),
                             show_size(bytes)
                         ));
