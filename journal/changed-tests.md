@@ -159,6 +159,7 @@ Patches are now [only for lenders that seem dead](store-patches.md#only-for-the-
 | The simulator's rule for the next crash | As at 1229e506: the death of a repair's target holds up no crash. Only the story of broken repairs, which is newer and has firewalls feign deaths, still spares a source whose patch has died |
 | `a_write_fails_if_its_repair_shakes_hands…` | It is back, with the same limits: the first write must fail. Its slab is still filled with noise |
 | `a_sync_and_then_a_write_fail…`, and `flapping.rs` | They run as before, which makes no patches now. So each runs again with lenders that seem dead |
+| `nor_while_those_that_flap_seem_dead` | Its first form failed in all three runs. In the one that was examined, the job had put a patch on the stranger that answered for a lender. The stranger then vanished for good, and the source was killed: two deaths, where the test is of one. The stranger now has no room. Seeds, load and limits are the same |
 
 ## The fuzzer's rows no longer hide a partition's stores
 

@@ -108,7 +108,9 @@ fn flap(seed: u64, seem_dead: bool) {
     let (store, mischief) = proxied(&cluster, Config { least_patience, unreachable_timeout, ..cluster.config() });
     let heaps = [(); 3].map(|()| Heap::new(&store, 2).with_noise());
     let (mut rng, mut living, is_over) = (Rng::with_seed(seed), Vec::from_iter(0..5), AtomicBool::new(false));
+    // It has no room, as a copy there would be out of reach for good: a second death.
     let stranger = LocalCluster::start(1, 4 << 20);
+    stranger.lender(0).resize(0, false);
     let set_away = |index: usize, is_away: bool| {
         mischief[index].is_frozen.store(is_away && !seem_dead, Ordering::Relaxed);
         *mischief[index].detour.lock().unwrap() = (is_away && seem_dead).then(|| stranger.members()[0].address);
