@@ -342,6 +342,9 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
         let is_silent =
             network.now < network.apart_until([source.machine, lenders[index].machine]).max(source.paused_until);
         let mut has_failed = !source.is_alive || network.now - pull.heard_at > pull.order.patience;
+        if !has_failed && network.now - pull.heard_at > Duration::from_secs(30) {
+            network.count("pull waited for half a minute");
+        }
         if !has_failed && !is_silent {
             match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.source_floor) {
                 Ok(original) => pull.advance(&original.memory().get(), lenders[index].pull_time, network),

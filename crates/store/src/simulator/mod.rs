@@ -230,6 +230,13 @@ fn a_repair_that_took_minutes_to_fail_does_not_delay_a_drain() {
 }
 
 #[test]
+fn no_pull_waits_for_minutes_for_a_source_that_it_cannot_reach() {
+    for seed in [343, 500, 680] {
+        assert!(!World::new(seed).run_apart().contains_key("pull waited for half a minute"), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_write_outlasts_the_connections_that_crowded_lenders_shed() {
     World::new(84841).run_congested(84841);
 }

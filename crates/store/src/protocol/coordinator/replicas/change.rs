@@ -81,7 +81,8 @@ impl Replicas {
                 source: peers[peer].member.id,
                 address: peers[peer].member.address,
                 claim: new.claim,
-                patience: self.pull_patience(peers),
+                // This is all that a source gets which does not even shake hands.
+                patience: self.pull_patience(peers).min(peers.failing_after.max(peers.patience * PULL_PATIENCES)),
                 longest_silence: self.longest_silence(peer, peers),
                 is_carried: new.is_carried,
             };
