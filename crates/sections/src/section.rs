@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD};
+use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD, PAGE_BYTES};
 use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Fallback};
 use farside_governor::trials::PERIOD;
@@ -17,8 +17,7 @@ use crate::governing::meter;
 use crate::governing::modes::Mode;
 use crate::handle::{AccessHandle, RowLimit, Side};
 use crate::job::Job;
-use crate::mapped::pinned::PINNED;
-use crate::mapped::pinned::Pin;
+use crate::mapped::pinned::{PINNED, Pin, Request};
 use crate::mapped::tile::Tile;
 use crate::runahead::list_ranking::ListRanking;
 use crate::shared::wants::Shared;
@@ -44,8 +43,10 @@ pub(crate) struct Section {
     pub handles: Vec<AccessHandle>,
     /// All the sections of its nest.
     nest: &'static [farside_abi::Section],
-    /// When it first bid for a pin.
-    first_bid: Option<Duration>,
+    /// It has no private buffers to fall back on, and has not yet met an object to bid for.
+    pub is_yet_to_bid: bool,
+    /// While its nest has such a section: the iterations that have run.
+    waited_iterations: Option<usize>,
     pub writes: bool,
     pub mode: Mode,
     /// The time that it has taken since the frame's last report.
@@ -88,7 +89,8 @@ impl Section {
         Self {
             spec,
             nest,
-            first_bid: None,
+            is_yet_to_bid: is_needy(spec),
+            waited_iterations: nest.iter().any(is_needy).then_some(0),
             writes: handles.iter().any(|handle| handle.stores()),
             forecaster: handles.iter().find_map(|handle| handle.forecaster()),
             mode: Mode::all(spec.kind)[0],
@@ -288,14 +290,11 @@ impl Section {
         }
     }
 
-    /// A section that has no buffers would push this one's object out again, after all of that had been fetched.
-    fn lets_others_bid_first(&mut self, now: Duration) -> bool {
-        const FIRST_BID_DELAY: Duration = Duration::from_millis(200);
-        let is_needier =
-            |spec: &farside_abi::Section| matches!(spec.kind, Kind::Shared | Kind::Tile) && spec.density > 0.0;
+    /// A needier section would push a gather's object out again, after all of that had been fetched. But that section may never
+    /// run, so the gather bids once its records have cost a good part of such a fetch: after an iteration for each page.
+    fn lets_others_bid_first(&self, object: Object) -> bool {
         self.spec.kind == Kind::Gather
-            && now < *self.first_bid.get_or_insert(now) + FIRST_BID_DELAY
-            && self.nest.iter().any(is_needier)
+            && self.waited_iterations.is_some_and(|waited| waited < object.committed_bytes() / PAGE_BYTES)
     }
 
     /// Pins `object` if it is pinned for another section already, or if `bid` wins.
@@ -305,26 +304,31 @@ impl Section {
         if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_pinned() {
             return false;
         }
-        let bid = bid.filter(|bid| bid.fallback != Fallback::Buffers || !self.lets_others_bid_first(now));
+        let bid = bid.filter(|bid| bid.fallback != Fallback::Buffers || !self.lets_others_bid_first(object));
+        self.is_yet_to_bid = false;
         let has_buffers = bid.is_some_and(|bid| bid.fallback == Fallback::Buffers);
         let bid = bid.filter(|_| !(has_buffers && PINNED.is_in_debt(job.cache)));
-        let Some(pin) = PINNED.admit(job.cache, object, bid, now) else {
+        let nest = self.nest.as_ptr().addr();
+        let Some(pin) = PINNED.admit(job.cache, Request { object, bid, nest }, now) else {
             self.refused = (start, now);
             return false;
         };
+        if is_needy(self.spec) {
+            pin.note_need(nest);
+        }
         let counters = Counters::named(self.spec, "pinned");
         counters.set_unit_bytes(object.committed_bytes());
         let mut fetched_bytes = 0;
-        meter::invest(|| fetched_bytes = PINNED.load(job.cache, object, self.intent(), counters));
+        meter::invest(|| fetched_bytes = PINNED.load(job, &pin, self.intent(), counters));
         PINNED.charge(if has_buffers { fetched_bytes } else { 0 });
-        pin.renew(job.now());
         self.pins.retain(|old| old.range != pin.range);
         self.pins.push(pin);
         true
     }
 
-    /// Its nest has run so many more iterations.
-    pub fn earn_pins(&self, iterations: usize) {
+    /// Its nest has run so many more iterations. `all_have_bid` says that none of its sections is yet to.
+    pub fn earn_pins(&mut self, iterations: usize, all_have_bid: bool) {
+        self.waited_iterations = self.waited_iterations.filter(|_| !all_have_bid).map(|waited| waited + iterations);
         if self.spec.density > 0.0 && self.fallback() == Fallback::Buffers {
             PINNED.earn((iterations * self.handles.iter().map(|handle| handle.width()).sum::<usize>()) as u64);
         }
@@ -401,6 +405,11 @@ impl Section {
         let rows = RowLimit { stride: (self.spec.stride.unsigned_abs() as usize).max(1), most: SCRAP_ROWS };
         handle.set_view(side, handle.rows_of(range, first_byte, address, rows));
     }
+}
+
+/// Whether a section uses objects at random, with no private buffer to stand in for a pin.
+fn is_needy(spec: &farside_abi::Section) -> bool {
+    matches!(spec.kind, Kind::Shared | Kind::Tile) && spec.density > 0.0
 }
 
 /// Makes a section's buffers. `None` if it has none, or the budget has no room for them.

@@ -104,8 +104,9 @@ impl Frame {
         let blame_percent =
             self.traffic.blame_percent(moved_bytes, used_bytes, section_cycles, self.meter.stalled_cycles());
         let mut all_cycles = entry_cycles + section_cycles * blame_percent / 100;
+        let all_have_bid = !self.sections.iter().any(|section| section.is_yet_to_bid);
         for (index, section) in self.sections.iter_mut().enumerate() {
-            section.earn_pins(self.meter.iterations);
+            section.earn_pins(self.meter.iterations, all_have_bid);
             let own_cycles = std::mem::take(&mut section.cycles);
             cycles[modes.choice_of_section(index)] =
                 section.is_in_use(own_cycles).then_some(own_cycles * blame_percent / 100);

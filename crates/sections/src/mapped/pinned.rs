@@ -13,11 +13,22 @@ use parking_lot::Mutex;
 use super::prefetch::prefetch;
 use crate::counters::Counters;
 use crate::governing::meter::Loading;
+use crate::job::Job;
 
 /// Weighing a bid takes a time that grows with the number of pins, under a lock that all threads share. So beyond this many
 /// pins, other objects are refused for `REST_FACTOR` times as long as the last bid took.
 const MANY_PINS: usize = 256;
 const REST_FACTOR: u32 = 16;
+
+/// A section's wish to use an object in place.
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub object: Object,
+    /// Without one, it only shares a pin that is there already.
+    pub bid: Option<Bid>,
+    /// An address that stands for the section's nest.
+    pub nest: usize,
+}
 
 /// One pinned object.
 pub(crate) struct Pin {
@@ -25,6 +36,9 @@ pub(crate) struct Pin {
     pub range: Range<usize>,
     bid: Bid,
     used_ms: AtomicU64,
+    /// The last nest to take it for a section that has no private buffers.
+    needy_nest: AtomicUsize,
+    is_loaded: AtomicBool,
     ended: AtomicBool,
 }
 
@@ -39,6 +53,11 @@ impl Pin {
         !self.ended.load(Relaxed)
     }
 
+    /// Notes that no buffer of this nest can stand in for it.
+    pub fn note_need(&self, nest: usize) {
+        self.needy_nest.store(nest, Relaxed);
+    }
+
     /// Whether the object is still small enough to be pinned, if it were the only one.
     pub fn fits(&self, cache: &Cache) -> bool {
         fits(cache, self.object, self.bid)
@@ -50,7 +69,8 @@ impl Pin {
     }
 
     fn describe(&self, now: Duration) -> Pinned {
-        let idle = Duration::from_millis(millis(now).saturating_sub(self.used_ms.load(Relaxed)));
+        let idle_ms = millis(now).saturating_sub(self.used_ms.load(Relaxed));
+        let idle = if self.is_loaded.load(Relaxed) { Duration::from_millis(idle_ms) } else { Duration::ZERO };
         Pinned { bytes: self.object.committed_bytes(), bid: self.bid, idle }
     }
 }
@@ -110,15 +130,16 @@ impl PinnedObjects {
         }
     }
 
-    /// The object's pin, if it has one or `bid` wins it one.
-    pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Pin>> {
+    /// The object's pin, if it has one or the bid wins it one.
+    pub fn admit(&self, cache: &Cache, request: Request, now: Duration) -> Option<Arc<Pin>> {
+        let Request { object, bid, .. } = request;
         let is_refused = || !object.is_pinned() && millis(now) < self.rests_until_ms.load(Relaxed);
         if is_refused() || !object.is_pinned() && bid.is_none_or(|bid| !fits(cache, object, bid)) {
             return None;
         }
         let mut pins = self.pins.lock();
         if pins.len() <= MANY_PINS {
-            return self.weigh(&mut pins, cache, (object, bid), now);
+            return self.weigh(&mut pins, cache, request, now);
         }
         if let Some(pin) = pins.iter().find(|pin| pin.object == object && pin.is_there()) {
             pin.renew(now);
@@ -128,7 +149,7 @@ impl PinnedObjects {
             return None;
         }
         let began = Instant::now();
-        let pin = self.weigh(&mut pins, cache, (object, bid), now);
+        let pin = self.weigh(&mut pins, cache, request, now);
         self.rests_until_ms.store(millis(now + REST_FACTOR * began.elapsed()) + 1, Relaxed);
         pin
     }
@@ -137,9 +158,13 @@ impl PinnedObjects {
         &self,
         pins: &mut Vec<Arc<Pin>>,
         cache: &Cache,
-        (object, bid): (Object, Option<Bid>),
+        Request { object, bid, nest }: Request,
         now: Duration,
     ) -> Option<Arc<Pin>> {
+        // The bidder's nest is running, so what it needs is not idle, however long ago it last said so.
+        if bid.is_some_and(|bid| bid.fallback == Fallback::Buffers) {
+            pins.iter().filter(|pin| pin.needy_nest.load(Relaxed) == nest).for_each(|pin| _ = pin.renew(now));
+        }
         prune(pins, cache, now);
         if let Some(pin) = pins.iter().find(|pin| pin.object == object) {
             pin.renew(now);
@@ -158,8 +183,8 @@ impl PinnedObjects {
             self.note_refusal(cache, object.committed_bytes(), bid.fallback, now);
             return None;
         }
-        let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));
-        pins.push(Arc::new(Pin { object, range: object.range(), bid, used_ms, ended }));
+        let (used_ms, (needy_nest, is_loaded, ended)) = (AtomicU64::new(millis(now)), Default::default());
+        pins.push(Arc::new(Pin { object, range: object.range(), bid, used_ms, needy_nest, is_loaded, ended }));
         pins.last().cloned()
     }
 
@@ -179,15 +204,17 @@ impl PinnedObjects {
         _ = self.unearned_bytes.fetch_update(Relaxed, Relaxed, |debt| (debt > 0).then(|| debt.saturating_sub(bytes)));
     }
 
-    /// Maps all of a pinned object, and returns how much that has fetched. Threads that call this together share the work, as each skips what is under way.
-    pub fn load(&self, cache: &Cache, object: Object, intent: Intent, counters: &Counters) -> u64 {
+    /// Maps all of an object, or stops if its pin ends, and returns how much that has fetched. Threads that call this together
+    /// share the work, as each skips what is under way.
+    pub fn load(&self, job: &Job, pin: &Pin, intent: Intent, counters: &Counters) -> u64 {
         /// The lines that each thread has in flight: enough to overlap fetching with mapping.
         const AHEAD_LINES: usize = 3;
+        let (cache, object, lasts) = (job.cache, pin.object, |_: &usize| !pin.ended.load(Relaxed));
         let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
         let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
         let (mut mine, mut fetched_lines, began) = (std::collections::VecDeque::new(), 0, Instant::now());
         let mut loading = None;
-        for &line in &lines {
+        for line in lines.iter().copied().take_while(lasts) {
             if prefetch(cache, line, intent, counters) {
                 mine.push_back(line);
                 fetched_lines += 1;
@@ -197,7 +224,9 @@ impl PinnedObjects {
                 mine.pop_front().into_iter().for_each(|line| _ = cache.pager.require(line, intent));
             }
         }
-        mine.into_iter().chain(lines).for_each(|line| _ = cache.pager.require(line, intent));
+        mine.into_iter().chain(lines).take_while(lasts).for_each(|line| _ = cache.pager.require(line, intent));
+        pin.renew(job.now());
+        pin.is_loaded.store(true, Relaxed);
         if let Some(line_time) = began.elapsed().checked_div(fetched_lines) {
             self.line_fetch_ns.store(line_time.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
         }
