@@ -1,6 +1,7 @@
 ; What strips ask of access slots. It continues `nest.ll`, and uses its pieces and its names.
 
 declare i64 @llvm.abs.i64(i64, i1)
+declare i64 @llvm.umax.i64(i64, i64)
 declare i64 @llvm.usub.sat.i64(i64, i64)
 
 ; Whether a gather or a scatter works in place. A view of one gathered record is narrower.
@@ -206,6 +207,20 @@ define linkonce_odr hidden i64 @farside.least(i64 %left, i64 %right) alwaysinlin
   ret i64 %least
 }
 
+define linkonce_odr hidden i64 @farside.greatest(i64 %left, i64 %right) alwaysinline nounwind {
+  %greatest = call i64 @llvm.umax.i64(i64 %left, i64 %right)
+  ret i64 %greatest
+}
+
+; A sixty-fourth of the iterations that a view of a buffer holds, if each takes %step of it.
+define linkonce_odr hidden i64 @farside.reach(ptr %access, i64 %step, i1 %is_buffered) alwaysinline nounwind {
+  %span = call i64 @farside.get(ptr %access, i64 $View.span)
+  %iterations = udiv i64 %span, %step
+  %part = udiv i64 %iterations, 64
+  %reach = select i1 %is_buffered, i64 %part, i64 0
+  ret i64 %reach
+}
+
 define linkonce_odr hidden i64 @farside.less(i64 %count, i64 %margin) alwaysinline nounwind {
   %rest = call i64 @llvm.usub.sat.i64(i64 %count, i64 %margin)
   ret i64 %rest
@@ -226,7 +241,7 @@ define linkonce_odr hidden ptr @farside.readable_ahead(ptr %now, ptr %later, i64
 
 define linkonce_odr hidden void @farside.prefetch(ptr %address) alwaysinline nounwind {
   %defined = freeze ptr %address
-  call void @llvm.prefetch.p0(ptr %defined, i32 0, i32 2, i32 1)
+  call void @llvm.prefetch.p0(ptr %defined, i32 0, i32 3, i32 1)
   ret void
 }
 

@@ -136,7 +136,7 @@ pub fn add(nest: &Checked, inner: &Loop, slice: Option<&mut Runahead>) -> Block 
     quick.fixed = fixed::loads(&quick);
 
     copy_instructions(&inner.blocks, &quick.blocks, &mut quick.twins, Some(inner.header));
-    let (margin, prefetches_all) = prefetch::insert(&quick);
+    let (margin, prefetches_all) = prefetch::insert(&quick, &builder);
 
     let mut limits: Vec<_> =
         checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();

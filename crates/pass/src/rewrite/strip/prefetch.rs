@@ -1,6 +1,6 @@
 //! Processor prefetches for `a[f(b[i])]` where `a` is pinned.
 //!
-//! Within a strip, the next few dozen values of `b` are known to be in its view. Computing the address once more
+//! Within a strip, the next few hundred values of `b` are known to be in its view. Computing the address once more
 //! from one of those takes two or three instructions, where a runahead slice takes twenty.
 //!
 //! A view in place says nothing of what is readable. So there the copy reads ahead only within the page that it is in.
@@ -12,24 +12,37 @@ use crate::ir::{Builder, Opcode, Value};
 use crate::rewrite::fast_paths::call;
 use farside_abi::Kind;
 
-/// Enough iterations of a tight loop to cover a miss to main memory.
-const AHEAD: u64 = 48;
+/// How far ahead to prefetch, in instructions of the loop. A processor runs some 500 ahead by itself, and a miss of its caches and
+/// its TLB lasts for a few thousand (journal/sections-prefetch-distance.md).
+const AHEAD_INSTRUCTIONS: usize = 4096;
+/// The fewest iterations ahead, however short the views or long the loop.
+const FEWEST_AHEAD: u64 = 48;
 
-/// Adds the prefetches to the copy. Returns how many iterations ahead they read, and whether every random access has one.
-pub fn insert(quick: &Quick) -> (u64, bool) {
+/// Adds the prefetches to the copy. Returns how many iterations ahead they read, which is worked out at the strip's `start`, and
+/// whether every random access has one.
+pub fn insert(quick: &Quick, start: &Builder) -> (Value, bool) {
     let layout = quick.nest.layout;
-    let (mut seen, mut covers_all) = (Vec::new(), true);
+    let (mut seen, mut covers_all, mut ahead) = (Vec::new(), true, None);
     for &(fast_path, index) in quick.checks {
         let (address, is_random) =
             (fast_path.operand(1), layout.sections[layout.checks[index].section].wants_runahead());
         if is_random && !seen.contains(&address) && depends_on_tracks(quick, address, DEPTH_LIMIT) == Some(true) {
             let builder = Builder::before(quick.twin(fast_path));
-            call(&builder, "farside.prefetch", &[later(quick, &builder, address)]);
+            let ahead = *ahead.get_or_insert_with(|| distance(quick, start));
+            call(&builder, "farside.prefetch", &[later(quick, &builder, address, ahead)]);
             seen.push(address);
         }
         covers_all &= !is_random || seen.contains(&address);
     }
-    if seen.is_empty() { (0, false) } else { (AHEAD, covers_all) }
+    ahead.map_or((start.unit().i64(0), false), |ahead| (ahead, covers_all))
+}
+
+/// How many iterations ahead a strip prefetches.
+fn distance(quick: &Quick, start: &Builder) -> Value {
+    let wanted = start.unit().i64((AHEAD_INSTRUCTIONS / quick.inner.instructions().len()) as u64);
+    let reaches = quick.checks.iter().filter_map(|(_, index)| quick.tracks.get(index)?.reach(start));
+    let least = reaches.fold(wanted, |least, reach| call(start, "farside.least", &[least, reach]));
+    call(start, "farside.greatest", &[least, start.unit().i64(FEWEST_AHEAD)])
 }
 
 /// The check whose track a load follows, and the load's distance from it.
@@ -54,17 +67,17 @@ fn depends_on_tracks(quick: &Quick, value: Value, depth: u32) -> Option<bool> {
     }
 }
 
-/// What a value will be, [`AHEAD`] iterations on. It may be poison.
-fn later(quick: &Quick, builder: &Builder, value: Value) -> Value {
+/// What a value will be, `ahead` iterations on. It may be poison.
+fn later(quick: &Quick, builder: &Builder, value: Value, ahead: Value) -> Value {
     if let Some((check, distance)) = tracked(quick, value) {
         let bytes = builder.unit().i64(builder.unit().store_bytes(value.ty()));
-        let address = quick.tracks[&check].later(builder, quick.done, AHEAD, distance, bytes);
+        let address = quick.tracks[&check].later(builder, quick.done, ahead, distance, bytes);
         return builder.load(value.ty(), address).aligned(1);
     }
     if induction::is_invariant(quick.inner, value) {
         return quick.twin(value);
     }
-    let operands: Vec<_> = value.operands().into_iter().map(|operand| later(quick, builder, operand)).collect();
+    let operands: Vec<_> = value.operands().into_iter().map(|operand| later(quick, builder, operand, ahead)).collect();
     let copy = builder.copy(value);
     operands.into_iter().enumerate().for_each(|(index, operand)| copy.set_operand(index, operand));
     copy

@@ -137,6 +137,9 @@ impl LastSeen {
 /// The places of one access over a strip.
 pub struct Track {
     pub kind: Kind,
+    slot: Value,
+    /// How much of its view's span an iteration takes.
+    step: u64,
     /// Where its bytes are in the first iteration, and how far they move in each.
     first: Value,
     pitch: Value,
@@ -171,6 +174,8 @@ impl Track {
             let first = call(builder, "farside.cell", &[slot, row]);
             return Self {
                 kind,
+                slot,
+                step: 1,
                 first,
                 pitch: builder.binary(Opcode::LLVMMul, call(builder, "farside.pitch", &[slot]), direction),
                 marks: check.stores.then(|| (call(builder, "farside.mark", &[slot, row]), direction)),
@@ -180,6 +185,7 @@ impl Track {
                 steady,
             };
         }
+        let step = motion.stride.unsigned_abs();
         let inside = call(builder, "farside.steps_inside", &[slot, address, stride]);
         if kind == Kind::Combining {
             let in_place = call(builder, "farside.in_view", &[slot, address]);
@@ -189,6 +195,8 @@ impl Track {
             let (inside, cursor) = (builder.select(in_place, inside, buffered), Some((entry, address, in_place)));
             return Self {
                 kind,
+                slot,
+                step,
                 first,
                 pitch: stride,
                 marks: None,
@@ -201,13 +209,35 @@ impl Track {
         let inside = exemption(builder, kind, fast_path)
             .map_or(inside, |exempt| builder.select(exempt, unit.i64(u64::MAX), inside));
         let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[slot, address]) } else { address };
-        Self { kind, first, pitch: stride, marks: None, cursor: None, inside, is_buffered: is_buffered(first), steady }
+        Self {
+            kind,
+            slot,
+            step,
+            first,
+            pitch: stride,
+            marks: None,
+            cursor: None,
+            inside,
+            is_buffered: is_buffered(first),
+            steady,
+        }
+    }
+
+    fn is_read_ahead(&self) -> bool {
+        !matches!(self.kind, Kind::Guard | Kind::Combining)
+    }
+
+    /// How many iterations it is worth reading ahead. A view's first and last so many run slowly, so they must be a small part of
+    /// it. In place there are none to spare, since reading ahead stops at each page's end.
+    pub fn reach(&self, builder: &Builder) -> Option<Value> {
+        let arguments = [self.slot, builder.unit().i64(self.step.next_power_of_two()), self.is_buffered];
+        (self.is_read_ahead() && self.step > 0).then(|| call(builder, "farside.reach", &arguments))
     }
 
     /// The longest strip that leaves room to read `margin` iterations ahead.
-    pub fn iterations(&self, builder: &Builder, margin: u64) -> Value {
-        let margin = if matches!(self.kind, Kind::Guard | Kind::Combining) { 0 } else { margin };
-        call(builder, "farside.less", &[self.inside, builder.unit().i64(margin)])
+    pub fn iterations(&self, builder: &Builder, margin: Value) -> Value {
+        let margin = if self.is_read_ahead() { margin } else { builder.unit().i64(0) };
+        call(builder, "farside.less", &[self.inside, margin])
     }
 
     /// Does what the fast path would in iteration `done`, and returns the pointer that a buffered access must use.
@@ -227,9 +257,9 @@ impl Track {
 
     /// Where a load of `bytes` at `distance` into the access will be, `ahead` iterations after iteration `done`. That
     /// iteration may never come, so in place it must be in the page that this one has just read, or else stay where it is.
-    pub fn later(&self, builder: &Builder, done: Value, ahead: u64, distance: u32, bytes: Value) -> Value {
+    pub fn later(&self, builder: &Builder, done: Value, ahead: Value, distance: u32, bytes: Value) -> Value {
         let now = shift(builder, step(builder, self.first, self.pitch, done), distance.into());
-        let later = step(builder, now, self.pitch, builder.unit().i64(ahead));
+        let later = step(builder, now, self.pitch, ahead);
         call(builder, "farside.readable_ahead", &[now, later, bytes, self.is_buffered])
     }
 }
