@@ -2,7 +2,7 @@
 
 /// How many entries ahead of the one in use a gather's records are prefetched: about the misses that a processor
 /// overlaps. That many entries past the last must be readable.
-pub const TRACE_AHEAD: usize = 32;
+pub const TRACE_AHEAD: usize = 16;
 /// The multiplier of Fibonacci hashing: 2^64 divided by the golden ratio.
 pub const INDEX_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
 

@@ -86,14 +86,6 @@ define linkonce_odr hidden void @farside.prefetch_after(ptr %entry) alwaysinline
   %place = call i64 @farside.get(ptr %entry, i64 $PLACE_AHEAD)
   %bytes = inttoptr i64 %place to ptr
   call void @llvm.prefetch.p0(ptr %bytes, i32 0, i32 3, i32 1)
-  call void @farside.prefetch_onward(ptr %entry)
-  ret void
-}
-
-; A batch's entries and contexts are passed in order, but in too many arrays at once for a processor to fetch ahead by itself.
-define linkonce_odr hidden void @farside.prefetch_onward(ptr %here) alwaysinline nounwind {
-  %ahead = getelementptr i8, ptr %here, i64 2048
-  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
   ret void
 }
 

@@ -65,13 +65,15 @@ define linkonce_odr hidden i1 @farside.runahead.fuel(ptr %slice) alwaysinline no
 
 ; ---- Suspended iterations ----
 
+; Contexts are read and written in order, but more quickly than a processor fetches ahead by itself.
 define linkonce_odr hidden void @farside.runahead.prefetch_contexts(ptr %context, i64 %bytes) alwaysinline nounwind {
-  call void @farside.prefetch_onward(ptr %context)
+  %ahead = getelementptr i8, ptr %context, i64 2048
+  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
   %is_long = icmp ugt i64 %bytes, 64
   br i1 %is_long, label %more, label %done
 more:
-  %further = getelementptr i8, ptr %context, i64 64
-  call void @farside.prefetch_onward(ptr %further)
+  %further = getelementptr i8, ptr %ahead, i64 64
+  call void @llvm.prefetch.p0(ptr %further, i32 0, i32 3, i32 1)
   br label %done
 done:
   ret void
@@ -192,8 +194,6 @@ note:
   %entry = getelementptr [$GatherEntry x i8], ptr %entries, i64 %len
   call void @farside.set(ptr %entry, i64 $GatherEntry.record, i64 %start)
   call void @farside.set(ptr %entry, i64 $GatherEntry.place, i64 0)
-  call void @farside.prefetch_onward(ptr %entry)
-  call void @farside.prefetch_onward(ptr %own)
   %longer = add i64 %len, 1
   call void @farside.set(ptr %head, i64 $TraceHead.len, i64 %longer)
   ret i1 true
