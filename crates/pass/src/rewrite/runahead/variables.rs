@@ -108,6 +108,7 @@ impl<'a> Variables<'a> {
     /// Runs one instruction of the loop. A load that has nothing to give goes to `missing`.
     pub fn replay(&mut self, builder: &Builder, instruction: Value, missing: Block) {
         let value = match self.region.fixed.cell(instruction) {
+            None if self.is_digest(instruction) => return,
             Some(cell) if instruction.is_store() => {
                 builder.store(self.read(builder, instruction.operand(0)), self.cell(cell));
                 return;
@@ -203,6 +204,27 @@ impl<'a> Variables<'a> {
 
     pub fn write(&mut self, builder: &Builder, original: Value, value: Value) {
         builder.store(value, self.slot(Name::Value(original), original.ty()));
+        for digest in original.users() {
+            if self.is_digest(digest) {
+                let operands = digest.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+                self.write(builder, digest, Self::compute(builder, digest, operands));
+            }
+        }
+    }
+
+    /// Whether a value is a loaded vector's comparison with a constant, such as a hash table's test for empty slots. It is computed as
+    /// soon as the vector is there, so that contexts need hold only a bit for each lane.
+    fn is_digest(&self, value: Value) -> bool {
+        let is_own =
+            |one| self.region.holds(one) && !self.region.fixed.contains(one) && self.region.resolve(one) == one;
+        let condenses = match value.opcode() {
+            Some(Opcode::LLVMICmp) => {
+                value.ty().lanes().is_some() && value.operand(0).is_load() && value.operand(1).is_constant()
+            }
+            Some(Opcode::LLVMBitCast) => self.is_digest(value.operand(0)),
+            _ => false,
+        };
+        condenses && is_own(value) && is_own(value.operand(0))
     }
 
     /// What a value will be in the first iteration of a list's loop.
