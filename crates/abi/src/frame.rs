@@ -110,7 +110,7 @@ pub struct Runahead {
     pub set_aside: i64,
     /// The runtime's own: an access has missed in the shared cache since the last call.
     pub has_missed: bool,
-    /// Set by the loop: its strips prefetch all its random accesses, so the slice is of no use while their objects are pinned.
+    /// Set by the loop: it prefetches all its random accesses by itself, so the slice is of no use while their objects are pinned.
     pub strips_prefetch: bool,
 }
 

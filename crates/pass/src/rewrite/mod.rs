@@ -244,6 +244,10 @@ fn rewrite_nest(
         let runahead = runaheads.iter_mut().find(|runahead| runahead.header == inner.header);
         heads.insert(inner.header, strip::add(&checked, inner, runahead));
     }
+    for runahead in runaheads.iter_mut().filter(|runahead| launches.contains(&runahead.header)) {
+        let covered = loops.headed_by(runahead.header);
+        runahead.strips_prefetch = covered.is_some_and(|covered| strip::prefetch_without_strips(&checked, covered));
+    }
     for place in &polls.places {
         let head = *heads.get(place).unwrap_or(place);
         handovers.get(place).into_iter().for_each(|handover| frame.hand_over(handover, head));

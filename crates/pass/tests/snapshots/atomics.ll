@@ -48,10 +48,10 @@ before:
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %1 = phi i64 [ 0, %before ], [ %17, %switch ], [ %i, %switch13 ]
+  %1 = phi i64 [ 0, %before ], [ %20, %switch ], [ %i, %switch15 ]
   %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
-  br i1 %2, label %switch, label %switch13
-switch13:
+  br i1 %2, label %switch, label %switch15
+switch15:
   %i = phi i64 [ %next, %latch ], [ %1, %choose ]
   %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count, !prof !0
@@ -68,6 +68,7 @@ look:
   store ptr %c, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %9, align 8
+  call void @farside.note_strips_prefetch(ptr %5)
   call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
@@ -80,11 +81,17 @@ loop:
   %13 = getelementptr i8, ptr %12, i64 128
   %14 = call ptr @farside.stream(ptr %13, ptr %at)
   %index = load i32, ptr %14, align 1
+  %15 = getelementptr i8, ptr %14, i64 192
+  %16 = call ptr @farside.readable_ahead(ptr %14, ptr %15, i64 4, i1 false)
+  %17 = load i32, ptr %16, align 1
   %wide = zext i32 %index to i64
   %counter = getelementptr i64, ptr %c, i64 %wide
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 256
-  call void @farside.mapped(ptr %16, ptr %counter, i64 8)
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 256
+  %wide13 = zext i32 %17 to i64
+  %counter14 = getelementptr i64, ptr %c, i64 %wide13
+  call void @farside.prefetch(ptr %counter14)
+  call void @farside.mapped(ptr %19, ptr %counter, i64 8)
   %old = atomicrmw add ptr %counter, i64 1 monotonic, align 8
   %first = icmp eq i64 %old, 0
   br i1 %first, label %publish, label %latch
@@ -96,17 +103,17 @@ publish:
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %switch13, label %exit
+  br i1 %more, label %switch15, label %exit
 exit:
   call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %17 = phi i64 [ %next11, %plain3 ], [ %1, %choose ]
-  %18 = load i64, ptr %done, align 8
-  %19 = load i64, ptr %allowance, align 8
-  %20 = icmp uge i64 %18, %19
-  br i1 %20, label %choose, label %plain1, !prof !0
+  %20 = phi i64 [ %next11, %plain3 ], [ %1, %choose ]
+  %21 = load i64, ptr %done, align 8
+  %22 = load i64, ptr %allowance, align 8
+  %23 = icmp uge i64 %21, %22
+  br i1 %23, label %choose, label %plain1, !prof !0
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #7 {
 entry:

@@ -111,10 +111,10 @@ checked:
   %20 = getelementptr i8, ptr %19, i64 128
   br label %checked45
 checked45:
-  %.155 = phi i64 [ %122, %end40 ], [ %i, %checked ]
-  %.1 = phi i64 [ %123, %end40 ], [ %noted, %checked ]
+  %.155 = phi i64 [ %125, %end40 ], [ %i, %checked ]
+  %.1 = phi i64 [ %126, %end40 ], [ %noted, %checked ]
   %.052 = phi ptr [ %slot29, %end40 ], [ %slot, %checked ]
-  %.051 = phi ptr [ %127, %end40 ], [ %20, %checked ]
+  %.051 = phi ptr [ %130, %end40 ], [ %20, %checked ]
   %21 = call ptr @farside.gather(ptr %.051, ptr %.052, i64 0)
   %row = load i64, ptr %21, align 1
   %note = getelementptr i64, ptr %rows, i64 %.1
@@ -122,11 +122,11 @@ checked45:
   %23 = getelementptr i8, ptr %22, i64 256
   br label %probe
 probe:
-  %.054 = phi i64 [ %122, %end42 ], [ %.155, %checked45 ]
-  %.053 = phi i64 [ %123, %end42 ], [ %.1, %checked45 ]
+  %.054 = phi i64 [ %125, %end42 ], [ %.155, %checked45 ]
+  %.053 = phi i64 [ %126, %end42 ], [ %.1, %checked45 ]
   %.050 = phi i64 [ %row30, %end42 ], [ %row, %checked45 ]
   %.049 = phi ptr [ %note31, %end42 ], [ %note, %checked45 ]
-  %.0 = phi ptr [ %136, %end42 ], [ %23, %checked45 ]
+  %.0 = phi ptr [ %140, %end42 ], [ %23, %checked45 ]
   call void @farside.mapped(ptr %.0, ptr %.049, i64 8)
   store i64 %.050, ptr %.049, align 8
   %matches = icmp ne i64 %.050, 0
@@ -189,150 +189,154 @@ strip25:
   %54 = call i64 @farside.steps_inside(ptr %46, ptr %53, i64 8)
   %55 = call ptr @farside.buffered(ptr %46, ptr %53)
   %56 = icmp ne ptr %55, %53
-  %57 = call i64 @farside.less(i64 %54, i64 48)
-  %58 = load ptr, ptr %frame, align 8
-  %59 = getelementptr i8, ptr %58, i64 768
-  %60 = call i64 @farside.iterations_left(ptr %59)
-  %61 = call i64 @farside.iterations_left(ptr %countdown)
-  %62 = mul i64 %i, 1
-  %63 = add i64 1, %62
-  %64 = freeze i64 %63
-  %65 = freeze i64 %last
-  %66 = sub i64 %65, %64
-  %67 = icmp ne i64 %64, %65
-  %68 = select i1 %67, i64 %66, i64 0
-  %69 = udiv i64 %68, 1
-  %70 = add i64 %69, 1
-  %71 = call i64 @farside.least(i64 %57, i64 %60)
-  %72 = call i64 @farside.least(i64 %71, i64 %61)
-  %length = call i64 @farside.least(i64 %72, i64 %70)
-  %73 = load ptr, ptr %frame, align 8
-  %74 = getelementptr i8, ptr %73, i64 128
-  %75 = load i64, ptr %74, align 8
-  store i64 %75, ptr %3, align 8
-  %76 = getelementptr i8, ptr %74, i64 8
-  %77 = load i64, ptr %76, align 8
-  %78 = getelementptr i8, ptr %3, i64 8
-  store i64 %77, ptr %78, align 8
-  %79 = getelementptr i8, ptr %74, i64 16
+  %57 = call i64 @farside.reach(ptr %46, i64 8, i1 %56)
+  %58 = call i64 @farside.least(i64 186, i64 %57)
+  %59 = call i64 @farside.greatest(i64 %58, i64 48)
+  %60 = call i64 @farside.less(i64 %54, i64 %59)
+  %61 = load ptr, ptr %frame, align 8
+  %62 = getelementptr i8, ptr %61, i64 768
+  %63 = call i64 @farside.iterations_left(ptr %62)
+  %64 = call i64 @farside.iterations_left(ptr %countdown)
+  %65 = mul i64 %i, 1
+  %66 = add i64 1, %65
+  %67 = freeze i64 %66
+  %68 = freeze i64 %last
+  %69 = sub i64 %68, %67
+  %70 = icmp ne i64 %67, %68
+  %71 = select i1 %70, i64 %69, i64 0
+  %72 = udiv i64 %71, 1
+  %73 = add i64 %72, 1
+  %74 = call i64 @farside.least(i64 %60, i64 %63)
+  %75 = call i64 @farside.least(i64 %74, i64 %64)
+  %length = call i64 @farside.least(i64 %75, i64 %73)
+  %76 = load ptr, ptr %frame, align 8
+  %77 = getelementptr i8, ptr %76, i64 128
+  %78 = load i64, ptr %77, align 8
+  store i64 %78, ptr %3, align 8
+  %79 = getelementptr i8, ptr %77, i64 8
   %80 = load i64, ptr %79, align 8
-  %81 = getelementptr i8, ptr %3, i64 16
+  %81 = getelementptr i8, ptr %3, i64 8
   store i64 %80, ptr %81, align 8
-  %82 = getelementptr i8, ptr %74, i64 24
+  %82 = getelementptr i8, ptr %77, i64 16
   %83 = load i64, ptr %82, align 8
-  %84 = getelementptr i8, ptr %3, i64 24
+  %84 = getelementptr i8, ptr %3, i64 16
   store i64 %83, ptr %84, align 8
-  %85 = getelementptr i8, ptr %74, i64 32
+  %85 = getelementptr i8, ptr %77, i64 24
   %86 = load i64, ptr %85, align 8
-  %87 = getelementptr i8, ptr %3, i64 32
+  %87 = getelementptr i8, ptr %3, i64 24
   store i64 %86, ptr %87, align 8
-  %88 = getelementptr i8, ptr %74, i64 40
+  %88 = getelementptr i8, ptr %77, i64 32
   %89 = load i64, ptr %88, align 8
-  %90 = getelementptr i8, ptr %3, i64 40
+  %90 = getelementptr i8, ptr %3, i64 32
   store i64 %89, ptr %90, align 8
-  %91 = getelementptr i8, ptr %74, i64 48
+  %91 = getelementptr i8, ptr %77, i64 40
   %92 = load i64, ptr %91, align 8
-  %93 = getelementptr i8, ptr %3, i64 48
+  %93 = getelementptr i8, ptr %3, i64 40
   store i64 %92, ptr %93, align 8
-  %94 = getelementptr i8, ptr %74, i64 56
+  %94 = getelementptr i8, ptr %77, i64 48
   %95 = load i64, ptr %94, align 8
-  %96 = getelementptr i8, ptr %3, i64 56
+  %96 = getelementptr i8, ptr %3, i64 48
   store i64 %95, ptr %96, align 8
-  %97 = load ptr, ptr %frame, align 8
-  %98 = getelementptr i8, ptr %97, i64 256
-  %99 = load i64, ptr %98, align 8
-  store i64 %99, ptr %2, align 8
-  %100 = getelementptr i8, ptr %98, i64 8
-  %101 = load i64, ptr %100, align 8
-  %102 = getelementptr i8, ptr %2, i64 8
-  store i64 %101, ptr %102, align 8
-  %103 = getelementptr i8, ptr %98, i64 16
+  %97 = getelementptr i8, ptr %77, i64 56
+  %98 = load i64, ptr %97, align 8
+  %99 = getelementptr i8, ptr %3, i64 56
+  store i64 %98, ptr %99, align 8
+  %100 = load ptr, ptr %frame, align 8
+  %101 = getelementptr i8, ptr %100, i64 256
+  %102 = load i64, ptr %101, align 8
+  store i64 %102, ptr %2, align 8
+  %103 = getelementptr i8, ptr %101, i64 8
   %104 = load i64, ptr %103, align 8
-  %105 = getelementptr i8, ptr %2, i64 16
+  %105 = getelementptr i8, ptr %2, i64 8
   store i64 %104, ptr %105, align 8
-  %106 = getelementptr i8, ptr %98, i64 24
+  %106 = getelementptr i8, ptr %101, i64 16
   %107 = load i64, ptr %106, align 8
-  %108 = getelementptr i8, ptr %2, i64 24
+  %108 = getelementptr i8, ptr %2, i64 16
   store i64 %107, ptr %108, align 8
-  %109 = getelementptr i8, ptr %98, i64 32
+  %109 = getelementptr i8, ptr %101, i64 24
   %110 = load i64, ptr %109, align 8
-  %111 = getelementptr i8, ptr %2, i64 32
+  %111 = getelementptr i8, ptr %2, i64 24
   store i64 %110, ptr %111, align 8
-  %112 = getelementptr i8, ptr %98, i64 40
+  %112 = getelementptr i8, ptr %101, i64 32
   %113 = load i64, ptr %112, align 8
-  %114 = getelementptr i8, ptr %2, i64 40
+  %114 = getelementptr i8, ptr %2, i64 32
   store i64 %113, ptr %114, align 8
-  %115 = getelementptr i8, ptr %98, i64 48
+  %115 = getelementptr i8, ptr %101, i64 40
   %116 = load i64, ptr %115, align 8
-  %117 = getelementptr i8, ptr %2, i64 48
+  %117 = getelementptr i8, ptr %2, i64 40
   store i64 %116, ptr %117, align 8
-  %118 = getelementptr i8, ptr %98, i64 56
+  %118 = getelementptr i8, ptr %101, i64 48
   %119 = load i64, ptr %118, align 8
-  %120 = getelementptr i8, ptr %2, i64 56
+  %120 = getelementptr i8, ptr %2, i64 48
   store i64 %119, ptr %120, align 8
-  %121 = icmp ne i64 %length, 0
-  br i1 %121, label %quick41, label %checked, !prof !1
+  %121 = getelementptr i8, ptr %101, i64 56
+  %122 = load i64, ptr %121, align 8
+  %123 = getelementptr i8, ptr %2, i64 56
+  store i64 %122, ptr %123, align 8
+  %124 = icmp ne i64 %length, 0
+  br i1 %124, label %quick41, label %checked, !prof !1
 quick41:
-  %done26 = phi i64 [ %138, %quick39 ], [ 0, %strip25 ]
-  %122 = phi i64 [ %i.next35, %quick39 ], [ %i, %strip25 ]
-  %123 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %strip25 ]
-  %124 = mul i64 8, %done26
-  %125 = getelementptr i8, ptr %55, i64 %124
-  %key28 = load i64, ptr %125, align 1
+  %done26 = phi i64 [ %142, %quick39 ], [ 0, %strip25 ]
+  %125 = phi i64 [ %i.next35, %quick39 ], [ %i, %strip25 ]
+  %126 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %strip25 ]
+  %127 = mul i64 8, %done26
+  %128 = getelementptr i8, ptr %55, i64 %127
+  %key28 = load i64, ptr %128, align 1
   %slot29 = getelementptr i64, ptr %table, i64 %key28
-  %126 = load ptr, ptr %frame, align 8
-  %127 = getelementptr i8, ptr %126, i64 128
-  %128 = mul i64 8, %done26
-  %129 = getelementptr i8, ptr %55, i64 %128
-  %130 = getelementptr i8, ptr %129, i64 384
-  %131 = call ptr @farside.readable_ahead(ptr %129, ptr %130, i64 8, i1 %56)
-  %132 = load i64, ptr %131, align 1
-  %slot37 = getelementptr i64, ptr %table, i64 %132
+  %129 = load ptr, ptr %frame, align 8
+  %130 = getelementptr i8, ptr %129, i64 128
+  %131 = mul i64 8, %done26
+  %132 = getelementptr i8, ptr %55, i64 %131
+  %133 = mul i64 8, %59
+  %134 = getelementptr i8, ptr %132, i64 %133
+  %135 = call ptr @farside.readable_ahead(ptr %132, ptr %134, i64 8, i1 %56)
+  %136 = load i64, ptr %135, align 1
+  %slot37 = getelementptr i64, ptr %table, i64 %136
   call void @farside.prefetch(ptr %slot37)
-  %133 = call i1 @farside.in_view(ptr %3, ptr %slot29)
-  br i1 %133, label %quick43, label %end40, !prof !2
+  %137 = call i1 @farside.in_view(ptr %3, ptr %slot29)
+  br i1 %137, label %quick43, label %end40, !prof !2
 quick43:
-  %134 = freeze ptr %slot29
-  %row30 = load i64, ptr %134, align 1
-  %note31 = getelementptr i64, ptr %rows, i64 %123
-  %135 = load ptr, ptr %frame, align 8
-  %136 = getelementptr i8, ptr %135, i64 256
-  %137 = call i1 @farside.in_view(ptr %2, ptr %note31)
-  br i1 %137, label %quick39, label %end42, !prof !2
+  %138 = freeze ptr %slot29
+  %row30 = load i64, ptr %138, align 1
+  %note31 = getelementptr i64, ptr %rows, i64 %126
+  %139 = load ptr, ptr %frame, align 8
+  %140 = getelementptr i8, ptr %139, i64 256
+  %141 = call i1 @farside.in_view(ptr %2, ptr %note31)
+  br i1 %141, label %quick39, label %end42, !prof !2
 quick39:
   store i64 %row30, ptr %note31, align 8
   %matches32 = icmp ne i64 %row30, 0
   %kept33 = zext i1 %matches32 to i64
-  %noted.next34 = add i64 %123, %kept33
-  %i.next35 = add i64 %122, 1
+  %noted.next34 = add i64 %126, %kept33
+  %i.next35 = add i64 %125, 1
   %probing36 = icmp ne i64 %i.next35, %last
-  %138 = add i64 %done26, 1
-  %139 = icmp ne i64 %138, %length
-  br i1 %139, label %quick41, label %quick
+  %142 = add i64 %done26, 1
+  %143 = icmp ne i64 %142, %length
+  br i1 %143, label %quick41, label %quick
 quick:
   br i1 %probing36, label %end, label %end38
 end:
-  %140 = load ptr, ptr %frame, align 8
-  %141 = getelementptr i8, ptr %140, i64 768
-  call void @farside.count_iterations(ptr %141, i64 %done26)
-  call void @farside.count_iterations(ptr %countdown, i64 %done26)
-  br label %count
-end38:
-  %142 = load ptr, ptr %frame, align 8
-  %143 = getelementptr i8, ptr %142, i64 768
-  call void @farside.count_iterations(ptr %143, i64 %done26)
-  call void @farside.count_iterations(ptr %countdown, i64 %done26)
-  br label %between
-end40:
   %144 = load ptr, ptr %frame, align 8
   %145 = getelementptr i8, ptr %144, i64 768
   call void @farside.count_iterations(ptr %145, i64 %done26)
   call void @farside.count_iterations(ptr %countdown, i64 %done26)
-  br label %checked45
-end42:
+  br label %count
+end38:
   %146 = load ptr, ptr %frame, align 8
   %147 = getelementptr i8, ptr %146, i64 768
   call void @farside.count_iterations(ptr %147, i64 %done26)
+  call void @farside.count_iterations(ptr %countdown, i64 %done26)
+  br label %between
+end40:
+  %148 = load ptr, ptr %frame, align 8
+  %149 = getelementptr i8, ptr %148, i64 768
+  call void @farside.count_iterations(ptr %149, i64 %done26)
+  call void @farside.count_iterations(ptr %countdown, i64 %done26)
+  br label %checked45
+end42:
+  %150 = load ptr, ptr %frame, align 8
+  %151 = getelementptr i8, ptr %150, i64 768
+  call void @farside.count_iterations(ptr %151, i64 %done26)
   call void @farside.count_iterations(ptr %countdown, i64 %done26)
   br label %probe
 }

@@ -132,9 +132,9 @@ checked:
   %35 = getelementptr i8, ptr %34, i64 384
   br label %edges
 edges:
-  %.039 = phi i64 [ %99, %end32 ], [ %e, %checked ]
+  %.039 = phi i64 [ %102, %end32 ], [ %e, %checked ]
   %.038 = phi ptr [ %share.at24, %end32 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %103, %end32 ], [ %35, %checked ]
+  %.0 = phi ptr [ %106, %end32 ], [ %35, %checked ]
   %36 = call ptr @farside.gather(ptr %.0, ptr %.038, i64 0)
   %share = load i32, ptr %36, align 1
   store i32 %share, ptr @result, align 4
@@ -168,104 +168,108 @@ strip19:
   %55 = call i64 @farside.steps_inside(ptr %47, ptr %54, i64 4)
   %56 = call ptr @farside.buffered(ptr %47, ptr %54)
   %57 = icmp ne ptr %56, %54
-  %58 = call i64 @farside.less(i64 %55, i64 48)
-  %59 = load ptr, ptr %frame, align 8
-  %60 = getelementptr i8, ptr %59, i64 640
-  %61 = call i64 @farside.iterations_left(ptr %60)
-  %62 = call i64 @farside.iterations_left(ptr %countdown)
-  %63 = mul i64 %e, 1
-  %64 = add i64 1, %63
-  %65 = freeze i64 %64
-  %66 = freeze i64 %last
-  %67 = sub i64 %66, %65
-  %68 = icmp ult i64 %65, %66
-  %69 = select i1 %68, i64 %67, i64 0
-  %70 = udiv i64 %69, 1
-  %71 = add i64 %70, 1
-  %72 = call i64 @farside.least(i64 %58, i64 %61)
-  %73 = call i64 @farside.least(i64 %72, i64 %62)
-  %length = call i64 @farside.least(i64 %73, i64 %71)
-  %74 = load ptr, ptr %frame, align 8
-  %75 = getelementptr i8, ptr %74, i64 384
-  %76 = load i64, ptr %75, align 8
-  store i64 %76, ptr %2, align 8
-  %77 = getelementptr i8, ptr %75, i64 8
-  %78 = load i64, ptr %77, align 8
-  %79 = getelementptr i8, ptr %2, i64 8
-  store i64 %78, ptr %79, align 8
-  %80 = getelementptr i8, ptr %75, i64 16
+  %58 = call i64 @farside.reach(ptr %47, i64 4, i1 %57)
+  %59 = call i64 @farside.least(i64 256, i64 %58)
+  %60 = call i64 @farside.greatest(i64 %59, i64 48)
+  %61 = call i64 @farside.less(i64 %55, i64 %60)
+  %62 = load ptr, ptr %frame, align 8
+  %63 = getelementptr i8, ptr %62, i64 640
+  %64 = call i64 @farside.iterations_left(ptr %63)
+  %65 = call i64 @farside.iterations_left(ptr %countdown)
+  %66 = mul i64 %e, 1
+  %67 = add i64 1, %66
+  %68 = freeze i64 %67
+  %69 = freeze i64 %last
+  %70 = sub i64 %69, %68
+  %71 = icmp ult i64 %68, %69
+  %72 = select i1 %71, i64 %70, i64 0
+  %73 = udiv i64 %72, 1
+  %74 = add i64 %73, 1
+  %75 = call i64 @farside.least(i64 %61, i64 %64)
+  %76 = call i64 @farside.least(i64 %75, i64 %65)
+  %length = call i64 @farside.least(i64 %76, i64 %74)
+  %77 = load ptr, ptr %frame, align 8
+  %78 = getelementptr i8, ptr %77, i64 384
+  %79 = load i64, ptr %78, align 8
+  store i64 %79, ptr %2, align 8
+  %80 = getelementptr i8, ptr %78, i64 8
   %81 = load i64, ptr %80, align 8
-  %82 = getelementptr i8, ptr %2, i64 16
+  %82 = getelementptr i8, ptr %2, i64 8
   store i64 %81, ptr %82, align 8
-  %83 = getelementptr i8, ptr %75, i64 24
+  %83 = getelementptr i8, ptr %78, i64 16
   %84 = load i64, ptr %83, align 8
-  %85 = getelementptr i8, ptr %2, i64 24
+  %85 = getelementptr i8, ptr %2, i64 16
   store i64 %84, ptr %85, align 8
-  %86 = getelementptr i8, ptr %75, i64 32
+  %86 = getelementptr i8, ptr %78, i64 24
   %87 = load i64, ptr %86, align 8
-  %88 = getelementptr i8, ptr %2, i64 32
+  %88 = getelementptr i8, ptr %2, i64 24
   store i64 %87, ptr %88, align 8
-  %89 = getelementptr i8, ptr %75, i64 40
+  %89 = getelementptr i8, ptr %78, i64 32
   %90 = load i64, ptr %89, align 8
-  %91 = getelementptr i8, ptr %2, i64 40
+  %91 = getelementptr i8, ptr %2, i64 32
   store i64 %90, ptr %91, align 8
-  %92 = getelementptr i8, ptr %75, i64 48
+  %92 = getelementptr i8, ptr %78, i64 40
   %93 = load i64, ptr %92, align 8
-  %94 = getelementptr i8, ptr %2, i64 48
+  %94 = getelementptr i8, ptr %2, i64 40
   store i64 %93, ptr %94, align 8
-  %95 = getelementptr i8, ptr %75, i64 56
+  %95 = getelementptr i8, ptr %78, i64 48
   %96 = load i64, ptr %95, align 8
-  %97 = getelementptr i8, ptr %2, i64 56
+  %97 = getelementptr i8, ptr %2, i64 48
   store i64 %96, ptr %97, align 8
-  %98 = icmp ne i64 %length, 0
-  br i1 %98, label %quick33, label %checked, !prof !1
+  %98 = getelementptr i8, ptr %78, i64 56
+  %99 = load i64, ptr %98, align 8
+  %100 = getelementptr i8, ptr %2, i64 56
+  store i64 %99, ptr %100, align 8
+  %101 = icmp ne i64 %length, 0
+  br i1 %101, label %quick33, label %checked, !prof !1
 quick33:
-  %done20 = phi i64 [ %111, %quick31 ], [ 0, %strip19 ]
-  %99 = phi i64 [ %e.next26, %quick31 ], [ %e, %strip19 ]
-  %100 = mul i64 4, %done20
-  %101 = getelementptr i8, ptr %56, i64 %100
-  %index22 = load i32, ptr %101, align 1
+  %done20 = phi i64 [ %115, %quick31 ], [ 0, %strip19 ]
+  %102 = phi i64 [ %e.next26, %quick31 ], [ %e, %strip19 ]
+  %103 = mul i64 4, %done20
+  %104 = getelementptr i8, ptr %56, i64 %103
+  %index22 = load i32, ptr %104, align 1
   %wide23 = zext i32 %index22 to i64
   %share.at24 = getelementptr i32, ptr %a, i64 %wide23
-  %102 = load ptr, ptr %frame, align 8
-  %103 = getelementptr i8, ptr %102, i64 384
-  %104 = mul i64 4, %done20
-  %105 = getelementptr i8, ptr %56, i64 %104
-  %106 = getelementptr i8, ptr %105, i64 192
-  %107 = call ptr @farside.readable_ahead(ptr %105, ptr %106, i64 4, i1 %57)
-  %108 = load i32, ptr %107, align 1
-  %wide28 = zext i32 %108 to i64
+  %105 = load ptr, ptr %frame, align 8
+  %106 = getelementptr i8, ptr %105, i64 384
+  %107 = mul i64 4, %done20
+  %108 = getelementptr i8, ptr %56, i64 %107
+  %109 = mul i64 4, %60
+  %110 = getelementptr i8, ptr %108, i64 %109
+  %111 = call ptr @farside.readable_ahead(ptr %108, ptr %110, i64 4, i1 %57)
+  %112 = load i32, ptr %111, align 1
+  %wide28 = zext i32 %112 to i64
   %share.at29 = getelementptr i32, ptr %a, i64 %wide28
   call void @farside.prefetch(ptr %share.at29)
-  %109 = call i1 @farside.in_view(ptr %2, ptr %share.at24)
-  br i1 %109, label %quick31, label %end32, !prof !2
+  %113 = call i1 @farside.in_view(ptr %2, ptr %share.at24)
+  br i1 %113, label %quick31, label %end32, !prof !2
 quick31:
-  %110 = freeze ptr %share.at24
-  %share25 = load i32, ptr %110, align 1
+  %114 = freeze ptr %share.at24
+  %share25 = load i32, ptr %114, align 1
   store i32 %share25, ptr @result, align 4
-  %e.next26 = add i64 %99, 1
+  %e.next26 = add i64 %102, 1
   %more.edges27 = icmp ult i64 %e.next26, %last
-  %111 = add i64 %done20, 1
-  %112 = icmp ne i64 %111, %length
-  br i1 %112, label %quick33, label %quick
+  %115 = add i64 %done20, 1
+  %116 = icmp ne i64 %115, %length
+  br i1 %116, label %quick33, label %quick
 quick:
   br i1 %more.edges27, label %end, label %end30
 end:
-  %113 = load ptr, ptr %frame, align 8
-  %114 = getelementptr i8, ptr %113, i64 640
-  call void @farside.count_iterations(ptr %114, i64 %done20)
-  call void @farside.count_iterations(ptr %countdown, i64 %done20)
-  br label %count36
-end30:
-  %115 = load ptr, ptr %frame, align 8
-  %116 = getelementptr i8, ptr %115, i64 640
-  call void @farside.count_iterations(ptr %116, i64 %done20)
-  call void @farside.count_iterations(ptr %countdown, i64 %done20)
-  br label %latch
-end32:
   %117 = load ptr, ptr %frame, align 8
   %118 = getelementptr i8, ptr %117, i64 640
   call void @farside.count_iterations(ptr %118, i64 %done20)
+  call void @farside.count_iterations(ptr %countdown, i64 %done20)
+  br label %count36
+end30:
+  %119 = load ptr, ptr %frame, align 8
+  %120 = getelementptr i8, ptr %119, i64 640
+  call void @farside.count_iterations(ptr %120, i64 %done20)
+  call void @farside.count_iterations(ptr %countdown, i64 %done20)
+  br label %latch
+end32:
+  %121 = load ptr, ptr %frame, align 8
+  %122 = getelementptr i8, ptr %121, i64 640
+  call void @farside.count_iterations(ptr %122, i64 %done20)
   call void @farside.count_iterations(ptr %countdown, i64 %done20)
   br label %edges
 }

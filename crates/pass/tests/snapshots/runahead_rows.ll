@@ -102,9 +102,9 @@ checked:
   %21 = getelementptr i8, ptr %20, i64 256
   br label %edges
 edges:
-  %.035 = phi i64 [ %85, %end30 ], [ %e, %checked ]
+  %.035 = phi i64 [ %88, %end30 ], [ %e, %checked ]
   %.034 = phi ptr [ %share.at22, %end30 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %89, %end30 ], [ %21, %checked ]
+  %.0 = phi ptr [ %92, %end30 ], [ %21, %checked ]
   %22 = call ptr @farside.gather(ptr %.0, ptr %.034, i64 0)
   %share = load i32, ptr %22, align 1
   store i32 %share, ptr @result, align 4
@@ -138,104 +138,108 @@ strip17:
   %41 = call i64 @farside.steps_inside(ptr %33, ptr %40, i64 4)
   %42 = call ptr @farside.buffered(ptr %33, ptr %40)
   %43 = icmp ne ptr %42, %40
-  %44 = call i64 @farside.less(i64 %41, i64 48)
-  %45 = load ptr, ptr %frame, align 8
-  %46 = getelementptr i8, ptr %45, i64 384
-  %47 = call i64 @farside.iterations_left(ptr %46)
-  %48 = call i64 @farside.iterations_left(ptr %countdown)
-  %49 = mul i64 %e, 1
-  %50 = add i64 1, %49
-  %51 = freeze i64 %50
-  %52 = freeze i64 %last
-  %53 = sub i64 %52, %51
-  %54 = icmp ult i64 %51, %52
-  %55 = select i1 %54, i64 %53, i64 0
-  %56 = udiv i64 %55, 1
-  %57 = add i64 %56, 1
-  %58 = call i64 @farside.least(i64 %44, i64 %47)
-  %59 = call i64 @farside.least(i64 %58, i64 %48)
-  %length = call i64 @farside.least(i64 %59, i64 %57)
-  %60 = load ptr, ptr %frame, align 8
-  %61 = getelementptr i8, ptr %60, i64 256
-  %62 = load i64, ptr %61, align 8
-  store i64 %62, ptr %1, align 8
-  %63 = getelementptr i8, ptr %61, i64 8
-  %64 = load i64, ptr %63, align 8
-  %65 = getelementptr i8, ptr %1, i64 8
-  store i64 %64, ptr %65, align 8
-  %66 = getelementptr i8, ptr %61, i64 16
+  %44 = call i64 @farside.reach(ptr %33, i64 4, i1 %43)
+  %45 = call i64 @farside.least(i64 256, i64 %44)
+  %46 = call i64 @farside.greatest(i64 %45, i64 48)
+  %47 = call i64 @farside.less(i64 %41, i64 %46)
+  %48 = load ptr, ptr %frame, align 8
+  %49 = getelementptr i8, ptr %48, i64 384
+  %50 = call i64 @farside.iterations_left(ptr %49)
+  %51 = call i64 @farside.iterations_left(ptr %countdown)
+  %52 = mul i64 %e, 1
+  %53 = add i64 1, %52
+  %54 = freeze i64 %53
+  %55 = freeze i64 %last
+  %56 = sub i64 %55, %54
+  %57 = icmp ult i64 %54, %55
+  %58 = select i1 %57, i64 %56, i64 0
+  %59 = udiv i64 %58, 1
+  %60 = add i64 %59, 1
+  %61 = call i64 @farside.least(i64 %47, i64 %50)
+  %62 = call i64 @farside.least(i64 %61, i64 %51)
+  %length = call i64 @farside.least(i64 %62, i64 %60)
+  %63 = load ptr, ptr %frame, align 8
+  %64 = getelementptr i8, ptr %63, i64 256
+  %65 = load i64, ptr %64, align 8
+  store i64 %65, ptr %1, align 8
+  %66 = getelementptr i8, ptr %64, i64 8
   %67 = load i64, ptr %66, align 8
-  %68 = getelementptr i8, ptr %1, i64 16
+  %68 = getelementptr i8, ptr %1, i64 8
   store i64 %67, ptr %68, align 8
-  %69 = getelementptr i8, ptr %61, i64 24
+  %69 = getelementptr i8, ptr %64, i64 16
   %70 = load i64, ptr %69, align 8
-  %71 = getelementptr i8, ptr %1, i64 24
+  %71 = getelementptr i8, ptr %1, i64 16
   store i64 %70, ptr %71, align 8
-  %72 = getelementptr i8, ptr %61, i64 32
+  %72 = getelementptr i8, ptr %64, i64 24
   %73 = load i64, ptr %72, align 8
-  %74 = getelementptr i8, ptr %1, i64 32
+  %74 = getelementptr i8, ptr %1, i64 24
   store i64 %73, ptr %74, align 8
-  %75 = getelementptr i8, ptr %61, i64 40
+  %75 = getelementptr i8, ptr %64, i64 32
   %76 = load i64, ptr %75, align 8
-  %77 = getelementptr i8, ptr %1, i64 40
+  %77 = getelementptr i8, ptr %1, i64 32
   store i64 %76, ptr %77, align 8
-  %78 = getelementptr i8, ptr %61, i64 48
+  %78 = getelementptr i8, ptr %64, i64 40
   %79 = load i64, ptr %78, align 8
-  %80 = getelementptr i8, ptr %1, i64 48
+  %80 = getelementptr i8, ptr %1, i64 40
   store i64 %79, ptr %80, align 8
-  %81 = getelementptr i8, ptr %61, i64 56
+  %81 = getelementptr i8, ptr %64, i64 48
   %82 = load i64, ptr %81, align 8
-  %83 = getelementptr i8, ptr %1, i64 56
+  %83 = getelementptr i8, ptr %1, i64 48
   store i64 %82, ptr %83, align 8
-  %84 = icmp ne i64 %length, 0
-  br i1 %84, label %quick31, label %checked, !prof !1
+  %84 = getelementptr i8, ptr %64, i64 56
+  %85 = load i64, ptr %84, align 8
+  %86 = getelementptr i8, ptr %1, i64 56
+  store i64 %85, ptr %86, align 8
+  %87 = icmp ne i64 %length, 0
+  br i1 %87, label %quick31, label %checked, !prof !1
 quick31:
-  %done18 = phi i64 [ %97, %quick29 ], [ 0, %strip17 ]
-  %85 = phi i64 [ %e.next24, %quick29 ], [ %e, %strip17 ]
-  %86 = mul i64 4, %done18
-  %87 = getelementptr i8, ptr %42, i64 %86
-  %index20 = load i32, ptr %87, align 1
+  %done18 = phi i64 [ %101, %quick29 ], [ 0, %strip17 ]
+  %88 = phi i64 [ %e.next24, %quick29 ], [ %e, %strip17 ]
+  %89 = mul i64 4, %done18
+  %90 = getelementptr i8, ptr %42, i64 %89
+  %index20 = load i32, ptr %90, align 1
   %wide21 = zext i32 %index20 to i64
   %share.at22 = getelementptr i32, ptr %a, i64 %wide21
-  %88 = load ptr, ptr %frame, align 8
-  %89 = getelementptr i8, ptr %88, i64 256
-  %90 = mul i64 4, %done18
-  %91 = getelementptr i8, ptr %42, i64 %90
-  %92 = getelementptr i8, ptr %91, i64 192
-  %93 = call ptr @farside.readable_ahead(ptr %91, ptr %92, i64 4, i1 %43)
-  %94 = load i32, ptr %93, align 1
-  %wide26 = zext i32 %94 to i64
+  %91 = load ptr, ptr %frame, align 8
+  %92 = getelementptr i8, ptr %91, i64 256
+  %93 = mul i64 4, %done18
+  %94 = getelementptr i8, ptr %42, i64 %93
+  %95 = mul i64 4, %46
+  %96 = getelementptr i8, ptr %94, i64 %95
+  %97 = call ptr @farside.readable_ahead(ptr %94, ptr %96, i64 4, i1 %43)
+  %98 = load i32, ptr %97, align 1
+  %wide26 = zext i32 %98 to i64
   %share.at27 = getelementptr i32, ptr %a, i64 %wide26
   call void @farside.prefetch(ptr %share.at27)
-  %95 = call i1 @farside.in_view(ptr %1, ptr %share.at22)
-  br i1 %95, label %quick29, label %end30, !prof !2
+  %99 = call i1 @farside.in_view(ptr %1, ptr %share.at22)
+  br i1 %99, label %quick29, label %end30, !prof !2
 quick29:
-  %96 = freeze ptr %share.at22
-  %share23 = load i32, ptr %96, align 1
+  %100 = freeze ptr %share.at22
+  %share23 = load i32, ptr %100, align 1
   store i32 %share23, ptr @result, align 4
-  %e.next24 = add i64 %85, 1
+  %e.next24 = add i64 %88, 1
   %more.edges25 = icmp ult i64 %e.next24, %last
-  %97 = add i64 %done18, 1
-  %98 = icmp ne i64 %97, %length
-  br i1 %98, label %quick31, label %quick
+  %101 = add i64 %done18, 1
+  %102 = icmp ne i64 %101, %length
+  br i1 %102, label %quick31, label %quick
 quick:
   br i1 %more.edges25, label %end, label %end28
 end:
-  %99 = load ptr, ptr %frame, align 8
-  %100 = getelementptr i8, ptr %99, i64 384
-  call void @farside.count_iterations(ptr %100, i64 %done18)
-  call void @farside.count_iterations(ptr %countdown, i64 %done18)
-  br label %count
-end28:
-  %101 = load ptr, ptr %frame, align 8
-  %102 = getelementptr i8, ptr %101, i64 384
-  call void @farside.count_iterations(ptr %102, i64 %done18)
-  call void @farside.count_iterations(ptr %countdown, i64 %done18)
-  br label %latch
-end30:
   %103 = load ptr, ptr %frame, align 8
   %104 = getelementptr i8, ptr %103, i64 384
   call void @farside.count_iterations(ptr %104, i64 %done18)
+  call void @farside.count_iterations(ptr %countdown, i64 %done18)
+  br label %count
+end28:
+  %105 = load ptr, ptr %frame, align 8
+  %106 = getelementptr i8, ptr %105, i64 384
+  call void @farside.count_iterations(ptr %106, i64 %done18)
+  call void @farside.count_iterations(ptr %countdown, i64 %done18)
+  br label %latch
+end30:
+  %107 = load ptr, ptr %frame, align 8
+  %108 = getelementptr i8, ptr %107, i64 384
+  call void @farside.count_iterations(ptr %108, i64 %done18)
   call void @farside.count_iterations(ptr %countdown, i64 %done18)
   br label %edges
 }

@@ -140,9 +140,9 @@ checked:
   %36 = getelementptr i8, ptr %35, i64 384
   br label %edges
 edges:
-  %.041 = phi i64 [ %100, %end34 ], [ %e, %checked ]
+  %.041 = phi i64 [ %103, %end34 ], [ %e, %checked ]
   %.040 = phi ptr [ %share.at26, %end34 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %104, %end34 ], [ %36, %checked ]
+  %.0 = phi ptr [ %107, %end34 ], [ %36, %checked ]
   %37 = call ptr @farside.gather(ptr %.0, ptr %.040, i64 0)
   %share = load i32, ptr %37, align 1
   store i32 %share, ptr @result, align 4
@@ -176,104 +176,108 @@ strip21:
   %56 = call i64 @farside.steps_inside(ptr %48, ptr %55, i64 4)
   %57 = call ptr @farside.buffered(ptr %48, ptr %55)
   %58 = icmp ne ptr %57, %55
-  %59 = call i64 @farside.less(i64 %56, i64 48)
-  %60 = load ptr, ptr %frame, align 8
-  %61 = getelementptr i8, ptr %60, i64 640
-  %62 = call i64 @farside.iterations_left(ptr %61)
-  %63 = call i64 @farside.iterations_left(ptr %countdown)
-  %64 = mul i64 %e, 1
-  %65 = add i64 1, %64
-  %66 = freeze i64 %65
-  %67 = freeze i64 %last
-  %68 = sub i64 %67, %66
-  %69 = icmp ult i64 %66, %67
-  %70 = select i1 %69, i64 %68, i64 0
-  %71 = udiv i64 %70, 1
-  %72 = add i64 %71, 1
-  %73 = call i64 @farside.least(i64 %59, i64 %62)
-  %74 = call i64 @farside.least(i64 %73, i64 %63)
-  %length = call i64 @farside.least(i64 %74, i64 %72)
-  %75 = load ptr, ptr %frame, align 8
-  %76 = getelementptr i8, ptr %75, i64 384
-  %77 = load i64, ptr %76, align 8
-  store i64 %77, ptr %2, align 8
-  %78 = getelementptr i8, ptr %76, i64 8
-  %79 = load i64, ptr %78, align 8
-  %80 = getelementptr i8, ptr %2, i64 8
-  store i64 %79, ptr %80, align 8
-  %81 = getelementptr i8, ptr %76, i64 16
+  %59 = call i64 @farside.reach(ptr %48, i64 4, i1 %58)
+  %60 = call i64 @farside.least(i64 256, i64 %59)
+  %61 = call i64 @farside.greatest(i64 %60, i64 48)
+  %62 = call i64 @farside.less(i64 %56, i64 %61)
+  %63 = load ptr, ptr %frame, align 8
+  %64 = getelementptr i8, ptr %63, i64 640
+  %65 = call i64 @farside.iterations_left(ptr %64)
+  %66 = call i64 @farside.iterations_left(ptr %countdown)
+  %67 = mul i64 %e, 1
+  %68 = add i64 1, %67
+  %69 = freeze i64 %68
+  %70 = freeze i64 %last
+  %71 = sub i64 %70, %69
+  %72 = icmp ult i64 %69, %70
+  %73 = select i1 %72, i64 %71, i64 0
+  %74 = udiv i64 %73, 1
+  %75 = add i64 %74, 1
+  %76 = call i64 @farside.least(i64 %62, i64 %65)
+  %77 = call i64 @farside.least(i64 %76, i64 %66)
+  %length = call i64 @farside.least(i64 %77, i64 %75)
+  %78 = load ptr, ptr %frame, align 8
+  %79 = getelementptr i8, ptr %78, i64 384
+  %80 = load i64, ptr %79, align 8
+  store i64 %80, ptr %2, align 8
+  %81 = getelementptr i8, ptr %79, i64 8
   %82 = load i64, ptr %81, align 8
-  %83 = getelementptr i8, ptr %2, i64 16
+  %83 = getelementptr i8, ptr %2, i64 8
   store i64 %82, ptr %83, align 8
-  %84 = getelementptr i8, ptr %76, i64 24
+  %84 = getelementptr i8, ptr %79, i64 16
   %85 = load i64, ptr %84, align 8
-  %86 = getelementptr i8, ptr %2, i64 24
+  %86 = getelementptr i8, ptr %2, i64 16
   store i64 %85, ptr %86, align 8
-  %87 = getelementptr i8, ptr %76, i64 32
+  %87 = getelementptr i8, ptr %79, i64 24
   %88 = load i64, ptr %87, align 8
-  %89 = getelementptr i8, ptr %2, i64 32
+  %89 = getelementptr i8, ptr %2, i64 24
   store i64 %88, ptr %89, align 8
-  %90 = getelementptr i8, ptr %76, i64 40
+  %90 = getelementptr i8, ptr %79, i64 32
   %91 = load i64, ptr %90, align 8
-  %92 = getelementptr i8, ptr %2, i64 40
+  %92 = getelementptr i8, ptr %2, i64 32
   store i64 %91, ptr %92, align 8
-  %93 = getelementptr i8, ptr %76, i64 48
+  %93 = getelementptr i8, ptr %79, i64 40
   %94 = load i64, ptr %93, align 8
-  %95 = getelementptr i8, ptr %2, i64 48
+  %95 = getelementptr i8, ptr %2, i64 40
   store i64 %94, ptr %95, align 8
-  %96 = getelementptr i8, ptr %76, i64 56
+  %96 = getelementptr i8, ptr %79, i64 48
   %97 = load i64, ptr %96, align 8
-  %98 = getelementptr i8, ptr %2, i64 56
+  %98 = getelementptr i8, ptr %2, i64 48
   store i64 %97, ptr %98, align 8
-  %99 = icmp ne i64 %length, 0
-  br i1 %99, label %quick35, label %checked, !prof !1
+  %99 = getelementptr i8, ptr %79, i64 56
+  %100 = load i64, ptr %99, align 8
+  %101 = getelementptr i8, ptr %2, i64 56
+  store i64 %100, ptr %101, align 8
+  %102 = icmp ne i64 %length, 0
+  br i1 %102, label %quick35, label %checked, !prof !1
 quick35:
-  %done22 = phi i64 [ %112, %quick33 ], [ 0, %strip21 ]
-  %100 = phi i64 [ %e.next28, %quick33 ], [ %e, %strip21 ]
-  %101 = mul i64 4, %done22
-  %102 = getelementptr i8, ptr %57, i64 %101
-  %index24 = load i32, ptr %102, align 1
+  %done22 = phi i64 [ %116, %quick33 ], [ 0, %strip21 ]
+  %103 = phi i64 [ %e.next28, %quick33 ], [ %e, %strip21 ]
+  %104 = mul i64 4, %done22
+  %105 = getelementptr i8, ptr %57, i64 %104
+  %index24 = load i32, ptr %105, align 1
   %wide25 = zext i32 %index24 to i64
   %share.at26 = getelementptr i32, ptr %a, i64 %wide25
-  %103 = load ptr, ptr %frame, align 8
-  %104 = getelementptr i8, ptr %103, i64 384
-  %105 = mul i64 4, %done22
-  %106 = getelementptr i8, ptr %57, i64 %105
-  %107 = getelementptr i8, ptr %106, i64 192
-  %108 = call ptr @farside.readable_ahead(ptr %106, ptr %107, i64 4, i1 %58)
-  %109 = load i32, ptr %108, align 1
-  %wide30 = zext i32 %109 to i64
+  %106 = load ptr, ptr %frame, align 8
+  %107 = getelementptr i8, ptr %106, i64 384
+  %108 = mul i64 4, %done22
+  %109 = getelementptr i8, ptr %57, i64 %108
+  %110 = mul i64 4, %61
+  %111 = getelementptr i8, ptr %109, i64 %110
+  %112 = call ptr @farside.readable_ahead(ptr %109, ptr %111, i64 4, i1 %58)
+  %113 = load i32, ptr %112, align 1
+  %wide30 = zext i32 %113 to i64
   %share.at31 = getelementptr i32, ptr %a, i64 %wide30
   call void @farside.prefetch(ptr %share.at31)
-  %110 = call i1 @farside.in_view(ptr %2, ptr %share.at26)
-  br i1 %110, label %quick33, label %end34, !prof !2
+  %114 = call i1 @farside.in_view(ptr %2, ptr %share.at26)
+  br i1 %114, label %quick33, label %end34, !prof !2
 quick33:
-  %111 = freeze ptr %share.at26
-  %share27 = load i32, ptr %111, align 1
+  %115 = freeze ptr %share.at26
+  %share27 = load i32, ptr %115, align 1
   store i32 %share27, ptr @result, align 4
-  %e.next28 = add i64 %100, 1
+  %e.next28 = add i64 %103, 1
   %more.edges29 = icmp ult i64 %e.next28, %last
-  %112 = add i64 %done22, 1
-  %113 = icmp ne i64 %112, %length
-  br i1 %113, label %quick35, label %quick
+  %116 = add i64 %done22, 1
+  %117 = icmp ne i64 %116, %length
+  br i1 %117, label %quick35, label %quick
 quick:
   br i1 %more.edges29, label %end, label %end32
 end:
-  %114 = load ptr, ptr %frame, align 8
-  %115 = getelementptr i8, ptr %114, i64 640
-  call void @farside.count_iterations(ptr %115, i64 %done22)
-  call void @farside.count_iterations(ptr %countdown, i64 %done22)
-  br label %count38
-end32:
-  %116 = load ptr, ptr %frame, align 8
-  %117 = getelementptr i8, ptr %116, i64 640
-  call void @farside.count_iterations(ptr %117, i64 %done22)
-  call void @farside.count_iterations(ptr %countdown, i64 %done22)
-  br label %latch
-end34:
   %118 = load ptr, ptr %frame, align 8
   %119 = getelementptr i8, ptr %118, i64 640
   call void @farside.count_iterations(ptr %119, i64 %done22)
+  call void @farside.count_iterations(ptr %countdown, i64 %done22)
+  br label %count38
+end32:
+  %120 = load ptr, ptr %frame, align 8
+  %121 = getelementptr i8, ptr %120, i64 640
+  call void @farside.count_iterations(ptr %121, i64 %done22)
+  call void @farside.count_iterations(ptr %countdown, i64 %done22)
+  br label %latch
+end34:
+  %122 = load ptr, ptr %frame, align 8
+  %123 = getelementptr i8, ptr %122, i64 640
+  call void @farside.count_iterations(ptr %123, i64 %done22)
   call void @farside.count_iterations(ptr %countdown, i64 %done22)
   br label %edges
 }

@@ -39,10 +39,10 @@ before:
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %1 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch9 ]
+  %1 = phi i64 [ 0, %before ], [ %22, %switch ], [ %i, %switch14 ]
   %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
-  br i1 %2, label %switch, label %switch9
-switch9:
+  br i1 %2, label %switch, label %switch14
+switch14:
   %i = phi i64 [ %next, %loop ], [ %1, %choose ]
   %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count, !prof !0
@@ -59,6 +59,7 @@ look:
   store ptr %a, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %9, align 8
+  call void @farside.note_strips_prefetch(ptr %5)
   call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
@@ -66,30 +67,43 @@ loop:
   %10 = load ptr, ptr %frame, align 8
   %11 = call ptr @farside.stream(ptr %10, ptr %at)
   %index = load i32, ptr %11, align 1
+  %12 = getelementptr i8, ptr %11, i64 192
+  %13 = call ptr @farside.readable_ahead(ptr %11, ptr %12, i64 4, i1 false)
+  %14 = load i32, ptr %13, align 1
+  %15 = getelementptr i8, ptr %11, i64 192
+  %16 = call ptr @farside.readable_ahead(ptr %11, ptr %15, i64 4, i1 false)
+  %17 = load i32, ptr %16, align 1
   %wide = zext i32 %index to i64
   %place = getelementptr [4 x i64], ptr %a, i64 %wide
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 128
-  call void @farside.mapped(ptr %13, ptr %place, i64 8)
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 128
+  %wide9 = zext i32 %17 to i64
+  %place10 = getelementptr [4 x i64], ptr %a, i64 %wide9
+  call void @farside.prefetch(ptr %place10)
+  call void @farside.mapped(ptr %19, ptr %place, i64 8)
   store i64 %i, ptr %place, align 8
   %flag = getelementptr i8, ptr %place, i64 16
-  %14 = load ptr, ptr %frame, align 8
-  %15 = getelementptr i8, ptr %14, i64 256
-  call void @farside.mapped(ptr %15, ptr %flag, i64 1)
+  %20 = load ptr, ptr %frame, align 8
+  %21 = getelementptr i8, ptr %20, i64 256
+  %wide11 = zext i32 %14 to i64
+  %place12 = getelementptr [4 x i64], ptr %a, i64 %wide11
+  %flag13 = getelementptr i8, ptr %place12, i64 16
+  call void @farside.prefetch(ptr %flag13)
+  call void @farside.mapped(ptr %21, ptr %flag, i64 1)
   store i8 1, ptr %flag, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %switch9, label %exit
+  br i1 %more, label %switch14, label %exit
 exit:
   call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %16 = phi i64 [ %next7, %plain1 ], [ %1, %choose ]
-  %17 = load i64, ptr %done, align 8
-  %18 = load i64, ptr %allowance, align 8
-  %19 = icmp uge i64 %17, %18
-  br i1 %19, label %choose, label %plain1, !prof !0
+  %22 = phi i64 [ %next7, %plain1 ], [ %1, %choose ]
+  %23 = load i64, ptr %done, align 8
+  %24 = load i64, ptr %allowance, align 8
+  %25 = icmp uge i64 %23, %24
+  br i1 %25, label %choose, label %plain1, !prof !0
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #7 {
 entry:

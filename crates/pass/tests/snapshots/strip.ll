@@ -76,9 +76,9 @@ checked:
   %14 = getelementptr i8, ptr %13, i64 128
   br label %loop
 loop:
-  %.027 = phi i64 [ %77, %end22 ], [ %i, %checked ]
+  %.027 = phi i64 [ %80, %end22 ], [ %i, %checked ]
   %.026 = phi ptr [ %place14, %end22 ], [ %place, %checked ]
-  %.0 = phi ptr [ %81, %end22 ], [ %14, %checked ]
+  %.0 = phi ptr [ %84, %end22 ], [ %14, %checked ]
   %15 = call ptr @farside.gather(ptr %.0, ptr %.026, i64 0)
   %value = load i64, ptr %15, align 1
   store i64 %value, ptr @result, align 8
@@ -112,104 +112,108 @@ strip9:
   %33 = call i64 @farside.steps_inside(ptr %25, ptr %32, i64 4)
   %34 = call ptr @farside.buffered(ptr %25, ptr %32)
   %35 = icmp ne ptr %34, %32
-  %36 = call i64 @farside.less(i64 %33, i64 48)
-  %37 = load ptr, ptr %frame, align 8
-  %38 = getelementptr i8, ptr %37, i64 256
-  %39 = call i64 @farside.iterations_left(ptr %38)
-  %40 = call i64 @farside.iterations_left(ptr %countdown)
-  %41 = mul i64 %i, 1
-  %42 = add i64 1, %41
-  %43 = freeze i64 %42
-  %44 = freeze i64 %n
-  %45 = sub i64 %44, %43
-  %46 = icmp ult i64 %43, %44
-  %47 = select i1 %46, i64 %45, i64 0
-  %48 = udiv i64 %47, 1
-  %49 = add i64 %48, 1
-  %50 = call i64 @farside.least(i64 %36, i64 %39)
-  %51 = call i64 @farside.least(i64 %50, i64 %40)
-  %length = call i64 @farside.least(i64 %51, i64 %49)
-  %52 = load ptr, ptr %frame, align 8
-  %53 = getelementptr i8, ptr %52, i64 128
-  %54 = load i64, ptr %53, align 8
-  store i64 %54, ptr %1, align 8
-  %55 = getelementptr i8, ptr %53, i64 8
-  %56 = load i64, ptr %55, align 8
-  %57 = getelementptr i8, ptr %1, i64 8
-  store i64 %56, ptr %57, align 8
-  %58 = getelementptr i8, ptr %53, i64 16
+  %36 = call i64 @farside.reach(ptr %25, i64 4, i1 %35)
+  %37 = call i64 @farside.least(i64 273, i64 %36)
+  %38 = call i64 @farside.greatest(i64 %37, i64 48)
+  %39 = call i64 @farside.less(i64 %33, i64 %38)
+  %40 = load ptr, ptr %frame, align 8
+  %41 = getelementptr i8, ptr %40, i64 256
+  %42 = call i64 @farside.iterations_left(ptr %41)
+  %43 = call i64 @farside.iterations_left(ptr %countdown)
+  %44 = mul i64 %i, 1
+  %45 = add i64 1, %44
+  %46 = freeze i64 %45
+  %47 = freeze i64 %n
+  %48 = sub i64 %47, %46
+  %49 = icmp ult i64 %46, %47
+  %50 = select i1 %49, i64 %48, i64 0
+  %51 = udiv i64 %50, 1
+  %52 = add i64 %51, 1
+  %53 = call i64 @farside.least(i64 %39, i64 %42)
+  %54 = call i64 @farside.least(i64 %53, i64 %43)
+  %length = call i64 @farside.least(i64 %54, i64 %52)
+  %55 = load ptr, ptr %frame, align 8
+  %56 = getelementptr i8, ptr %55, i64 128
+  %57 = load i64, ptr %56, align 8
+  store i64 %57, ptr %1, align 8
+  %58 = getelementptr i8, ptr %56, i64 8
   %59 = load i64, ptr %58, align 8
-  %60 = getelementptr i8, ptr %1, i64 16
+  %60 = getelementptr i8, ptr %1, i64 8
   store i64 %59, ptr %60, align 8
-  %61 = getelementptr i8, ptr %53, i64 24
+  %61 = getelementptr i8, ptr %56, i64 16
   %62 = load i64, ptr %61, align 8
-  %63 = getelementptr i8, ptr %1, i64 24
+  %63 = getelementptr i8, ptr %1, i64 16
   store i64 %62, ptr %63, align 8
-  %64 = getelementptr i8, ptr %53, i64 32
+  %64 = getelementptr i8, ptr %56, i64 24
   %65 = load i64, ptr %64, align 8
-  %66 = getelementptr i8, ptr %1, i64 32
+  %66 = getelementptr i8, ptr %1, i64 24
   store i64 %65, ptr %66, align 8
-  %67 = getelementptr i8, ptr %53, i64 40
+  %67 = getelementptr i8, ptr %56, i64 32
   %68 = load i64, ptr %67, align 8
-  %69 = getelementptr i8, ptr %1, i64 40
+  %69 = getelementptr i8, ptr %1, i64 32
   store i64 %68, ptr %69, align 8
-  %70 = getelementptr i8, ptr %53, i64 48
+  %70 = getelementptr i8, ptr %56, i64 40
   %71 = load i64, ptr %70, align 8
-  %72 = getelementptr i8, ptr %1, i64 48
+  %72 = getelementptr i8, ptr %1, i64 40
   store i64 %71, ptr %72, align 8
-  %73 = getelementptr i8, ptr %53, i64 56
+  %73 = getelementptr i8, ptr %56, i64 48
   %74 = load i64, ptr %73, align 8
-  %75 = getelementptr i8, ptr %1, i64 56
+  %75 = getelementptr i8, ptr %1, i64 48
   store i64 %74, ptr %75, align 8
-  %76 = icmp ne i64 %length, 0
-  br i1 %76, label %quick23, label %checked, !prof !1
+  %76 = getelementptr i8, ptr %56, i64 56
+  %77 = load i64, ptr %76, align 8
+  %78 = getelementptr i8, ptr %1, i64 56
+  store i64 %77, ptr %78, align 8
+  %79 = icmp ne i64 %length, 0
+  br i1 %79, label %quick23, label %checked, !prof !1
 quick23:
-  %done10 = phi i64 [ %89, %quick21 ], [ 0, %strip9 ]
-  %77 = phi i64 [ %next16, %quick21 ], [ %i, %strip9 ]
-  %78 = mul i64 4, %done10
-  %79 = getelementptr i8, ptr %34, i64 %78
-  %index12 = load i32, ptr %79, align 1
+  %done10 = phi i64 [ %93, %quick21 ], [ 0, %strip9 ]
+  %80 = phi i64 [ %next16, %quick21 ], [ %i, %strip9 ]
+  %81 = mul i64 4, %done10
+  %82 = getelementptr i8, ptr %34, i64 %81
+  %index12 = load i32, ptr %82, align 1
   %wide13 = zext i32 %index12 to i64
   %place14 = getelementptr i64, ptr %a, i64 %wide13
-  %80 = load ptr, ptr %frame, align 8
-  %81 = getelementptr i8, ptr %80, i64 128
-  %82 = mul i64 4, %done10
-  %83 = getelementptr i8, ptr %34, i64 %82
-  %84 = getelementptr i8, ptr %83, i64 192
-  %85 = call ptr @farside.readable_ahead(ptr %83, ptr %84, i64 4, i1 %35)
-  %86 = load i32, ptr %85, align 1
-  %wide18 = zext i32 %86 to i64
+  %83 = load ptr, ptr %frame, align 8
+  %84 = getelementptr i8, ptr %83, i64 128
+  %85 = mul i64 4, %done10
+  %86 = getelementptr i8, ptr %34, i64 %85
+  %87 = mul i64 4, %38
+  %88 = getelementptr i8, ptr %86, i64 %87
+  %89 = call ptr @farside.readable_ahead(ptr %86, ptr %88, i64 4, i1 %35)
+  %90 = load i32, ptr %89, align 1
+  %wide18 = zext i32 %90 to i64
   %place19 = getelementptr i64, ptr %a, i64 %wide18
   call void @farside.prefetch(ptr %place19)
-  %87 = call i1 @farside.in_view(ptr %1, ptr %place14)
-  br i1 %87, label %quick21, label %end22, !prof !2
+  %91 = call i1 @farside.in_view(ptr %1, ptr %place14)
+  br i1 %91, label %quick21, label %end22, !prof !2
 quick21:
-  %88 = freeze ptr %place14
-  %value15 = load i64, ptr %88, align 1
+  %92 = freeze ptr %place14
+  %value15 = load i64, ptr %92, align 1
   store i64 %value15, ptr @result, align 8
-  %next16 = add i64 %77, 1
+  %next16 = add i64 %80, 1
   %more17 = icmp ult i64 %next16, %n
-  %89 = add i64 %done10, 1
-  %90 = icmp ne i64 %89, %length
-  br i1 %90, label %quick23, label %quick
+  %93 = add i64 %done10, 1
+  %94 = icmp ne i64 %93, %length
+  br i1 %94, label %quick23, label %quick
 quick:
   br i1 %more17, label %end, label %end20
 end:
-  %91 = load ptr, ptr %frame, align 8
-  %92 = getelementptr i8, ptr %91, i64 256
-  call void @farside.count_iterations(ptr %92, i64 %done10)
-  call void @farside.count_iterations(ptr %countdown, i64 %done10)
-  br label %switch25
-end20:
-  %93 = load ptr, ptr %frame, align 8
-  %94 = getelementptr i8, ptr %93, i64 256
-  call void @farside.count_iterations(ptr %94, i64 %done10)
-  call void @farside.count_iterations(ptr %countdown, i64 %done10)
-  br label %exit
-end22:
   %95 = load ptr, ptr %frame, align 8
   %96 = getelementptr i8, ptr %95, i64 256
   call void @farside.count_iterations(ptr %96, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
+  br label %switch25
+end20:
+  %97 = load ptr, ptr %frame, align 8
+  %98 = getelementptr i8, ptr %97, i64 256
+  call void @farside.count_iterations(ptr %98, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
+  br label %exit
+end22:
+  %99 = load ptr, ptr %frame, align 8
+  %100 = getelementptr i8, ptr %99, i64 256
+  call void @farside.count_iterations(ptr %100, i64 %done10)
   call void @farside.count_iterations(ptr %countdown, i64 %done10)
   br label %loop
 }

@@ -57,6 +57,11 @@ fn mark_where(blocks: &[Block], is_free: &dyn Fn(&Access) -> bool) {
     }
 }
 
+/// Whether an instruction is to go through sectors.
+pub fn is_marked(instruction: Value) -> bool {
+    instruction.has_metadata(MARK)
+}
+
 /// Whether the plan wants sectors for any access of these blocks.
 pub fn is_wanted(blocks: &[Block], advice: &Advice) -> bool {
     advice.planned_in(blocks).iter().any(|(_, planned)| planned.pattern == Pattern::Shared)

@@ -11,6 +11,7 @@
 //! Where those tests can keep the stores off the loop's variables, the variables are [loaded once](fixed).
 
 mod fixed;
+mod foresight;
 mod prefetch;
 mod track;
 
@@ -25,6 +26,7 @@ use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use farside_abi::Kind;
 use farside_plan::Pattern;
+pub use foresight::prefetch_without_strips;
 use std::collections::HashMap;
 use track::{LastSeen, Track};
 
@@ -75,6 +77,12 @@ pub struct Checked<'a> {
     pub frame: &'a Frame,
     /// The call of each active check's fast path, with the check's index.
     pub calls: &'a HashMap<Value, usize>,
+}
+
+impl Checked<'_> {
+    fn kind(&self, check: usize) -> Kind {
+        self.layout.sections[self.layout.checks[check].section].kind
+    }
 }
 
 /// The quick copy of a loop, while it is being built.
@@ -340,7 +348,7 @@ impl Quick<'_> {
     }
 
     fn kind(&self, check: usize) -> Kind {
-        self.nest.layout.sections[self.nest.layout.checks[check].section].kind
+        self.nest.kind(check)
     }
 
     /// The copy serves gathers and scatters only in place, so it is no use while their objects are not pinned. It
