@@ -19,6 +19,13 @@ __attribute__((noinline)) uint64_t backwards(const uint32_t *key, const uint64_t
     return sum;
 }
 
+// A loop with atomics has no strips, and reads ahead by itself.
+__attribute__((noinline)) uint64_t count(const uint32_t *keys, size_t rows, uint64_t *counts) {
+    uint64_t sum = 0;
+    for (size_t i = 0; i < rows; i++) sum += __atomic_fetch_add(&counts[keys[i]], 1, __ATOMIC_RELAXED);
+    return sum;
+}
+
 int main(int argc, char **argv) {
     size_t bytes = (size_t)atol(argv[1]) << 20, rows = bytes / sizeof(uint32_t);
     char *all = mmap(0, bytes + 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -29,4 +36,5 @@ int main(int argc, char **argv) {
     for (size_t i = 1; i < rows; i++) keys[i] = 1 + ((x = x * 6364136223846793005u + 1) >> 33) % (ENTRIES - 1);
     printf("%lu\n", forwards(keys, rows, table));
     printf("%lu\n", backwards(keys + rows - 1, table));
+    printf("%lu\n", count(keys, rows, calloc(ENTRIES, sizeof *table)));
 }
