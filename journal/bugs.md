@@ -278,6 +278,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [A gather pinned a column that it could not keep](bugs/gather-pins-what-it-cannot-keep.md)
 - [A suspended job lost its heap if its connections broke once](bugs/suspended-job-loses-heap-after-short-outage.md) \*
 - [A job whose standard error was a full pipe repaired nothing](bugs/full-stderr-pipe-stops-repair.md)
 - [Shrinking one of three lenders gave away the room for repair](bugs/shrinking-one-of-three-leaves-no-room-for-repair.md)

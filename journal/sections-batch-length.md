@@ -110,7 +110,7 @@ The governor's trials are not the cost: with 2 threads, no recording of the thre
 
 ## Attempts to break it
 
-**Open: `join` pins a column that it cannot keep.** At 16 GiB it reads 41-42 GB, 2-4% of that by faults, and takes 5-10% longer than on 1229e506, which read 39.7 GB.
+**`join` pinned a column that it could not keep,** which has been [mended since](bugs/gather-pins-what-it-cannot-keep.md). At 16 GiB it read 41-42 GB, 2-4% of that by faults, and took 5-10% longer than on 1229e506, which read 39.7 GB.
 A column takes 39% of the budget and the sums take 20%. A gather's pin may bring the total to 55%, so a column would be refused after the sums. But the slice reaches the columns first.
 
 3 GiB, 8% local, 4 lenders and 3 or 4 threads, on a crowded machine. Times there say nothing. The third row's runs were the most crowded.
