@@ -46,6 +46,18 @@ no:
   ret i1 false
 }
 
+; The same outside the nest, as a mark for a call.
+define linkonce_odr hidden i8 @farside.general.is_in_use(ptr %nest) alwaysinline nounwind {
+  %frameless = call zeroext i1 @farside_wants_general(ptr %nest)
+  br i1 %frameless, label %ask, label %no
+ask:
+  %chosen = call zeroext i1 @farside_runs_general(ptr %nest)
+  %mark = zext i1 %chosen to i8
+  ret i8 %mark
+no:
+  ret i8 0
+}
+
 ; In an inner loop of a planned version. True if the frame has been left, and the general version is to go on.
 define linkonce_odr hidden i1 @farside.general.takes_over(ptr %holder, ptr %countdown, ptr %done, ptr %nest) alwaysinline nounwind {
   %left = load i64, ptr %countdown
@@ -281,18 +293,17 @@ learn:
   ret i1 %outcome
 }
 
-; The same for a condition that moves a cursor, as in a merge. It is guessed at random, in proportion to its recent
-; outcomes, so that each cursor moves at about its real pace.
-define linkonce_odr hidden i1 @farside.twin.toss(ptr %episode, i1 %outcome, i1 %any_unknown, i64 %site) alwaysinline nounwind {
+; An unknown condition that moves a cursor, as in a merge, is guessed by a fair coin. So at least half of the window is of use.
+; Its history would mislead: strands compare elements at guessed places, and so confirm any bias.
+define linkonce_odr hidden i1 @farside.twin.toss(ptr %episode, i1 %any_outcome, i1 %any_unknown, i64 %site) alwaysinline nounwind {
+  %outcome = freeze i1 %any_outcome
   %unknown = freeze i1 %any_unknown
-  %learnt = call i1 @farside.twin.branch(ptr %episode, i1 %outcome, i1 %unknown, i64 %site)
   %field = getelementptr %farside.Episode, ptr %episode, i64 0, i32 6, i64 %site
-  %history = load i16, ptr %field
-  %fuel = load i16, ptr %episode
-  %spread = mul i16 %fuel, 40503
-  %chance = lshr i16 %spread, 8
-  %tossed = icmp ult i16 %chance, %history
-  %result = select i1 %unknown, i1 %tossed, i1 %learnt
+  %last = load i16, ptr %field
+  %spread = add i16 %last, 40503
+  store i16 %spread, ptr %field
+  %tossed = icmp slt i16 %spread, 0
+  %result = select i1 %unknown, i1 %tossed, i1 %outcome
   ret i1 %result
 }
 

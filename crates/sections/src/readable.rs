@@ -1,7 +1,7 @@
 //! The local memory that a runahead slice may read. Its addresses can be garbage, and it must not trap.
 //!
 //! The program's image and the allocator's pool are there for good. A thread's stack is there until the thread ends,
-//! which waits for every runahead that may know of it. Anything else is copied by the kernel, which reports a bad
+//! which waits for every runahead that may know of it; so does the end of a sort, for its area. Anything else is copied by the kernel, which reports a bad
 //! address instead of raising a signal. That goes for any part of these which the program has ever made unreadable.
 
 use std::ffi::{c_int, c_void};
@@ -32,7 +32,10 @@ struct Member {
 }
 
 /// One thread's membership.
-pub(crate) struct Reader {
+pub(crate) struct Reader(Shown);
+
+/// A range is readable while this lives.
+pub(crate) struct Shown {
     readable: &'static Readable,
     member: Arc<Member>,
 }
@@ -58,10 +61,15 @@ impl Readable {
     pub fn join(&'static self) -> Reader {
         // SAFETY: neither call has preconditions.
         let is_main = unsafe { libc::gettid() == libc::getpid() };
-        let member = Arc::new(Member { stack: if is_main { 0..0 } else { own_stack() }, running: Mutex::new(()) });
-        self.threads.lock().push(Arc::clone(&member));
         self.thread_count.fetch_add(1, Relaxed);
-        Reader { readable: self, member }
+        Reader(self.show(if is_main { 0..0 } else { own_stack() }))
+    }
+
+    /// Makes a range readable as a stack is. It must stay mapped until the result has been dropped, outside any runahead.
+    pub fn show(&'static self, range: Range<usize>) -> Shown {
+        let member = Arc::new(Member { stack: range, running: Mutex::new(()) });
+        self.threads.lock().push(Arc::clone(&member));
+        Shown { readable: self, member }
     }
 
     /// The living threads that have run a rewritten loop.
@@ -101,19 +109,24 @@ impl Readable {
 impl Reader {
     /// Keeps every known stack in place while the guard lives. Ranges from another epoch must be forgotten.
     pub fn runahead(&self) -> (MutexGuard<'_, ()>, u64) {
-        let guard = self.member.running.lock();
-        (guard, self.readable.epoch.load(SeqCst))
+        let guard = self.0.member.running.lock();
+        (guard, self.0.readable.epoch.load(SeqCst))
     }
 }
 
 impl Drop for Reader {
+    fn drop(&mut self) {
+        self.0.readable.thread_count.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Shown {
     fn drop(&mut self) {
         let others = {
             let mut threads = self.readable.threads.lock();
             threads.retain(|member| !Arc::ptr_eq(member, &self.member));
             threads.clone()
         };
-        self.readable.thread_count.fetch_sub(1, Relaxed);
         self.readable.epoch.fetch_add(1, SeqCst);
         others.iter().for_each(|member| drop(member.running.lock()));
     }

@@ -48,6 +48,7 @@ impl Frame {
         may_switch: bool,
         general: Option<&General>,
     ) -> Self {
+        general.inspect(|general| general.mark_leaves(descriptor));
         let unit = nest.header.function().unit();
         let [holder, done, countdown, allowance] = variables(nest.header.function());
         let is_general = |builder: &Builder| call(builder, "farside.general.is_chosen", &[allowance, descriptor]);
@@ -255,6 +256,7 @@ pub fn govern_unplanned(found: &Loop, general: &General) {
     let unit = function.unit();
     let [holder, done, countdown, allowance] = variables(function);
     let descriptor = super::descriptor::emit_unplanned(unit, &location(found.header.terminator()).to_string());
+    general.mark_leaves(descriptor);
     let is_general = |builder: &Builder| call(builder, "farside.general.is_chosen", &[allowance, descriptor]);
     let progress = Progress { counted: &[found.header], done, allowance };
     version::pair(found, &progress, (general, &is_general), |builder| {

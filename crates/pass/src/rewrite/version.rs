@@ -41,6 +41,8 @@ pub struct General {
     pub values: HashMap<Value, Value>,
     /// The jump into the loop itself. Rewriting may split the blocks at either end of it.
     pub way_in: Value,
+    /// If the loop recurses, the function's calls that lie in no loop. A quicksort sorts its short ranges by one of those.
+    pub leaves: Vec<Value>,
 }
 
 /// A loop's general version, and code that says whether to run it instead of the original.

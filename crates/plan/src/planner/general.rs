@@ -65,8 +65,10 @@ pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<
     }
     while let Some(id) = cold.pop_front() {
         let outline = outlines.get(&id).copied();
+        let loops = outline.iter().flat_map(|outline| &outline.loops).map(|found| found.ordinal);
+        let cold_plan = || GeneralPlan { long_loops: loops.collect(), ..GeneralPlan::default() };
         if (plans.contains_key(&id) || take(&mut cold_room, outline))
-            && !std::mem::replace(&mut plans.entry(id).or_default().is_called, true)
+            && !std::mem::replace(&mut plans.entry(id).or_insert_with(cold_plan).is_called, true)
         {
             cold.extend(outline.iter().flat_map(|outline| &outline.calls).filter_map(|call| call.callee));
         }
@@ -86,7 +88,8 @@ fn work(function: &Function) -> u64 {
 }
 
 fn profiled_plan(function: &Function, least_work: u64) -> GeneralPlan {
-    let is_long = |&index: &usize| function.iterations(index) / LONG_TRIPS >= function.entries(index).max(1);
+    // A loop that only a larger input reaches, such as the last merge of Rust's stable sort, may well be long.
+    let is_long = |&index: &usize| function.iterations(index) / LONG_TRIPS >= function.entries(index);
     let long = (0..function.outline.loops.len()).filter(is_long);
     let long_loops = long.map(|index| function.outline.loops[index].ordinal).collect();
     GeneralPlan { is_hot: work(function) >= least_work, long_loops, ..GeneralPlan::default() }

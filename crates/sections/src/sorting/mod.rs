@@ -27,6 +27,7 @@ use crate::buffers::transfer::{Transfer, by_line};
 use crate::counters::Counters;
 use crate::errno::Call;
 use crate::job::Job;
+use crate::readable::Shown;
 use crate::{buffer_policy, stack};
 
 /// An area of the geometric mean of this and the array's size has windows of about a quarter of this. Longer reads gain little.
@@ -43,14 +44,15 @@ struct FarHost {
     /// The fetches since the last wait.
     fetches: Vec<(Range<usize>, usize)>,
     step: Rc<Cell<SortStep>>,
-    area: ManuallyDrop<Buffer>,
+    /// Twins read the elements there, to find the keys that those point to.
+    area: ManuallyDrop<(Shown, Buffer)>,
 }
 
 impl Drop for FarHost {
     fn drop(&mut self) {
         if Job::current().is_some() {
             self.transfer.wait();
-            self.area.set_inherited(false);
+            self.area.1.set_inherited(false);
             // SAFETY: it is not used again.
             unsafe { ManuallyDrop::drop(&mut self.area) };
         }
@@ -130,7 +132,8 @@ fn begin(job: &'static Job, array: Array) -> Option<Box<Sort>> {
     let (range, step) = (area.as_ptr() as usize..area.as_ptr() as usize + area.bytes(), Rc::<Cell<_>>::default());
     let transfer = Transfer::new(cache, Counters::at("stable sorts".to_owned(), "sort"));
     area.set_inherited(true);
-    let host = FarHost { transfer, fetches: Vec::new(), step: step.clone(), area: ManuallyDrop::new(area) };
+    let area = ManuallyDrop::new((job.readable.show(range.clone()), area));
+    let host = FarHost { transfer, fetches: Vec::new(), step: step.clone(), area };
     // SAFETY: the host owns the area, and the program is sorting the array.
     let mut sorter = unsafe { Sorter::new(host, array, range) }?;
     Some(Box::new(Sort { step, rest: Box::pin(async move { sorter.sort().await }), is_sorted: false }))

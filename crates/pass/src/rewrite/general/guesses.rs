@@ -8,6 +8,8 @@ use std::collections::HashSet;
 pub enum Policy {
     /// What it has mostly done. Until it has a history, it takes the condition to be false.
     Majority,
+    /// It chooses which of two cursors moves, as in a merge, and goes either way at random.
+    Toss,
     /// It may leave a loop, and stays if the condition is true. It does so for as long as known iterations have earned.
     StayAWhile,
     /// It is an early exit from a long loop that also ends by its count, and is never taken.
@@ -16,7 +18,7 @@ pub enum Policy {
 
 pub struct Guesses<'a> {
     pub loops: &'a Loops,
-    /// The headers of the loops that ran long in the profile.
+    /// The headers of the loops that ran long in the profile, or not at all.
     pub long_loops: HashSet<Block>,
 }
 
@@ -27,6 +29,9 @@ impl Guesses<'_> {
         let left_by = |to: Block| self.loops.around(block).take_while(|around| !around.contains(to)).count();
         let [by_yes, by_no] = [successors[0], successors[1]].map(left_by);
         let Some(left) = self.loops.around(block).nth(by_yes.min(by_no)).filter(|_| by_yes != by_no) else {
+            if self.chooses_cursor(block) {
+                return (Policy::Toss, false);
+            }
             // The body of an `if` has fewer predecessors than the block after it, and more to fetch.
             let joins = |to: Block| self.loops.cfg.predecessors(to).len();
             return (Policy::Majority, joins(successors[0]) < joins(successors[1]));
@@ -36,6 +41,15 @@ impl Guesses<'_> {
         let is_early = !counts(&block) && left.blocks.iter().filter(leaves).any(counts);
         let stays = is_early && self.long_loops.contains(&left.header);
         (if stays { Policy::Stay } else { Policy::StayAWhile }, by_yes > by_no)
+    }
+
+    /// Whether the two sides of a block's branch meet again with at least two cursors that only one of them has moved.
+    fn chooses_cursor(&self, block: Block) -> bool {
+        let Some(around) = self.loops.innermost(block) else { return false };
+        let joins = around.blocks.iter().filter(|&&join| self.loops.cfg.immediate_dominator(join) == Some(block));
+        let may_rest =
+            |phi: &Value| phi.operands().iter().any(|old| old.is_phi() && old.block() == Some(around.header));
+        joins.flat_map(|join| join.phis()).filter(may_rest).filter(|&phi| self.moves_cursor(phi)).count() >= 2
     }
 
     /// Whether a selection, or a condition that is used as a number, is carried to the next iteration of a long loop. Left

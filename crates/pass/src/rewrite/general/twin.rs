@@ -92,6 +92,11 @@ fn rounded(bytes: u64) -> u64 {
     bytes.checked_next_multiple_of(SECTOR_BYTES as u64).unwrap_or(0)
 }
 
+/// Whether a shift to the right leaves only an integer's sign.
+fn takes_sign(shift: Value) -> bool {
+    shift.ty().int_bits().is_some_and(|bits| bits > 1 && shift.operand(1).as_int() == Some(i64::from(bits) - 1))
+}
+
 impl Twin<'_> {
     fn flag(&self, is_set: bool) -> Value {
         self.unit.int(1).constant(is_set.into())
@@ -281,6 +286,14 @@ impl Twin<'_> {
                 let Guess { value, unknown } = self.condition(instruction);
                 Some(Guess { value: self.builder.cast(opcode, value, instruction.ty()), unknown })
             }
+            // This is LLVM's form of `order < 0` as a number.
+            opcode @ (LLVMLShr | LLVMAShr) if takes_sign(instruction) => {
+                let Guess { value, unknown } = self.get(instruction.operand(0));
+                let value = self.builder.compare(Predicate::LLVMIntSLT, value, value.ty().zero());
+                let Guess { value, unknown } = self.for_cursor(instruction, Guess { value, unknown });
+                let widening = if opcode == LLVMLShr { LLVMZExt } else { LLVMSExt };
+                Some(Guess { value: self.builder.cast(widening, value, instruction.ty()), unknown })
+            }
             opcode @ (LLVMUDiv | LLVMURem | LLVMSDiv | LLVMSRem) => {
                 let ty = Some(instruction.ty()).filter(|ty| ty.int_bits().is_some())?;
                 let [left, right] = [0, 1].map(|index| self.get(instruction.operand(index)));
@@ -295,9 +308,14 @@ impl Twin<'_> {
         }
     }
 
-    /// The condition that an instruction takes as its first operand. One that moves a cursor is guessed, as a branch would be.
+    /// The condition that an instruction takes as its first operand.
     fn condition(&mut self, user: Value) -> Guess {
         let test = self.get(user.operand(0));
+        self.for_cursor(user, test)
+    }
+
+    /// A test whose user moves a cursor is guessed, as a branch would be.
+    fn for_cursor(&mut self, user: Value, test: Guess) -> Guess {
         if !self.guesses.moves_cursor(user) {
             return test;
         }
@@ -501,6 +519,7 @@ impl Twin<'_> {
         let flip = |value| self.builder.binary(Opcode::LLVMXor, value, self.flag(is_flipped));
         flip(match policy {
             Policy::Majority => self.helper("farside.twin.branch", &[flip(test.value), test.unknown, site]),
+            Policy::Toss => self.helper("farside.twin.toss", &[test.value, test.unknown, site]),
             Policy::StayAWhile => self.helper("farside.twin.stays", &[flip(test.value), test.unknown, site]),
             Policy::Stay => self.builder.freeze(self.builder.select(test.unknown, self.flag(true), flip(test.value))),
         })

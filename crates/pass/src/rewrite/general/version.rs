@@ -61,7 +61,12 @@ impl Versions {
             copy.complete(flow.loops.cfg.blocks(), None);
             start_of(start)
         });
+        let loops = Loops::new(function);
+        let outside = flow.blocks.iter().filter(|&&block| loops.innermost(block).is_none());
+        let is_leaf = |&one: &Value| twins.follows(one) && one.callee() != Some(function);
+        let mut leaves: Vec<_> = outside.flat_map(|block| block.instructions()).filter(is_leaf).collect();
         let copy_loop = |found: &Loop| {
+            let recurses = found.instructions().iter().any(|one| one.callee() == Some(function));
             let preheader = found.preheader.expect("a governed loop has a preheader");
             let copy = new_copy(&found.blocks, Some(preheader));
             Builder::at_end(copy.blocks[&preheader]).jump(copy.blocks[&found.header]);
@@ -72,9 +77,9 @@ impl Versions {
                 way_in: preheader.terminator(),
                 blocks: copy.blocks,
                 values: copy.values,
+                leaves: if recurses { std::mem::take(&mut leaves) } else { Vec::new() },
             }
         };
-        let loops = Loops::new(function);
         let loops = governed.iter().filter_map(|&header| loops.headed_by(header)).map(copy_loop).collect();
         Self { loops, body, is_used: true, is_bulky: false }
     }
@@ -104,6 +109,31 @@ impl Versions {
     }
 }
 
+impl General {
+    /// Has the [leaves](Self::leaves) run their general versions for as long as the nest with this descriptor does.
+    /// They would otherwise fault on the lines that the loop has shared.
+    pub fn mark_leaves(&self, descriptor: Value) {
+        for &leaf in &self.leaves {
+            mark_call(leaf, call(&Builder::before(leaf), "farside.general.is_in_use", &[descriptor]), |_| true);
+        }
+    }
+}
+
+/// Tells a callee whether to run its general version. The mark is cleared afterwards, in those blocks that are the caller's `own`.
+fn mark_call(followed: Value, is_general: Value, is_own: impl Fn(Block) -> bool) {
+    call(&Builder::before(followed), "farside.general.mark_call", &[is_general]);
+    // A callee that has no general version leaves the mark for whichever function is called next.
+    let nexts = match followed.next() {
+        // It must stay a jump. The general code that called this function clears the mark.
+        Some(_) if followed.is_in_tail_position() => Vec::new(),
+        Some(next) => vec![next],
+        None => followed.successors().into_iter().map(Block::first_insertion_point).collect(),
+    };
+    for next in nexts.into_iter().filter(|next| next.block().is_some_and(&is_own)) {
+        call(&Builder::before(next), "farside.general.mark_call", &[is_general.ty().zero()]);
+    }
+}
+
 /// The first of the blocks into which a block that nothing jumps to has been split.
 fn start_of(block: Block) -> Block {
     block.predecessors().first().map_or(block, |&earlier| start_of(earlier))
@@ -121,18 +151,7 @@ impl Copy<'_> {
         let instructions = copies.iter().flat_map(|block| block.instructions());
         let is_marked = |&one: &Value| self.twins.follows(one) && (unmarked.is_none() || one.callee() != unmarked);
         for followed in instructions.filter(is_marked).collect::<Vec<_>>() {
-            let byte = self.twin.unit().int(8);
-            call(&Builder::before(followed), "farside.general.mark_call", &[byte.constant(1)]);
-            // A callee that has no general version leaves the mark for whichever function is called next.
-            let nexts = match followed.next() {
-                // It must stay a jump. The general code that called this function clears the mark.
-                Some(_) if followed.is_in_tail_position() => Vec::new(),
-                Some(next) => vec![next],
-                None => followed.successors().into_iter().map(Block::first_insertion_point).collect(),
-            };
-            for next in nexts.into_iter().filter(|next| next.block().is_some_and(|block| copies.contains(&block))) {
-                call(&Builder::before(next), "farside.general.mark_call", &[byte.zero()]);
-            }
+            mark_call(followed, self.twin.unit().int(8).constant(1), |block| copies.contains(&block));
         }
         for block in originals.iter().filter(|block| self.flow.steps.contains(block)) {
             let entry = (1..).zip(&self.flow.entries).find(|(_, entry)| entry.header == *block);
