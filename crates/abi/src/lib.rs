@@ -58,6 +58,7 @@
 //! | `farside_sort_next(sort) -> *SortStep` | Gives the next [`SortStep`], or null at the end. |
 //! | `farside_sort_end(sort) -> int` | Follows that null, or an exception. Zero means that the array is still to be sorted. |
 //! | `farside_sort_depth_first() -> int` | Says whether local memory is short, so that each half should be finished before the next. |
+//! | `farside_qsort_is_left_to_caller(count, width, library) -> bool` | Says whether the program's own copy of `qsort` may run in place of that function. |
 //!
 //! # Calls of a function that may recurse
 //!

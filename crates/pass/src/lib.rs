@@ -12,6 +12,7 @@ pub mod ir;
 mod library;
 mod module;
 mod partition;
+mod qsort;
 mod rewrite;
 mod settle;
 mod shield;

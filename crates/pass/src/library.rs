@@ -9,13 +9,14 @@ use std::sync::LazyLock;
 
 const PREFIX: &str = "stand_in.";
 
-/// Without what would tie it to Rust's runtime, or change the flags of the module that it joins. It has no landing pads.
-static TEXT: LazyLock<String> = LazyLock::new(|| {
-    let text = include_str!(concat!(env!("OUT_DIR"), "/libstdcxx.ll"));
+static TEXT: LazyLock<String> = LazyLock::new(|| untied(include_str!(concat!(env!("OUT_DIR"), "/libstdcxx.ll"))));
+
+/// Stand-ins without what would tie them to Rust's runtime, or change the flags of the module that they join. They have no landing pads.
+pub fn untied(text: &str) -> String {
     let lines = text.lines().filter(|line| !line.starts_with("!llvm."));
     let text = lines.collect::<Vec<_>>().join("\n");
     text.replace(" personality ptr @rust_eh_personality", "").replace(r#" "probe-stack"="inline-asm""#, "")
-});
+}
 
 /// A tree's iterator and its constant iterator share their stand-ins.
 fn stand_in_name(symbol: &str) -> String {

@@ -90,6 +90,22 @@ fn would_merge(count: usize, width: usize) -> bool {
     is_glibcs && buffer_bytes / PAGE_BYTES <= pages / 4
 }
 
+/// Whether a tuned program is to use its own copy of glibc's sort, in place of this function of the `library`.
+#[unsafe(no_mangle)]
+extern "C" fn farside_qsort_is_left_to_caller(count: usize, width: usize, library: *const ()) -> bool {
+    let is_wanted = match Mode::get() {
+        Mode::Far => JOB.get().is_some_and(|job| !job.cache.is_roomy()),
+        mode => mode == Mode::Profiling,
+    };
+    let kept = errno();
+    let is_left = is_wanted
+        && [qsort as *const (), qsort_r as *const ()].contains(&library)
+        && width > 0
+        && would_merge(count, width);
+    set_errno(kept);
+    is_left
+}
+
 /// False if the array is left to glibc.
 #[cold]
 unsafe fn sort_far(

@@ -136,6 +136,27 @@ fn a_stable_sort_writes_its_array_only_a_few_times() {
 }
 
 #[test]
+fn keys_behind_pointers_are_fetched_ahead_of_the_comparisons() {
+    const ROWS: u64 = (2 * MIB << 20) / 256;
+    let cxx = Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]);
+    let (rust, cluster) = (Program::make("tests/programs/sorts", "rust_sorts"), cluster());
+    for (program, case) in [(cxx, "qsort_indices"), (rust, "references")] {
+        let (tuned, arguments) = (program.tune(&[case, "12", "1", KEYS]), [case, &(2 * MIB).to_string(), "1", KEYS]);
+        let (folder, options) = (scratch(), ["--local-memory=56MiB", "--governor=general", "--stats=stats.json"]);
+        let output = cluster.run(&options, &tuned).args(arguments).current_dir(&folder).success();
+        assert_eq!(output, program.stock_output(&arguments));
+        let stats: Stats = serde_json::from_slice(&std::fs::read(folder.path().join("stats.json")).unwrap()).unwrap();
+        assert!(stats.faults + stats.misses < ROWS / 8, "{case}: {stats:#?}");
+    }
+}
+
+#[test]
+fn a_programs_own_copy_of_qsort_compares_the_pairs_that_glibcs_does() {
+    let (program, tuned) = cxx();
+    check(&cluster(), &program, &tuned, &["qsort_by_no_order", &MIB.to_string(), "2", KEYS]);
+}
+
+#[test]
 fn a_lender_may_be_killed_during_a_sort() {
     for ((program, tuned), case) in [(cxx(), "stable64"), (cxx(), "qsort64"), (rust(), "stable64")] {
         let (cluster, arguments) = (cluster(), [case, &(2 * MIB).to_string(), "2", KEYS]);

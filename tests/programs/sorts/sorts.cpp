@@ -242,6 +242,22 @@ static uint64_t qsort_short_of_memory(uint64_t seed) {
     });
 }
 
+// Sorts indices by the keys of their rows, of which there are far more than stay local.
+static uint64_t qsort_indices(uint64_t seed) {
+    uint64_t digest = 0;
+    sorted<std::vector<Row<256>>>(seed, [&](auto &rows) {
+        std::vector<uint32_t> order(rows.size());
+        for (size_t row = 0; row < rows.size(); row++) order[row] = mix(row) % rows.size();
+        qsort_r(order.data(), order.size(), 4, [](const void *a, const void *b, void *rows) {
+            auto key = [&](const void *index) { return static_cast<const Row<256> *>(rows)[*static_cast<const uint32_t *>(index)].key; };
+            return int(key(a) - key(b));
+        }, rows.data());
+        for (uint32_t row : order) digest = mix(digest) + row;
+        return true;
+    });
+    return digest;
+}
+
 int main(int count, char **words) {
     const std::map<std::string, uint64_t (*)(uint64_t)> cases = {
         {"sort8", unstable<Row<8>>},
@@ -264,6 +280,7 @@ int main(int count, char **words) {
         {"qsort64", by_qsort<Row<64>>},
         {"qsort_huge", by_qsort<Row<40004>>},
         {"qsort_by_no_order", qsort_by_no_order},
+        {"qsort_indices", qsort_indices},
         {"qsort_throwing", qsort_throwing},
     };
     std::vector<uint64_t> digests(std::atoi(words[3]));

@@ -19,13 +19,19 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
             "is_sorted_before",
         ],
     );
+    // A comparator that looks its keys up gets a copy of `qsort` in the program.
+    let ranked = if filler % 3 == 0 { "*(Sorted *)b, *(Sorted *)a" } else { "ranked(b), ranked(a)" };
     let text = format!(
         "typedef struct __attribute__((aligned({alignment}))) {{ {key} key; u64 row; u8 filler[{filler}]; }} Sorted;
         static int is_sorted_before(Sorted a, Sorted b) {{ return a.key > b.key; }}
-        static int compare_sorted(const void *a, const void *b) {{ return is_sorted_before(*(Sorted *)b, *(Sorted *)a); }}
+        static u64 *ranks;
+        static Sorted ranked(const void *row) {{ Sorted copy = *(Sorted *)row; copy.key = ranks[copy.row] % {keys}; return copy; }}
+        static int compare_sorted(const void *a, const void *b) {{ return is_sorted_before({ranked}); }}
         __attribute__((noinline)) u64 sorts(u64 by) {{
         u64 count = {bytes} / sizeof(Sorted) - by % 4, sum = 0;
         Sorted *rows = (Sorted *)aligned_alloc({alignment}, count * sizeof(Sorted));
+        ranks = (u64 *)malloc((count + 1) * sizeof(u64));
+        for (u64 row = 0; row <= count; row++) ranks[row] = {drawn};
         for (u64 round = 0; round < 2; round++) {{
         for (u64 row = 0; row < count; row++) rows[row].key = ({drawn}) % {keys}, rows[row].row = row + round;
         #ifdef __cplusplus
@@ -35,7 +41,7 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
         #endif
         for (u64 row = 0; row < count; row++) sum = sum * 31 + rows[row].row + (u64)rows[row].key;
         }}
-        free(rows);
+        free(rows), free(ranks);
         return sum;
         }}"
     );

@@ -80,6 +80,17 @@ fn owning(input: Input) -> u64 {
     digest(rows.iter().map(|row| (row.1 as u32, row.2.as_ref().map_or(row.3, |text| text.parse().unwrap()))))
 }
 
+/// The keys lie behind pointers. The library merges only an array of over 8 MB, which a small input does not have.
+/// The cell leaves the sort to the library.
+fn references(input: Input) -> u64 {
+    let rows = input.make(|key, row| (key, [key.to_le_bytes(); 62], row));
+    let picked = |at: usize| (&rows[at * 7919 % rows.len()], Cell::new([at as u32; 6]));
+    let mut order: Vec<_> = (0..rows.len()).map(picked).collect();
+    let length = std::hint::black_box(5);
+    order.sort_by(|(a, _), (b, _)| a.1.as_flattened()[..length].cmp(&b.1.as_flattened()[..length]));
+    digest(order.iter().map(|(row, at)| (row.0, at.get()[5])))
+}
+
 fn run(case: &str, input: Input) -> u64 {
     match case {
         "stable8" => input.sorted::<1>(|rows| rows.sort_by_key(|row| row.0)),
@@ -93,6 +104,7 @@ fn run(case: &str, input: Input) -> u64 {
         "par_unstable64" => input.sorted::<15>(|rows| rows.par_sort_unstable_by_key(|row| row.0)),
         "panicking" => panicking(input),
         "counting" => counting(input),
+        "references" => references(input),
         "owning" => owning(input),
         _ => panic!("there is no case {case}"),
     }
