@@ -44,6 +44,7 @@ mod eviction;
 mod lanes;
 mod lines;
 mod pager;
+pub mod probe; // PROBE
 pub mod protocol;
 mod restrictions;
 mod services;
