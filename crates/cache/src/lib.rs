@@ -44,7 +44,6 @@ mod eviction;
 mod lanes;
 mod lines;
 mod pager;
-pub mod probe; // PROBE
 pub mod protocol;
 mod restrictions;
 mod services;

@@ -99,7 +99,6 @@ impl Evictor {
 
     /// A full frame for a fault, unless the job is cramped.
     pub(crate) fn take_frame_unless_cramped(&'static self) -> Option<Frame> {
-let _p = crate::t!("frame", 0); // PROBE
         self.make_room(Need::Demand, 0, |attempts| {
             let frame = attempts.frame();
             (self.is_cramped() || frame.is_some()).then_some(frame)
@@ -180,7 +179,6 @@ let _p = crate::t!("frame", 0); // PROBE
                 (_, ..PREFETCH_WAIT_NS) if is_writing => {}
                 _ => return None,
             }
-let _p = crate::t!("roomwait", 0); // PROBE
             self.lanes.own().poll();
             self.lanes.help_writes(&mut wait);
         }
@@ -225,10 +223,6 @@ let _p = crate::t!("roomwait", 0); // PROBE
         }
     }
 
-    pub(crate) fn drop_ahead(&'static self) {
-        if let Some(v) = self.budget.victim(Need::Cleaning) && !self.is_dirty(v) && let Some(v) = self.budget.victim_ahead() { self.evict_victim(v); }
-    }
-
     fn is_dirty(&self, victim: Victim<LineId>) -> bool {
         let line = self.lines.line(victim.line);
         !line.pages().dirty.within(&leaving_pages(&line, victim.part)).is_empty()
@@ -265,7 +259,6 @@ let _p = crate::t!("roomwait", 0); // PROBE
 
     /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
     fn evict_victim(&'static self, victim: Victim<LineId>) -> bool {
-let _p = crate::t!("evict", 0); // PROBE
         let is_unchanged =
             |line: &LineGuard| line.queue_entry().is_some_and(|now| now.victims(line.id).any(|it| it == victim));
         let mut line = self.lines.line(victim.line);
@@ -314,9 +307,7 @@ let _p = crate::t!("evict", 0); // PROBE
         if line.machine().is_writing && !was_writing {
             self.write_back(&mut lane, &mut line);
             drop(line);
-let p_send = crate::t!("send", 0); // PROBE
             lane.flush();
-drop(p_send); // PROBE
         } else if line.state() == State::Staged && line.machine().backing != Backing::Stored {
             // A frame of zeros is not worth keeping.
             line.must(Event::Evict);
@@ -334,7 +325,6 @@ drop(p_send); // PROBE
             let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
             let purpose = Purpose::write_back(range.len(), move |result| self.written(id, sent_ns, result));
             line.writes += 1;
-drop(if line.state() != State::WritingLine { crate::t!("w_run", range.len()) } else if line.machine().backing == Backing::Stored { crate::t!("w_line", range.len()) } else { crate::t!("w_fresh", range.len()) }); // PROBE
             // SAFETY: a line that is being written back keeps its frame, unmapped, until every part is done.
             line.ticket = unsafe { lane.submit(place.slab, Class::WriteBack, op, purpose) };
         }

@@ -276,7 +276,6 @@ impl Lines {
 /// # Safety
 /// A whole line at `start` is mapped, and does not change meanwhile.
 unsafe fn fingerprint_of(start: usize) -> u64 {
-let _p = crate::t!("finger", 0); // PROBE
     static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
     // SAFETY: passed on to the caller.
     XxHash3_64::oneshot_with_seed(*SEED, unsafe { std::slice::from_raw_parts(start as *const u8, LINE_BYTES) })

@@ -21,7 +21,6 @@ impl LineGuard<'_> {
     /// Makes holes of those `pages` that are neither mapped nor being written back, if the line's state allows it. Returns the others.
     pub fn punch(&mut self, pages: PageSet) -> PageSet {
         let absent = pages.without(&self.pages().mapped).without(&self.pages().writing);
-let _p = crate::t!("punchmapped", pages.without(&absent).bytes()); // PROBE
         if absent == PageSet::default() || !self.fire(Event::Punch) {
             return pages;
         }

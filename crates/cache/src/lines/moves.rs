@@ -231,7 +231,6 @@ impl LineGuard<'_> {
     }
 
     pub(super) fn is_huge(&self) -> bool {
-let _p = crate::t!("k_ishuge", 0); // PROBE
         self.lines.page_map.is_huge(&self.id.range())
     }
 
@@ -302,7 +301,6 @@ impl Lines {
     /// # Safety
     /// The slot's bytes are dead.
     unsafe fn renew_slot(&self, slot: &Frame) -> bool {
-let _p = crate::t!("k_renew", 0); // PROBE
         // SAFETY: passed on to the caller.
         let is_renewed = unsafe { sys::renew_frame(&slot.range()) }.is_ok();
         self.userfault.register(&slot.range()).unwrap_or_else(|error| sys::broken("renew a frame", &error));

@@ -36,7 +36,6 @@ impl LineGuard<'_> {
         self.zeros = stored_zeros.without(&writing).with(&zeros);
         let pages = writing.without(&worth_skipping(zeros.within(&stored_zeros)));
         let first = writing.first_from(0).unwrap_or(LINE_PAGES);
-let _p = crate::t!("w_zeros", pages.within(&zeros).bytes()); // PROBE
         if pages.is_empty() { PageSet::from(first..first + 1) } else { pages }
     }
 }

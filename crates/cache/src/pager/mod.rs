@@ -162,7 +162,6 @@ impl Pager {
         }
         let (place, into) = (line.place(), ptr::slice_from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES));
         let op = Op::Read { offset: place.offset, into };
-let _p = crate::t!("fetchline", LINE_BYTES); // PROBE
         (line.is_prefetched, line.is_hinted) = (class == Class::Prefetch, cause == Cause::Hint);
         let (config, lines) = (self.config, self.lines);
         let purpose = Purpose::fallible_read(move |ticket, result| match result {
@@ -183,7 +182,6 @@ let _p = crate::t!("fetchline", LINE_BYTES); // PROBE
 
     /// Stages a line that has never been written, unless it has gone another way since the caller looked.
     pub(crate) fn stage_zeros(&self, id: LineId, frame: Frame) {
-let _p = crate::t!("zeroline", LINE_BYTES); // PROBE
         if !frame.is_zeroed {
             // SAFETY: the frame is full, and ours alone.
             unsafe { ptr::write_bytes(frame.start() as *mut u8, 0, LINE_BYTES) };

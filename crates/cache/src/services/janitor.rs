@@ -98,8 +98,6 @@ impl Janitor {
     }
 
     fn tick(&mut self) {
-let _p = crate::t!("mapped", self.budget.bytes_in(&[farside_governor::paging::victims::Rank::Ordinary,farside_governor::paging::victims::Rank::Split])/1000); // PROBE
-let _p = crate::t!("cap", self.budget.capacity_bytes()/1000); // PROBE
         self.measure();
         self.budget.divide();
         while self.evictor.returned.free_oldest(|| false) {}
@@ -107,7 +105,6 @@ let _p = crate::t!("cap", self.budget.capacity_bytes()/1000); // PROBE
         self.tend_lanes();
         if self.period_start.elapsed() >= PERIOD {
             self.period_start = Instant::now();
-crate::probe::dump(); // PROBE
             // During pass-through, untouched lines make every measure too low.
             if self.lines.is_intercepting() {
                 self.other.begin_period();

@@ -112,7 +112,6 @@ unsafe fn advise(range: &Range<usize>, advice: i32) -> io::Result<()> {
 /// # Safety
 /// The range is the cache's, and its bytes are dead or held elsewhere.
 pub(crate) unsafe fn drop_pages(range: &Range<usize>) {
-let _p = crate::t!("k_drop", 0); // PROBE
     // SAFETY: passed on to the caller. The `LOCKED` variant also works if the program has called `mlock`.
     unsafe { advise(range, libc::MADV_DONTNEED_LOCKED) }.unwrap_or_else(|error| broken("unmap a line", &error));
 }
@@ -157,7 +156,6 @@ pub(crate) fn set_inherited(range: &Range<usize>, is_inherited: bool) {
 
 /// Puts writable memory behind all of `range`, keeping what is there.
 pub(crate) fn populate(range: &Range<usize>) -> io::Result<()> {
-let _p = crate::t!("k_pop", range.len()); // PROBE
     // SAFETY: populating changes no byte.
     unsafe { advise(range, libc::MADV_POPULATE_WRITE) }
 }
@@ -172,14 +170,12 @@ pub(crate) fn split_pieces(line: &Range<usize>) {
 
 /// Says whether the kernel may make huge pages in `range`.
 pub(crate) fn allow_huge_pages(range: &Range<usize>, is_allowed: bool) -> io::Result<()> {
-let _p = crate::t!("k_allowhuge", 0); // PROBE
     // SAFETY: the advice changes no byte.
     unsafe { advise(range, if is_allowed { libc::MADV_HUGEPAGE } else { libc::MADV_NOHUGEPAGE }) }
 }
 
 /// Copies 2 MiB into a new huge page. It fails with `EAGAIN` if something refers to one of the old pages.
 pub(crate) fn collapse(range: &Range<usize>) -> io::Result<()> {
-let _p = crate::t!("k_collapse", 0); // PROBE
     // SAFETY: the advice changes no byte.
     unsafe { advise(range, libc::MADV_COLLAPSE) }
 }
@@ -189,7 +185,6 @@ let _p = crate::t!("k_collapse", 0); // PROBE
 /// Such a copy does not pin the page, but holds the process's `mmap_lock` for reading until it has finished. Asking for
 /// the program break takes that lock for writing, and changes nothing.
 pub(crate) fn await_remote_copies() {
-let _p = crate::t!("k_await", 0); // PROBE
     // SAFETY: the kernel answers an address of zero with the present break.
     unsafe { libc::syscall(libc::SYS_brk, 0_usize) };
 }

@@ -126,7 +126,6 @@ impl Userfault {
     /// # Safety
     /// Both ranges are the cache's, and nothing is mapped at `to`.
     pub unsafe fn try_move(&self, from: &Range<usize>, to: usize) -> Result<(), usize> {
-let _p = crate::t!("k_move", from.len()); // PROBE
         let (mut moved, mut attempts, mut step_bytes) = (0, 0, from.len());
         while attempts < MOVE_ATTEMPTS {
             let bytes = step_bytes.min(from.len() - moved);
@@ -158,7 +157,6 @@ let _p = crate::t!("k_move", from.len()); // PROBE
     /// # Safety
     /// `to` is the cache's, and `from` is readable for as many bytes.
     pub unsafe fn copy(&self, from: usize, to: &Range<usize>, writable: bool) -> bool {
-let _p = crate::t!("k_copy", to.len()); // PROBE
         let mode = u64::from(UFFDIO_COPY_MODE_DONTWAKE | if writable { 0 } else { UFFDIO_COPY_MODE_WP });
         let (mut done, mut step_bytes, mut was_empty) = (0, to.len(), true);
         while done < to.len() {
@@ -200,7 +198,6 @@ let _p = crate::t!("k_copy", to.len()); // PROBE
 
     /// Makes writes to `range` fault, or lets them through. When it returns, that holds on every core.
     pub fn set_protected(&self, range: &Range<usize>, protected: bool) {
-let _p = crate::t!("k_prot", 0); // PROBE
         let mode = if protected { PROTECT } else { UNPROTECT_DONTWAKE };
         let mut argument = uffdio_writeprotect { range: span(range), mode };
         // SAFETY: the request and its argument match.

@@ -70,7 +70,6 @@ pub struct Runs(Vec<Run>);
 impl Runs {
     /// Notes that pages have been mapped.
     pub fn push(&mut self, pages: Range<usize>, heat: Heat, now: u64) {
-        if let Some(l) = self.0.last_mut() && usize::from(l.end) == pages.start && l.heat == heat && now - l.since < 200_000 && pages.end - usize::from(l.start) <= 96 { l.end = narrow(pages.end); return; }
         self.0.push(Run { since: now, start: narrow(pages.start), end: narrow(pages.end), heat });
     }
 

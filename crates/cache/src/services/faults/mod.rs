@@ -68,7 +68,7 @@ impl Faults {
             habits: std::array::from_fn(|_| Habits::default()),
             repeats: Repeats::default(),
             ahead: sweeps::LinesAhead::new()?,
-            handlers: (crate::knob!("H", 2) * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
+            handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
             counters,
             table,
@@ -102,7 +102,6 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
             };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
-                if crate::probe::on(0) && faults.lanes.own().write_back_bytes() > 0 { faults.lanes.own().lock().wait(); continue; }
                 match faults.userfault.take_fault() {
                     Some(fault) => {
                         handler.serve(fault);
@@ -110,8 +109,8 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                     }
                     None if faults.bring_line_ahead() => {}
                     // What is left of a write-back is sent only while somebody pumps.
-                    None if faults.lanes.own().write_back_bytes() >= if crate::probe::on(1) { 1 } else { LINE_BYTES } => faults.lanes.own().lock().wait(),
-                    None if served_at.is_some_and(|at| at.elapsed() < if crate::probe::on(2) { Duration::ZERO } else if crate::probe::on(3) { 10 * POLL_TIME } else { POLL_TIME }) && spinner.pause(Instant::now()) => {}
+                    None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
+                    None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
             }
@@ -182,11 +181,7 @@ impl Handler {
             }),
         };
         let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
-let p_fault = crate::t!("fault", 0); // PROBE
-let p_ab = if crate::probe::arm() { crate::t!("Bf") } else { crate::t!("Af") }; // PROBE
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
-drop(p_ab); // PROBE
-drop(p_fault); // PROBE
 
         drop((stall, sampled));
         // A thread that is woken in vain faults again, and a second handler fetches its page too.
@@ -199,9 +194,7 @@ drop(p_fault); // PROBE
             faults.want_lines_ahead(&access, direction, was_ready);
         }
         self.map_pieces_ahead();
-let p_cleanahead = crate::t!("cleanahead", 0); // PROBE
         faults.evictor.clean_ahead();
-drop(p_cleanahead); // PROBE
     }
 
     /// Makes the access possible, and says whether its line is whole.
@@ -228,7 +221,6 @@ drop(p_cleanahead); // PROBE
             }
             if self.splits(&line, access) {
                 if line.state() == State::WritingLine {
-let _p = crate::t!("waitline", 0); // PROBE
                     drop(line);
                     faults.lanes.help_writes(&mut wait);
                     continue;
@@ -243,7 +235,6 @@ let _p = crate::t!("waitline", 0); // PROBE
             }
             if may_go_whole && self.goes_whole(&mut line, access) {
                 let is_table = line.policy.is_table;
-let _p = crate::t!("whole", 0); // PROBE
                 drop(line);
                 if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
                     // Its pages have left on the way, which ends a table.
@@ -267,7 +258,6 @@ let _p = crate::t!("whole", 0); // PROBE
             } else if !may_go_whole && machine.on(Event::Hollow).is_some() {
                 line.hollow();
             } else {
-let _p = crate::t!("waitpages", 0); // PROBE
                 drop(line);
                 faults.lanes.help_writes(&mut wait);
                 may_go_whole = true;
@@ -277,7 +267,6 @@ let _p = crate::t!("waitpages", 0); // PROBE
 
     /// Serves a fault on a page that is mapped: a first write, or a fault that another one has overtaken.
     fn allow(line: &mut LineGuard, access: &Access) -> bool {
-let _p = crate::t!("allow", 0); // PROBE
         if access.missing {
             line.fill_holes(PageSet::from(access.page..access.page + 1));
         }

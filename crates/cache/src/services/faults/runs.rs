@@ -50,13 +50,11 @@ struct Piece {
     /// Their bytes, with no gaps.
     buffer: Vec<u8>,
     tickets: Vec<Ticket>,
-    chunk: usize,
 }
 
 impl Handler {
     /// Maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.
     pub(super) fn fetch_pages(&mut self, mut line: LineGuard, access: &Access) -> bool {
-let _p = crate::t!("first", 0); // PROBE
         let (faults, page) = (self.faults, access.page);
         let miss = self.miss(&line, page, access.approach.map_or(0, |(_, history)| history));
         let frames = faults.budget.capacity_bytes() / LINE_BYTES;
@@ -73,10 +71,7 @@ let _p = crate::t!("first", 0); // PROBE
         // All handlers' buffers together must take little of the budget.
         self.buffers.resize_with(if frames < 8 * faults.handlers { 1 } else { 2 }, Vec::new);
         let mut order = Order::new(line, pages, &miss, access.intent);
-let p_ask1 = crate::t!("ask1", 0); // PROBE
         self.ask(&mut order, true);
-drop(p_ask1); // PROBE
-        if crate::probe::on(4) && order.source == Source::Lenders { faults.evictor.drop_ahead(); }
         let mapped = self.map_next_piece(&mut order);
         self.order = Some(order);
         mapped.is_some_and(|mapped| mapped.contains(page))
@@ -85,7 +80,6 @@ drop(p_ask1); // PROBE
     /// Maps what has been ordered beside the first piece, and then the rest of its extent in the next line.
     pub(super) fn map_pieces_ahead(&mut self) {
         let Some(mut order) = self.order.take() else { return };
-let _p = crate::t!("ahead", 0); // PROBE
         self.finish(&mut order);
         let (Some(look), Some(next)) = (self.look_ahead.take(), order.line.step(1)) else { return };
         let Some(line) = self.faults.lines.line_at(next.start()) else { return };
@@ -110,7 +104,6 @@ let _p = crate::t!("ahead", 0); // PROBE
 
     /// Other threads may have faulted on these pages meanwhile, and their handlers have left them to us.
     pub(super) fn wake_for_pieces(&mut self, line: LineId) {
-let _p = crate::t!("wake", 0); // PROBE
         for run in std::mem::take(&mut self.to_wake).runs() {
             self.faults.userfault.wake(&page_range(line.start(), &run));
         }
@@ -134,7 +127,6 @@ let _p = crate::t!("wake", 0); // PROBE
             && let Some(mut buffer) = self.buffers.pop()
         {
             let (pages, mut tickets) = (next_piece(&order.unasked, order.page), Vec::new());
-            let chunk = if is_waiting && order.source == Source::Lenders && crate::probe::on(5) { crate::knob!("C", 15) } else { 512 };
             order.unasked = order.unasked.without(&pages);
             buffer.reserve_exact(MAX_PIECE_PAGES * PAGE_BYTES - buffer.len());
             buffer.resize(buffer.len().max(pages.bytes()), 0);
@@ -142,7 +134,7 @@ let _p = crate::t!("wake", 0); // PROBE
                 buffer[..pages.bytes()].fill(0);
             } else if order.source == Source::Lenders {
                 let (lane, start) = (lane.get_or_insert_with(|| self.faults.lanes.own().lock()), buffer.as_mut_ptr());
-                for (run, bytes) in packed_runs(pages, chunk) {
+                for (run, bytes) in packed_runs(pages) {
                     let into = ptr::slice_from_raw_parts_mut(start.wrapping_add(bytes.start), bytes.len());
                     let (slab, op) =
                         (order.place.slab, Op::Read { offset: order.place.offset_of(run.start * PAGE_BYTES), into });
@@ -159,7 +151,7 @@ let _p = crate::t!("wake", 0); // PROBE
                 }
                 self.faults.counters.add(Counter::FaultBytes, pages.bytes());
             }
-            order.pieces.push_back(Piece { pages, buffer, tickets, chunk });
+            order.pieces.push_back(Piece { pages, buffer, tickets });
             is_waiting = false;
         }
         lane.iter_mut().for_each(LaneGuard::flush);
@@ -167,25 +159,10 @@ let _p = crate::t!("wake", 0); // PROBE
 
     /// Maps the oldest piece, unless its line has changed meanwhile. Returns all of the line's mapped pages.
     fn map_next_piece(&mut self, order: &mut Order) -> Option<PageSet> {
-        let (faults, Piece { pages, buffer, tickets, chunk }) = (self.faults, order.pieces.pop_front()?);
-        let _ = faults;
-        let r = if chunk == 512 { self.map_part(order, pages, &buffer, tickets) } else {
-            let mut r = None;
-            for ((run, bytes), t) in packed_runs(pages, chunk).zip(tickets) { r = self.map_part(order, run.into(), &buffer[bytes], vec![t]); }
-            r
-        };
-        self.buffers.push(buffer);
-        r
-    }
-    fn map_part(&mut self, order: &mut Order, pages: PageSet, buffer: &[u8], tickets: Vec<Ticket>) -> Option<PageSet> {
-        let faults = self.faults;
+        let (faults, Piece { pages, buffer, tickets }) = (self.faults, order.pieces.pop_front()?);
         let &mut Order { intent, epoch, heat, .. } = order;
-let p_reply = crate::t!("reply", 0); // PROBE
         tickets.into_iter().for_each(Ticket::finish);
-drop(p_reply); // PROBE
-let p_charge = crate::t!("charge", 0); // PROBE
         faults.evictor.charge_for_fault(pages.bytes());
-drop(p_charge); // PROBE
         if faults.lines.line(order.line).pages().mapped.is_empty() {
             faults.evictor.make_room_to_split();
         }
@@ -199,10 +176,11 @@ drop(p_charge); // PROBE
             Source::Spare => line.map_from_spare(intent, epoch, run.clone(), heat),
             _ => line.map_pages(intent, epoch, run.clone(), &buffer[bytes.clone()], heat),
         };
-        let used_bytes: usize = packed_runs(pages, 512).filter(is_mapped).map(|(_, bytes)| bytes.len()).sum();
+        let used_bytes: usize = packed_runs(pages).filter(is_mapped).map(|(_, bytes)| bytes.len()).sum();
         if used_bytes < pages.bytes() {
             faults.budget.refund(pages.bytes() - used_bytes);
         }
+        self.buffers.push(buffer);
         Some(line.pages().mapped)
     }
 }
@@ -216,8 +194,6 @@ impl Order {
             false => Source::Lenders,
         };
         line.incoming = line.incoming.with(&pages);
-drop(if crate::probe::arm() { crate::t!("B", pages.bytes()) } else { crate::t!("A", pages.bytes()) }); // PROBE
-drop(match source { Source::Zeros => crate::t!("o_zero", pages.bytes()), Source::Spare => crate::t!("o_spare", pages.bytes()), _ if pages.len() < 4 => crate::t!("o_tiny", pages.bytes()), _ if intent == Intent::Write => crate::t!("o_write", pages.bytes()), _ if miss.heat > Heat::default() => crate::t!("o_warm", pages.bytes()), _ => crate::t!("o_cold", pages.bytes()) }); // PROBE
         let (&Miss { page, heat, .. }, place, epoch) = (miss, line.place(), line.machine().epoch);
         let (pieces, has_failed) = Default::default();
         Self { line: line.id, place, epoch, source, intent, heat, page, unasked: pages, pieces, has_failed }
@@ -225,8 +201,8 @@ drop(match source { Source::Zeros => crate::t!("o_zero", pages.bytes()), Source:
 }
 
 /// Each run of `pages`, and where it lies in their buffer.
-fn packed_runs(pages: PageSet, chunk: usize) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
-    pages.runs().flat_map(move |r| r.clone().step_by(chunk).map(move |s| s..(s + chunk).min(r.end))).scan(0, |end, run| {
+fn packed_runs(pages: PageSet) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
+    pages.runs().scan(0, |end, run| {
         let start = std::mem::replace(end, *end + run.len() * PAGE_BYTES);
         Some((run, start..*end))
     })

@@ -88,7 +88,6 @@ impl Faults {
     }
 
     fn bring(&self, Wanted { line: id, intent, is_marker }: Wanted) {
-let _p = crate::t!("bring", 0); // PROBE
         let Some(machine) = self.lines.line_at(id.start()).map(|line| line.machine()) else { return };
         // Somebody is using its pages, which would have to leave first.
         if machine.state == State::DirtyPages {
