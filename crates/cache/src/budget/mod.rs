@@ -123,6 +123,18 @@ pub(crate) struct Attempts<'a> {
     has_claim: bool,
 }
 
+/// A victim that other threads pass over while this lives.
+pub(crate) struct Taken<'a> {
+    budget: &'a Budget,
+    pub victim: Victim<LineId>,
+}
+
+impl Drop for Taken<'_> {
+    fn drop(&mut self) {
+        self.budget.ledger.lock().queues.put_back(self.victim);
+    }
+}
+
 impl Budget {
     pub fn new(config: &'static Config) -> io::Result<Self> {
         let budget_bytes = config.budget_bytes.min(FAR_BYTES);
@@ -393,13 +405,25 @@ impl Budget {
         self.counts.split_writes.store(queues.split_writes(), Relaxed);
     }
 
-    pub fn victim(&self, need: Need) -> Option<Victim<LineId>> {
-        self.ledger.lock().queues.victim(need, self.capacity_bytes(), sys::now_ns())
+    pub fn has_victim(&self, need: Need) -> bool {
+        self.ledger.lock().queues.victim(need, self.capacity_bytes(), sys::now_ns()).is_some()
+    }
+
+    pub fn victim(&self, need: Need) -> Option<Taken<'_>> {
+        self.take(|ledger| ledger.queues.victim(need, self.capacity_bytes(), sys::now_ns()))
+    }
+
+    fn take(&self, choose: impl FnOnce(&mut Ledger) -> Option<Victim<LineId>>) -> Option<Taken<'_>> {
+        let mut ledger = self.ledger.lock();
+        let victim = choose(&mut ledger)?;
+        ledger.queues.take(victim);
+        Some(Taken { budget: self, victim })
     }
 
     /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
-    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim<LineId>> {
-        (self.counts.split_lines.load(Relaxed) >= most_lines).then(|| self.ledger.lock().queues.oldest_split_line())?
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Taken<'_>> {
+        (self.counts.split_lines.load(Relaxed) >= most_lines)
+            .then(|| self.take(|ledger| ledger.queues.oldest_split_line()))?
     }
 
     /// How many write-backs of parts of lines are in flight.
@@ -425,16 +449,18 @@ impl Budget {
     ///
     /// Only taking memory earns such cleaning. Mapping a spare again also lowers the reserve, but if that unmapped
     /// another line, a working set that just fits would be unmapped and mapped for ever.
-    pub fn victim_ahead(&self) -> Option<Victim<LineId>> {
-        let (mut ledger, capacity_bytes) = (self.ledger.lock(), self.capacity_bytes());
-        let free_bytes = (capacity_bytes + ledger.pool.len() * LINE_BYTES).wrapping_sub(ledger.charged_bytes);
-        if !ledger.queues.is_reserve_low(capacity_bytes, free_bytes.cast_signed()) || ledger.cleaning_credit_bytes <= 0
-        {
-            return None;
-        }
-        let victim = ledger.queues.victim(Need::Cleaning, capacity_bytes, sys::now_ns())?;
-        ledger.cleaning_credit_bytes -= victim.bytes.cast_signed();
-        Some(victim)
+    pub fn victim_ahead(&self) -> Option<Taken<'_>> {
+        let capacity_bytes = self.capacity_bytes();
+        self.take(|ledger| {
+            let free_bytes = (capacity_bytes + ledger.pool.len() * LINE_BYTES).wrapping_sub(ledger.charged_bytes);
+            let is_low = ledger.queues.is_reserve_low(capacity_bytes, free_bytes.cast_signed());
+            if !is_low || ledger.cleaning_credit_bytes <= 0 {
+                return None;
+            }
+            let victim = ledger.queues.victim(Need::Cleaning, capacity_bytes, sys::now_ns())?;
+            ledger.cleaning_credit_bytes -= victim.bytes.cast_signed();
+            Some(victim)
+        })
     }
 
     pub fn usage(&self) -> Usage {

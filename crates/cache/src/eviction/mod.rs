@@ -147,11 +147,11 @@ impl Evictor {
     /// holds it, the fault goes ahead all the same, and the next one tries another line.
     pub(crate) fn make_room_to_split(&'static self) {
         let mut wait = SpinWait::default();
-        while let Some(victim) = self.budget.surplus_split_line(most_split_lines(self.budget.total_bytes())) {
-            let is_dirty = self.lines.line(victim.line).state() == State::DirtyPages;
+        while let Some(taken) = self.budget.surplus_split_line(most_split_lines(self.budget.total_bytes())) {
+            let is_dirty = self.lines.line(taken.victim.line).state() == State::DirtyPages;
             if is_dirty && self.is_window_full() {
                 self.lanes.help_writes(&mut wait);
-            } else if !self.evict_victim(victim) {
+            } else if !self.evict_victim(taken.victim) {
                 return;
             }
         }
@@ -190,19 +190,19 @@ impl Evictor {
             self.lines.start_intercepting(&self.lines.lock_layout());
             return true;
         }
-        let lacks_idle_lines = || self.budget.victim(Need::Prefetch).is_none();
+        let lacks_idle_lines = || !self.budget.has_victim(Need::Prefetch);
         if self.budget.trim_pool(loose_bytes) || self.returned.free_oldest(lacks_idle_lines) {
             return true;
         }
-        let Some(victim) = self.budget.victim(need) else { return false };
+        let Some(taken) = self.budget.victim(need) else { return false };
         self.budget.note_shortage();
-        let is_dirty = self.is_dirty(victim);
+        let is_dirty = self.is_dirty(taken.victim);
         if is_dirty && !self.config.pacing {
             self.clean_everything();
         } else if is_dirty && self.is_window_full() {
             return false;
         }
-        self.evict_victim(victim)
+        self.evict_victim(taken.victim)
     }
 
     /// What a cache without pacing does when it runs out of clean lines.
@@ -218,8 +218,7 @@ impl Evictor {
     /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
     pub(crate) fn clean_ahead(&'static self) {
         if self.config.pacing && !self.budget.fits_locally() && self.lines.is_intercepting() {
-            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|victim| self.evict_victim(victim)) {
-            }
+            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|it| self.evict_victim(it.victim)) {}
         }
     }
 

@@ -143,12 +143,14 @@ pub struct Queues<L> {
     runs: [BTreeSet<Victim<L>>; HEATS],
     bytes: [usize; RANKS],
     split_writes: usize,
+    /// Those that threads are evicting just now.
+    taken: Vec<Victim<L>>,
 }
 
 impl<L> Default for Queues<L> {
     fn default() -> Self {
-        let (lines, runs, bytes, split_writes) = Default::default();
-        Self { lines, runs, bytes, split_writes }
+        let (lines, runs, bytes, split_writes, taken) = Default::default();
+        Self { lines, runs, bytes, split_writes, taken }
     }
 }
 
@@ -160,7 +162,8 @@ pub fn reserve_bytes(capacity_bytes: usize) -> usize {
 impl<L: Copy + Ord> Queues<L> {
     /// Whether to evict ahead of need, if `free_bytes` are used by nothing. That may be less than none.
     pub fn is_reserve_low(&self, capacity_bytes: usize, free_bytes: isize) -> bool {
-        let idle_bytes = (self.bytes(Rank::Spare) + self.bytes(Rank::Writing)).saturating_add_signed(free_bytes);
+        let leaving_bytes = self.bytes(Rank::Writing) + self.taken.iter().map(|victim| victim.bytes).sum::<usize>();
+        let idle_bytes = (self.bytes(Rank::Spare) + leaving_bytes).saturating_add_signed(free_bytes);
         let unhinted_bytes = idle_bytes + self.bytes(Rank::Ordinary) + self.bytes(Rank::Split);
         // Runs leave no spare that could be taken back, so room that is made ahead for them lies unused.
         let whole_bytes = capacity_bytes.saturating_sub(self.bytes(Rank::Split) / 3 * 2);
@@ -179,6 +182,7 @@ impl<L: Copy + Ord> Queues<L> {
 
     /// Moves a line from its `old` places to its `new` ones.
     pub fn update(&mut self, line: L, old: Option<QueueEntry>, new: Option<QueueEntry>) {
+        self.taken.retain(|victim| victim.line != line);
         for (entry, other, sign) in [(old, new, -1), (new, old, 1)] {
             let Some(entry) = entry else { continue };
             // A victim does not name its rank, and a coarse clock may give two ranks the same time.
@@ -201,6 +205,29 @@ impl<L: Copy + Ord> Queues<L> {
         }
     }
 
+    /// Notes that a thread is about to evict `victim`. Until its line next moves in the queues, others are given other lines if there
+    /// are any. A line keeps its place while its pages are being unmapped, so they would all wait for that one, and evict in turn.
+    pub fn take(&mut self, victim: Victim<L>) {
+        if !self.is_taken(&victim) {
+            self.taken.push(victim);
+        }
+    }
+
+    /// Undoes [`Self::take`], for an eviction that has changed nothing.
+    pub fn put_back(&mut self, victim: Victim<L>) {
+        self.taken.retain(|taken| *taken != victim);
+    }
+
+    fn is_taken(&self, victim: &Victim<L>) -> bool {
+        self.taken.iter().any(|taken| taken.line == victim.line)
+    }
+
+    /// The oldest of a queue that is `is_due`, and if possible not taken.
+    fn first(&self, queue: &BTreeSet<Victim<L>>, is_due: impl Fn(&Victim<L>) -> bool) -> Option<Victim<L>> {
+        let due = || queue.iter().copied().take_while(&is_due);
+        due().find(|victim| !self.is_taken(victim)).or_else(|| due().next())
+    }
+
     /// The memory of a rank.
     pub fn bytes(&self, rank: Rank) -> usize {
         self.bytes[rank as usize]
@@ -218,7 +245,7 @@ impl<L: Copy + Ord> Queues<L> {
 
     /// The one of those that has gone longest without a fault.
     pub fn oldest_split_line(&self) -> Option<Victim<L>> {
-        self.lines[Rank::Split as usize].first().copied()
+        self.first(&self.lines[Rank::Split as usize], |_| true)
     }
 
     /// The lines of some ranks, each oldest first.
@@ -230,8 +257,7 @@ impl<L: Copy + Ord> Queues<L> {
     /// The line to evict for `need`. `None` means that waiting is better, or all that is allowed.
     pub fn victim(&self, need: Need, capacity_bytes: usize, now_ns: u64) -> Option<Victim<L>> {
         let age_of = |victim: &Victim<L>| now_ns.saturating_sub(victim.since_ns);
-        let first =
-            |queue: &BTreeSet<Victim<L>>, age_ns| queue.first().copied().filter(|victim| age_of(victim) >= age_ns);
+        let first = |queue, age_ns| self.first(queue, |victim| age_of(victim) >= age_ns);
         let oldest = |rank: Rank, age_ns: u64| first(&self.lines[rank as usize], age_ns);
         let ordinary = |age_ns| {
             let turn = |(queue, heat): (_, Heat)| first(queue, age_ns).map(|it| (heat.weigh(age_of(&it)), it));
@@ -300,6 +326,18 @@ mod tests {
         assert_eq!([Rank::Spare, Rank::Held].map(|rank| queues.lines(&[rank])), [vec![], vec![0]]);
         queues.update(0, entry(Rank::Held), None);
         assert_eq!(queues.victim(Need::Demand, CAPACITY_BYTES, LASTING_NS), None);
+    }
+
+    #[test]
+    fn threads_that_evict_at_once_get_different_lines_while_there_are_any() {
+        let mut queues = queues(&[Rank::Ordinary, Rank::Split, Rank::Pinned]);
+        let take = |queues: &mut Queues<usize>| {
+            queues.victim(Need::Demand, CAPACITY_BYTES, IN_USE_NS).inspect(|&victim| queues.take(victim)).unwrap()
+        };
+        let victims = [(); 3].map(|()| take(&mut queues));
+        assert_eq!(victims.map(|victim| victim.line), [0, 1, 0]);
+        queues.put_back(victims[1]);
+        assert_eq!(take(&mut queues), victims[1]);
     }
 
     #[test]
