@@ -5,6 +5,7 @@
 
 pub mod footprint;
 pub mod grants;
+pub mod slots;
 
 use std::io;
 use std::ops::Range;
@@ -17,6 +18,7 @@ use farside_governor::paging::victims::{Need, QueueEntry, Queues, Rank, Victim};
 use crate::address::{FAR_BYTES, LineId};
 use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure, Replies};
 use crate::budget::grants::Grants;
+use crate::budget::slots::{Kind, Slots};
 use crate::config::{Config, Standing};
 use crate::stats::{Peaks, Usage};
 use crate::sys::{self, Lock, Region};
@@ -63,10 +65,7 @@ struct Ledger {
     cleaning_credit_bytes: isize,
     /// Frames with a huge page that no line uses. The last one is the warmest.
     pool: Vec<Frame>,
-    /// Frames with no memory.
-    slots: Vec<Frame>,
-    /// How many frames of the region have been handed out so far.
-    slots_made: usize,
+    slots: Slots,
     queues: Queues<LineId>,
 }
 
@@ -140,7 +139,7 @@ impl Budget {
         let budget_bytes = config.budget_bytes.min(FAR_BYTES);
         let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
         Ok(Self {
-            ledger: Box::default(),
+            ledger: Box::new(Lock::new(Ledger { slots: Slots::new(region.range()), ..Ledger::default() })),
             counts: Box::default(),
             total_bytes: AtomicUsize::new(config.budget_bytes),
             left_bytes: AtomicUsize::new(0),
@@ -302,19 +301,14 @@ impl Budget {
     }
 
     /// A frame with no memory and no charge.
-    pub fn slot(&self) -> Frame {
-        let mut ledger = self.ledger.lock();
-        ledger.slots.pop().unwrap_or_else(|| {
-            let start = self.frames().start + ledger.slots_made * LINE_BYTES;
-            assert!(start < self.frames().end, "more frames are in use than the budget allows");
-            ledger.slots_made += 1;
-            Frame::at(start, true)
-        })
+    pub fn slot(&self, wanted: Kind) -> Frame {
+        let (start, is_bare) = self.ledger.lock().slots.take(wanted);
+        Frame::at(start, is_bare)
     }
 
     /// Takes back a frame whose memory has been moved away.
-    pub fn return_slot(&self, frame: Frame, is_bare: bool) {
-        self.ledger.lock().slots.push(Frame::at(frame.start, is_bare));
+    pub fn return_slot(&self, frame: Frame, kind: Kind) {
+        self.ledger.lock().slots.put(frame.start, kind);
     }
 
     /// Takes back a full frame, with its charge, for the next line to use.
@@ -339,7 +333,7 @@ impl Budget {
     pub fn release(&self, frame: Frame, bytes: usize) {
         // SAFETY: the frame is ours by value, so nobody needs its bytes.
         unsafe { sys::drop_pages(&frame.range()) };
-        self.return_slot(frame, false);
+        self.return_slot(frame, if bytes == LINE_BYTES { Kind::Emptied } else { Kind::Used });
         self.refund(bytes);
     }
 
@@ -516,7 +510,7 @@ impl Attempts<'_> {
         }
         drop(ledger);
         pooled.or_else(|| {
-            let frame = self.charge(LINE_BYTES).then(|| self.budget.slot())?;
+            let frame = self.charge(LINE_BYTES).then(|| self.budget.slot(Kind::Emptied))?;
             sys::populate(&frame.range()).unwrap_or_else(|error| sys::broken("get local memory", &error));
             Some(Frame { is_zeroed: true, ..frame })
         })

@@ -11,6 +11,7 @@ use twox_hash::XxHash3_64;
 use super::{LineGuard, Lines, Record};
 use crate::address::{LINE_PAGES, PAGE_BYTES, PageSet, page_range};
 use crate::budget::Frame;
+use crate::budget::slots::Kind;
 use crate::protocol::{Event, Intent, State};
 use crate::stats::Counter;
 use crate::sys;
@@ -36,7 +37,7 @@ impl LineGuard<'_> {
         self.mapped_at = self.lines.forks.tick();
         // A huge page that has arrived whole has left no page table behind.
         self.is_small = split.is_some() || !self.is_huge();
-        self.lines.budget.return_slot(frame, !self.is_small);
+        self.lines.budget.return_slot(frame, if self.is_small { Kind::Used } else { Kind::Bare });
     }
 
     /// Like `move_in`, for bytes that have moved out and that the lenders may lack.
@@ -97,7 +98,7 @@ impl LineGuard<'_> {
         if self.is_ceded() || frozen.is_device_held {
             return None;
         }
-        let (lines, mut frame) = (self.lines, self.lines.budget.slot());
+        let (lines, mut frame) = (self.lines, self.slot());
         self.left_at = lines.forks.time();
         let pages = all_pages.without(&frozen.pages);
         // SAFETY: the pages are this line's, and the slot is empty.
@@ -122,6 +123,11 @@ impl LineGuard<'_> {
             self.drop_page_table();
         }
         Some(frame)
+    }
+
+    /// A slot that suits the line's pages.
+    pub(super) fn slot(&self) -> Frame {
+        self.lines.budget.slot(if self.is_small { Kind::Used } else { Kind::Bare })
     }
 
     /// A huge page takes its page table along when it moves, but small pages leave an empty one behind. That would take
@@ -174,7 +180,7 @@ impl LineGuard<'_> {
             // SAFETY: the line's bytes are dead.
             return unsafe { sys::drop_pages(&self.id.range()) };
         }
-        let (lines, mut frame) = (self.lines, self.lines.budget.slot());
+        let (lines, mut frame) = (self.lines, self.slot());
         // SAFETY: the slot is empty, and the line's bytes are dead.
         unsafe {
             if lines.is_intercepting()

@@ -83,7 +83,7 @@ impl LineGuard<'_> {
     pub(super) unsafe fn move_to_line(&mut self, to: LineId) {
         let (lines, grain) = (self.lines, self.grain(PageSet::ALL, false));
         // Only a slot is known to have no page table.
-        let mut frame = lines.budget.slot();
+        let mut frame = self.slot();
         // SAFETY: passed on to the caller.
         unsafe {
             let first_unmoved = match grain {

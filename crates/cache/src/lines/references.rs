@@ -16,6 +16,7 @@ use farside_abi::LINE_BYTES;
 
 use crate::address::{LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::Frame;
+use crate::budget::slots::Kind;
 use crate::lines::{LineGuard, Lines};
 use crate::protocol::{Event, State};
 use crate::sys;
@@ -106,7 +107,7 @@ impl Lines {
 
     /// Tries the test, so that [`may_test_references`] knows.
     pub fn try_reference_test(&self) {
-        let frame = self.budget.slot();
+        let frame = self.budget.slot(Kind::Emptied);
         self.is_referenced(&frame, PageSet::default());
         self.budget.release(frame, 0);
     }
