@@ -155,6 +155,7 @@ impl Cache {
         let lanes = leak(Lanes::new(store.clone(), cores, config, counters, budget)?);
         let lines = leak(Lines::new(counters, table, budget, restrictions, userfault)?);
         let evictor = leak(Evictor::new(config, lines, lanes));
+        lanes.send_held_write.get_or_init(|| Box::new(move || _ = evictor.send_oldest_parked(|| 0)));
         let sharing = leak(Sharing::new(evictor, free_bytes, cores)?);
         let pager = leak(Pager::new(evictor, sharing));
         let space = leak(AddressSpace::new(store.clone(), cores, evictor, sharing));

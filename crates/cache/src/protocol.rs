@@ -16,7 +16,8 @@
 //!
 //! A split line also gives up *some* of its pages, by `DropPages` and `WritePages`. While pages are being written back, the
 //! line's others may be mapped, written and dropped. So the three states of a split line say what is mapped, and
-//! [`Line::is_writing`] says whether a write-back is in flight. A line has one at a time.
+//! [`Line::is_writing`] says whether a write-back is in flight. A line has one at a time. Until any of it has been sent, `Unpark` and
+//! `UnparkPages` may call it off.
 //!
 //! # Why a read always sees the latest write
 //!
@@ -131,6 +132,10 @@ pub enum Event {
     Written,
     /// Its write-back has failed, and may have reached the lenders in any part.
     WriteFailed,
+    /// Its write-back is called off, before any of it has been sent.
+    Unpark,
+    /// Likewise for some pages of a split line, and not for others.
+    UnparkPages,
     /// A drain is sent.
     BeginDrain,
     /// A copy of its dirty bytes is sent, because they cannot be moved.
@@ -288,7 +293,13 @@ impl Line {
                 let backing = if stored { Backing::Stored } else { Backing::Stale };
                 (Self { backing, ..written(Dirty) }, &[Publish, MoveIn])
             }
-            (_, Event::WriteFailed) if self.is_writing => (written(DirtyPages), &[Publish, MoveIn, Publish]),
+            (WritingLine, Event::Unpark) => (written(Dirty), &[Publish, MoveIn]),
+            (CleanPages | DirtyPages | WritingPages, Event::UnparkPages) if self.is_writing => {
+                (to(DirtyPages), &[Publish, MoveIn, Publish])
+            }
+            (_, Event::WriteFailed | Event::Unpark) if self.is_writing => {
+                (written(DirtyPages), &[Publish, MoveIn, Publish])
+            }
 
             (_, Event::Punch) if self.may_fetch_pages() => {
                 (new_epoch(Self { has_holes: true, ..self }), &[Publish, Bump])

@@ -100,6 +100,7 @@ enum Action {
     ServePage,
     DropPage,
     ServeLine,
+    Send,
     ApplyWriteBack,
     ApplyPin,
     StoreToSector,
@@ -126,6 +127,8 @@ enum Mistake {
     ForgetWriting,
     /// Requests a page that is being written back.
     FetchWhileWriting,
+    /// Calls off a write-back that has been sent.
+    UnparkLate,
     TrustZerosAfter(Event),
 }
 
@@ -234,6 +237,17 @@ impl World {
         self.transition.is_some_and(|now| now.event == Event::BeginDrain)
     }
 
+    fn is_parked(&self) -> bool {
+        self.line.is_writing && self.write_back.is_none()
+    }
+
+    fn send(&mut self) {
+        let known = self.zeros.map(|is_zero| is_zero || self.line.backing == Backing::Zero);
+        let values = std::array::from_fn(|page| self.frame[page].filter(|&value| value != 0 || !known[page]));
+        self.zeros = std::array::from_fn(|page| self.frame[page].map_or(known[page], |value| value == 0));
+        self.write_back = Some(Write { values, applied: false });
+    }
+
     fn is_being_written(&self, page: usize) -> bool {
         self.line.is_writing && self.frame[page].is_some()
     }
@@ -278,8 +292,9 @@ impl World {
     }
 
     fn move_in(&mut self) {
-        for (mapping, frame) in self.mapped.iter_mut().zip(std::mem::take(&mut self.frame)) {
-            *mapping = frame.map(|value| Mapping { value, writable: true }).or(*mapping);
+        let pages = self.pages_in_question();
+        for (mapping, frame) in self.mapped[pages.clone()].iter_mut().zip(&mut self.frame[pages]) {
+            *mapping = frame.take().map(|value| Mapping { value, writable: true }).or(*mapping);
         }
     }
 
@@ -300,10 +315,6 @@ impl World {
         match event {
             Event::Release => self.move_in(),
             _ if starts_writing => {
-                let known = self.zeros.map(|is_zero| is_zero || next.backing == Backing::Zero);
-                let values = std::array::from_fn(|page| self.frame[page].filter(|&value| value != 0 || !known[page]));
-                self.zeros = std::array::from_fn(|page| self.frame[page].map_or(known[page], |value| value == 0));
-                self.write_back = Some(Write { values, applied: false });
                 self.holes = std::array::from_fn(|page| self.holes[page] && self.frame[page].is_none());
             }
             Event::Written | Event::WriteFailed => self.write_back = None,
@@ -392,6 +403,12 @@ impl Model for Protocol {
                 let waits = world.is_being_written(page) && self.0 != Some(Mistake::FetchWhileWriting);
                 when(may && !waits, Action::RequestPage(page));
             }
+            when(world.is_parked(), Action::Send);
+            if world.is_parked() || world.line.is_writing && self.0 == Some(Mistake::UnparkLate) {
+                when(true, Action::Fire(Event::Unpark, None));
+                let has_parts = !world.frame.contains(&None) && self.on(world.line, Event::UnparkPages).is_some();
+                (0..PAGES).for_each(|page| when(has_parts, Action::Fire(Event::UnparkPages, Some(page))));
+            }
             when(world.page_fetch.is_some(), Action::DropPage);
             when(world.line.state == State::Recalling && world.sector.is_none(), Action::Sweep);
             when(world.line.state == State::Fetching && world.fetched.is_none(), Action::ServeLine);
@@ -458,6 +475,7 @@ impl Model for Protocol {
                 let fetch = world.page_fetch.as_mut()?;
                 fetch.reply = Some(world.lenders[fetch.page]);
             }
+            Action::Send => world.send(),
             Action::DropPage => world.page_fetch = None,
             Action::ServeLine => world.fetched = Some(world.lenders),
             Action::ApplyWriteBack | Action::ApplyPin => {
@@ -510,6 +528,7 @@ impl Model for Protocol {
                 |model: &Self, world: &World| {
                     let is_waiting = world.write_back.is_some() || world.pin.is_some() || world.transition.is_some();
                     is_waiting
+                        || world.is_parked()
                         || world.line.has_sectors()
                         || world.line.state == State::Vacant
                         || model.on(world.line, Event::Decommit).is_some()
@@ -566,6 +585,7 @@ fn the_check_finds_each_mistake() {
         Mistake::DrainIntoHoles,
         Mistake::ForgetWriting,
         Mistake::FetchWhileWriting,
+        Mistake::UnparkLate,
     ];
     let trusts = [Event::BeginDrain, Event::Snapshot, Event::Share, Event::WriteFailed].map(Mistake::TrustZerosAfter);
     for mistake in skips.into_iter().chain(others).chain(trusts) {

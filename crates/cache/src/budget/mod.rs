@@ -420,6 +420,10 @@ impl Budget {
             .then(|| self.take(|ledger| ledger.queues.oldest_split_line()))?
     }
 
+    pub fn parking_bytes(&self) -> usize {
+        self.ledger.lock().queues.parking_bytes()
+    }
+
     /// How many write-backs of parts of lines are in flight.
     pub fn split_writes(&self) -> usize {
         self.counts.split_writes.load(Relaxed)
@@ -443,10 +447,11 @@ impl Budget {
     ///
     /// Only taking memory earns such cleaning. Mapping a spare again also lowers the reserve, but if that unmapped
     /// another line, a working set that just fits would be unmapped and mapped for ever.
-    pub fn victim_ahead(&self) -> Option<Taken<'_>> {
+    pub fn victim_ahead(&self, parked_bytes: usize) -> Option<Taken<'_>> {
         let capacity_bytes = self.capacity_bytes();
         self.take(|ledger| {
-            let free_bytes = (capacity_bytes + ledger.pool.len() * LINE_BYTES).wrapping_sub(ledger.charged_bytes);
+            let free_bytes =
+                (capacity_bytes + ledger.pool.len() * LINE_BYTES).wrapping_sub(ledger.charged_bytes + parked_bytes);
             let is_low = ledger.queues.is_reserve_low(capacity_bytes, free_bytes.cast_signed());
             if !is_low || ledger.cleaning_credit_bytes <= 0 {
                 return None;

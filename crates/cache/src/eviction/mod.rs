@@ -6,6 +6,7 @@
 //! are never written.
 
 pub mod failures;
+mod parking;
 pub mod returned;
 pub mod room;
 
@@ -26,12 +27,13 @@ use crate::budget::footprint::most_split_lines;
 use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
 use crate::config::Config;
 use crate::eviction::failures::Failures;
+use crate::eviction::parking::Parked;
 use crate::eviction::returned::Returned;
 use crate::lanes::{LaneGuard, Lanes, Purpose};
 use crate::lines::{LineGuard, Lines, Record};
 use crate::protocol::{Backing, Event, State};
 use crate::stats::Counters;
-use crate::sys;
+use crate::sys::{self, Lock};
 use crate::table::Table;
 
 /// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
@@ -50,6 +52,7 @@ const OVERDRAFT_BYTES: usize = 2 * libc::UIO_MAXIOV as usize * PAGE_BYTES + LINE
 pub(crate) struct Evictor {
     pub(crate) returned: Returned,
     pub(crate) failures: Failures,
+    parked: Lock<Parked>,
     pub(crate) turnover: Turnover,
     pub(crate) evicted_bytes: AtomicUsize,
     /// Metadata that has been announced, and for which no room has been made yet.
@@ -70,6 +73,7 @@ impl Evictor {
         Self {
             returned: Returned::default(),
             failures: Failures::default(),
+            parked: Lock::default(),
             turnover: Turnover::default(),
             evicted_bytes: AtomicUsize::new(0),
             expected_bytes: AtomicUsize::new(0),
@@ -148,10 +152,11 @@ impl Evictor {
     pub(crate) fn make_room_to_split(&'static self) {
         let mut wait = SpinWait::default();
         while let Some(taken) = self.budget.surplus_split_line(most_split_lines(self.budget.total_bytes())) {
+            self.hurry(taken.victim.line);
             let is_dirty = self.lines.line(taken.victim.line).state() == State::DirtyPages;
             if is_dirty && self.is_window_full() {
                 self.lanes.help_writes(&mut wait);
-            } else if !self.evict_victim(taken.victim) {
+            } else if !self.evict_victim(taken.victim, false) {
                 return;
             }
         }
@@ -202,7 +207,7 @@ impl Evictor {
         } else if is_dirty && self.is_window_full() {
             return false;
         }
-        self.evict_victim(taken.victim)
+        self.evict_victim(taken.victim, false)
     }
 
     /// What a cache without pacing does when it runs out of clean lines.
@@ -210,7 +215,7 @@ impl Evictor {
         for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
             if self.lanes.own().write_back_bytes() < self.budget.capacity_bytes() {
                 let is_dirty = |line: &LineGuard| matches!(line.state(), State::Dirty | State::DirtyPages);
-                self.evict_pages(id, |line| is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL)));
+                self.evict_pages(id, false, |line| is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL)));
             }
         }
     }
@@ -218,7 +223,13 @@ impl Evictor {
     /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
     pub(crate) fn clean_ahead(&'static self) {
         if self.config.pacing && !self.budget.fits_locally() && self.lines.is_intercepting() {
-            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|it| self.evict_victim(it.victim)) {}
+            // A loop's hints say what it needs, so its thread parks nothing, and leaves nothing parked.
+            let may_park = sys::is_own_thread();
+            let term_bytes = || if may_park { self.budget.parking_bytes() } else { 0 };
+            let victim = || (!self.is_window_full()).then(|| self.budget.victim_ahead(self.parked_bytes()))?;
+            while self.send_oldest_parked(term_bytes)
+                || victim().is_some_and(|it| self.evict_victim(it.victim, may_park))
+            {}
         }
     }
 
@@ -229,18 +240,25 @@ impl Evictor {
 
     /// Whether this thread has as much write-back in flight as it may.
     pub(crate) fn is_window_full(&self) -> bool {
+        let lacks_slots = || self.budget.split_writes() >= self.most_split_writes();
+        self.is_lane_full() || self.holds_after_poll(lacks_slots)
+    }
+
+    /// A split line's write-back needs a page table too, in its slot.
+    fn most_split_writes(&self) -> usize {
+        (most_split_lines(self.budget.total_bytes()) / 4).min(SPARSE_SLOTS / 2)
+    }
+
+    fn is_lane_full(&self) -> bool {
         let lane = self.lanes.own();
         let window_bytes = reserve_bytes(self.budget.capacity_bytes()).min(MAX_WINDOW_BYTES);
-        // A split line's write-back needs a page table too, in its slot.
-        let most_split_writes = (most_split_lines(self.budget.total_bytes()) / 4).min(SPARSE_SLOTS / 2);
-        let is_full = || {
-            lane.write_back_bytes() >= window_bytes
-                || lane.has_sent_enough()
-                || self.budget.split_writes() >= most_split_writes
-        };
-        is_full() && {
-            lane.poll();
-            is_full()
+        self.holds_after_poll(|| lane.write_back_bytes() >= window_bytes || lane.has_sent_enough())
+    }
+
+    fn holds_after_poll(&self, condition: impl Fn() -> bool) -> bool {
+        condition() && {
+            self.lanes.own().poll();
+            condition()
         }
     }
 
@@ -257,7 +275,7 @@ impl Evictor {
     }
 
     /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
-    fn evict_victim(&'static self, victim: Victim<LineId>) -> bool {
+    fn evict_victim(&'static self, victim: Victim<LineId>, may_park: bool) -> bool {
         let is_unchanged =
             |line: &LineGuard| line.queue_entry().is_some_and(|now| now.victims(line.id).any(|it| it == victim));
         let mut line = self.lines.line(victim.line);
@@ -272,7 +290,9 @@ impl Evictor {
         let choose = |line: &mut LineGuard| {
             is_unchanged(line).then(|| self.note_leaving(line, leaving_pages(line, victim.part)))
         };
-        if self.evict_pages(victim.line, choose) {
+        // The hottest pages are known to be in use, and leave only because something must.
+        let may_park = may_park && matches!(victim.part, Part::Runs(heat) if !heat.is_highest());
+        if self.evict_pages(victim.line, may_park, choose) {
             return true;
         }
         let mut line = self.lines.line(victim.line);
@@ -287,11 +307,16 @@ impl Evictor {
     /// Takes a line one step towards using no memory, if `agreed` once it is locked. A dirty line's write-back goes on
     /// this thread's lane.
     pub(crate) fn evict(&'static self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
-        self.evict_pages(id, |line| agreed(line).then_some(PageSet::ALL))
+        self.evict_pages(id, false, |line| agreed(line).then_some(PageSet::ALL))
     }
 
     /// The same for the runs of a split line that the caller chooses.
-    fn evict_pages(&'static self, id: LineId, choose: impl FnOnce(&mut LineGuard) -> Option<PageSet>) -> bool {
+    fn evict_pages(
+        &'static self,
+        id: LineId,
+        may_park: bool,
+        choose: impl FnOnce(&mut LineGuard) -> Option<PageSet>,
+    ) -> bool {
         let mut lane = self.lanes.own().lock();
         let mut line = self.lines.line(id);
         let (was_whole, was_writing) = (matches!(line.state(), State::Clean | State::Dirty), line.machine().is_writing);
@@ -304,9 +329,9 @@ impl Evictor {
             line.was_evicted_in_use = line.holds > 0;
         }
         if line.machine().is_writing && !was_writing {
-            self.write_back(&mut lane, &mut line);
-            drop(line);
-            lane.flush();
+            if !(may_park && self.park(&mut line)) {
+                self.write_back(&mut lane, line);
+            }
         } else if line.state() == State::Staged && line.machine().backing != Backing::Stored {
             // A frame of zeros is not worth keeping.
             line.must(Event::Evict);
@@ -314,8 +339,9 @@ impl Evictor {
         true
     }
 
-    /// Queues the writes of the pages that have just moved into a line's frame.
-    fn write_back(&'static self, lane: &mut LaneGuard, line: &mut LineGuard) {
+    /// Sends the pages that have moved into a line's frame.
+    fn write_back(&'static self, lane: &mut LaneGuard, mut line: LineGuard) {
+        line.moved_at.await_remote_copies();
         let (id, place, sent_ns) = (line.id, line.place(), sys::now_ns());
         let start = line.frame.as_ref().expect("dirty bytes move into a frame").start();
         for run in line.pages_to_send().runs() {
@@ -327,6 +353,8 @@ impl Evictor {
             // SAFETY: a line that is being written back keeps its frame, unmapped, until every part is done.
             line.ticket = unsafe { lane.submit(place.slab, Class::WriteBack, op, purpose) };
         }
+        drop(line);
+        lane.flush();
     }
 
     /// Takes in one completed part of a line's write-back. A failure ends the job, unless a sync reports it.

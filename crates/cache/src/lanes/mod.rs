@@ -515,6 +515,8 @@ pub(crate) struct Lanes {
     prefetch_window: PrefetchWindow,
     send_window: SendWindow,
     no_reads_ahead_until_ns: AtomicU64,
+    /// Submits a write that is being held back, if there is one.
+    pub send_held_write: OnceLock<Box<dyn Fn() + Send + Sync>>,
     store: Arc<Store>,
     cores: usize,
     config: &'static Config,
@@ -547,6 +549,7 @@ impl Lanes {
                 prefetch_window: PrefetchWindow::default(),
                 send_window: SendWindow::new(budget, config.budget_bytes),
                 no_reads_ahead_until_ns: AtomicU64::new(0),
+                send_held_write: OnceLock::new(),
                 store,
                 cores,
                 config,
@@ -653,6 +656,12 @@ impl Lanes {
 
     /// Moves everyone's writes along, for a thread that needs one of them to complete and does not know which.
     pub(crate) fn help_writes(&self, wait: &mut SpinWait) {
+        self.send_held_write.get().inspect(|send| send());
+        self.help_sent_writes(wait);
+    }
+
+    /// The same, for one that is known to have been submitted.
+    pub(crate) fn help_sent_writes(&self, wait: &mut SpinWait) {
         self.iter().filter(|lane| lane.is_writing()).for_each(Lane::tend);
         wait.pause();
     }

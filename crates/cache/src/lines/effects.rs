@@ -24,27 +24,35 @@ impl LineGuard<'_> {
         self.fingerprint.get_or_insert_with(|| unsafe { fingerprint_of(start) });
     }
 
-    pub(super) fn move_in(&mut self) {
+    /// Of a split line only the `wanted` pages move, and the frame stays if it holds others.
+    pub(super) fn move_in(&mut self, wanted: PageSet, heat: Heat) {
         let frame = self.frame.take().expect("the line is in a frame");
         let split = self.record.pages.as_mut().map(|split| {
-            let pages = std::mem::take(&mut split.writing);
-            (split.mapped, split.dirty) = (split.mapped.with(&pages), split.dirty.with(&pages));
+            let pages = split.writing.within(&wanted);
+            (split.mapped, split.writing) = (split.mapped.with(&pages), split.writing.without(&pages));
             pages
         });
-        split.into_iter().flat_map(PageSet::runs).for_each(|run| self.runs.push(run, Heat::default(), sys::now_ns()));
-        // SAFETY: nothing of a line is mapped while it is in a frame.
+        if let Some(pages) = split {
+            self.note_dirty(pages);
+            pages.runs().for_each(|run| self.runs.push(run, heat, sys::now_ns()));
+        }
+        // SAFETY: nothing is mapped where a page is in a frame.
         unsafe { self.lines.move_from_frame(&frame, split.unwrap_or(PageSet::ALL), self.id) };
         self.mapped_at = self.lines.forks.tick();
         // A huge page that has arrived whole has left no page table behind.
-        self.is_small = split.is_some() || !self.is_huge();
-        self.lines.budget.return_slot(frame, if self.is_small { Kind::Used } else { Kind::Bare });
+        self.is_small = split.is_some_and(|pages| pages != PageSet::ALL) || !self.is_huge();
+        if self.record.pages.as_ref().is_some_and(|split| !split.writing.is_empty()) {
+            self.frame = Some(frame);
+        } else {
+            self.lines.budget.return_slot(frame, if self.is_small { Kind::Used } else { Kind::Bare });
+        }
     }
 
     /// Like `move_in`, for bytes that have moved out and that the lenders may lack.
     pub(super) fn move_back_in(&mut self) {
         let pages = self.record.pages.as_ref().map_or(PageSet::ALL, |split| split.writing);
         let absence = self.begin_return(self.frame.as_ref().expect("the line is in a frame"), pages);
-        self.move_in();
+        self.move_in(pages, Heat::default());
         self.end_absence(absence);
     }
 
@@ -82,7 +90,7 @@ impl LineGuard<'_> {
     pub(super) fn move_out_dirty(&mut self, pages: PageSet) -> bool {
         let pages = pages.within(&self.pages().dirty);
         self.frame = if self.wires > 0 { None } else { self.move_out(pages) };
-        self.is_stuck = self.frame.is_none();
+        (self.is_stuck, self.moved_at) = (self.frame.is_none(), sys::Moment::now());
         if self.is_stuck {
             self.requeue(None);
         } else if let Some(split) = &mut self.record.pages {
@@ -106,6 +114,7 @@ impl LineGuard<'_> {
         frame.was_mapped = true;
         if first_unmoved.is_some() || !lines.is_let_go(&frame, pages) {
             let unmoved = PageSet::from(first_unmoved.unwrap_or(LINE_PAGES)..LINE_PAGES);
+            sys::await_remote_copies();
             let absence = self.begin_return(&frame, pages.without(&unmoved));
             // SAFETY: these pages have just left.
             unsafe { lines.undo_move(&frame, pages.without(&unmoved), &frozen, self.id) };
@@ -154,6 +163,7 @@ impl LineGuard<'_> {
 
     pub(super) fn move_out_clean(&mut self) -> bool {
         let Some(frame) = self.move_out(PageSet::ALL) else { return false };
+        sys::await_remote_copies();
         // SAFETY: the line is in its frame, which nobody else knows.
         let is_clean = Some(unsafe { fingerprint_of(frame.start()) }) == self.fingerprint;
         self.frame = Some(frame);
@@ -189,6 +199,7 @@ impl LineGuard<'_> {
                 && self.move_huge_page(&lines.restrictions.frozen(self.id), &mut frame).is_none()
                 && lines.is_let_go(&frame, PageSet::ALL)
             {
+                sys::await_remote_copies();
                 self.unprotect_frame(&frame);
                 return lines.budget.recycle(frame);
             }

@@ -74,6 +74,10 @@ pub(crate) struct Record {
     fingerprint: Option<u64>,
     /// Its bytes, while it is staged or being written back.
     pub frame: Option<Frame>,
+    /// When its dirty pages last moved there.
+    pub moved_at: sys::Moment,
+    /// While those are parked: how much the job had evicted by then.
+    pub parked_at: Option<usize>,
     /// The ticket of its latest fetch or write-back.
     pub ticket: Ticket,
     /// How many requests of its write-back are in flight.
@@ -348,10 +352,10 @@ impl LineGuard<'_> {
                 Effect::Bump => self.bump(),
                 Effect::Admit => lines.table.admit_sectors(self.id),
                 Effect::MoveIn if event == Event::WriteFailed => self.move_back_in(),
-                Effect::MoveIn => self.move_in(),
+                Effect::MoveIn => self.move_in(pages, heat),
                 Effect::MoveInChecked => {
                     self.take_fingerprint();
-                    self.move_in();
+                    self.move_in(pages, heat);
                 }
                 Effect::Protect => protect(true),
                 Effect::Verify | Effect::MoveOutClean => {

@@ -113,10 +113,11 @@ impl Lines {
     }
 
     /// Whether the kernel has finished writing to the `pages` that have just been moved into `frame`. The move itself has
-    /// shown that none is pinned, and no new reference can be taken by their old addresses.
+    /// shown that none is pinned, and no new reference can be taken by their old addresses. The caller must still
+    /// [await remote copies](sys::await_remote_copies) before it reads the pages, or uses them again.
     pub(super) fn is_let_go(&self, frame: &Frame, pages: PageSet) -> bool {
-        sys::await_remote_copies();
         while self.needs_reference_test.get().is_some_and(|is_needed| is_needed()) {
+            sys::await_remote_copies();
             if let Some(is_referenced) = self.is_referenced(frame, pages) {
                 return !is_referenced;
             }

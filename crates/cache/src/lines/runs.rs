@@ -14,11 +14,38 @@ impl LineGuard<'_> {
     /// The pages that leave with the oldest run of this heat. Wires, devices and protections are all dealt with by the line,
     /// so a line that may have any leaves at once.
     pub fn due_pages(&self, heat: Heat) -> PageSet {
-        let is_plain = self.record.pages.is_some()
-            && self.wires == 0
-            && !self.lines.has_devices.load(SeqCst)
-            && self.lines.restrictions.is_plain(&self.id.range());
-        if is_plain { self.runs.due(heat, sys::now_ns()) } else { PageSet::ALL }
+        if self.record.pages.is_some() && self.is_plain() { self.runs.due(heat, sys::now_ns()) } else { PageSet::ALL }
+    }
+
+    fn is_plain(&self) -> bool {
+        self.wires == 0 && !self.lines.has_devices.load(SeqCst) && self.lines.restrictions.is_plain(&self.id.range())
+    }
+
+    /// Whether the pages that have just moved into its frame may wait there. If those are all of a split line's, the kernel
+    /// may join them, and [a part must not move](super::moves) then.
+    pub fn may_park(&self) -> bool {
+        let is_safe = self.state() == State::WritingLine || self.pages().writing != PageSet::ALL;
+        is_safe && !self.is_hinted && self.waiters == 0 && self.may_move_back()
+    }
+
+    fn may_move_back(&self) -> bool {
+        self.is_plain() && !self.lines.expects_references()
+    }
+
+    /// Maps the parked ones of these `pages` again, with this `heat`. A whole line comes back whole.
+    pub fn unpark(&mut self, pages: PageSet, heat: Heat) -> bool {
+        let (forks, parked) = (&self.lines.forks, self.pages().writing);
+        let is_all = self.state() == State::WritingLine || parked.without(&pages).is_empty();
+        let event = if is_all { Event::Unpark } else { Event::UnparkPages };
+        // The child of a fork that has missed them expects them from the lenders.
+        let no_fork = forks.try_exclude();
+        if no_fork.is_none() || forks.any_within(self.left_at..u64::MAX) || !self.may_move_back() {
+            return false;
+        }
+        if self.state() == State::WritingLine {
+            self.heat = heat;
+        }
+        self.fire_with(event, parked.within(&pages), &[], heat)
     }
 
     /// Like [`Event::Evict`], but of a split line only these runs leave.

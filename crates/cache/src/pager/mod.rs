@@ -11,7 +11,7 @@ use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
 use farside_store::{Class, Op};
 
-use crate::address::LineId;
+use crate::address::{LineId, PageSet};
 use crate::budget::{Budget, Frame};
 use crate::config::Config;
 use crate::eviction::Evictor;
@@ -90,6 +90,10 @@ impl Pager {
         loop {
             let Some(mut line) = self.lines.line_at(id.start()) else { return false };
             line.is_hinted |= cause == Cause::Hint;
+            if line.state() == State::WritingLine {
+                let heat = line.heat;
+                self.evictor.unpark(&mut line, PageSet::ALL, heat);
+            }
             if line.try_map(intent) {
                 return true;
             }
@@ -97,6 +101,7 @@ impl Pager {
             line.end_prefetch(Counter::PrefetchLate);
             let (machine, ticket) = (line.machine(), line.ticket);
             drop(line);
+            self.evictor.hurry(id);
             match machine.state {
                 _ if machine.drains > 0 => self.lanes.help_writes(&mut wait),
                 State::Shared | State::Recalling => self.sharing.recall(id),
@@ -200,6 +205,7 @@ impl Pager {
         while let Some(line) = self.lines.line_at(address) {
             let (id, machine, ticket) = (line.id, line.machine(), line.ticket);
             drop(line);
+            self.evictor.hurry(id);
             match machine.state {
                 State::Shared | State::Recalling => {
                     let _stall = self.counters.stall();

@@ -82,6 +82,7 @@ impl Forks {
         for id in lines {
             let mut wait = SpinWait::default();
             while is_due(&self.lines.line(id)) && (self.evictor.is_window_full() || !self.evictor.evict(id, is_due)) {
+                self.evictor.hurry(id);
                 self.lanes.help_writes(&mut wait);
             }
         }
@@ -182,6 +183,7 @@ impl Forks {
             let (version, current) = (line.version_at(time), line.current_source());
             drop(line);
             let Some(source) = version.or(current) else {
+                self.evictor.hurry(id);
                 self.lanes.help_writes(&mut wait);
                 continue;
             };

@@ -1,6 +1,6 @@
 //! Sync points: getting every earlier write onto two lenders.
 //!
-//! A write that happened before the call is in a line that is dirty or fails its audit, or in a write-back or a drain in flight, or is saved
+//! A write that happened before the call is in a line that is dirty, is parked or fails its audit, or in a write-back or a drain in flight, or is saved
 //! already, or is in a sector, or in the local pool. So it is enough to recall all sectors, to send each line that is dirty now, once, to copy the pool, and
 //! then to wait for all that is in flight.
 
@@ -46,7 +46,8 @@ fn is_dirty(line: &LineGuard) -> bool {
 
 /// Whether a sync has to send it. A line that is all a file's is no part of the heap.
 fn is_due(line: &LineGuard, lines: &Lines) -> bool {
-    is_dirty(line) && !(line.is_ceded() && lines.restrictions.frozen(line.id).overlaid == PageSet::ALL)
+    line.parked_at.is_some()
+        || is_dirty(line) && !(line.is_ceded() && lines.restrictions.frozen(line.id).overlaid == PageSet::ALL)
 }
 
 /// Serves `farside_sync`.
@@ -105,6 +106,7 @@ impl Saver {
                 if !is_window_full && (self.evictor.evict(id, may_leave) || self.send_snapshot(id)) {
                     break;
                 }
+                self.evictor.hurry(id);
                 self.lanes.help_writes(&mut wait);
             }
         }

@@ -173,7 +173,10 @@ impl Sharing {
                 }
                 State::Staged => _ = self.evictor.evict(id, is_unchanged),
                 State::CleanPages | State::DirtyPages if !is_fresh && self.evictor.evict(id, is_unchanged) => {}
-                _ => self.lanes.help_writes(&mut wait),
+                _ => {
+                    self.evictor.hurry(id);
+                    self.lanes.help_writes(&mut wait);
+                }
             }
         }
         false

@@ -13,6 +13,7 @@ use std::time::Instant;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
+use farside_governor::paging::ages::Heat;
 use farside_store::{Placement, Refused, Slab, Store};
 use rangemap::RangeSet;
 
@@ -514,6 +515,7 @@ impl AddressSpace {
         let mut wait = SpinWait::default();
         while is_split(&self.lines.line(id)) {
             // Each write-back takes a frame's addresses until it completes.
+            self.evictor.hurry(id);
             if !self.evictor.is_window_full() {
                 if self.evictor.evict(id, is_split) {
                     break;
@@ -548,6 +550,7 @@ impl AddressSpace {
                 }
                 drop((line, strays));
                 self.sharing.recall(from);
+                self.evictor.hurry(from);
                 self.evictor.evict(from, |line| matches!(line.state(), State::CleanPages | State::DirtyPages));
                 ticket.pump(&mut wait);
                 self.lanes.help_writes(&mut wait);
@@ -563,8 +566,12 @@ impl AddressSpace {
             if change(&mut line) {
                 return line;
             }
+            if self.evictor.unpark(&mut line, PageSet::ALL, Heat::default()) {
+                continue;
+            }
             let has_sectors = line.machine().has_sectors();
             drop(line);
+            self.evictor.hurry(id);
             if has_sectors { self.sharing.recall(id) } else { self.lanes.help_writes(&mut wait) }
         }
     }

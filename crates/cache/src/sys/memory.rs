@@ -180,15 +180,6 @@ pub(crate) fn collapse(range: &Range<usize>) -> io::Result<()> {
     unsafe { advise(range, libc::MADV_COLLAPSE) }
 }
 
-/// Returns when every copy through `/proc/PID/mem` or `ptrace` that had found its page before this call is over.
-///
-/// Such a copy does not pin the page, but holds the process's `mmap_lock` for reading until it has finished. Asking for
-/// the program break takes that lock for writing, and changes nothing.
-pub(crate) fn await_remote_copies() {
-    // SAFETY: the kernel answers an address of zero with the present break.
-    unsafe { libc::syscall(libc::SYS_brk, 0_usize) };
-}
-
 /// Whether the kernel holds a reference of any kind to a page in `range`. It finds out by migrating them all, which the
 /// kernel does only to pages that nobody else refers to. That copies them, and takes the best part of a millisecond.
 pub(crate) fn resists_migration(range: &Range<usize>) -> io::Result<bool> {
@@ -435,7 +426,7 @@ mod tests {
         // SAFETY: both regions are ours, and the frame is emptied after each move.
         let is_written_late = |_: &u32| unsafe {
             let _ = userfault.try_move(&place.0, frame.0.start);
-            await_remote_copies();
+            crate::sys::await_remote_copies();
             let last_byte = || ((frame.0.end - 1) as *const u8).read_volatile();
             let before = last_byte();
             std::thread::sleep(std::time::Duration::from_micros(100));

@@ -4,6 +4,7 @@ mod core_dump;
 mod huge_pages;
 mod mapped_files;
 mod memory;
+mod remote_copies;
 mod signals;
 mod size;
 mod userfault;
@@ -22,12 +23,11 @@ pub(crate) use mapped_files::mappings_of;
 pub(crate) use memory::{
     PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, page_out, populate, visit_present,
 };
-pub(crate) use memory::{
-    allow_huge_pages, await_remote_copies, resists_collapse, resists_migration, split_huge_page, take_page,
-};
+pub(crate) use memory::{allow_huge_pages, resists_collapse, resists_migration, split_huge_page, take_page};
 pub(crate) use memory::{
     collapse, lock, protect, renew_frame, replace_with_zeros, reset_placement, set_inherited, split_pieces, unlock,
 };
+pub(crate) use remote_copies::{Moment, await_remote_copies};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
 pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};

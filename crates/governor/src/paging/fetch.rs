@@ -65,6 +65,12 @@ pub fn sweep_pages(capacity_pages: usize) -> usize {
     (capacity_pages / 64).clamp(LINE_PAGES / 2, 2 * LINE_PAGES)
 }
 
+/// The pages that are taken to be in use with one that is used at random.
+pub fn block_around(page: usize) -> Range<usize> {
+    let first = page / MAX_RUN_PAGES * MAX_RUN_PAGES;
+    first..first + MAX_RUN_PAGES
+}
+
 /// Those runs of `zeros` that are longer than a request is costly.
 pub fn worth_skipping(zeros: PageSet) -> PageSet {
     zeros.runs().filter(|run| run.len() >= STREAM_PAGES).fold(PageSet::default(), |all, run| all.with(&run.into()))
@@ -177,12 +183,11 @@ impl Miss {
         }
         let is_scan = reads_on && self.heat == Heat::default();
         if !continues && (self.is_local || is_dense && !is_scan) {
-            let first = page / MAX_RUN_PAGES * MAX_RUN_PAGES;
             // A thread that also reads extents is an engine's, whose lines hold a mixture.
             let is_random = !habits.reads_on.is_above(2 * RECENT_FAULTS);
             // Many cursors half fill their lines too, and would have all of each written again and again.
             let fits = !job.0.is_above(2 * RECENT_FAULTS);
-            let block = Fetch::only(available.within(&(first..first + MAX_RUN_PAGES).into()));
+            let block = Fetch::only(available.within(&block_around(page).into()));
             return Fetch { is_table: is_random && fits && 2 * mapped.len() >= LINE_PAGES, ..block };
         }
         if self.is_local || !reads_on {

@@ -170,6 +170,12 @@ impl<L: Copy + Ord> Queues<L> {
         idle_bytes < reserve_bytes(whole_bytes.min(4 * unhinted_bytes))
     }
 
+    /// Dirty pages that have been unmapped are sent once so much more has been evicted. A bound on the waiting pages themselves would let
+    /// them keep their room for ever in a job that has gone on to reading.
+    pub fn parking_bytes(&self) -> usize {
+        (self.bytes(Rank::Ordinary) + self.bytes(Rank::Split)) / 8
+    }
+
     /// Whether a thread that has so many `reservations` may prefetch another line.
     ///
     /// A third of the budget may be on its way. A thread that has a few lines of that gets more only while as many are left

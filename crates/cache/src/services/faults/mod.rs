@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
+use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Look;
 use farside_governor::paging::fetch::{self, Direction, Habits, Repeats};
 use farside_transport::Spinner;
@@ -219,10 +220,18 @@ impl Handler {
                 self.to_wake = PageSet::default();
                 return false;
             }
+            if line.parked_at.is_some() && line.pages().writing.contains(access.page) {
+                if !self.unpark(&mut line, access) {
+                    drop(line);
+                    faults.evictor.hurry(access.line);
+                    faults.lanes.help_sent_writes(&mut wait);
+                }
+                continue;
+            }
             if self.splits(&line, access) {
                 if line.state() == State::WritingLine {
                     drop(line);
-                    faults.lanes.help_writes(&mut wait);
+                    faults.lanes.help_sent_writes(&mut wait);
                     continue;
                 }
                 line.split_spare();
@@ -259,7 +268,7 @@ impl Handler {
                 line.hollow();
             } else {
                 drop(line);
-                faults.lanes.help_writes(&mut wait);
+                faults.lanes.help_sent_writes(&mut wait);
                 may_go_whole = true;
             }
         }
@@ -282,6 +291,17 @@ impl Handler {
             line.touch();
         }
         is_whole
+    }
+
+    /// Takes back the parked pages around a fault. A whole line is trusted once, and then has to be written and split like a spare.
+    fn unpark(&self, line: &mut LineGuard, access: &Access) -> bool {
+        let evictor = self.faults.evictor;
+        let heat = line.ghosts.heat(access.page, &evictor.turnover);
+        if line.heat > Heat::default() && self.splits(line, access) {
+            return false;
+        }
+        line.policy.is_table &= !heat.is_highest();
+        evictor.unpark(line, fetch::block_around(access.page).into(), heat)
     }
 
     /// Whether a fault on a line that has just been evicted takes only a run of it back. A few busy pages would otherwise keep
