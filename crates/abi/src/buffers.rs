@@ -201,8 +201,10 @@ pub struct TraceHead {
     pub span: usize,
     /// An [`Order`] for each entry.
     pub orders: *mut Order,
-    /// Vacant. The cursor starts here.
-    pub before_first: GatherEntry,
+    /// The record of a vacant entry. The cursor starts here.
+    pub before_first: usize,
+    /// Null, or a second cursor, among the few entries of later rounds. An access that misses the first tries this one.
+    pub stragglers: *const GatherEntry,
 }
 
 /// See [`BufferState::hashed`].

@@ -63,7 +63,7 @@ fn offset(name: &str) -> Option<usize> {
         LogHead: next end published;
         Reaches: lines table;
         Runahead: countdown limit at paused fuel end past_end contexts contexts_end waiting waiting_end strips_prefetch;
-        TraceHead: cursor len room low span orders;
+        TraceHead: cursor len room low span orders stragglers;
         View: low span base pitch;
     }
     look_in_slot! {

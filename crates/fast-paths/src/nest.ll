@@ -81,6 +81,29 @@ define linkonce_odr hidden ptr @farside.head(ptr %access) alwaysinline nounwind 
   ret ptr %head
 }
 
+; The entry of a trace at a cursor or just after it, if that has the record at %start; else null. The cursor moves to it.
+define linkonce_odr hidden ptr @farside.follow(ptr %cursor.at, i64 %start) alwaysinline nounwind {
+  %cursor = load ptr, ptr %cursor.at, align 8
+  %next = getelementptr i8, ptr %cursor, i64 $GatherEntry
+  %there = call i64 @farside.get(ptr %next, i64 $GatherEntry.record)
+  %moves = icmp eq i64 %there, %start
+  br i1 %moves, label %move, label %stay, !prof !1
+move:
+  store ptr %next, ptr %cursor.at, align 8
+  call void @farside.prefetch_after(ptr %next)
+  %moved = call ptr @farside.nonnull(ptr %next)
+  ret ptr %moved
+stay:
+  %here = call i64 @farside.get(ptr %cursor, i64 $GatherEntry.record)
+  %remains = icmp eq i64 %here, %start
+  br i1 %remains, label %same, label %absent, !prof !1
+same:
+  %stayed = call ptr @farside.nonnull(ptr %cursor)
+  ret ptr %stayed
+absent:
+  ret ptr null
+}
+
 ; Starts to load the bytes of the record that comes some entries after this one of a trace.
 define linkonce_odr hidden void @farside.prefetch_after(ptr %entry) alwaysinline nounwind {
   %place = call i64 @farside.get(ptr %entry, i64 $PLACE_AHEAD)
@@ -360,21 +383,20 @@ step:
   %start = sub i64 %a, %offset
   %head = call ptr @farside.head(ptr %access)
   %cursor.at = getelementptr i8, ptr %head, i64 $TraceHead.cursor
-  %cursor = load ptr, ptr %cursor.at, align 8
-  %next = getelementptr i8, ptr %cursor, i64 $GatherEntry
-  %there = call i64 @farside.get(ptr %next, i64 $GatherEntry.record)
-  %moves = icmp eq i64 %there, %start
-  br i1 %moves, label %move, label %stay, !prof !1
-move:
-  store ptr %next, ptr %cursor.at, align 8
-  call void @farside.prefetch_after(ptr %next)
-  br label %found
-stay:
-  %here = call i64 @farside.get(ptr %cursor, i64 $GatherEntry.record)
-  %remains = icmp eq i64 %here, %start
-  br i1 %remains, label %found, label %slow, !prof !0
+  %usual = call ptr @farside.follow(ptr %cursor.at, i64 %start)
+  %is_usual = icmp ne ptr %usual, null
+  br i1 %is_usual, label %found, label %aside, !prof !1
+aside:
+  %stragglers.at = getelementptr i8, ptr %head, i64 $TraceHead.stragglers
+  %stragglers = load ptr, ptr %stragglers.at, align 8
+  %any = icmp ne ptr %stragglers, null
+  br i1 %any, label %straggle, label %slow, !prof !0
+straggle:
+  %straggler = call ptr @farside.follow(ptr %stragglers.at, i64 %start)
+  %is_straggler = icmp ne ptr %straggler, null
+  br i1 %is_straggler, label %found, label %slow, !prof !0
 found:
-  %entry = phi ptr [ %next, %move ], [ %cursor, %stay ]
+  %entry = phi ptr [ %usual, %step ], [ %straggler, %straggle ]
   %place = call i64 @farside.get(ptr %entry, i64 $GatherEntry.place)
   %bytes = add i64 %place, %offset
   %pointer = inttoptr i64 %bytes to ptr

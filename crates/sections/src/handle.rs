@@ -12,13 +12,14 @@ use farside_abi::{
 static NO_TABLE: [usize; 8] = [0; 8];
 static NO_TRACE: NoTrace = NoTrace(
     TraceHead {
-        cursor: &raw const NO_TRACE.0.before_first,
+        cursor: (&raw const NO_TRACE.0.before_first).cast(),
         len: 0,
         room: 0,
         low: 0,
         span: 0,
         orders: std::ptr::null_mut(),
-        before_first: GatherEntry::VACANT,
+        before_first: GatherEntry::VACANT.record,
+        stragglers: std::ptr::null(),
     },
     GatherEntry::VACANT,
 );

@@ -124,10 +124,11 @@ impl Forecast {
 
     /// Looks for the first of `wants` a little further on, and at the start of each later batch.
     fn find_again(&mut self, wants: &[GatherEntry]) -> bool {
-        let found = self.ready.iter().enumerate().skip(self.next.0).find_map(|(number, batch)| {
+        let is_used_up = self.is_used_up();
+        let found = self.ready.iter_mut().enumerate().skip(self.next.0).find_map(|(number, batch)| {
             let (entries, from) = (batch.trace.entries(), if number == self.next.0 { self.next.1 } else { 0 });
             // A hot record is all over a trace, so leaving a batch that has not been used up takes a second match.
-            let proof = if number == self.next.0 || self.is_used_up() { 1 } else { 2 };
+            let proof = if number == self.next.0 || is_used_up { 1 } else { 2 };
             let matches = |&entry: &usize| {
                 entries[entry..].iter().zip(wants).take(proof).all(|(entry, want)| entry.record == want.record)
             };
@@ -156,10 +157,13 @@ impl Forecast {
 impl Source for Forecast {
     fn serve(&mut self, wants: &mut [GatherEntry]) -> Vec<usize> {
         // They were written a batch ago, and have left the processor's cache.
-        self.ready.get(self.next.0).inspect(|batch| batch.trace.prefetch(self.next.1..self.next.1 + wants.len()));
+        if let Some(batch) = self.ready.get_mut(self.next.0) {
+            batch.trace.prefetch(self.next.1..self.next.1 + wants.len());
+        }
         let (mut unpredicted, mut index) = (Vec::new(), 0);
         while index < wants.len() {
-            let entries = self.ready.get(self.next.0).map_or(&[][..], |batch| &batch.trace.entries()[self.next.1..]);
+            let entries =
+                self.ready.get_mut(self.next.0).map_or(&[][..], |batch| &batch.trace.entries()[self.next.1..]);
             let pairs = wants[index..].iter_mut().zip(entries).take_while(|(want, entry)| want.record == entry.record);
             let run = pairs.map(|(want, entry)| want.place = entry.place).count();
             (index, self.next.1) = (index + run, self.next.1 + run);

@@ -4,6 +4,9 @@
 //! hot loop reads memory in order, where a hash table would cost it a cache miss for each access. This file merges the
 //! slice's rounds into that order, and finds the place again when the loop departs from what its slice did.
 //!
+//! A merge moves the whole trace. So if later rounds have only a few entries, the *stragglers*, those stay behind the first round's
+//! and have a cursor of their own. They are merged only if somebody has to search the trace.
+//!
 //! Until a trace is *sealed* its records may not have arrived, and its cursor is parked where it matches nothing.
 
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
@@ -27,7 +30,7 @@ pub(crate) struct Trace {
     requested: usize,
     first_round: usize,
     is_sealed: bool,
-    /// Room to sort the entries of later rounds in.
+    /// The entries of later rounds, in order, from the sealing until they are merged.
     later: Vec<(Order, GatherEntry)>,
 }
 
@@ -49,7 +52,7 @@ impl Trace {
         let (requested, first_round, is_sealed, later) = Default::default();
         let mut trace = Self { head, capacity, requested, first_round, is_sealed, later };
         trace.head().orders = (address + Self::orders_offset(capacity)) as *mut Order;
-        trace.head().before_first = GatherEntry::VACANT;
+        trace.head().before_first = GatherEntry::VACANT.record;
         trace.clear();
         trace
     }
@@ -83,14 +86,17 @@ impl Trace {
         unsafe { (&mut *span(self.first() as usize, len + 1), &mut *span(orders as usize, len)) }
     }
 
-    pub fn entries(&self) -> &[GatherEntry] {
+    /// Its entries, in program order if it is sealed.
+    pub fn entries(&mut self) -> &[GatherEntry] {
+        self.merge_stragglers();
         // SAFETY: as above.
         unsafe { &*span(self.first() as usize, self.len()) }
     }
 
     pub fn clear(&mut self) {
         let head = self.head();
-        (head.cursor, head.len, head.room) = (PARKING.as_ptr(), 0, 0);
+        (head.cursor, head.stragglers, head.len, head.room) = (PARKING.as_ptr(), std::ptr::null(), 0, 0);
+        self.later.clear();
         (self.requested, self.first_round, self.is_sealed) = (0, 0, false);
     }
 
@@ -144,11 +150,28 @@ impl Trace {
         later.extend(rounds.map(|entry| (orders[entry], entries[entry])));
         // Each round is in order already, which this sort notices.
         later.sort_by_key(|&(order, _)| order);
+        let first_round = self.first_round;
+        let tail = later.iter().map(|&(_, entry)| entry).chain([GatherEntry::VACANT]);
+        self.parts().0[first_round..].iter_mut().zip(tail).for_each(|(place, entry)| *place = entry);
+        self.later = later;
+        self.head().cursor = self.first().wrapping_sub(1);
+        self.head().stragglers = self.head().cursor.wrapping_add(first_round);
+        // So many would cost the loop more in wrong branches than they cost here.
+        if self.later.is_empty() || self.later.len() * NEAR_ENTRIES > first_round {
+            self.merge_stragglers();
+        }
+    }
+
+    /// Puts all entries in one order, under one cursor.
+    fn merge_stragglers(&mut self) {
+        if self.head().stragglers.is_null() {
+            return;
+        }
+        let (passed, mut later) = (self.passed(), std::mem::take(&mut self.later));
         self.merge(&later);
         later.clear();
-        self.later = later;
-        *self.parts().0.last_mut().expect("there is one for the end") = GatherEntry::VACANT;
-        self.head().cursor = self.first().wrapping_sub(1);
+        (self.later, self.head().stragglers) = (later, std::ptr::null());
+        self.set_passed(passed);
     }
 
     fn merge(&mut self, later: &[(Order, GatherEntry)]) {
@@ -169,7 +192,7 @@ impl Trace {
     }
 
     /// Asks the processor for these entries, as far as there are any.
-    pub fn prefetch(&self, entries: std::ops::Range<usize>) {
+    pub fn prefetch(&mut self, entries: std::ops::Range<usize>) {
         for entry in self.entries().iter().take(entries.end).skip(entries.start).step_by(64 / size_of::<GatherEntry>())
         {
             // SAFETY: a prefetch never faults.
@@ -179,17 +202,29 @@ impl Trace {
 
     /// How many entries the loop has passed. It is sealed.
     pub fn passed(&mut self) -> usize {
-        (self.head().cursor.wrapping_add(1).addr() - self.first().addr()) / size_of::<GatherEntry>()
+        let TraceHead { cursor, stragglers, .. } = *self.head();
+        let up_to =
+            |entry: *const GatherEntry| (entry.wrapping_add(1).addr() - self.first().addr()) / size_of::<GatherEntry>();
+        if stragglers.is_null() {
+            return up_to(cursor);
+        }
+        // The first cursor may have run on into the stragglers.
+        up_to(cursor).min(self.first_round) + up_to(stragglers) - self.first_round
     }
 
     pub fn set_passed(&mut self, entries: usize) {
         assert!(self.is_sealed && entries <= self.len());
+        self.merge_stragglers();
         self.head().cursor = self.first().wrapping_add(entries).wrapping_sub(1);
     }
 
     /// Finds the place of a record near the cursor, for a loop that does not count iterations as the trace's slice did.
     pub fn find_near(&mut self, record: usize) -> Option<usize> {
         let passed = self.passed();
+        // Both cursors are at their ends, where compiled code has looked.
+        if passed == self.len() && !self.head().stragglers.is_null() {
+            return None;
+        }
         let mut near = self.entries().iter().enumerate().skip(passed.saturating_sub(1)).take(NEAR_ENTRIES);
         let (found, &GatherEntry { place, .. }) = near.find(|(_, entry)| entry.record == record)?;
         self.set_passed(found + 1);
@@ -201,6 +236,7 @@ impl Trace {
         if !self.is_sealed || self.len() == 0 {
             return None;
         }
+        self.merge_stragglers();
         let (len, first) = (self.len(), self.first());
         let cursor = self.head().cursor.addr().saturating_sub(first.addr()) / size_of::<GatherEntry>();
         let (entries, orders) = self.parts();
@@ -276,6 +312,11 @@ mod tests {
         }
         trace.seal();
         assert_eq!((trace.len(), trace.unrequested()), (312, 0));
+        // The loop has run 60 iterations, with their 3 stragglers.
+        let head = trace.head();
+        (head.cursor, head.stragglers) = (head.cursor.wrapping_add(60), head.stragglers.wrapping_add(3));
+        assert_eq!((trace.passed(), trace.parts().0[303].record), (63, FAR_BASE + 1075));
+        assert_eq!((trace.find_near(FAR_BASE + 61), trace.passed()), (Some(FAR_BASE + 68), 64));
         assert_eq!(trace.find(FAR_BASE + 1275, Order::of(275)), Some(FAR_BASE + 1282));
         assert_eq!(trace.find(FAR_BASE + 277, Order::of(276)), Some(FAR_BASE + 284));
     }
