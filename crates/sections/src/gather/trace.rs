@@ -221,9 +221,20 @@ impl Trace {
     /// Finds the place of a record near the cursor, for a loop that does not count iterations as the trace's slice did.
     pub fn find_near(&mut self, record: usize) -> Option<usize> {
         let passed = self.passed();
-        // Both cursors are at their ends, where compiled code has looked.
-        if passed == self.len() && !self.head().stragglers.is_null() {
-            return None;
+        if !self.head().stragglers.is_null() {
+            let TraceHead { cursor, stragglers, .. } = self.head();
+            for cursor in [cursor, stragglers] {
+                let next = cursor.wrapping_add(1);
+                // SAFETY: a cursor is at most at the last entry, and there is one more for the end.
+                let entry = unsafe { next.read() };
+                if entry.record == record {
+                    *cursor = next;
+                    return Some(entry.place);
+                }
+            }
+            if passed == self.len() {
+                return None;
+            }
         }
         let mut near = self.entries().iter().enumerate().skip(passed.saturating_sub(1)).take(NEAR_ENTRIES);
         let (found, &GatherEntry { place, .. }) = near.find(|(_, entry)| entry.record == record)?;
@@ -316,7 +327,10 @@ mod tests {
         let head = trace.head();
         (head.cursor, head.stragglers) = (head.cursor.wrapping_add(60), head.stragglers.wrapping_add(3));
         assert_eq!((trace.passed(), trace.parts().0[303].record), (63, FAR_BASE + 1075));
-        assert_eq!((trace.find_near(FAR_BASE + 61), trace.passed()), (Some(FAR_BASE + 68), 64));
+        for (record, passed, is_merged) in [(61, 64, false), (64, 67, true)] {
+            assert_eq!(trace.find_near(FAR_BASE + record), Some(FAR_BASE + record + 7));
+            assert_eq!((trace.passed(), trace.later.is_empty()), (passed, is_merged));
+        }
         assert_eq!(trace.find(FAR_BASE + 1275, Order::of(275)), Some(FAR_BASE + 1282));
         assert_eq!(trace.find(FAR_BASE + 277, Order::of(276)), Some(FAR_BASE + 284));
     }
