@@ -44,7 +44,7 @@ pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<
     let mut cold = VecDeque::new();
     let least_work = program.functions().map(work).max().unwrap_or(0) / HOT_DIVISOR;
     let hot_plan = |function| profiled_plan(function, least_work);
-    for (function, (index, _)) in governed {
+    for &(function, (index, _)) in &governed {
         if !plans.contains_key(&function.id) && !take(&mut hot_room, Some(function.outline)) {
             continue;
         }
@@ -71,6 +71,17 @@ pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<
             && !std::mem::replace(&mut plans.entry(id).or_insert_with(cold_plan).is_called, true)
         {
             cold.extend(outline.iter().flat_map(|outline| &outline.calls).filter_map(|call| call.callee));
+        }
+    }
+    // A larger input may take a hot function's other branch: libstdc++ merges backwards if the first half is the longer.
+    for (function, _) in governed {
+        let Some(plan) = plans.get_mut(&function.id) else { continue };
+        for (index, found) in function.outline.loops.iter().enumerate() {
+            let size = function.outline.accesses.iter().filter(|one| function.encloses(index, one.within)).count();
+            let is_new = found.parent.is_none() && function.entries(index) == 0 && (1..=cold_room).contains(&size);
+            if is_new && plan.governed_loops.insert(found.ordinal) {
+                cold_room -= size;
+            }
         }
     }
     plans
