@@ -1,4 +1,4 @@
-//! glibc's `qsort`, written again so that a twin can run ahead of a comparator that follows pointers.
+//! glibc's `qsort`, written again so that it uses sectors, and a twin can run ahead of it.
 //!
 //! `build.rs` compiles this file to LLVM IR, and `src/qsort.rs` gives each such call a copy of its own.
 //!
@@ -12,7 +12,7 @@
 use core::mem::transmute;
 use core::ptr::copy_nonoverlapping;
 
-/// What so many elements point to stays in the shared cache while they are sorted. A smaller array is left to the library.
+/// What so many elements point to stays in the shared cache while they are sorted.
 const BLOCK_ELEMENTS: usize = 2048;
 
 type Address = *const ();
@@ -26,7 +26,7 @@ unsafe extern "C" {
     fn __errno_location() -> *mut i32;
 }
 
-/// False if the array is still to be sorted by the `library`, which is `qsort_r` if it `has_data`.
+/// False if the array is still to be sorted by the `library`, which is `qsort_r` if it `has_data`. One of over `most_bytes` is.
 #[unsafe(export_name = "stand_in.qsort")]
 #[inline(never)]
 pub unsafe extern "C-unwind" fn sort(
@@ -37,8 +37,9 @@ pub unsafe extern "C-unwind" fn sort(
     data: Address,
     has_data: usize,
     library: Address,
+    most_bytes: usize,
 ) -> bool {
-    if count < BLOCK_ELEMENTS || !farside_qsort_is_left_to_caller(count, width, library) {
+    if count < 2 || count.wrapping_mul(width) > most_bytes || !farside_qsort_is_left_to_caller(count, width, library) {
         return false;
     }
     let (errno, buffer) = (__errno_location().read_volatile(), malloc(count * width));

@@ -55,6 +55,7 @@ const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrin
 pub fn canonicalise(module: &Module, paths: &GrowthPaths, is_idle: impl Fn(&str) -> bool) -> Result<(), LlvmError> {
     allow_optimisation(module);
     crate::sorts::stand_in(module.unit());
+    crate::strings::spell_out_copies(module.unit());
     crate::qsort::stand_in(module.unit());
     frames::limit_frames(module);
     frames::plain::copy_early(module.unit(), crate::rewrite::is_loose(module.unit()));

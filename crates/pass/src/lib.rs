@@ -17,6 +17,7 @@ mod rewrite;
 mod settle;
 mod shield;
 mod sorts;
+mod strings;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::{Cycles, keep_frames, plain::add_choices};

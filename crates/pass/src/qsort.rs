@@ -1,8 +1,9 @@
-//! Offers a `qsort` whose comparator follows pointers to a stand-in that is part of the module.
+//! Offers `qsort` to a stand-in that is part of the module.
 //!
 //! A sort of indices by their scores, or of pointers by their names, reads a random place in each comparison. Called from the
 //! library, the comparator takes a page fault for each. In the stand-in, `library/qsort.rs`, it is part of a loop like any other.
-//! Other comparators stay with the runtime's `qsort`, which sweeps the array less often.
+//! Likewise a loop that sorts each vertex's short list would take a fault for each list. Longer arrays that hold their own keys stay
+//! with the runtime's `qsort`, which sweeps them less often.
 //!
 //! ```c
 //! if (!stand_in(array, count, width, compare, ..., qsort)) qsort(array, count, width, compare);
@@ -10,6 +11,7 @@
 
 use std::collections::HashSet;
 
+use farside_abi::PAGE_BYTES;
 use farside_plan::FunctionId;
 
 use crate::ir::{Block, Builder, Function, Opcode, Unit, Value};
@@ -52,27 +54,28 @@ fn follows_pointers(function: Function, seen: &mut HashSet<Function>) -> bool {
 /// Gives each such call of the module its own stand-in, in which LLVM finds the width and the comparator to be constant.
 pub fn stand_in(unit: Unit) {
     for caller in unit.definitions().into_iter().filter(|caller| !caller.is_imported()) {
-        let is_indirect = |&(_, comparator): &(Value, Function)| follows_pointers(comparator, &mut HashSet::new());
-        for (number, (call, _)) in calls(caller).into_iter().filter(is_indirect).enumerate() {
+        for (number, (call, comparator)) in calls(caller).into_iter().enumerate() {
+            let is_indirect = follows_pointers(comparator, &mut HashSet::new());
+            let most_bytes = if is_indirect { u64::MAX } else { PAGE_BYTES as u64 };
             let name = format!("{NAME}_{:x}_{number}", FunctionId::new(&caller.name()).0);
             unit.link_text(
                 &crate::library::untied(include_str!(concat!(env!("OUT_DIR"), "/qsort.ll"))).replace(NAME, &name),
             );
             let parts = unit.definitions().into_iter().filter(|part| part.name().starts_with(&name));
             parts.for_each(|part| part.copy_target_from(caller));
-            offer(call, unit.function(&name).expect("it has been linked in"));
+            offer(call, unit.function(&name).expect("it has been linked in"), most_bytes);
         }
     }
 }
 
 /// Makes a call go to the stand-in, and then to the library if that declines.
-fn offer(call: Value, stand_in: Function) {
+fn offer(call: Value, stand_in: Function, most_bytes: u64) {
     let (unit, library) = (stand_in.unit(), call.callee().expect("a direct call"));
     let both = unit.add_function(&format!("{}.or_library", stand_in.name()), library.ty());
     let [entry, declined, done]: [Block; 3] = ["entry", "declined", "done"].map(|name| both.add_block(name));
     let (builder, given) = (Builder::at_end(entry), both.parameters());
     let data = [given.get(4).copied().unwrap_or(unit.pointer().zero()), unit.i64((given.len() > 4).into())];
-    let is_sorted = builder.call(stand_in, &[&given[..4], &data, &[library.as_value()]].concat());
+    let is_sorted = builder.call(stand_in, &[&given[..4], &data, &[library.as_value(), unit.i64(most_bytes)]].concat());
     builder.branch(is_sorted, done, declined);
     builder.move_to_end(declined);
     builder.call(library, &given);

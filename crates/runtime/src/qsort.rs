@@ -81,13 +81,13 @@ fn would_merge(count: usize, width: usize) -> bool {
     const WIDEST_MOVED: usize = 32;
     let buffer_bytes = if width > WIDEST_MOVED { 2 * count * size_of::<usize>() + width } else { count * width };
     // SAFETY: it has no preconditions.
-    let pages = usize::try_from(unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) }).unwrap_or(0);
+    let pages = || usize::try_from(unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) }).unwrap_or(0);
     // SAFETY: only their addresses are used.
     let is_glibcs = unsafe {
         [next!(c"qsort" as fn()), next!(c"qsort_r" as fn())].map(|it| it as usize)
             == [look_up!(in_glibc, c"qsort" as fn()), look_up!(in_glibc, c"qsort_r" as fn())].map(|it| it as usize)
     };
-    is_glibcs && buffer_bytes / PAGE_BYTES <= pages / 4
+    is_glibcs && (buffer_bytes < LEAST_SORTED_BYTES || buffer_bytes / PAGE_BYTES <= pages() / 4)
 }
 
 /// Whether a tuned program is to use its own copy of glibc's sort, in place of this function of the `library`.

@@ -1,4 +1,5 @@
 //! Stable sorts of an array that does not fit, between sweeps of the same array. As C, a program uses `qsort`.
+//! Then short texts in its rows are sorted, copied and printed by the C library.
 
 use fastrand::Rng;
 
@@ -21,12 +22,14 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
     );
     // A comparator that looks its keys up gets a copy of `qsort` in the program.
     let ranked = if filler % 3 == 0 { "*(Sorted *)b, *(Sorted *)a" } else { "ranked(b), ranked(a)" };
+    let width = 1 + filler % 4;
     let text = format!(
         "typedef struct __attribute__((aligned({alignment}))) {{ {key} key; u64 row; u8 filler[{filler}]; }} Sorted;
         static int is_sorted_before(Sorted a, Sorted b) {{ return a.key > b.key; }}
         static u64 *ranks;
         static Sorted ranked(const void *row) {{ Sorted copy = *(Sorted *)row; copy.key = ranks[copy.row] % {keys}; return copy; }}
         static int compare_sorted(const void *a, const void *b) {{ return is_sorted_before({ranked}); }}
+        static int compare_letters(const void *a, const void *b) {{ return *(const char *)a / 4 - *(const char *)b / 4; }}
         __attribute__((noinline)) u64 sorts(u64 by) {{
         u64 count = {bytes} / sizeof(Sorted) - by % 4, sum = 0;
         Sorted *rows = (Sorted *)aligned_alloc({alignment}, count * sizeof(Sorted));
@@ -40,6 +43,14 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
         qsort(rows + round, count - round, sizeof(Sorted), compare_sorted);
         #endif
         for (u64 row = 0; row < count; row++) sum = sum * 31 + rows[row].row + (u64)rows[row].key;
+        }}
+        for (u64 turn = 0; turn < count / 8; turn++) {{
+        char *text = (char *)rows[turn * 8].filler, *other = (char *)rows[mix(turn) % (count / 8) * 8 + 1].filler, line[99];
+        for (u64 at = 0; at < 30; at++) text[at] = at == turn % 30 ? 0 : 'a' + mix(turn + at) % 26;
+        qsort(text, turn % 30 / {width}, {width}, compare_letters);
+        __builtin_strcpy(other, text), __builtin_strncpy(other, text + turn % 30 / 2, mix(turn) % 30 * (turn % 30) / 30);
+        int length = __builtin_snprintf(line, sizeof line, \"%s %*d%% %.9s %s\", other, 3, (int)turn % 7, text, text + turn % 30 / 3);
+        for (int at = 0; at < length; at++) sum = sum * 3 + line[at];
         }}
         free(rows), free(ranks);
         return sum;
