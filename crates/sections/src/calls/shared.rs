@@ -267,8 +267,32 @@ unsafe extern "C" fn farside_copy(to: usize, from: usize, bytes: usize) {
     // SAFETY: the program makes this copy.
     unsafe {
         match cache() {
+            Some(cache) if bytes <= SHORT_BYTES => copy_short(cache, to, from, bytes),
             Some(cache) => slowly(|| cache.shared.copy(from, to, bytes)),
             None => std::ptr::copy(from as *const u8, to as *mut u8, bytes),
+        }
+    }
+}
+
+/// A copy of up to so many bytes goes through the program's stack.
+const SHORT_BYTES: usize = 2 * SECTOR_BYTES;
+
+/// Loads and then stores as compiled code would, which needs no call of [`slowly`] if the sectors are here.
+unsafe fn copy_short(cache: &Cache, to: usize, from: usize, bytes: usize) {
+    let mut copy = [0; SHORT_BYTES];
+    // SAFETY: the program makes this copy.
+    unsafe {
+        for (address, piece) in (from..).step_by(SECTOR_BYTES).zip(copy[..bytes].chunks_mut(SECTOR_BYTES)) {
+            match cache.shared.wants_sector(address) {
+                true => farside_load(address, piece.len(), piece.as_mut_ptr()),
+                false => piece.copy_from_slice(from_raw_parts(address as *const u8, piece.len())),
+            }
+        }
+        for (address, piece) in (to..).step_by(SECTOR_BYTES).zip(copy[..bytes].chunks(SECTOR_BYTES)) {
+            match cache.shared.wants_sector(address) {
+                true => farside_store(address, piece.len(), piece.as_ptr()),
+                false => from_raw_parts_mut(address as *mut u8, piece.len()).copy_from_slice(piece),
+            }
         }
     }
 }
