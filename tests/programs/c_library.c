@@ -37,7 +37,7 @@ __attribute__((noinline)) static uint64_t print_names(void) {
     for (size_t turn = 0; turn < count / 2; turn++) {
         char line[200];
         const Account *from = pick(3 * turn), *to = pick(3 * turn + 1), *by = pick(3 * turn + 2);
-        int length = snprintf(line, sizeof line, "%s %zu%% %-*s %.8s", from->name, turn, 20, to->town, by->code);
+        int length = snprintf(line, sizeof line, "%s %u%% %-*s %.8s", from->name, from->links[0], 20, to->town, by->code);
         digest += length * line[turn % length];
     }
     return digest;

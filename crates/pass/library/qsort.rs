@@ -88,9 +88,12 @@ pub unsafe extern "C-unwind" fn sort_block(
     has_data: usize,
 ) {
     for levels in (0..halvings(count)).rev() {
-        for index in 0..1 << levels {
-            let (first, length) = part(count, levels, index);
-            merge(block.add(first * width), length, buffer, width, compare, data, has_data);
+        let mut start = block;
+        for index in 0..1_u16 << levels {
+            // Each halving rounds down for the left half, and up for the right.
+            let length = (count + (usize::from(index.reverse_bits()) >> (u16::BITS - levels))) >> levels;
+            merge(start, length, buffer, width, compare, data, has_data);
+            start = start.add(length * width);
         }
     }
 }
@@ -132,6 +135,8 @@ unsafe fn merge(
         copy_nonoverlapping(from, to, width);
         (left, right, to) = (left.add(width - step), right.add(step), to.add(width));
     }
-    copy_nonoverlapping(left, to, middle.offset_from_unsigned(left));
-    copy_nonoverlapping(buffer, start, right.offset_from_unsigned(start));
+    if right != middle {
+        copy_nonoverlapping(left, to, middle.offset_from_unsigned(left));
+        copy_nonoverlapping(buffer, start, right.offset_from_unsigned(start));
+    }
 }
