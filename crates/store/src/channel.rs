@@ -24,10 +24,6 @@ use crate::transfer::{Elements, Transfer};
 const SPIN: Duration = Duration::from_micros(200);
 /// Replies that come much later than that are counted, and each quick one halves the count. From here on waits do not spin.
 const MOST_LATE_REPLIES: u32 = 16;
-/// The longest sleep, after which timers and the coordinator's news are looked at.
-const NAP: Duration = Duration::from_millis(10);
-/// Likewise while a request is waiting for nothing but such news.
-const PARKED_NAP: Duration = Duration::from_millis(1);
 /// The most idle connections that a channel keeps for its next round: enough for four objects on the widest stripe.
 const MOST_KEPT: usize = 64;
 
@@ -170,7 +166,7 @@ impl Channel {
                 self.late_replies =
                     if is_late { (self.late_replies + 1).min(4 * MOST_LATE_REPLIES) } else { self.late_replies / 2 };
             } else if now - active_at >= SPIN || self.late_replies >= MOST_LATE_REPLIES || !self.spinner.pause(now) {
-                sleep = left.min(if self.requests.has_parked() { PARKED_NAP } else { NAP });
+                sleep = left.min(self.requests.next_check());
             }
         }
         self.hand_out(completions);

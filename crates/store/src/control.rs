@@ -30,9 +30,6 @@ const STACK_BYTES: usize = 256 << 10;
 const RECEIVE_BYTES: usize = 64 << 10;
 /// What a session's empty buffer may keep. A job may carry copies between any of hundreds of lenders.
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
-/// At leisure, the thread lets answers gather for this long. Looking at every session for each pong would cost the square
-/// of the number of lenders.
-const GATHER_FOR: Duration = Duration::from_millis(10);
 /// The longest that a silent lender delays a job's exit.
 const GOODBYE_TIME: Duration = Duration::from_secs(1);
 const PROMPT_GOODBYE_TIME: Duration = Duration::from_millis(50);
@@ -51,6 +48,8 @@ pub(crate) enum Order {
 #[derive(Default)]
 struct Desk {
     orders: Vec<Order>,
+    /// The last orders told of a quiet connection. More of that can wait for the thread's next turn.
+    has_heard_of_quiet: bool,
     last_ticket: u64,
     grants: BTreeMap<u64, Grant>,
     syncs: BTreeMap<u64, Result<(), Unreachable>>,
@@ -111,13 +110,25 @@ impl Shared {
 
     pub fn post(&self, order: Order) {
         // Counts of traffic can wait until the thread wakes anyway.
-        let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_) | Notice::Waited(..)));
-        self.desk().orders.push(order);
+        let mut desk = self.desk();
+        let is_urgent = match order {
+            Order::Notice(Notice::Read(..) | Notice::Written(_) | Notice::Waited(..)) => false,
+            Order::Notice(Notice::Quiet(_)) => !desk.has_heard_of_quiet,
+            _ => true,
+        };
+        desk.orders.push(order);
+        drop(desk);
         if is_urgent && let Err(error) = self.ring() {
             farside_shelter::say(&format!("farside: cannot wake the store's thread: {error}; the job ends here\n"));
             // SAFETY: it takes no pointer, and runs none of the program's code.
             unsafe { libc::syscall(libc::SYS_exit_group, farside_abi::EXIT_REFUSED) };
         }
+    }
+
+    fn take_orders(&self) -> Vec<Order> {
+        let mut desk = self.desk();
+        desk.has_heard_of_quiet = desk.orders.iter().any(|order| matches!(order, Order::Notice(Notice::Quiet(_))));
+        std::mem::take(&mut desk.orders)
     }
 
     pub fn reserve(&self, sizes: Vec<u64>, placement: Placement, is_spare: bool) -> Grant {
@@ -271,7 +282,7 @@ impl Driver {
         let mut clock = Clock::new();
         let mut sleep = Duration::ZERO;
         loop {
-            let gather = if self.coordinator.is_at_leisure() { sleep.min(GATHER_FOR) } else { Duration::ZERO };
+            let gather = sleep.min(self.coordinator.leisure());
             if !gather.is_zero() {
                 socket::wait(&mut [socket::interest(self.shared.bell.as_fd(), false)], gather);
             }
@@ -285,7 +296,7 @@ impl Driver {
             // The bell is silenced first, so that an order posted meanwhile rings it again.
             let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
             let wants_goodbye = self.shared.wants_goodbye.swap(false, Ordering::SeqCst);
-            let mut orders = std::mem::take(&mut self.shared.desk().orders);
+            let mut orders = self.shared.take_orders();
             if let Some(members) = self.coordinator.poll_members().filter(|members| *members != self.members) {
                 orders.insert(0, Order::Members(members));
             }

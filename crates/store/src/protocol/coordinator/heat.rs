@@ -9,7 +9,7 @@
 //! at once the copies that would even that out, and move off it, since every copy of a slab gets some of its reads.
 //! A slab that has all the copies that it may have stays put: it would only carry its own heat from lender to lender.
 //!
-//! A fleet all but stands still until that move, so it must begin soon. When one slab comes to take most of a job's reads,
+//! What each lender has served comes with its heartbeat. But a fleet all but stands still until that move, so it must begin soon. When one slab comes to take most of a job's reads,
 //! the job asks the lenders in every period for a while. On a hot spot that slab moves before it was read for its whole size.
 
 use std::collections::BTreeMap;
@@ -26,12 +26,10 @@ const PERIOD: Duration = Duration::from_millis(250);
 const HOT_FACTOR: u64 = 5;
 /// A hot lender that serves this many times the mean of those that serve anything is a hot spot.
 const HOT_SPOT_FACTOR: usize = 3;
-/// Lenders are compared only when one has served this much since they last were.
+/// Lenders are compared only when one has served this much since they last were, and slabs when the job has read as much.
 const MIN_HOT_BYTES: u64 = 1 << 20;
-/// Lenders are asked what they serve until no slab that could spread has been read for this many periods.
+/// A slab spreads only if it was read within this many periods, and one that comes to take most reads is news for as long.
 const LULL_PERIODS: u32 = 8;
-/// While none seems hot, they are asked in only one period of this many.
-const CALM_PERIODS: u32 = 4;
 /// A slab that is not read for this many periods has cooled.
 const COOL_PERIODS: u32 = 40;
 /// Extra copies go when the lender of one has less than one part in this many free.
@@ -42,6 +40,8 @@ const SHORT_OF_ROOM_DIVISOR: u64 = 8;
 struct Reads {
     bytes: u64,
     period_bytes: u64,
+    /// Since the slabs were last compared.
+    new_bytes: u64,
     /// A sum that fades. Reads are told in lumps, so one period alone says little.
     recent_bytes: u64,
     idle_periods: u32,
@@ -51,16 +51,16 @@ struct Reads {
 #[derive(Default)]
 pub(super) struct Heat {
     reads: BTreeMap<SlabId, Reads>,
-    /// What each lender had served when they were last compared, unless asking them has stopped since.
+    /// What each lender had served when they were last compared.
     served_bytes: BTreeMap<Peer, u64>,
     /// The lenders that seemed hot then. It takes twice in a row, as one late answer makes any lender seem so.
     seemed_hot: BTreeMap<Peer, usize>,
     /// The last slab to take most of a period's reads, and for how many more periods that counts as news.
     dominant: Option<SlabId>,
     alert_periods: u32,
-    is_asking: bool,
-    /// Before they are asked again. At zero they just have been.
-    periods_to_skip: u32,
+    /// When they were last asked out of turn, and when the question was put by whose answers they were last compared.
+    asked_at: Duration,
+    compared_as_of: Duration,
     period_ends: Duration,
 }
 
@@ -69,6 +69,7 @@ impl Heat {
         let reads = self.reads.entry(id).or_default();
         reads.bytes += u64::from(bytes);
         reads.period_bytes += u64::from(bytes);
+        reads.new_bytes += u64::from(bytes);
     }
 
     pub fn handle_written(&mut self, id: SlabId) {
@@ -86,7 +87,10 @@ impl Heat {
             return Vec::new();
         }
         self.period_ends = peers.now + PERIOD;
-        let hot = if self.periods_to_skip == 0 { self.hot_lenders(peers) } else { BTreeMap::new() };
+        let beat = Some(peers.last_beat()).filter(|&at| at + PERIOD <= peers.now);
+        let as_of = self.compared_as_of.max(self.asked_at).max(beat.unwrap_or_default());
+        let has_answers = std::mem::replace(&mut self.compared_as_of, as_of) < as_of;
+        let hot = if has_answers { self.hot_lenders(peers) } else { BTreeMap::new() };
         let dominant = self.note_dominant();
         let (mut changed, mut eligible, mut busiest_bytes) = (Vec::new(), Vec::new(), 0);
         self.reads.retain(|&id, reads| {
@@ -121,11 +125,8 @@ impl Heat {
             }
         }
 
-        self.is_asking = !eligible.is_empty() || self.alert_periods > 0;
-        let is_calm = self.seemed_hot.is_empty() && self.alert_periods == 0;
-        self.periods_to_skip =
-            if is_calm { self.periods_to_skip.checked_sub(1).unwrap_or(CALM_PERIODS - 1) } else { 0 };
-        if self.is_asking && self.periods_to_skip == 0 {
+        if self.alert_periods > 0 || !(eligible.is_empty() || self.seemed_hot.is_empty()) {
+            self.asked_at = peers.now;
             let listed: Vec<Peer> = peers.iter().filter(|(_, l)| l.takes_copies()).map(|(peer, _)| peer).collect();
             listed.into_iter().for_each(|peer| peers.probe(peer));
         }
@@ -134,20 +135,23 @@ impl Heat {
 
     /// The slab that has lately come to take most of the reads, if any has.
     fn note_dominant(&mut self) -> Option<SlabId> {
-        let total_bytes: u64 = self.reads.values().map(|reads| reads.period_bytes).sum();
-        let dominant = self.reads.iter().find(|(_, reads)| !reads.was_written && reads.period_bytes > total_bytes / 2);
+        let total_bytes: u64 = self.reads.values().map(|reads| reads.new_bytes).sum();
         self.alert_periods = self.alert_periods.saturating_sub(1);
-        if let Some((&id, _)) = dominant
-            && self.dominant.replace(id) != Some(id)
-        {
-            self.alert_periods = LULL_PERIODS;
+        // A slow job tells of only a lump or two in a period, and so would find another slab dominant in each.
+        if total_bytes >= MIN_HOT_BYTES {
+            for (&id, reads) in &mut self.reads {
+                let is_dominant = std::mem::take(&mut reads.new_bytes) > total_bytes / 2 && !reads.was_written;
+                if is_dominant && self.dominant.replace(id) != Some(id) {
+                    self.alert_periods = LULL_PERIODS;
+                }
+            }
         }
         self.dominant.filter(|_| self.alert_periods > 0)
     }
 
     /// Each with how many times the mean it serves, among the lenders that serve anything.
     fn hot_lenders(&mut self, peers: &Peers) -> BTreeMap<Peer, usize> {
-        let asked = peers.iter().filter(|(_, lender)| self.is_asking && lender.takes_copies());
+        let asked = peers.iter().filter(|(_, lender)| lender.takes_copies());
         let served: BTreeMap<_, _> = asked.filter_map(|(peer, lender)| Some((peer, lender.served_bytes?))).collect();
         self.served_bytes.retain(|peer, _| served.contains_key(peer));
         let gain = |(&peer, &bytes): (&Peer, &u64)| {

@@ -45,7 +45,7 @@ use super::config::Config;
 use super::outcome::{Refused, Unreachable};
 use super::view::{Notice, Peer, Slab, View, Writing};
 
-/// The longest that [`Coordinator::advance`] should be put off while an answer is due, and otherwise.
+/// The longest that [`Coordinator::advance`] should be put off while a timer is about to end, and otherwise.
 const WATCHFUL_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// How often every slab is looked at, for room that has come free and for the count of risks.
@@ -190,6 +190,8 @@ impl Coordinator {
 
     pub fn handle_notice(&mut self, notice: Notice) {
         match notice {
+            // Every channel reports a busy lender again and again, and each ping would make it busier.
+            Notice::Quiet(peer) if self.peers.now < self.peers[peer].answered_at + self.peers.patience / 2 => {}
             Notice::Quiet(peer) => self.peers.probe(peer),
             Notice::Stalled(peer) if self.can_do_without(peer) => self.peers.demand_probe(peer),
             Notice::Stalled(_) => {}
@@ -360,11 +362,17 @@ impl Coordinator {
         for reservation in std::mem::take(&mut self.reservations) {
             self.pursue(reservation);
         }
-        if self.rearrange() || self.peers.is_watchful() { WATCHFUL_TICK } else { IDLE_TICK }
+        if self.rearrange() || self.peers.has_timer_within(IDLE_TICK) { WATCHFUL_TICK } else { IDLE_TICK }
+    }
+
+    /// For how long answers may gather before they are looked at: longer where they are slow anyway. Looking at every session for each
+    /// pong would cost the square of the number of lenders.
+    pub fn leisure(&self) -> Duration {
+        if self.is_at_leisure() { WATCHFUL_TICK.max(self.peers.slowest_answer / 4) } else { Duration::ZERO }
     }
 
     /// Whether no answer is awaited that anybody is in a hurry for.
-    pub fn is_at_leisure(&self) -> bool {
+    fn is_at_leisure(&self) -> bool {
         self.peers.is_goodbye_heard().is_none()
             && self.reservations.is_empty()
             && self.rearranging.survey.is_none()

@@ -252,7 +252,7 @@ pub(super) struct Peers {
     roll_call: u64,
     /// The roll call that began with the job's goodbye.
     goodbye: Option<u64>,
-    slowest_answer: Duration,
+    pub slowest_answer: Duration,
     least_patience: Duration,
     pub patience: Duration,
     /// See [`Config::failing_after`].
@@ -335,9 +335,15 @@ impl Peers {
         has_changed
     }
 
-    /// Whether a timer shorter than the heartbeat is running.
-    pub fn is_watchful(&self) -> bool {
-        self.lenders.iter().any(|lender| (!lender.awaited.is_empty() && lender.is_up()) || lender.pulls_in > 0)
+    /// Whether a lender may run out of time, or be due a pull's heartbeat, so soon.
+    pub fn has_timer_within(&self, time: Duration) -> bool {
+        let is_due = |it: &Lender| !it.awaited.is_empty() && self.now + time >= it.quiet_since + self.patience;
+        self.lenders.iter().any(|lender| (is_due(lender) && lender.is_up()) || lender.pulls_in > 0)
+    }
+
+    /// When all lenders were last sent a heartbeat.
+    pub fn last_beat(&self) -> Duration {
+        self.beat_at.saturating_sub(HEARTBEAT_PERIOD)
     }
 
     /// Whether a lender has yet to say what it holds for the job. It soon will, or be a suspect.

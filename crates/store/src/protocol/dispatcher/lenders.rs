@@ -39,6 +39,8 @@ struct Lender {
     /// By class.
     delays_us: [u16; 3],
     shunned_until: Duration,
+    /// Until when a read of it counts as having just been late.
+    late_until: Duration,
     replies: Replies,
 }
 
@@ -97,6 +99,7 @@ impl Lenders {
                     expected_bytes: 0,
                     delays_us: [0; 3],
                     shunned_until: Duration::ZERO,
+                    late_until: Duration::ZERO,
                     replies: Replies::default(),
                 });
             }
@@ -199,6 +202,16 @@ impl Lenders {
 
     pub fn shun(&mut self, peer: Peer, now: Duration) {
         self.all[peer.index()].shunned_until = now + SHUN_FOR;
+    }
+
+    pub fn note_late(&mut self, link: LinkId, now: Duration) {
+        if link.class != Class::WriteBack {
+            self.all[link.peer.index()].late_until = now + SHUN_FOR;
+        }
+    }
+
+    pub fn was_another_late(&self, peer: Peer, now: Duration) -> bool {
+        self.all.iter().enumerate().any(|(index, lender)| index != peer.index() && now < lender.late_until)
     }
 
     pub fn shun_relay(&mut self, peer: Peer, tail: Peer, now: Duration) {

@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use farside_wire::Class;
 
+use crate::protocol::config::LEAST_PATIENCE;
 use crate::protocol::view::Peer;
 
 /// What a connection may send before its first reply says more.
 pub(crate) const FIRST_CREDIT_BYTES: u64 = 256 << 10;
-/// A connection that is quiet for this long has its lender probed, and again after each such time.
-const PROBE_AFTER: Duration = Duration::from_millis(50);
-/// That time doubles, up to this, whenever a probe proves needless. Or a busy fleet would flood itself with pings.
-const LATEST_PROBE_AFTER: Duration = Duration::from_millis(250);
+/// A reply is late after one part in this many of the patience.
+pub(super) const LATE_DIVISOR: u32 = 8;
+/// A connection that is quiet for this long has its lender probed, and again after each such time. That time doubles, up to half the
+/// patience, whenever a probe proves needless.
+const PROBE_AFTER: Duration = LEAST_PATIENCE.checked_div(LATE_DIVISOR).unwrap();
 /// If the lender answers probes, it may just be busy. Its connection is given up after this many times the patience.
 const ABANDON_AFTER_PATIENCES: u32 = 4;
 /// That time doubles with each connection given up in a row, up to this often, in case the way is slow.
@@ -145,12 +147,17 @@ impl Queue {
         if self.has_progressed { Duration::ZERO } else { now - self.quiet_since }
     }
 
+    /// How long it may stay quiet before its next probe.
+    pub fn next_probe(&self, now: Duration) -> Duration {
+        if self.has_progressed { self.probe_after } else { (self.probed_at + self.probe_after).saturating_sub(now) }
+    }
+
     /// `slowest_request` is what the link's lenders say. While they are that slow, silence proves nothing.
     pub fn judge_silence(&mut self, now: Duration, patience: Duration, slowest_request: Duration) -> Silence {
         if std::mem::take(&mut self.has_progressed) {
             let probe_after =
                 if self.probed_at > self.quiet_since { self.probe_after * 2 } else { self.probe_after * 63 / 64 };
-            self.probe_after = probe_after.clamp(PROBE_AFTER, LATEST_PROBE_AFTER);
+            self.probe_after = probe_after.min(patience / 2).max(PROBE_AFTER);
             (self.quiet_since, self.probed_at) = (now, now);
         }
         if now - self.quiet_since >= patience * (ABANDON_AFTER_PATIENCES << self.abandoned_in_a_row) + slowest_request {

@@ -368,8 +368,12 @@ impl<P: Payload> Dispatcher<P> {
         !self.completions.is_empty()
     }
 
-    pub fn has_parked(&self) -> bool {
-        !self.parked.is_empty()
+    /// How long the caller may sleep on its sockets before it lets time pass again. The coordinator's news can wait that long too.
+    ///
+    /// Waking at a fixed rate would cost the most when the cores are shortest, as every thread then waits on many sockets.
+    pub fn next_check(&self) -> Duration {
+        let probes = self.lenders.busy().iter().map(|&link| self.lenders.queue(link).next_probe(self.now));
+        probes.min().filter(|_| self.parked.is_empty()).unwrap_or_default().max(CHECK_PERIOD)
     }
 
     pub fn in_flight(&self) -> usize {

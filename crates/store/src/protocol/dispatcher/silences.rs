@@ -1,12 +1,8 @@
 //! What a channel does about connections that are quiet: it has their lenders probed, asks another copy, and in the end gives them up.
 
-use super::links::Silence;
+use super::links::{LATE_DIVISOR, Silence};
 use super::{Class, Dispatcher, LinkId, Notice, Payload, Pending, Slab, SlabId};
 use crate::protocol::view::Copies;
-
-/// A read is late after one part in this many of the patience. A channel takes late reads elsewhere once in a whole patience at most,
-/// so that adds little to the load of a cluster that is late everywhere.
-const LATE_DIVISOR: u32 = 8;
 
 impl<P: Payload> Dispatcher<P> {
     pub(super) fn judge_silences(&mut self) {
@@ -21,7 +17,10 @@ impl<P: Payload> Dispatcher<P> {
                     self.clear(link);
                 }
                 Silence::Probe if self.is_late_alone(link) => self.hedge(link),
-                Silence::Probe => self.doubt(link),
+                Silence::Probe => {
+                    self.lenders.note_late(link, self.now);
+                    self.doubt(link);
+                }
                 Silence::Abandon => {
                     self.notices.push(match link.tail {
                         None => Notice::Stalled(link.peer),
@@ -43,6 +42,7 @@ impl<P: Payload> Dispatcher<P> {
             self.notices.push(Notice::Stalled(link.peer));
         }
         self.abandoned.push(link);
+        self.lenders.note_late(link, self.now);
         self.doubt(link);
         self.lenders.clear(link).for_each(|slot| self.leave_link(slot, false));
     }
@@ -61,8 +61,9 @@ impl<P: Payload> Dispatcher<P> {
         link.class != Class::WriteBack && self.copies_awaited(link).iter().any(|copies| !copies.contains(&link.peer))
     }
 
-    /// Whether that is the first try of a read which is late, while no other lender's is, and which another could serve.
-    /// A reply goes straight to the caller's memory, so two lenders cannot be asked at once: the connection has to go.
+    /// Whether that is the first try of a read which is late, while no other lender's is or has just been, and which another could serve.
+    /// A reply goes straight to the caller's memory, so two lenders cannot be asked at once: the connection has to go. That is
+    /// done once in a patience at most, and soon not at all in a cluster that is late everywhere.
     fn is_late_alone(&mut self, link: LinkId) -> bool {
         let is_late = |link: LinkId| {
             link.class != Class::WriteBack
@@ -71,6 +72,7 @@ impl<P: Payload> Dispatcher<P> {
         self.balances
             && self.last_hedge.is_none_or(|(_, at)| self.now >= at + self.patience)
             && is_late(link)
+            && !self.lenders.was_another_late(link.peer, self.now)
             && self.lenders.busy().iter().all(|&other| other.peer == link.peer || !is_late(other))
             && self.pending[self.lenders.queue(link).slot(0)].failures == 0
             && self
