@@ -3,6 +3,9 @@
 //! A turn is not interrupted, so it is what a demand read may have to wait for. Long turns save system calls. On a slow
 //! link those are cheap beside the bytes, and turns are cut by the time that they take on it. A prefetch's turn is then
 //! only a part of the usual demand read, so that prefetches add less to a demand read's wait than its like do.
+//!
+//! But each turn costs a wake-up. A worker that has to queue for a core makes its turns as long as that wait, which a demand read
+//! suffers anyway. Otherwise it would need the most of the processor just when there is least.
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use crate::scheduler::Queue;
 
 /// The work in one turn, in bytes copied.
 const TURN_BYTES: usize = 128 << 10;
-const TURNS_PER_SECOND_ON_LINK: u64 = 4000;
+const TURN_ON_LINK: Duration = Duration::from_micros(250);
 /// A few pages, so that a fault's read is served in one turn.
 const MIN_TURN_BYTES: usize = 16 << 10;
 const PREFETCH_TURNS_PER_DEMAND_READ: usize = 4;
@@ -25,9 +28,10 @@ const POLL_AFTER_REQUEST: Duration = Duration::from_micros(400);
 const MIN_POLLED_BYTES_PER_S: u64 = 64 << 20;
 
 pub(crate) struct Tempo {
-    link_turn_bytes: usize,
-    /// A moving average.
+    link_bytes_per_s: u64,
+    /// Moving averages.
     demand_read_bytes: usize,
+    overslept: Duration,
     pub poll_after_request: Duration,
 }
 
@@ -35,7 +39,8 @@ impl Tempo {
     pub fn new(link_bytes_per_s: Option<u64>) -> Self {
         let bytes_per_s = link_bytes_per_s.unwrap_or(u64::MAX);
         Self {
-            link_turn_bytes: usize::try_from(bytes_per_s / TURNS_PER_SECOND_ON_LINK).unwrap_or(TURN_BYTES),
+            link_bytes_per_s: bytes_per_s,
+            overslept: Duration::ZERO,
             demand_read_bytes: MIN_TURN_BYTES,
             poll_after_request: if bytes_per_s < MIN_POLLED_BYTES_PER_S { Duration::ZERO } else { POLL_AFTER_REQUEST },
         }
@@ -45,12 +50,19 @@ impl Tempo {
         self.demand_read_bytes = (7 * self.demand_read_bytes + bytes) / 8;
     }
 
+    /// The worker has woken this much later than it meant to.
+    pub fn handle_oversleep(&mut self, time: Duration) {
+        self.overslept = (7 * self.overslept + time) / 8;
+    }
+
     pub fn turn_bytes(&self, queue: Queue) -> usize {
         let least_bytes = match queue {
             Queue::Data(_, Class::Prefetch) => self.demand_read_bytes / PREFETCH_TURNS_PER_DEMAND_READ,
             _ => MIN_TURN_BYTES,
         };
-        let bytes = self.link_turn_bytes.clamp(least_bytes.clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES), TURN_BYTES);
+        let link_bytes = u128::from(self.link_bytes_per_s) * self.overslept.max(TURN_ON_LINK).as_micros();
+        let link_bytes = usize::try_from(link_bytes).unwrap_or(usize::MAX) / 1_000_000;
+        let bytes = link_bytes.clamp(least_bytes.clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES), TURN_BYTES);
         if matches!(queue, Queue::Pull(_)) { TURN_BYTES.min(TURNS_PER_PULL_TURN * bytes) } else { bytes }
     }
 }
@@ -60,6 +72,17 @@ mod tests {
     use farside_wire::JobId;
 
     use super::*;
+
+    #[test]
+    fn a_worker_that_queues_for_its_core_takes_longer_turns_while_that_lasts() {
+        let mut tempo = Tempo::new(Some(1_000_000));
+        (0..100).for_each(|_| tempo.handle_demand_read(2048));
+        let turn_after = |micros| {
+            (0..100).for_each(|_| tempo.handle_oversleep(Duration::from_micros(micros)));
+            tempo.turn_bytes(Queue::Data(JobId(1), Class::Prefetch))
+        };
+        assert_eq!([60, 50_000, 60].map(turn_after), [512, MIN_TURN_BYTES, 512]);
+    }
 
     #[test]
     fn only_a_slow_link_shortens_turns() {

@@ -29,7 +29,8 @@ use crate::service::Turn;
 use crate::state::State;
 use crate::tempo::Tempo;
 
-/// Waits shorter than this are spun, as a sleep would overshoot them by much.
+/// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for: on a
+/// shared core each yield forfeits a time slice.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A connection that has had nothing to do for this long is not moving.
@@ -134,6 +135,9 @@ impl Worker {
             self.now = Instant::now();
             // What did not wake the worker came at any time since its last look. Waits are counted from then.
             let since = std::mem::replace(&mut looked_at, self.now);
+            if let Some(late) = (self.now - since).checked_sub(sleep).filter(|_| !sleep.is_zero()) {
+                self.tempo.handle_oversleep(late);
+            }
             let since = if sleep.is_zero() { since } else { self.now };
             for event in events.drain(..) {
                 self.handle_event(event.data.u64(), event.flags, since);
@@ -410,7 +414,7 @@ impl Worker {
         let openings = waiting.map(|class| Self::closed_until(&self.state, class, self.now).unwrap_or(self.now));
         let departure = self.departures.peek().map(|Reverse((due, _))| *due);
         let sleep = openings.chain(departure).fold(self.sweep_at, Instant::min).saturating_duration_since(self.now);
-        if sleep < SHORTEST_SLEEP {
+        if sleep.is_zero() || sleep < SHORTEST_SLEEP.min(self.tempo.poll_after_request) {
             // Only an injected latency or a limited link makes such waits. Another lender on this core may have real work.
             if !sleep.is_zero() {
                 std::thread::yield_now();
