@@ -60,9 +60,11 @@ impl Tempo {
             Queue::Data(_, Class::Prefetch) => self.demand_read_bytes / PREFETCH_TURNS_PER_DEMAND_READ,
             _ => MIN_TURN_BYTES,
         };
-        let link_bytes = u128::from(self.link_bytes_per_s) * self.overslept.max(TURN_ON_LINK).as_micros();
-        let link_bytes = usize::try_from(link_bytes).unwrap_or(usize::MAX) / 1_000_000;
-        let bytes = link_bytes.clamp(least_bytes.clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES), TURN_BYTES);
+        let on_link = |time: Duration| {
+            usize::try_from(u128::from(self.link_bytes_per_s) * time.as_micros()).unwrap_or(usize::MAX) / 1_000_000
+        };
+        let least_bytes = least_bytes.max(on_link(self.overslept)).clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES);
+        let bytes = on_link(TURN_ON_LINK).clamp(least_bytes, TURN_BYTES);
         if matches!(queue, Queue::Pull(_)) { TURN_BYTES.min(TURNS_PER_PULL_TURN * bytes) } else { bytes }
     }
 }
