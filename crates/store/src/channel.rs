@@ -307,6 +307,7 @@ impl Channel {
     }
 
     fn hand_out(&mut self, completions: &mut Vec<Completion>) {
+        self.requests.handle_leaving();
         self.control.shared.count_traffic(self.requests.poll_completions(completions));
         if self.new_sends > 0 {
             self.control.shared.sends.fetch_add(std::mem::take(&mut self.new_sends), Ordering::Relaxed);

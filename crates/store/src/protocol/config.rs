@@ -34,6 +34,8 @@ pub struct Config {
 }
 
 pub(super) const LEAST_PATIENCE: Duration = Duration::from_millis(400);
+/// How often channels tell of their waits, and the coordinator looks for hot slabs.
+pub(super) const BALANCING_PERIOD: Duration = Duration::from_millis(250);
 /// A job that would wait for ever still gives up on a lender that takes no data.
 const LONGEST_FAILING: Duration = Duration::from_secs(30);
 

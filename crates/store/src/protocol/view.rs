@@ -150,6 +150,8 @@ impl View {
 pub(crate) struct Wait {
     pub time: Duration,
     pub bytes: u64,
+    /// Round trips, one after another. Requests that were in flight together count as one.
+    pub trips: u32,
     /// Some of that time may be due to another lender of a relay.
     pub is_shared: bool,
 }

@@ -19,9 +19,9 @@ use farside_wire::SlabId;
 
 use super::peers::Peers;
 use super::replicas::{Replicas, find};
+use crate::protocol::config::BALANCING_PERIOD;
 use crate::protocol::view::{MAX_COPIES, Peer, Slab};
 
-const PERIOD: Duration = Duration::from_millis(250);
 /// A lender that serves this many times the mean is hot.
 const HOT_FACTOR: u64 = 5;
 /// A hot lender that serves this many times the mean of those that serve anything is a hot spot.
@@ -86,8 +86,8 @@ impl Heat {
         if peers.now < self.period_ends {
             return Vec::new();
         }
-        self.period_ends = peers.now + PERIOD;
-        let beat = Some(peers.last_beat()).filter(|&at| at + PERIOD <= peers.now);
+        self.period_ends = peers.now + BALANCING_PERIOD;
+        let beat = Some(peers.last_beat()).filter(|&at| at + BALANCING_PERIOD <= peers.now);
         let as_of = self.compared_as_of.max(self.asked_at).max(beat.unwrap_or_default());
         let has_answers = std::mem::replace(&mut self.compared_as_of, as_of) < as_of;
         let hot = if has_answers { self.hot_lenders(peers) } else { BTreeMap::new() };

@@ -372,7 +372,7 @@ impl Coordinator {
     }
 
     /// Whether no answer is awaited that anybody is in a hurry for.
-    fn is_at_leisure(&self) -> bool {
+    pub fn is_at_leisure(&self) -> bool {
         self.peers.is_goodbye_heard().is_none()
             && self.reservations.is_empty()
             && self.rearranging.survey.is_none()

@@ -1,7 +1,8 @@
 //! Finds the lenders that answer, but far more slowly than the others. Every write waits for both copies, so one sets a job's pace.
 //!
-//! A lender *lags* in a period if the job has waited far longer for each of its bytes than for the median lender's, and that is not for
-//! the lender's load. So in a cluster that is merely busy none does, and one that serves far more than the others is left to [`super::heat`].
+//! A lender *lags* in a period if the job has waited far longer for it than for the median lender, both for each byte and for each
+//! round trip, and that is not for the lender's load. By bytes alone, a lender that gets a job's small requests would lag wherever round trips
+//! are slow. So in a cluster that is merely busy none does, and one that serves far more than the others is left to [`super::heat`].
 //! A relayed write does not tell which of its lenders was slow, so one that lags again gets its writes directly. If it goes on
 //! lagging it is *slow*: it gets no new slabs, is read last, and the job's copies move off it where there is room.
 
@@ -28,26 +29,27 @@ pub(super) struct Pace {
     /// In this period.
     waits: BTreeMap<Peer, Wait>,
     /// In this and the last few. A job that waits for one lender all through a period learns nothing of the others in it.
-    recent: BTreeMap<Peer, Wait>,
+    recent: BTreeMap<Peer, Figures>,
     /// When each slow lender last lagged.
     slow: BTreeMap<Peer, Duration>,
 }
 
 /// One lender in the last few periods.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Figures {
-    peer: Peer,
     /// The means for a period, of the sums over the job's channels.
     seconds: f64,
     bytes: f64,
+    trips: f64,
     /// The bytes a second that it reads and writes, for all jobs.
     load: f64,
 }
 
 impl Pace {
-    pub fn handle_wait(&mut self, peer: Peer, Wait { time, bytes, is_shared }: Wait) {
+    pub fn handle_wait(&mut self, peer: Peer, wait: Wait) {
         let sum = self.waits.entry(peer).or_default();
-        *sum = Wait { time: sum.time + time, bytes: sum.bytes + bytes, is_shared: sum.is_shared || is_shared };
+        (sum.time, sum.bytes, sum.trips) = (sum.time + wait.time, sum.bytes + wait.bytes, sum.trips + wait.trips);
+        sum.is_shared |= wait.is_shared;
     }
 
     /// Ends a period, and returns the lenders that have become slow.
@@ -55,19 +57,15 @@ impl Pace {
         let waits = std::mem::take(&mut self.waits);
         for (peer, wait) in &waits {
             let sum = self.recent.entry(*peer).or_default();
-            (sum.time, sum.bytes) = (sum.time + wait.time, sum.bytes + wait.bytes);
+            sum.seconds += wait.time.as_secs_f64();
+            (sum.bytes, sum.trips) = (sum.bytes + wait.bytes as f64, sum.trips + f64::from(wait.trips));
         }
         self.recent.retain(|&peer, sum| {
-            (sum.time, sum.bytes) = (sum.time / 2, sum.bytes / 2);
-            (sum.time.as_millis() > 0 || sum.bytes >> 10 > 0) && peers[peer].is_up()
+            let [seconds, bytes, trips] = [sum.seconds, sum.bytes, sum.trips].map(|figure| figure / 2.0);
+            *sum = Figures { seconds, bytes, trips, load: peers[peer].load.bytes_per_s };
+            (seconds >= 1e-3 || bytes >= 1024.0) && peers[peer].is_up()
         });
-        let figures = self.recent.iter().map(|(&peer, wait)| Figures {
-            peer,
-            seconds: wait.time.as_secs_f64(),
-            bytes: wait.bytes as f64,
-            load: peers[peer].load.bytes_per_s,
-        });
-        let (lagging, mut found) = (lagging(&Vec::from_iter(figures)), Vec::new());
+        let (lagging, mut found) = (lagging(&self.recent), Vec::new());
         let time_of = |peer: Peer| waits.get(&peer).map_or(Duration::ZERO, |wait| wait.time);
         let most_slow = MOST_SLOW.min(peers.iter().filter(|(_, lender)| lender.is_up()).count() / MOST_SLOW);
         self.slow.retain(|&peer, &mut at| peers.now < at + SLOW_FOR && !peers[peer].seems_dead());
@@ -95,26 +93,27 @@ impl Pace {
     }
 }
 
-fn lagging(lenders: &[Figures]) -> Vec<Peer> {
+fn lagging(lenders: &BTreeMap<Peer, Figures>) -> Vec<Peer> {
     // A relay makes two lenders seem slow, and the median must be that of the others.
     if lenders.len() < 4 {
         return Vec::new();
     }
     let median = |figure: fn(&Figures) -> f64| {
-        let mut all: Vec<f64> = lenders.iter().map(figure).collect();
+        let mut all: Vec<f64> = lenders.values().map(figure).collect();
         *all.select_nth_unstable_by((lenders.len() - 1) / 2, f64::total_cmp).1
     };
     let (usual_pace, usual_seconds) = (median(|it| it.seconds / it.bytes.max(1.0)), median(|it| it.seconds));
-    let is_late = |it: &Figures| it.seconds > LAG_FACTOR * it.bytes * usual_pace;
-    let borne_load = lenders.iter().filter(|it| !is_late(it)).map(|it| it.load).fold(0.0, f64::max);
+    let usual_trip = median(|it| it.seconds / it.trips);
+    let is_late = |it: &Figures| it.seconds > LAG_FACTOR * (it.bytes * usual_pace).max(it.trips * usual_trip);
+    let borne_load = lenders.values().filter(|it| !is_late(it)).map(|it| it.load).fold(0.0, f64::max);
     let period = REVIEW_PERIOD.as_secs_f64();
-    let lags = |it: &&Figures| {
+    let lags = |it: &Figures| {
         let matters = it.seconds > usual_seconds + period / LAG_FACTOR;
         // Another bears as much without being late, or would move it in half the time for which this one is awaited.
         let is_load_light = it.load <= borne_load || 2.0 * it.load * period * usual_pace < it.seconds.min(period);
         is_late(it) && matters && is_load_light
     };
-    lenders.iter().filter(lags).map(|it| it.peer).collect()
+    lenders.iter().filter(|(_, it)| lags(it)).map(|(&peer, _)| peer).collect()
 }
 
 #[cfg(test)]
@@ -123,9 +122,19 @@ mod tests {
 
     /// Seven lenders each move 100 MB for the job in 0.2 s, and 800 MB in all.
     fn lags(seconds: f64, load: f64) -> bool {
-        let usual = (1..8).map(|peer| Figures { peer: Peer(peer), seconds: 0.2, bytes: 100e6, load: 800e6 });
-        let all = Vec::from_iter(usual.chain([Figures { peer: Peer(0), seconds, bytes: 100e6, load }]));
+        let usual = (1..8).map(|peer| (Peer(peer), Figures { seconds: 0.2, bytes: 100e6, trips: 50.0, load: 800e6 }));
+        let all = usual.chain([(Peer(0), Figures { seconds, bytes: 100e6, trips: 50.0, load })]).collect();
         lagging(&all) == [Peer(0)]
+    }
+
+    #[test]
+    fn a_lender_that_gets_the_small_requests_lags_only_if_its_round_trips_are_slower_too() {
+        let lags = |trips: f64| {
+            let usual = (1..4).map(|peer| (Peer(peer), Figures { seconds: 0.1, bytes: 20e6, trips: 10.0, load: 20e6 }));
+            let small = Figures { seconds: 2.0, bytes: trips * 36e3, trips, load: 1e6 };
+            lagging(&usual.chain([(Peer(0), small)]).collect()) == [Peer(0)]
+        };
+        assert!(!lags(200.0) && lags(20.0));
     }
 
     #[test]

@@ -292,7 +292,7 @@ impl<P: Payload> Dispatcher<P> {
         });
         if is_done {
             let bytes = request.payload.bytes().into();
-            self.waits.handle_reply(link, bytes);
+            self.waits.handle_reply(link, bytes, request.serial, self.serial);
             let (fetched_bytes, written_bytes) = if request.payload.is_write() { (0, bytes) } else { (bytes, 0) };
             self.traffic.extend(link.peers().map(|peer| (peer, Traffic { fetched_bytes, written_bytes })));
         } else if !request.payload.is_write() && request.parts.is_empty() {
@@ -306,6 +306,12 @@ impl<P: Payload> Dispatcher<P> {
     /// Bytes of the link's oldest request, or of its reply, have moved.
     pub fn handle_progress(&mut self, link: LinkId) {
         self.lenders.queue_mut(link).note_progress();
+        self.waits.handle_progress(link);
+    }
+
+    /// The caller leaves the links alone, until it next lets time pass.
+    pub fn handle_leaving(&mut self) {
+        self.waits.was_left_alone = true;
     }
 
     /// The link's connection is closed. Requests that come later will need a new one.

@@ -4,44 +4,72 @@ use std::time::Duration;
 
 use super::LinkId;
 use super::lenders::SEND_COST_BYTES;
+use crate::protocol::config::BALANCING_PERIOD;
 use crate::protocol::view::{Notice, Peer, Wait};
 
-/// The coordinator is told once in this much of a channel's time.
-const PERIOD: Duration = Duration::from_millis(250);
+#[derive(Clone, Default)]
+struct Count {
+    wait: Wait,
+    counted_to: Duration,
+    /// The serial of the newest request when the last round trip ended. A later one makes another trip.
+    trip_began_after: u64,
+    /// It has answered while the channel was left alone, and nobody knows how soon.
+    is_excused: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Waits {
-    /// By [`Peer`], each with the time up to which it is counted.
-    counts: Vec<(Wait, Duration)>,
+    /// By [`Peer`].
+    counts: Vec<Count>,
     /// Since `now`.
     awaited: Vec<LinkId>,
+    pub was_left_alone: bool,
     now: Duration,
     told_at: Duration,
 }
 
 impl Waits {
-    pub fn handle_reply(&mut self, link: LinkId, bytes: u64) {
-        link.peers().for_each(|peer| count_of(&mut self.counts, peer).0.bytes += bytes + SEND_COST_BYTES);
+    /// The request with this `serial` has been answered. `newest` is that of the latest to be submitted.
+    pub fn handle_reply(&mut self, link: LinkId, bytes: u64, serial: u64, newest: u64) {
+        for peer in link.peers() {
+            let count = count_of(&mut self.counts, peer);
+            count.wait.bytes += bytes + SEND_COST_BYTES;
+            if serial > count.trip_began_after {
+                (count.wait.trips, count.trip_began_after) = (count.wait.trips + 1, newest);
+            }
+        }
+    }
+
+    pub fn handle_progress(&mut self, link: LinkId) {
+        if self.was_left_alone {
+            link.peers().for_each(|peer| count_of(&mut self.counts, peer).is_excused = true);
+        }
     }
 
     /// Lets time pass. From now on the channel waits for these links.
     pub fn handle_time(&mut self, now: Duration, busy: &[LinkId], notices: &mut Vec<Notice>) {
         for (link, peer) in self.awaited.drain(..).flat_map(|link| link.peers().map(move |peer| (link, peer))) {
-            let (wait, counted_to) = count_of(&mut self.counts, peer);
-            wait.time += now - std::mem::replace(counted_to, now).max(self.now);
-            wait.is_shared |= link.tail.is_some();
+            let count = count_of(&mut self.counts, peer);
+            if !count.is_excused {
+                count.wait.time += now - std::mem::replace(&mut count.counted_to, now).max(self.now);
+                count.wait.is_shared |= link.tail.is_some();
+            }
+        }
+        if std::mem::take(&mut self.was_left_alone) {
+            self.counts.iter_mut().for_each(|count| count.is_excused = false);
         }
         self.awaited.extend_from_slice(busy);
         self.now = now;
-        if now >= self.told_at + PERIOD {
+        if now >= self.told_at + BALANCING_PERIOD {
             self.told_at = now;
-            let counts = (0..).map(Peer).zip(self.counts.drain(..)).filter(|(_, (wait, _))| *wait != Wait::default());
-            notices.extend(counts.map(|(peer, (wait, _))| Notice::Waited(peer, wait)));
+            let waits = (0..).map(Peer).zip(self.counts.iter_mut().map(|count| std::mem::take(&mut count.wait)));
+            let waits = waits.filter(|(_, wait)| *wait != Wait::default());
+            notices.extend(waits.map(|(peer, wait)| Notice::Waited(peer, wait)));
         }
     }
 }
 
-fn count_of(counts: &mut Vec<(Wait, Duration)>, peer: Peer) -> &mut (Wait, Duration) {
-    counts.resize(counts.len().max(peer.index() + 1), Default::default());
+fn count_of(counts: &mut Vec<Count>, peer: Peer) -> &mut Count {
+    counts.resize(counts.len().max(peer.index() + 1), Count::default());
     &mut counts[peer.index()]
 }
