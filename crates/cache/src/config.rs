@@ -32,6 +32,9 @@ pub struct Config {
     pub before_write: fn(),
     /// Is told of each measure, and may name a new bound on the process, of at most `budget_bytes`. Eviction begins at once.
     pub share: fn(Standing) -> Option<usize>,
+    /// Is called when as much as the whole budget has been evicted since the last call, but at most once a second. Whoever has kept memory
+    /// all that time without using it should give it back. No lock is held.
+    pub after_turnover: fn(),
 }
 
 /// A measure of the process.
@@ -60,6 +63,7 @@ impl Config {
             before_exit: |_| (),
             before_write: || (),
             share: |_| None,
+            after_turnover: || (),
         }
     }
 

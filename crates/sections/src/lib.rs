@@ -72,7 +72,7 @@ pub use faults::{end_fault_handler, leave_by_jump, run_fault_handler};
 pub use job::{Blocks, Config, note_forked};
 pub use nests::{forbid_nests, has_entered_a_nest};
 pub use restrictions::{avoid, avoid_hole, quiesce};
-pub use thread::{empty_buffers, is_any_thread_in_a_nest};
+pub use thread::{empty_buffers, give_back_unused, is_any_thread_in_a_nest};
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
 pub fn start(cache: &'static farside_cache::Cache, config: Config) {

@@ -4,7 +4,7 @@
 //! batches. A frame keeps its buffers while its thread keeps coming back to it, and *rests*, freeing them, as soon as
 //! the thread has moved on. A pool's thread may never move on, but sleep through the program's next phase. So a thread
 //! that begins a phase, or is short of memory, also rests the frames of threads that are in no nest and have no part in
-//! that phase.
+//! that phase. If no rewritten loop runs any more, the cache [asks for the memory](give_back_unused).
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -40,6 +40,8 @@ struct Frames {
     known: Vec<Option<ThreadFrame>>,
     /// The numbers of those that may hold memory, the current one last.
     awake: Vec<usize>,
+    /// Since the last [`give_back_unused`].
+    was_used: bool,
 }
 
 // SAFETY: a frame is tied to its thread only while that is inside a nest, and holds the lock on its frames.
@@ -129,18 +131,27 @@ pub(crate) fn rest_other_frames() {
         let Some((&current, others)) = frames.awake.split_last() else { return };
         // SAFETY: only the current frame is borrowed.
         unsafe { frames.rest(others) };
-        rest_idle_threads(current);
+        rest_idle_threads(|frames| frames.awake.contains(&current));
     });
 }
 
-/// Rests the frames of the threads that are in no nest, unless they take turns at the one with this number.
-fn rest_idle_threads(number: usize) {
+/// Frees the buffers of the threads that have entered no nest since the last call, and unpins what loops have forgotten.
+pub fn give_back_unused() {
+    if let Some(job) = Job::current() {
+        rest_idle_threads(|frames| std::mem::take(&mut frames.was_used));
+        PINNED.expire(job.cache, job.now());
+    }
+}
+
+/// Rests the frames of the threads that are in no nest, but for some.
+fn rest_idle_threads(is_spared: impl Fn(&mut Frames) -> bool) {
     let all = ALL_FRAMES.lock().clone();
-    for mut frames in all.iter().filter_map(|frames| frames.try_lock()).filter(|frames| !frames.awake.contains(&number))
-    {
-        let awake = std::mem::take(&mut frames.awake);
-        // SAFETY: their thread is inside no nest, and cannot enter one.
-        unsafe { frames.rest(&awake) };
+    for mut frames in all.iter().filter_map(|frames| frames.try_lock()) {
+        if !is_spared(&mut frames) {
+            let awake = std::mem::take(&mut frames.awake);
+            // SAFETY: their thread is inside no nest, and cannot enter one.
+            unsafe { frames.rest(&awake) };
+        }
     }
 }
 
@@ -209,6 +220,7 @@ impl Frames {
     #[inline]
     fn turn_to(&mut self, job: &'static Job, nest: &'static Nest) -> NonNull<Frame> {
         let number = nests::get(nest).number;
+        self.was_used = true;
         if self.awake.last() != Some(&number) {
             self.switch_to(job, number, nest);
         }
@@ -237,7 +249,7 @@ impl Frames {
         let known = self.known[number].get_or_insert_with(new);
         known.absence = known.left_at.map_or(Duration::MAX, |left_at| now - left_at);
         if known.absence >= TURN {
-            rest_idle_threads(number);
+            rest_idle_threads(|frames| frames.awake.contains(&number));
             PINNED.expire(job.cache, now);
         }
     }

@@ -70,6 +70,8 @@ struct Janitor {
     evictor: &'static Evictor,
     status: StatusFile,
     period_start: Instant,
+    /// All that had been evicted at the last [turnover](crate::Config::after_turnover).
+    turned_bytes: usize,
     other: RecentPeak,
     sockets: RecentPeak,
     ticks_until_sockets: usize,
@@ -89,6 +91,7 @@ impl Janitor {
             evictor,
             status,
             period_start,
+            turned_bytes: 0,
             other,
             sockets,
             ticks_until_sockets,
@@ -110,6 +113,11 @@ impl Janitor {
                 self.other.begin_period();
             }
             self.sockets.begin_period();
+            let evicted_bytes = self.evictor.evicted_bytes.load(Relaxed);
+            if evicted_bytes - self.turned_bytes >= self.budget.total_bytes() {
+                self.turned_bytes = evicted_bytes;
+                (self.evictor.config.after_turnover)();
+            }
         }
     }
 

@@ -153,6 +153,7 @@ pub(crate) fn start(
         pacing: !without.pacing,
         before_exit,
         share: place::exchange,
+        after_turnover: farside_sections::give_back_unused,
         before_write: crate::soft_dirty::refuse_if_tracked,
         addresses: older.map_or(FAR_RANGE, |older| older.cache.space.untouched()),
         ..farside_cache::Config::new(budget_bytes + place.inherited_bytes)
