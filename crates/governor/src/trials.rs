@@ -16,6 +16,8 @@
 //!
 //! - A trial that loses is followed by a pause of [`PAUSE_FACTOR`] times the loss. So trials of the plan's rivals take
 //!   a bounded share of the time, even when all of them are hopeless.
+//! - A nest that [crawls](TELLING_ITERATIONS) has far more to gain than to lose. Its trials are longer, the plan is no
+//!   longer favoured, and the loss of a trial holds back only the mode that lost.
 //! - A trial that wins by chance is undone by the next trial of the plan's own mode, which never waits for that pause.
 //! - A trial whose reports are [passed over](Governor::passes_over) cannot be judged. It ends after a period, on the side of the plan;
 //!   but a plan that has lost to its [last resort](Curiosity::Patient) is waited for while it pins an object, and then has to win.
@@ -66,6 +68,10 @@ const FALLING: f64 = 0.85;
 /// A patient choice adds at least this much to an iteration, so less overhead is no reason to try it. That is judged by the
 /// usual cost: waits come in lumps, and any loop has a slow millisecond now and then.
 const PATIENT_COST: Duration = Duration::from_nanos(200);
+/// A nest *crawls* if the overhead of so many iterations is clearly longer than a period, as when each takes a round trip.
+/// A usual trial would see only the first few misses of the new mode, so its trials grow until they last as long as these iterations.
+/// The program's own time is no guide here: it includes waits for a core, and for other threads that crawl.
+const TELLING_ITERATIONS: f64 = 1024.0;
 /// The weight that earlier periods keep in the usual cost, each time that a period ends.
 pub(crate) const MEMORY: f64 = 0.875;
 
@@ -159,6 +165,12 @@ impl Period {
     fn cost(&self) -> f64 {
         self.time / self.work.max(1.0)
     }
+
+    /// The overhead of [`TELLING_ITERATIONS`], if the nest crawls.
+    fn crawl(&self) -> Option<f64> {
+        let seconds = TELLING_ITERATIONS * (self.time - self.own_time) / self.work.max(1.0);
+        (seconds > CLEARLY * PERIOD.as_secs_f64()).then_some(seconds)
+    }
 }
 
 /// One mode of one choice, as a candidate for a trial.
@@ -195,6 +207,8 @@ struct Trial {
     /// How long it goes on even if it looks hopeless.
     least_length: f64,
     is_warm: bool,
+    /// The earlier modes [crawled](TELLING_ITERATIONS).
+    ends_a_crawl: bool,
     /// For how much longer it may do without a falling cost.
     grace: f64,
     /// The cost of its last period, if it goes on for as long as that falls.
@@ -336,6 +350,7 @@ impl Governor {
 
         let suffers = usual.time - usual.own_time > PATIENT_COST.as_secs_f64() * usual.work;
 
+        let is_paused = self.pause > 0.0 && usual.crawl().is_none();
         let mut due: Option<(usize, f64, f64)> = None;
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let current = self.modes[candidate.choice];
@@ -364,8 +379,7 @@ impl Governor {
             let hope = lost_cost.map_or(1.0, |cost| (usual_cost / cost).clamp(1.0 / CLEARLY, 1.0).powi(2));
             candidate.credit += period.elapsed * hope * (curiosity + blame + regret).min(1.0);
             candidate.suffered += period.elapsed * hope * (1.0 - period.own_time / period.time);
-            let is_patient =
-                is_nearer && !is_keen || self.pause <= 0.0 && (is_keen || candidate.credit >= self.first_price);
+            let is_patient = is_nearer && !is_keen || !is_paused && (is_keen || candidate.credit >= self.first_price);
             let is_due = match self.choices[candidate.choice].curiosity {
                 Curiosity::Patient => candidate.credit >= patient_price(candidate.trials, self.age),
                 _ => candidate.credit >= price(candidate.trials, self.age) && is_patient,
@@ -392,8 +406,20 @@ impl Governor {
                 && mode > current
                 && period.overheads[other].is_some_and(|others| 2.0 * others > overhead)
         };
-        let moved: Vec<_> = (0..self.modes.len()).filter(|&other| other == choice || is_companion(other)).collect();
-        for candidate in self.candidates.iter_mut().filter(|one| one.mode == mode && moved.contains(&one.choice)) {
+        let (crawl, last_mode) = (self.usual.crawl(), |choice: usize| self.choices[choice].modes - 1);
+        // One section that goes on crawling, of whatever family, would hide all that another gains.
+        let crawls_too = |other: usize| {
+            crawl.is_some()
+                && mode == last_mode(choice)
+                && [choice, other].iter().all(|&one| self.choices[one].curiosity == Curiosity::None)
+                && self.usual.overheads[other].is_some_and(|others| URGENT_OVERHEAD * others > self.usual.own_time)
+        };
+        let new_mode = |other: usize| match other == choice || is_companion(other) {
+            true => Some((other, mode)),
+            false => (crawls_too(other) && self.modes[other] < last_mode(other)).then(|| (other, last_mode(other))),
+        };
+        let moved: Vec<_> = (0..self.modes.len()).filter_map(new_mode).collect();
+        for candidate in self.candidates.iter_mut().filter(|one| moved.contains(&(one.choice, one.mode))) {
             (candidate.credit, candidate.trials) = (0.0, candidate.trials + 1);
         }
 
@@ -406,29 +432,39 @@ impl Governor {
         };
         let margin = match (mode < current, self.choices[choice].curiosity == Curiosity::Keen) {
             (_, true) => 0.0,
+            (true, false) if crawl.is_some() => MARGIN_OF_OVERHEAD,
             (true, false) => -LEAST_MARGIN / 2.0,
             (false, false) => LEAST_MARGIN.max(MARGIN_OF_OVERHEAD * (overhead / period.time).min(1.0)),
+        };
+        // Where a period holds only a few iterations, timing tells little. Page faults at least keep what they have fetched.
+        let doubt =
+            (CLEARLY * CLEARLY * crawl.unwrap_or(0.0) / TELLING_ITERATIONS / PERIOD.as_secs_f64()).clamp(1.0, CLEARLY);
+        let favour = match self.choices[choice].curiosity {
+            Curiosity::Keen | Curiosity::Patient => 1.0,
+            _ if mode == last_mode(choice) => doubt,
+            _ => 1.0 / doubt,
         };
         let starts_slowly = self.choices[choice].curiosity == Curiosity::Patient;
         let least_length = match (starts_slowly, mode < current) {
             (true, _) => (RETURN_SHARE / CLEARLY * suffered).max(SLOW_START_PERIODS * PERIOD.as_secs_f64()),
             (false, true) => RETURN_SHARE * suffered,
-            (false, false) => 0.0,
+            (false, false) => crawl.map_or(0.0, |seconds| seconds.min(suffered / 2.0)),
         };
         self.trial = Some(Trial {
-            changed: moved.iter().map(|&choice| (choice, current)).collect(),
+            changed: moved.iter().map(|&(choice, _)| (choice, self.modes[choice])).collect(),
             length: (PERIOD.as_secs_f64() * (price(trials, self.age) / price(0, 0.0)).sqrt()).max(least_length),
             least_length,
             is_warm: false,
+            ends_a_crawl: crawl.is_some(),
             grace: if mode > current { suffered / 2.0 } else { 0.0 },
             earlier_cost: starts_slowly.then_some(f64::INFINITY),
             periods_left: if mode < current { 1 } else { 2 },
             baseline,
-            mark: baseline * (1.0 - margin),
+            mark: baseline * (1.0 - margin) * favour,
             loss: 0.0,
             unjudged: Period::default(),
         });
-        self.set(moved.into_iter().map(|choice| (choice, mode)));
+        self.set(moved);
     }
 
     /// Ends a period of a trial.
@@ -452,10 +488,15 @@ impl Governor {
             self.trial = Some(Trial { periods_left: trial.periods_left - 1, ..trial });
             return;
         }
+        let debt = if trial.ends_a_crawl && !has_won {
+            PAUSE_FACTOR / CLEARLY * std::mem::take(&mut trial.loss).max(0.0)
+        } else {
+            0.0
+        };
         for &(choice, earlier) in &trial.changed {
             let (loser, cost) = if has_won { (earlier, trial.baseline) } else { (self.modes[choice], cost) };
             for loser in self.candidates.iter_mut().filter(|one| (one.choice, one.mode) == (choice, loser)) {
-                (loser.last_cost, loser.credit, loser.suffered) = (Some(cost), 0.0, 0.0);
+                (loser.last_cost, loser.credit, loser.suffered) = (Some(cost), -debt, 0.0);
                 loser.trials += u32::from(!has_won && cost > CLEARLY * CLEARLY * trial.baseline);
             }
         }

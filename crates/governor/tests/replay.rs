@@ -142,6 +142,28 @@ fn a_hopeless_plan_is_left_even_past_a_hopeless_second_choice() {
     assert_within(1.15, nest.best_speed(), &[&nest]);
 }
 
+/// Each iteration of the plan takes a round trip of 5 ms. Page faults take ten times as long, but only a hundred are needed.
+#[test]
+fn a_plan_that_crawls_is_left_although_one_miss_of_its_rival_outlasts_a_period() {
+    let mut governor = Governor::new(vec![Choice { modes: 3, curiosity: Curiosity::None, family: 0 }], Duration::ZERO);
+    let (mut now, mut work, mut faults) = (Duration::ZERO, 0, 0);
+    while work < 1_000_000 {
+        faults = if governor.modes() == [2] { faults + 1 } else { 0 };
+        let (millis, iterations) =
+            if faults > 100 { (1, 10_000) } else { ([5, 200, 50][usize::from(governor.modes()[0])], 1) };
+        let (time, own_time) = (Duration::from_millis(millis), Duration::from_nanos(100 * iterations));
+        (now, work) = (now + time, work + iterations);
+        governor.report(&Report { now, time, work: iterations, own_time, overheads: vec![Some(time - own_time)] });
+    }
+    assert!(now < 2 * RUN, "it took {now:?}");
+}
+
+#[test]
+fn a_crawl_that_no_mode_can_end_loses_little_to_trials() {
+    let nest = Behaviour::made_up(1, 3, |modes, _| [300.0, 5000.0, 1000.0][usize::from(modes[0])]);
+    assert_within(1.15, nest.planned_speed(), &[&nest]);
+}
+
 #[test]
 fn sections_that_thrash_together_are_mended_together() {
     let nest = Behaviour::made_up(6, 2, |modes, _| if modes.contains(&0) { 100.0 } else { 0.1 });
