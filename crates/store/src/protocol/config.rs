@@ -34,6 +34,10 @@ pub struct Config {
 }
 
 pub(super) const LEAST_PATIENCE: Duration = Duration::from_millis(400);
+/// Between pings to a lender. Its load and its room are known no sooner than that.
+pub(super) const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// The same for a lender that writes may be waiting for: one that takes part in a pull, or a suspect that holds copies.
+pub(super) const QUICK_HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// How often channels tell of their waits, and the coordinator looks for hot slabs.
 pub(super) const BALANCING_PERIOD: Duration = Duration::from_millis(250);
 /// A job that would wait for ever still gives up on a lender that takes no data.

@@ -30,6 +30,25 @@ fn a_lender_with_a_slow_link_is_left_and_told_so() {
 }
 
 #[test]
+fn no_lender_is_called_slow_for_getting_the_small_requests_where_all_round_trips_are_slow() {
+    let cluster = LocalCluster::start(0, 0);
+    let latency = Duration::from_millis(100);
+    let config = || farside_lender::Config { latency, ..farside_lender::Config::new(32 << 20, cluster.secret()) };
+    let lenders = [(); 4].map(|()| farside_lender::start(config()).unwrap());
+    let members = Vec::from_iter(lenders.iter().zip(["a", "b", "c", "d"]).map(|(lender, host)| lender.member(host)));
+    let store = Store::new(patient(&cluster)).unwrap();
+    store.set_members(members.clone());
+    let mut heap = Heap::new(&store, 4);
+    heap.check();
+    let (slab, contents) = &heap.slabs[0];
+    (0..80).for_each(|_| assert_eq!(testing::read(&mut heap.channel, *slab, 0, 64).unwrap(), contents[..64]));
+    for member in members {
+        let report = farside_lender::query(member.id, member.address, &cluster.secret(), Duration::from_secs(60));
+        assert_eq!(report.unwrap().slowed_jobs, 0);
+    }
+}
+
+#[test]
 fn a_read_that_is_late_goes_to_the_other_copy_before_its_lender_is_suspected() {
     let cluster = LocalCluster::start(2, 4 << 20);
     let (store, mischief) = proxied(&cluster, Config { least_patience: Duration::from_secs(32), ..cluster.config() });

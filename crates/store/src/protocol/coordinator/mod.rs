@@ -41,15 +41,15 @@ use reservation::{Progress, Reservation};
 use shortfall::Shortfall;
 use syncs::Syncs;
 
-use super::config::Config;
+use super::config::{Config, HEARTBEAT_PERIOD, QUICK_HEARTBEAT_PERIOD};
 use super::outcome::{Refused, Unreachable};
 use super::view::{Notice, Peer, Slab, View, Writing};
 
 /// The longest that [`Coordinator::advance`] should be put off while a timer is about to end, and otherwise.
 const WATCHFUL_TICK: Duration = Duration::from_millis(10);
-const IDLE_TICK: Duration = Duration::from_millis(100);
+const IDLE_TICK: Duration = QUICK_HEARTBEAT_PERIOD;
 /// How often every slab is looked at, for room that has come free and for the count of risks.
-const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+const REVIEW_PERIOD: Duration = HEARTBEAT_PERIOD;
 /// Lenders that declined to stand by, and show no new room, are asked again once in this many reviews.
 const REVIEWS_PER_RETRY: u64 = 8;
 /// A lender's list of the members may be this far behind one that the job has just been given.

@@ -13,7 +13,7 @@ use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners};
 
 use super::detours::Detours;
 use super::load::Load;
-use crate::protocol::config::{Config, LEAST_PATIENCE};
+use crate::protocol::config::{Config, HEARTBEAT_PERIOD, LEAST_PATIENCE, QUICK_HEARTBEAT_PERIOD};
 use crate::protocol::view::{Contact, Copies, Peer, Slab, View};
 
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
@@ -23,12 +23,6 @@ const PATIENCE_FACTOR: u32 = 4;
 const MAX_SUSPECT_FACTOR: u32 = 8;
 /// No lender is believed if it says that a request takes longer.
 const MAX_SLOWEST_REQUEST: Duration = Duration::from_secs(3600);
-const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
-/// Between heartbeats to a lender that takes part in a pull, since writes may be waiting for it.
-const PULL_HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
-/// Between attempts to reach a suspect that holds copies, and one that does not.
-const RETRY_HOLDER: Duration = Duration::from_millis(100);
-const RETRY_OTHER: Duration = Duration::from_secs(1);
 
 /// What the coordinator wants done with its connections.
 #[derive(Debug)]
@@ -609,7 +603,7 @@ impl Peers {
         } else if loss != Loss::Broken || lender.strikes > 1 {
             lender.health = Health::Suspect;
         }
-        let pause = if lender.copies > 0 { RETRY_HOLDER } else { RETRY_OTHER };
+        let pause = if lender.copies > 0 { QUICK_HEARTBEAT_PERIOD } else { HEARTBEAT_PERIOD };
         lender.retry_at = self.now + if was_up { Duration::ZERO } else { pause };
         self.actions.push_back(Action::Disconnect(peer));
         if was_up != lender.is_up() {
@@ -653,7 +647,7 @@ impl Peers {
                     silent.push(peer);
                 }
             } else if lender.has_session {
-                if is_beat || (lender.pulls_in + lender.pulls_out > 0 && quiet >= PULL_HEARTBEAT_PERIOD) {
+                if is_beat || (lender.pulls_in + lender.pulls_out > 0 && quiet >= QUICK_HEARTBEAT_PERIOD) {
                     self.send(peer, Command::Ping);
                 }
             } else if lender.strikes > 0 && lender.health != Health::Gone && is_wanted && now >= lender.retry_at {

@@ -7,6 +7,7 @@ use farside_wire::Class;
 
 use super::links::{LinkId, Queue};
 use super::replies::{Load, Replies};
+use crate::protocol::config::HEARTBEAT_PERIOD;
 use crate::protocol::view::{Contact, Peer};
 
 /// One more system call to send costs the job about as much as waiting behind this many bytes.
@@ -15,8 +16,8 @@ pub(super) const SEND_COST_BYTES: u64 = 32 << 10;
 const COPYING_COST_BYTES: u64 = 1 << 20;
 /// About what a lender serves in a microsecond.
 const BYTES_PER_US: u64 = 1 << 10;
-/// How long a lender is the last choice after it failed a request.
-const SHUN_FOR: Duration = Duration::from_secs(1);
+/// How long a lender is the last choice after it failed a request. By then the coordinator has asked it.
+const SHUN_FOR: Duration = HEARTBEAT_PERIOD;
 
 /// How long two lenders are written to directly after their relay failed. They may be unable to reach each other.
 const SHUN_RELAY_FOR: Duration = Duration::from_secs(60);

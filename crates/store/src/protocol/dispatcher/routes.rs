@@ -2,14 +2,13 @@
 
 use farside_wire::SlabId;
 
+use super::lenders::SEND_COST_BYTES;
 use crate::protocol::view::{Notice, Route, Slab, View};
 
 /// The coordinator hears of a slab's traffic in lumps of these sizes. All a job's threads together must not hold back as
 /// much as a small slab's worth of reads.
 const READ_NOTICE_BYTES: u32 = 64 << 10;
 const WRITE_NOTICE_BYTES: u32 = 256 << 10;
-/// However small a write is, each copy of its slab costs it a system call, which is worth this many bytes.
-const MIN_WRITE_BYTES: u32 = 32 << 10;
 
 #[derive(Default)]
 struct Known {
@@ -42,7 +41,8 @@ impl Routes {
     pub fn count(&mut self, id: SlabId, is_write: bool, bytes: u32) -> Option<Notice> {
         let known = &mut self.known[Slab::of(id).index()];
         let count = if is_write { &mut known.written_bytes } else { &mut known.read_bytes };
-        *count += if is_write { bytes.max(MIN_WRITE_BYTES) } else { bytes };
+        // However small a write is, each copy of its slab costs it a system call.
+        *count += if is_write { bytes.max(SEND_COST_BYTES.try_into().expect("it is small")) } else { bytes };
         let bytes =
             (*count >= if is_write { WRITE_NOTICE_BYTES } else { READ_NOTICE_BYTES }).then(|| std::mem::take(count))?;
         Some(if is_write { Notice::Written(id) } else { Notice::Read(id, bytes) })

@@ -89,7 +89,7 @@ mod tests {
 
     use farside_wire::{Epoch, JobId, LenderId, Secret};
 
-    use super::super::{Config, Contact, Part, Peer, Route, View, Writing};
+    use super::super::{Config, Contact, Part, Peer, Reply, Route, Status, View, Writing};
     use super::*;
 
     struct Read;
@@ -112,9 +112,10 @@ mod tests {
         }
     }
 
-    #[test]
-    fn one_late_read_goes_elsewhere_and_costs_its_lender_no_large_probe() {
-        let (view, patience) = (Arc::<View>::default(), Duration::from_millis(400));
+    const PATIENCE: Duration = Duration::from_millis(400);
+
+    fn with_a_read() -> Dispatcher<Read> {
+        let (view, patience) = (Arc::<View>::default(), PATIENCE);
         let (id, address, slowest_request) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
         let contact = Contact { id, address, is_up: true, is_copying: false, relays: false, slowest_request };
         let (id, epoch, copies, writing) = (Slab(0).id(1), Epoch(0), (0..2).map(Peer).collect(), Writing::Open);
@@ -122,8 +123,31 @@ mod tests {
         view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));
         let mut dispatcher = Dispatcher::new(view, &Config::new(JobId(1), Secret::from_bytes(b"")), 0);
         dispatcher.handle_request(Slab(0), Class::Demand, 0, Read);
+        dispatcher
+    }
+
+    #[test]
+    fn reads_that_are_late_at_every_lender_keep_their_connections_and_seldom_wake_their_thread() {
+        let (mut dispatcher, mut now, mut wakes, mut closed) = (with_a_read(), Duration::ZERO, 0, 0);
+        for _ in 0..100 {
+            let (link, asked_at) = (dispatcher.busy_links()[0], now);
+            while now < asked_at + PATIENCE / 2 {
+                dispatcher.handle_time(now);
+                closed += usize::from(dispatcher.poll_abandoned() == Some(link));
+                (now, wakes) = (now + dispatcher.next_check(), wakes + 1);
+            }
+            let reply = Reply { tag: 0, status: Status::Done, credit_bytes: u32::MAX, delay_us: 0 };
+            dispatcher.handle_replies(dispatcher.busy_links()[0], &[reply]);
+            dispatcher.handle_request(Slab(0), Class::Demand, 0, Read);
+        }
+        assert!(closed == 1 && wakes <= 400, "{closed} connections were closed, in {wakes} wakes");
+    }
+
+    #[test]
+    fn one_late_read_goes_elsewhere_and_costs_its_lender_no_large_probe() {
+        let mut dispatcher = with_a_read();
         let first = dispatcher.busy_links()[0];
-        [Duration::ZERO, patience / 2].into_iter().for_each(|now| dispatcher.handle_time(now));
+        [Duration::ZERO, PATIENCE / 2].into_iter().for_each(|now| dispatcher.handle_time(now));
         assert_ne!(dispatcher.busy_links()[0], first);
         assert!(!dispatcher.poll_notices().any(|notice| notice == Notice::Stalled(first.peer)));
     }
