@@ -50,6 +50,8 @@ pub struct Stock {
     pub room: Room,
     /// Its copies, complete or not.
     pub copies: Vec<Held>,
+    /// The last slabs that the job has released here. Their other lenders may not have heard of that.
+    pub released: Vec<SlabId>,
     /// Its promises.
     pub promises: Vec<(SlabId, Promise)>,
 }

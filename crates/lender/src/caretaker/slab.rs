@@ -200,7 +200,8 @@ impl<'a> Planner<'a> {
             && source.is_none()
             && others.all(|(_, it)| it.condition.is_complete() || own.whole_in < Some(it.base));
         let replacements = seen.complete().filter(|(_, it)| it.epoch >= own.epoch && it.condition != Condition::Marked);
-        if self.hosts(replacements).len() >= 2 || (is_useless && self.site().is_leaving()) {
+        let is_released = self.sites.iter().any(|site| site.stock.released.contains(&own.slab));
+        if self.hosts(replacements).len() >= 2 || is_released || (is_useless && self.site().is_leaving()) {
             return self.hurry(self.own, Task::Drop(own.slab, own.epoch));
         }
         match source {

@@ -15,6 +15,8 @@ use crate::caretaker::{Condition, Errand, Held, Stock, Task};
 /// One job's part.
 #[derive(Debug, Default)]
 pub(super) struct Absence {
+    /// See [`Stock::released`]. The oldest comes first.
+    released: Vec<SlabId>,
     /// Its count of commands when that was last seen to change, and when that was.
     heard: Option<(u64, Duration)>,
     /// The count at which it has fallen silent.
@@ -25,6 +27,13 @@ pub(super) struct Absence {
 }
 
 impl Absence {
+    pub fn note_release(&mut self, slab: SlabId) {
+        /// They travel with every stock. One that is forgotten can only hold up a drain.
+        const MOST_RELEASED: usize = 64;
+        self.released.push(slab);
+        self.released.drain(..self.released.len().saturating_sub(MOST_RELEASED));
+    }
+
     pub fn has_news(&self) -> bool {
         !self.news.is_empty()
     }
@@ -138,6 +147,7 @@ impl<M> Ledger<M> {
             owed_bytes: self.owed_bytes(),
             room: self.room(job),
             copies: copies.map(held).collect(),
+            released: silent.clone().flat_map(|it| &it.absence.released).copied().collect(),
             promises: silent.flat_map(|it| &it.promises).map(|(&(slab, _), &promise)| (slab, promise)).collect(),
         }
     }

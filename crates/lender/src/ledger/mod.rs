@@ -417,7 +417,12 @@ impl<M> Ledger<M> {
             Command::Free { slab, floor } => {
                 match account.copies.get(&slab).zip(floor) {
                     Some((copy, floor)) if copy.is_complete() && copy.epoch() >= floor => account.absence.note(slab),
-                    _ => self.discard(job, slab),
+                    _ => {
+                        if floor.is_none() {
+                            account.absence.note_release(slab);
+                        }
+                        self.discard(job, slab);
+                    }
                 }
                 Outcome::Freed(slab)
             }
