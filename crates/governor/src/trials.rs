@@ -341,6 +341,11 @@ impl Governor {
         self.period = Period::default();
     }
 
+    /// A crawl counts only if it lasts. On a crowded cluster any nest has a few periods in which it only waits for a batch.
+    fn crawl(&self) -> Option<f64> {
+        Some(self.usual.crawl()?.min(self.lasting.crawl()?))
+    }
+
     /// Ends a period outside any trial.
     fn observe(&mut self, period: &Period) {
         self.usual.follow(period, MEMORY);
@@ -350,7 +355,7 @@ impl Governor {
 
         let suffers = usual.time - usual.own_time > PATIENT_COST.as_secs_f64() * usual.work;
 
-        let is_paused = self.pause > 0.0 && usual.crawl().is_none();
+        let is_paused = self.pause > 0.0 && self.crawl().is_none();
         let mut due: Option<(usize, f64, f64)> = None;
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let current = self.modes[candidate.choice];
@@ -406,7 +411,7 @@ impl Governor {
                 && mode > current
                 && period.overheads[other].is_some_and(|others| 2.0 * others > overhead)
         };
-        let (crawl, last_mode) = (self.usual.crawl(), |choice: usize| self.choices[choice].modes - 1);
+        let (crawl, last_mode) = (self.crawl(), |choice: usize| self.choices[choice].modes - 1);
         // One section that goes on crawling, of whatever family, would hide all that another gains.
         let crawls_too = |other: usize| {
             crawl.is_some()
