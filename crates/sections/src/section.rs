@@ -185,7 +185,7 @@ impl Section {
     /// Makes the buffers if there are none yet. False if there can be none.
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && self.may_buffer() {
-            let is_hidden = self.is_tangled && !self.writes;
+            let is_hidden = self.is_tangled && self.spec.kind != Kind::Scatter;
             self.buffers = create_buffers(job, self.spec, if is_hidden { &[] } else { &self.handles }, self.gathers());
             if self.buffers.is_none() {
                 self.do_without_buffers();
@@ -199,7 +199,8 @@ impl Section {
         let only_loads = self.spec.kind == Kind::Gather && !self.writes && self.forecaster.is_none();
         // Compiled code publishes an atomic store through its slot.
         let are_plain = || self.handles.iter().all(|handle| handle.access.effect != Effect::AtomicStore);
-        (only_loads || self.spec.kind == Kind::Scatter && are_plain()) && self.may_buffer()
+        let only_stores = matches!(self.spec.kind, Kind::Scatter | Kind::Combining | Kind::Partition);
+        (only_loads || only_stores && are_plain()) && self.may_buffer()
     }
 
     /// Begins or ends a tangle. It has been cleared.

@@ -1,4 +1,4 @@
-// tangles MIB apart|within BYTES...: copies rows from one matrix to another, or within one, in three ways.
+// tangles MIB apart|within BYTES...: copies rows from one matrix to another, or within one, in three ways; and then words and structs, whose stores are appends.
 // One row in 500 is among the last few that were written, so a stale copy or a late store changes the sum.
 #include <stdint.h>
 #include <stdio.h>
@@ -13,6 +13,14 @@ PASS(gather, row, order[row])
 PASS(scatter, order[row], row)
 PASS(shuffle, order[row], order[rows + row])
 
+typedef struct { uint64_t words[5]; } Record;
+#define APPEND(name, Type)                                                                                    \
+    __attribute__((noinline)) static void name(Type *to, const Type *from, const size_t *order, size_t rows) { \
+        for (size_t row = 0; row < rows; row++) to[row] = from[order[row]];                                    \
+    }
+APPEND(gather_words, uint64_t)
+APPEND(gather_records, Record)
+
 int main(int count, char **arguments) {
     size_t words = (size_t)atoi(arguments[1]) << 17;
     int is_within = !strcmp(arguments[2], "within");
@@ -26,6 +34,10 @@ int main(int count, char **arguments) {
         gather((char *)other, (char *)matrix, order, rows, bytes);
         scatter((char *)matrix, (char *)other, order, rows, bytes);
         shuffle((char *)other, (char *)matrix, order, rows, bytes);
+        if (bytes >= sizeof(Record)) {
+            gather_words(other, matrix, order, rows);
+            gather_records((Record *)other, (Record *)matrix, order, rows);
+        }
         uint64_t sum = 0;
         for (size_t at = 0; at < words; at++) sum = sum * 31 + matrix[at] + (other[at] >> 3);
         printf("%zu: %016lx\n", bytes, sum);

@@ -2,7 +2,7 @@
 //!
 //! `to[i] = from[order[i]]` has a gather for `from`. If `to` is the same array, each store ends the gather's claim, and each load
 //! is then a round trip. So once claims keep ending like that, the frame tells conflicts by the sector instead of by the object.
-//! Every access to the object then calls the runtime, and only read-only gathers and scatters buffer it.
+//! Every access to the object then calls the runtime, and the only buffers for it are read-only gathers and those that fetch nothing.
 //!
 //! **Invariant:** a sector that has been stored to since the buffers were all last empty is used only by the way that stored to it.
 
