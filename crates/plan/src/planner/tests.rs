@@ -243,6 +243,13 @@ fn a_small_site_stays_untagged() {
 }
 
 #[test]
+fn a_block_that_no_snapshot_saw_is_planned_for() {
+    let mut case = Case::new().word(Load, 0, sweep(8)).word(Load, 1, sweep(8));
+    case.profile.timeline.iter_mut().for_each(|snapshot| _ = snapshot.live_bytes.remove(&1));
+    assert_eq!(case.patterns(), [STREAM, STREAM]);
+}
+
+#[test]
 fn a_site_is_the_users_call_and_not_the_librarys() {
     let mut case = Case::new().word(Load, 0, sweep(8));
     let location = at("/usr/include/c++/vector", 99);
