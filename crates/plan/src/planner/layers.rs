@@ -21,6 +21,9 @@ pub fn layered(trainings: Vec<Plan>, own: Plan, outlines: &[Outline]) -> Plan {
 fn without_incidentals(mut plan: Plan, outlines: &[Outline]) -> Plan {
     for outline in outlines.iter().flat_map(|module| &module.functions) {
         let Some(function) = plan.functions.get_mut(&outline.id()) else { continue };
+        // Its one output may be small, or wanted again at once; and the pager has threads to send it.
+        let appends = function.accesses.values_mut().filter(|access| access.pattern == Pattern::Combining { count: 1 });
+        appends.for_each(|access| access.pattern = Pattern::Guard);
         for ordinals in outermost_loops(outline).map(|region| ordinals_in(outline, Some(region))) {
             let calls = || ordinals.iter().any(|ordinal| function.calls.contains_key(ordinal));
             let mut loops = ordinals.iter().filter_map(|ordinal| function.loops.get(ordinal));
