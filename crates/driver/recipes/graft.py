@@ -66,7 +66,8 @@ def compile_part(entry: dict[str, str], functions: str, is_plain: bool, number: 
     compiler, suffix = (os.environ["CC"], "i") if entry["file"].endswith(".c") else (os.environ["CXX"], "ii")
     source = Path(f"graft{number}.{suffix}")
     source.write_text(only(functions, run(compiler, *flags, "-E", entry["file"], folder=entry["directory"])), encoding="utf-8")
-    run(os.environ["PLAIN_CXX"] if is_plain else compiler, *flags, "-w", "-Qunused-arguments", "-fvisibility=hidden", "-c", source)
+    command = [os.environ["PLAIN_CXX"], *flags, "-fexceptions"] if is_plain else [compiler, *flags]
+    run(*command, "-w", "-Qunused-arguments", "-fvisibility=hidden", "-c", source)
     return source.with_suffix(".o")
 
 

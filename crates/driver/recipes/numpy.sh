@@ -20,7 +20,7 @@ sed -i '/^    if (index_type == HAS_FANCY && index_num == 1) {$/i\
     }' numpy/_core/src/multiarray/mapping.c
 
 sorts=numpy/_core/src/npysort
-cp numpy_orders.hpp $sorts
+ln -s "$PWD/numpy_orders.hpp" $sorts
 sed -i -E '0,/^#include <.*/s//&\n#include "numpy_orders.hpp"/
     s/return a(timsort_|quicksort_)<(npy::\w+)>\((\(.*\))?(v+), tosort, (\w+)\);/if (farside::sort_keyed<\2>(\4, tosort, \5,\
         [](auto items, npy_intp count) { return \1<farside::Keyed<\2>>(items, count); })) return 0; &/
@@ -40,6 +40,9 @@ find numpy/_core/src/multiarray -name unique.cpp -exec sed -i 's/^std::.* unique
     PyObject *callers = PyArray_ISINTEGER(arr) \&\& PyArray_ISNOTSWAPPED(arr) \&\& PyArray_SIZE(arr) > 1 << 16 ? PyEval_GetLocals() : NULL;\
     & || (callers \&\& PyDict_GetItemString(callers, "sorted") == Py_True \&\& PyDict_GetItemString(callers, "ar") == (PyObject *)arr)/' {} +
 
+python numpy_ranges.py
+echo "#include \"$PWD/numpy_ranges.cpp\"" >> $sorts/quicksort.cpp
+
 # Inlined, `take` has a loop for each common size, as it has under GCC.
 CFLAGS="$CFLAGS -Xclang=-mllvm -Xclang=-force-attribute=npy_fasttake_impl:alwaysinline"
 python vendored-meson/meson/meson.py setup build -Dbuildtype=release -Db_ndebug=true -Dblas=none -Dlapack=none -Dallow-noblas=true
@@ -47,7 +50,7 @@ python vendored-meson/meson/meson.py setup build -Dbuildtype=release -Db_ndebug=
 files='mapping|item_selection|lowlevel_strided_loops|compiled_base|binsearch|radixsort|loops|loops_arithm_fp|loops_minmax'
 moves='array_subscript|PyArray_(TakeFrom|PutTo)|mapiter_(trivial_)?[gs]et'
 orders='get_(arg)?binsearch_func|atimsort_(u?(int|long)|float|double|datetime|timedelta)|aquicksort_(datetime|timedelta)|aradixsort_(byte|short)'
-orders="$orders|.*ArgQSort.*|array__unique_hash"
+orders="$orders|.*ArgQS(ort|elect).*|array__unique_hash"
 updates='arr_bincount|(U?(BYTE|SHORT|INT|LONG|LONGLONG)|FLOAT|DOUBLE)_(add|subtract|multiply|minimum|maximum)_indexed.*'
 python graft.py "$1" build "$files" "$moves|$orders|$updates" "$plain"
 

@@ -19,6 +19,25 @@ algos.write_text(re.sub(
 ))
 END
 
+libs=pandas/_libs
+cp pandas_keys.h $libs
+cat pandas_keys.pxi >> $libs/hashtable.pyx
+
+# pandas imports `join` after pyarrow and before its indexes and merges, which is the moment for our stand-ins.
+python - >> $libs/join.pyx <<'END'
+print("\nimport sys, types")
+for name in "keys", "small", "text":
+    print(f"""ours = sys.modules["pandas._libs.{name}"] = types.ModuleType("pandas._libs.{name}")""")
+    print(f"""exec(compile({open(f"pandas_{name}.py").read()!r}, "pandas_{name}.py", "exec"), ours.__dict__)""")
+END
+
+# A group's `count` is the one random pass of a module that is too large to rebuild for it.
+{
+    printf '\n\n@cython.wraparound(False)\n@cython.boundscheck(False)\n'
+    sed -n '/^def count_level_2d/,/^    return counts/p' $libs/lib.pyx
+    printf '\n\nimport pandas._libs.lib\npandas._libs.lib.count_level_2d = count_level_2d\n'
+} >> $libs/groupby.pyx
+
 # With these lines in place of the generated ones, the loops for all types are siblings.
 meson setup build -Dcython_args=--line-directives -Db_ndebug=true --wrap-mode=nodownload
 ninja -C build "$@"

@@ -27,6 +27,26 @@ cdef inline int _leader(ITYPE_t *leaders, int v) noexcept:\
         v = leaders[v]\
     return v' scipy/sparse/csgraph/_traversal.pyx
 
+# Each edit is to the function that it names, if this version has that.
+sed -i '/^cdef int _connected_components_directed2/,/^def /s/^    lowlinks = labels$/\
+    label = strong_components(<int32_or_int64 *>indices.data, <int32_or_int64 *>indptr.data, N, <int *>labels.data)\
+    if label:\
+        return label\
+&/
+$a\
+cdef extern from "scipy_sweeps.hpp" namespace "farside":\
+    int strong_components(...)' scipy/sparse/csgraph/_traversal.pyx
+sed -i '/^cdef int _dijkstra($/,/^cdef /s/^    for i in range(Nind):$/\
+    if not return_pred and not return_sources and shortest_distances(\
+            source_indices, csr_weights, csr_indices, csr_indptr, csrT_weights, csrT_indices, csrT_indptr, dist_matrix, limit):\
+        return 0\
+&/
+$a\
+cdef extern from "scipy_sweeps.hpp" namespace "farside":\
+    bint shortest_distances(\
+        const int[:], const double[:], const int[:], const int[:], const double[:], const int[:], const int[:], double[:], double) noexcept nogil
+' scipy/sparse/csgraph/_shortest_path.pyx
+
 # A bare `wait` hides failures, and a library links although some of its objects are missing.
 start() { "$@" & started="$started $!"; }
 finish() { for job in $started; do wait "$job"; done; }

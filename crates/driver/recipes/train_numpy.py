@@ -61,9 +61,23 @@ def ties(kind: str) -> None:
         for name, rare in ("none", keys[:1]), ("ends", ends), ("NaN", [np.nan] if "f" in kind else []):
             keys.put(at[:1000] // 3, np.array(rare, kind))
             show(f"ties of {distinct} and {name} {kind}", [keys.argsort(), keys.argsort(kind="stable"), np.sort(keys).argsort()])
+            show(f"partitions of {distinct} and {name} {kind}", [keys.argpartition(place) for place in (0, 777, len(keys) // 2, -1)])
             places = [table.searchsorted(keys, side) for table in (keys, np.sort(keys)[distinct % 7 :: 2]) for side in ("left", "right")]
             show(f"places among {distinct} and {name} {kind}", places)
         show(f"unique of {distinct} {kind}", np.unique(keys))
+
+
+def by_ranges(kind: str) -> None:
+    """Updates that are logged and replayed."""
+    values = (at / 7).astype(kind)
+    for stride, indices, more in (1, at, values), (-2, at[::-1] - COUNT // 2, values[::-1]), (1, at[:-9] // 3, values[9]):
+        table = np.ones(COUNT, kind)[::stride]
+        for operation in np.add, np.subtract, np.minimum, np.maximum:
+            operation.at(table, indices, more)
+            show(f"{operation.__name__}.at by ranges {kind}", table)
+        table[indices] = more
+        show(f"assign by ranges {kind}", table)
+    show(f"bincount by ranges {kind}", [np.bincount(at, weights, COUNT + 9) for weights in (None, values.real)])
 
 
 def elementwise(kind: str) -> list[tuple[str, Any]]:
@@ -133,3 +147,6 @@ if "FARSIDE_PROFILE" not in os.environ:
         for kind in "f2", "f4", "f8", "c8", "c16":
             rounding(kind)
             corners(kind)
+    os.environ["FARSIDE_TRAINING_BUDGET"] = str(2 * COUNT - 8)
+    for kind in "i1", "u2", "i4", "i8", "f4", "f8", "c16":
+        by_ranges(kind)

@@ -1,9 +1,14 @@
 # mypy: disable-error-code="import-not-found, import-untyped"
 """Drives pandas' merges, groups and selections over the common types, and prints a digest of each answer."""
 
+import os
+import sys
 import zlib
 from typing import Any
 
+# A profile is of the tuned loops alone. Otherwise this has the stand-ins put in place, for when it names a budget.
+if "FARSIDE_PROFILE" not in os.environ:
+    os.environ["FARSIDE_TRAINING_BUDGET"] = ""
 import numpy as np
 import pandas as pd
 
@@ -48,8 +53,44 @@ def selections(kind: str) -> None:
     show(f"reindex {kind}", frame["one"].reindex(order))
 
 
+def many_keys(kind: str) -> None:
+    """Trains nothing. It shows whether the stand-ins for hash tables agree with those."""
+    rare = {"f8": [0.0, -0.0], "M8[s]": ["NaT"]}.get(kind, [0])
+    keys = np.append(rng.integers(-1 << 62, 1 << 62, 20_000).astype(kind), np.array(rare * 9, kind))
+    left, right = (pd.DataFrame({"key": rng.choice(keys, 30_000), "number": rng.integers(0, 9, 30_000)}) for _ in "lr")
+    key, distinct = left["key"], right.drop_duplicates("key")
+    for how in "inner", "left", "outer":
+        show(f"{how} merges of many keys {kind}", pd.concat([left.merge(it, how, on="key") for it in (right, distinct)]))
+    show(f"repeats of many keys {kind}", {keep: key.duplicated(keep) for keep in ("first", "last", False)})
+    show(f"lookups of many keys {kind}", {"isin": key.isin(right["key"]), "map": key.map(distinct.set_index("key")["number"])})
+    for answer in *key.factorize(), *key.factorize(use_na_sentinel=False), key.unique(), key.value_counts().reset_index():
+        show(f"numbers of many keys {kind}", answer)
+    show(f"groups of many keys {kind}", left.groupby(["key", "number"]).size().reset_index().assign(unique=pd.Index(key).is_unique))
+
+
+def texts(nulls: int) -> None:
+    """Trains nothing. It shows whether the stand-ins for pyarrow's functions agree with those."""
+    words = np.array([f"{number:é>{number % 47}}"[1:] for number in range(20_000)] + [None] * nulls)
+    left, right = (pd.DataFrame({"key": pd.array(rng.choice(words, 15_000), "string[pyarrow]")}).reset_index() for _ in "lr")
+    left = pd.concat([left[9:], right, left], ignore_index=True)
+    key = left["key"]
+    answers = [left.merge(right, how, on="key") for how in ("inner", "left", "outer")]
+    answers += [key.isin(right["key"]), key.unique(), key.reindex(rng.permutation(2 * len(key)))]
+    for flag in True, False:
+        answers += [key.value_counts(dropna=flag), left.groupby("key", dropna=flag).sum(), *key.factorize(use_na_sentinel=flag)]
+        answers += [key.sort_values(ascending=flag, na_position=place) for place in ("first", "last")]
+    for number, answer in enumerate(answers):
+        print(f"text {number} with {nulls} nulls", zlib.crc32(pd.DataFrame(answer).to_csv(na_rep="null").encode()))
+
+
 for kind in "i8", "i4", "u8", "f8":
     merges(kind)
 groups()
 for kind in "?", "i1", "i2", "i4", "i8", "f4", "f8":
     selections(kind)
+if "FARSIDE_PROFILE" not in os.environ:
+    os.environ["FARSIDE_TRAINING_BUDGET"] = str(1 << 18)
+    for kind in "i8", "i4", "u8", "f8", "M8[s]":
+        many_keys(kind)
+    for nulls in (0, 99) if "pyarrow" in sys.modules else ():
+        texts(nulls)

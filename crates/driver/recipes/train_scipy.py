@@ -1,6 +1,7 @@
 # mypy: disable-error-code="import-not-found, import-untyped"
 """Drives scipy's sparse matrices and graph searches, and prints a digest of each answer."""
 
+import os
 import zlib
 from typing import Any
 
@@ -10,6 +11,7 @@ from scipy.sparse import csgraph
 
 VERTICES = 1 << 18
 rng = np.random.default_rng(1)
+os.environ["FARSIDE_TRAINING_BUDGET"] = "1"
 
 
 def show(name: str, *answers: Any) -> None:
@@ -33,3 +35,11 @@ show("components", *(csgraph.connected_components(rows, connection=kind)[1] for 
 show("searches", *(csgraph.breadth_first_order(rows, 0, directed)[0] for directed in (True, False)))
 show("shortest paths", csgraph.dijkstra(rows, indices=0))
 show("spanning tree", csgraph.minimum_spanning_tree(rows))
+if "FARSIDE_PROFILE" not in os.environ:
+    for size in range(1, 400, 3):
+        ends = rng.integers(0, size, (2, size * (size % 7) // 2), np.int32)
+        graph = sparse.csr_matrix((rng.random(ends.shape[1]), tuple(ends)), shape=(size, size))
+        # A path that leads downwards takes a sweep for each step.
+        for it in graph, sparse.eye(size, k=-1, format="csr"):
+            show("many components", *csgraph.connected_components(it, connection="strong"))
+            show("distances", csgraph.dijkstra(it, indices=[0, -1]), csgraph.dijkstra(it, False, [0, -1], limit=2, min_only=True))

@@ -34,6 +34,12 @@ unsafe extern "C" fn farside_stats(text: *mut u8, room_bytes: usize) -> c_int {
     c_int::try_from(json.len() - 1).unwrap_or(0)
 }
 
+/// For tuned Python packages, which choose algorithms by it: this process's budget. Outside a job it is 0.
+#[unsafe(no_mangle)]
+extern "C" fn farside_budget_bytes() -> usize {
+    JOB.get().filter(|_| Mode::get() == Mode::Far).map_or(0, |job| job.cache.budget_bytes())
+}
+
 /// A shared library has a `farside_sync` of its own, which calls this if it is there.
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync_for_library() -> c_int {

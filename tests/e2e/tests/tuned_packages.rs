@@ -124,7 +124,7 @@ fn a_tuning_that_is_killed_leaves_no_process_stopped() {
 fn scipys_recipe_fails_if_any_compiler_does() {
     let (user, recipe) = (User(scratch()), root().join("crates/driver/recipes/scipy.sh"));
     let tools = r#"mkdir -p environment/bin scipy/sparse/sparsetools scipy/sparse/csgraph
-        touch scipy/sparse/sparsetools/csr.cxx scipy/sparse/csgraph/_traversal.pyx
+        touch scipy/sparse/sparsetools/csr.cxx scipy/sparse/csgraph/_traversal.pyx scipy/sparse/csgraph/_shortest_path.pyx
         ln -s /bin/true environment/bin/python
         printf '#!/bin/sh\ncase "$*" in *$BROKEN*) exit 1; esac' > compiler; chmod +x compiler"#;
     user.shell(tools).success();

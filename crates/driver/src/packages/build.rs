@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use walkdir::WalkDir;
 
 use super::installed::Installed;
-use super::recipes::{AIDS, Recipe, stem};
+use super::recipes::{Recipe, stem};
 use super::survivor::Survivor;
 use crate::progress::Progress;
 use crate::toolchain;
@@ -27,7 +27,7 @@ pub struct Build {
 
 impl Build {
     pub fn new(package: Installed, recipe: &'static Recipe, libraries: Vec<String>) -> Result<Self> {
-        let aids = AIDS.map(|(_, text)| text).concat();
+        let aids: String = recipe.aids.iter().map(|&(_, text)| text).collect();
         let inputs = [env!("CARGO_PKG_VERSION"), recipe.script, &aids, &package.records.concat(), &libraries.concat()];
         let key = twox_hash::XxHash3_64::oneshot(inputs.concat().as_bytes());
         let cache = dirs::cache_dir().context("there is no folder for the cache; set XDG_CACHE_HOME")?;
@@ -125,7 +125,7 @@ impl Workshop<'_> {
         let settings = Path::new(&self.build.ask_python("sys.prefix")?).join("pip.conf");
         std::os::unix::fs::symlink(settings, self.folder.join("tools/pip.conf"))?;
         let source = self.fetch()?;
-        AIDS.iter().try_for_each(|(name, text)| fs::write(source.join(name), text))?;
+        recipe.aids.iter().try_for_each(|(name, text)| fs::write(source.join(name), text))?;
         let tools = recipe.tools.iter().map(|&tool| if tool == "cython" { self.cython() } else { tool.into() });
         ensure!(
             recipe.tools.is_empty() || self.succeeds(self.pip("install")?.args(tools))?,

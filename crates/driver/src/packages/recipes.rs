@@ -18,16 +18,6 @@ macro_rules! by_name {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../recipes/", $name)))),*] };
 }
 
-/// Files that every recipe finds in the unpacked source.
-pub const AIDS: [(&str, &str); 6] = by_name!(
-    "pandas_tables.py",
-    "graft.py",
-    "numpy_orders.hpp",
-    "numpy_argsort.cpp",
-    "numpy_shuffle.cpp",
-    "igraph_components.hpp"
-);
-
 pub struct Recipe {
     name: &'static str,
     /// The modules to build, of those that the run has loaded.
@@ -38,6 +28,8 @@ pub struct Recipe {
     pub programs: &'static [&'static str],
     /// The system's headers that the build needs, each with the Debian package that has it.
     pub headers: &'static [(&'static str, &'static str)],
+    /// Files that the script finds in the unpacked source, by name.
+    pub aids: &'static [(&'static str, &'static str)],
     /// Runs in the unpacked source, and leaves in `$OUT` the libraries that its arguments name. `$SITE` has the stock ones.
     pub script: &'static str,
     /// Drives the loops that matter, and prints digests of its answers.
@@ -57,22 +49,33 @@ macro_rules! recipe {
 }
 
 const RECIPES: [Recipe; 4] = [
-    recipe!("numpy", modules: ["_multiarray_umath", "_generator", "mtrand"], tools: ["cython", "ninja"]),
+    recipe!(
+        "numpy",
+        modules: ["_multiarray_umath", "_generator", "mtrand"],
+        tools: ["cython", "ninja"],
+        aids: by_name!(
+            "budget.hpp", "graft.py", "numpy_argsort.cpp", "numpy_orders.hpp", "numpy_ranges.cpp", "numpy_ranges.h",
+            "numpy_ranges.py", "numpy_shuffle.cpp"
+        )
+    ),
     recipe!(
         "scipy",
         modules: ["_sparsetools", "_traversal", "_shortest_path", "_min_spanning_tree"],
-        tools: ["cython", "numpy"]
+        tools: ["cython", "numpy"],
+        aids: by_name!("budget.hpp", "scipy_sweeps.hpp", "strong_components.hpp")
     ),
     recipe!(
         "pandas",
         modules: ["algos", "groupby", "hashtable", "join"],
-        tools: ["cython", "meson", "ninja", "numpy", "versioneer[toml]"]
+        tools: ["cython", "meson", "ninja", "numpy", "versioneer[toml]"],
+        aids: by_name!("pandas_keys.h", "pandas_keys.pxi", "pandas_keys.py", "pandas_small.py", "pandas_tables.py", "pandas_text.py")
     ),
     recipe!(
         "igraph",
         modules: ["_igraph"],
         programs: ["make"],
-        headers: [("libxml2/libxml/parser.h", "libxml2-dev"), ("omp.h", "libomp-22-dev")]
+        headers: [("libxml2/libxml/parser.h", "libxml2-dev"), ("omp.h", "libomp-22-dev")],
+        aids: by_name!("budget.hpp", "igraph_sweeps.cpp", "igraph_sweeps.h", "strong_components.hpp")
     ),
 ];
 
@@ -82,6 +85,7 @@ const GENERAL: Recipe = Recipe {
     tools: &[],
     programs: &[],
     headers: &[],
+    aids: &[],
     script: include_str!("../../recipes/general.sh"),
     training: None,
 };

@@ -1,5 +1,6 @@
-// PageRank begins with Tarjan's search for strong components: a chain with two round trips for each vertex. The ranks' rounding depends on
+// Tarjan's search for strong components is a chain with two round trips for each vertex. Their numbers, and the rounding of igraph's PageRank, depend on
 // its order. This finds the same order in a few sweeps of the edges, and at random touches only what it keeps for each vertex.
+#pragma once
 
 #include <algorithm>
 #include <cstdint>
@@ -94,6 +95,17 @@ class Components {
 public:
     Components(int vertices, int edges, const int *firsts, const int *heads)
         : vertices(vertices), edges(edges), firsts(firsts), heads(heads), parents(vertices), by_start(vertices), by_finish(vertices) {}
+
+    // Numbers the components in the order in which the search completes them. Returns how many there are, or 0.
+    int number(int *labels) {
+        search();
+        if (!find_roots(labels)) return 0;
+        std::vector<int> numbers(vertices);
+        int count = 0;
+        for (int time = 0; time < vertices; time++) numbers[time] = count, count += labels[by_finish[time]] == time;
+        for (int vertex = 0; vertex < vertices; vertex++) labels[vertex] = numbers[labels[vertex]];
+        return count;
+    }
 
     // Lists the vertices as Tarjan's stack gives them up, and the place of each component downwards from `starts`. Returns how many there are, or 0.
     int list(int *order, int *starts) {
