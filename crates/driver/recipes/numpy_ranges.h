@@ -1,5 +1,5 @@
 /* Random updates of a table that does not fit in the budget, by sweeps: they are logged by range of the table, and replayed a range at a time.
- * The updates of one item keep their order, so sums round as they did, and the last store wins.
+ * The updates of one item keep their order, so sums round as they did.
  *
  *     farside_updates updates = {...};
  *     if (farside_log(&updates)) while (farside_replay(&updates)) APPLY(updates);

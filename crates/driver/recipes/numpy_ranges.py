@@ -1,4 +1,4 @@
-"""Has numpy's `bincount`, `ufunc.at` and assignment by index replay a log of their updates: see numpy_ranges.h.
+"""Has numpy's `bincount` and `ufunc.at` replay a log of their updates: see numpy_ranges.h.
 
 Each loop gets a copy for that. No profile reaches the copy, so it is never rewritten. An edit that does not match changes nothing.
 """
@@ -33,24 +33,6 @@ COUNT = r"""{
     }
 }"""
 
-ASSIGN = r"""\g<0>
-#if !@isget@
-    {
-        farside_updates updates = {{base_ptr, self_stride}, {ind_ptr, ind_stride}, {result_ptr, result_stride}, fancy_dim, itersize, @elsize@};
-        if (farside_log(&updates)) {
-            while (farside_replay(&updates)) {
-                const farside_updates block = updates;
-                for (npy_intp at = 0; at < block.count; at++) {
-                    char *item = base_ptr + ((npy_intp *)block.indices.start)[at] * self_stride;
-                    memcpy(item, block.values.start + at * block.values.stride, @elsize@);
-                }
-            }
-            break;
-        }
-    }
-#endif
-"""
-
 
 def edit(name: str, *edits: tuple[str, str]) -> None:
     path = Path("numpy/_core/src", name)
@@ -68,4 +50,3 @@ edit(
     (r"for \(i = 0; i < len; i\+\+\)\s+(?P<table>ians)\[numbers\[i\]\] \+= 1;", COUNT % "{NULL, 0}"),
     (r"for \(i = 0; i < len; i\+\+\) \{\s+(?P<table>dans)\[numbers\[i\]\] \+= weights\[i\];\s+\}", COUNT % "{(char *)weights, 8}"),
 )
-edit("multiarray/lowlevel_strided_loops.c.src", (r"    case @elsize@:\n(?=#else\n    default:\n#endif\n        while \(itersize--\))", ASSIGN))

@@ -75,8 +75,6 @@ def by_ranges(kind: str) -> None:
         for operation in np.add, np.subtract, np.minimum, np.maximum:
             operation.at(table, indices, more)
             show(f"{operation.__name__}.at by ranges {kind}", table)
-        table[indices] = more
-        show(f"assign by ranges {kind}", table)
     show(f"bincount by ranges {kind}", [np.bincount(at, weights, COUNT + 9) for weights in (None, values.real)])
 
 
