@@ -26,7 +26,7 @@ One run each on a crowded machine: the job on two cores, four lenders on three. 
 | `unique` of integers | Declines the set of linked nodes if the caller will sort anyway | 85 s | 2.5 s |
 | `permutation` of 12 million; `DataFrame.sample` | [The same draws](../crates/driver/recipes/numpy_shuffle.cpp), a block at a time, and then the swaps | 0.7; 0.9 s | 2.4; 3.7 s |
 | scipy's undirected components, with the graph's construction | Sets are merged in one sweep, and numbered by their first vertices | 3.1 s | 3.4 s |
-| igraph's PageRank, at 2 GiB with 220 MiB local | [Tarjan's order](../crates/driver/recipes/igraph_components.hpp), from three unseen neighbours of each vertex, which sweeps renew | 3.8 s at half the size | 27.7 s |
+| igraph's PageRank, at 2 GiB with 220 MiB local | [Tarjan's order](../crates/driver/recipes/strong_components.hpp), from three unseen neighbours of each vertex, which sweeps renew | 3.8 s at half the size | 27.7 s |
 | pandas' merge on integer keys, with 200 MiB local | [A key beside its value](../crates/driver/recipes/pandas_tables.py), and a rehash in blocks. Not measured apart | 4.4 s | 16.9 s before, and 12.8 s just after. Later runs took 6.8 to 23 s |
 | pandas' `rank` of 12 million | The values are gathered into order first, and the ranks scattered afterwards | 3.1 s | 5.0 s |
 
