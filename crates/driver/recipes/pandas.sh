@@ -26,7 +26,7 @@ cat pandas_keys.pxi >> $libs/hashtable.pyx
 # pandas imports `join` after pyarrow and before its indexes and merges, which is the moment for our stand-ins.
 python - >> $libs/join.pyx <<'END'
 print("\nimport sys, types")
-for name in "keys", "small", "text":
+for name in "keys", "takes", "text":
     print(f"""ours = sys.modules["pandas._libs.{name}"] = types.ModuleType("pandas._libs.{name}")""")
     print(f"""exec(compile({open(f"pandas_{name}.py").read()!r}, "pandas_{name}.py", "exec"), ours.__dict__)""")
 END

@@ -27,12 +27,11 @@ if ask_budget:
 # A training is no job, and names a budget by which to check this code.
 NAMED_BUDGET = "FARSIDE_TRAINING_BUDGET"
 has_budget = bool(ask_budget) or NAMED_BUDGET in os.environ
-UNBOUNDED = sys.maxsize
 
 
 def room_bytes() -> int:
     """How much may be used at random."""
-    return int(os.environ.get(NAMED_BUDGET) or (ask_budget and ask_budget()) or 0) // 3 or UNBOUNDED
+    return int(os.environ.get(NAMED_BUDGET) or (ask_budget and ask_budget()) or 0) // 3 or sys.maxsize
 
 
 def outnumber(most: int, values: Any, words_of: Callable[[Any], Any]) -> bool:
@@ -209,3 +208,6 @@ if has_budget:
     sorting.hashtable = SimpleNamespace(**{**vars(hashtable), "Int64HashTable": algorithms._hashtables["int64"]})
     for function in duplicated, value_count, ismember:
         offer(hashtable, function.__name__, function)
+    # It is being imported, and has taken this by name.
+    if hasattr(groups := sys.modules.get("pandas.core.groupby.generic"), "duplicated"):
+        offer(groups, "duplicated", duplicated)

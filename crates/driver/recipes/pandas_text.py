@@ -11,6 +11,7 @@ import sys
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -180,26 +181,26 @@ def order_texts(texts: Any, order: str = "ascending", null_placement: str = "at_
     if not is_text(texts) or texts.nbytes <= room_bytes() or null_placement not in ("at_start", "at_end"):
         return None
     sort = partial(by_pyarrow, "array_sort_indices", options=pc.ArraySortOptions(order))
-    count = 4 * texts.nbytes // room_bytes()
-    length = len(texts) // count + 1
-    runs, rows, nulls, samples = [], [], [], []
+    count = 3 * texts.nbytes // room_bytes() + 1
+    length, gap = len(texts) // count + 1, len(texts) // (64 * count) + 1
+    samples = [batch[at] for rows, batch in batches_of(texts) for at in range(-rows.start % gap, len(batch), gap)]
+    splitters = sorted((it.as_buffer().to_pybytes() for it in samples if it.is_valid), reverse=order == "descending")[64::64]
+    runs, nulls = [], []
     for start in range(0, len(texts), length):
         run = pa.concat_arrays(chunks_of(texts[start : start + length])).view(pa.large_binary())
         places, rest = np.split(np.asarray(sort(run)), [len(run) - run.null_count])
-        run = by_pyarrow("take", run, places)
-        runs.append(run)
-        rows.append(places + np.uint64(start))
+        run, places = by_pyarrow("take", run, places), places + np.uint64(start)
+        bounds = [0, *(rows_before(splitter, run, order) for splitter in splitters), len(run)]
+        runs.append([(run[first:end], places[first:end]) for first, end in pairwise(bounds)])
         nulls.append(rest + np.uint64(start))
-        samples += run[:: length // (4 * count) + 1].to_pylist()
 
-    answer, done, cursors = np.empty(len(texts), "u8"), 0, [0] * len(runs)
+    answer, done = np.empty(len(texts), "u8"), 0
     valid = answer[texts.null_count if null_placement == "at_start" else 0 :]
-    for splitter in [*sorted(samples, reverse=order == "descending")[4 * count :: 4 * count], None]:
-        ends = [len(run) if splitter is None else rows_before(splitter, run, order) for run in runs]
-        places, keys = ([whole[first:end] for whole, first, end in zip(each, cursors, ends, strict=True)] for each in (rows, runs))
-        piece = np.concatenate(places)[np.asarray(sort(pa.concat_arrays(keys))).view("i8")]
-        valid[done : done + len(piece)] = piece
-        done, cursors = done + len(piece), ends
+    for pieces in zip(*runs, strict=True):
+        keys, rows_of_keys = zip(*pieces, strict=True)
+        piece = by_pyarrow("take", np.concatenate(rows_of_keys), sort(pa.concat_arrays(keys)))
+        valid[done : done + len(piece)] = np.asarray(piece)
+        done += len(piece)
     answer[0 if null_placement == "at_start" else done :][: texts.null_count] = np.concatenate(nulls)
     return pa.array(answer)
 

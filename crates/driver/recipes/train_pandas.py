@@ -40,17 +40,22 @@ def groups() -> None:
     grouped = frame.groupby("key")
     for operation in "sum", "mean", "count", "size", "min", "max", "first", "last", "std", "median", "cumsum", "shift", "nunique":
         show(f"group {operation}", getattr(grouped, operation)())
+    for operation in "idxmax", "any", "prod", "cummax", "cumprod", "ffill", "quantile":
+        show(f"group {operation}", getattr(grouped["amount"], operation)())
+    show("asof", pd.merge_asof(frame, frame[::2], on="number", by="key"))
     show("groups of two keys", frame.groupby([frame["key"] % 509, frame["key"] % 521]).sum())
     show("ranks", {"all": frame["amount"].rank(), "in groups": grouped["amount"].rank()})
     show("group transform", grouped.transform("sum"))
 
 
 def selections(kind: str) -> None:
-    order = rng.permutation(COUNT)
+    """Trains nothing, as numpy gathers for these."""
+    order = rng.permutation(COUNT // 4)
     frame = pd.DataFrame({"one": order.astype(kind), "two": order.astype(kind)})
     show(f"take {kind}", frame.take(order))
     show(f"take of one column {kind}", frame[["one"]].copy().take(order))
-    show(f"reindex {kind}", frame["one"].reindex(order))
+    show(f"reindex {kind}", frame["one"].reindex(order + 9).isna())
+    show(f"filled rows {kind}", pd.DataFrame(frame.to_numpy().copy("C"), copy=False)[::-1].reindex(order + 9, fill_value=frame.iat[0, 0]))
 
 
 def many_keys(kind: str) -> None:
@@ -86,11 +91,11 @@ def texts(nulls: int) -> None:
 for kind in "i8", "i4", "u8", "f8":
     merges(kind)
 groups()
-for kind in "?", "i1", "i2", "i4", "i8", "f4", "f8":
-    selections(kind)
 if "FARSIDE_PROFILE" not in os.environ:
     os.environ["FARSIDE_TRAINING_BUDGET"] = str(1 << 18)
     for kind in "i8", "i4", "u8", "f8", "M8[s]":
         many_keys(kind)
+    for kind in "?", "i1", "i4", "i8", "f4", "f8", "c16", "M8[ns]":
+        selections(kind)
     for nulls in (0, 99) if "pyarrow" in sys.modules else ():
         texts(nulls)

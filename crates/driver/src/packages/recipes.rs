@@ -68,7 +68,7 @@ const RECIPES: [Recipe; 4] = [
         "pandas",
         modules: ["algos", "groupby", "hashtable", "join"],
         tools: ["cython", "meson", "ninja", "numpy", "versioneer[toml]"],
-        aids: by_name!("pandas_keys.h", "pandas_keys.pxi", "pandas_keys.py", "pandas_small.py", "pandas_tables.py", "pandas_text.py")
+        aids: by_name!("pandas_keys.h", "pandas_keys.pxi", "pandas_keys.py", "pandas_takes.py", "pandas_tables.py", "pandas_text.py")
     ),
     recipe!(
         "igraph",
