@@ -35,7 +35,6 @@ END
 {
     printf '\n\n@cython.wraparound(False)\n@cython.boundscheck(False)\n'
     sed -n '/^def count_level_2d/,/^    return counts/p' $libs/lib.pyx
-    printf '\n\nimport pandas._libs.lib\npandas._libs.lib.count_level_2d = count_level_2d\n'
 } >> $libs/groupby.pyx
 
 # With these lines in place of the generated ones, the loops for all types are siblings.

@@ -3,7 +3,7 @@
 
 A probe of a far table costs hundreds of nanoseconds however well it is tuned. All that pandas asks of most tables follows from
 each row's *first row*, the first that has its key, and pandas_keys.h finds those by partitions. The stand-ins here are used only in
-a job, and leave few keys, missing values and rare types to pandas' own code.
+a job. They leave a table that fits to the wheel's code, which is then the quickest, and missing values and rare types to the tuned tables.
 """
 
 from __future__ import annotations
@@ -13,11 +13,14 @@ import os
 import random
 import sys
 from collections.abc import Callable
-from functools import cached_property, wraps
+from functools import cached_property, partial
+from importlib.machinery import PathFinder
+from importlib.util import module_from_spec
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
+from pandas import _libs
 from pandas._libs import hashtable, index
 from pandas.core import algorithms, sorting
 
@@ -32,6 +35,21 @@ has_budget = bool(ask_budget) or NAMED_BUDGET in os.environ
 def room_bytes() -> int:
     """How much may be used at random."""
     return int(os.environ.get(NAMED_BUDGET) or (ask_budget and ask_budget()) or 0) // 3 or sys.maxsize
+
+
+def table_bytes() -> int:
+    """How much page faults keep local, if it is all that is used at random."""
+    return room_bytes() * 9 // 5
+
+
+def loaded_again(spec: Any) -> Any:
+    module = module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
+def wheels(name: str) -> Any:
+    return loaded_again(PathFinder.find_spec(f"pandas._libs.{name}", _libs.__path__))
 
 
 def outnumber(most: int, values: Any, words_of: Callable[[Any], Any]) -> bool:
@@ -56,13 +74,20 @@ def words_of(values: Any) -> Any:
     return (values + 0.0).view("i8") if values.dtype == "f8" else np.ascontiguousarray(values, "i8")
 
 
-def are_many(values: Any) -> bool:
-    """Whether these keys are for the stand-ins. A table takes about 32 bytes for each."""
-    most = room_bytes() // 32
-    if type(values) is not np.ndarray or values.ndim != 1 or len(values) <= most:
+def are_many(values: Any, mask: Any = None) -> bool | None:
+    """Whether a table of these keys would not fit. `None` if they are not for the stand-ins, and have not been counted."""
+    # A table has a power of two of slots, of 16 bytes each, and doubles when it is three quarters full.
+    most = (1 << (table_bytes() // 16).bit_length()) * 3 // 8
+    if type(values) is not np.ndarray or values.ndim != 1:
+        return None
+    if len(values) <= most:
         return False
     is_plain = values.dtype in ("i8", "u8", "i4", "u4") or (values.dtype == "f8" and not np.isnan(values).any())
-    return is_plain and outnumber(most, values, words_of)
+    return outnumber(most, values, words_of) if is_plain and mask is None else None
+
+
+def tables_for(many: bool | None) -> Any:
+    return wheels_tables if many is False else tuned_tables
 
 
 def first_rows(values: Any) -> Any:
@@ -93,26 +118,44 @@ def factorized(values: Any, are_missing: Any) -> tuple[Any, Any]:
 class PassingTable:
     """For the modules that make a table, ask one of these things of it, and drop it."""
 
-    def factorize(self, values: Any, na_sentinel: int = -1, na_value: Any = None, mask: Any = None, ignore_na: bool = True) -> Any:
-        if mask is None and na_sentinel == -1 and (na_value is None or type(na_value) is int) and are_many(values):
-            return factorized(values, ignore_na and na_value is not None and values == na_value)[::-1]
-        return super().factorize(values, na_sentinel, na_value, mask, ignore_na)  # type: ignore[misc]
+    def __init__(self, name: str, size_hint: int) -> None:
+        self.name, self.size_hint = name, size_hint
 
-    def unique(self, values: Any, **named: Any) -> Any:
-        if not named and are_many(values):
-            return values[numbered(values)[1]]
-        return super().unique(values, **named)  # type: ignore[misc]
+    def pandas_own(self, many: bool | None) -> Any:
+        return getattr(tables_for(many), self.name)(self.size_hint)
+
+    def factorize(self, values: Any, na_sentinel: int = -1, na_value: Any = None, mask: Any = None, ignore_na: bool = True) -> Any:
+        if (many := are_many(values, mask)) and na_sentinel == -1 and (na_value is None or type(na_value) is int):
+            return factorized(values, ignore_na and na_value is not None and values == na_value)[::-1]
+        return self.pandas_own(many).factorize(values, na_sentinel, na_value, mask, ignore_na)
+
+    def unique(self, values: Any, mask: Any = None) -> Any:
+        return values[numbered(values)[1]] if (many := are_many(values, mask)) else self.pandas_own(many).unique(values, mask=mask)
 
     def get_labels_groupby(self, values: Any) -> Any:
-        return factorized(values, values < 0) if are_many(values) else super().get_labels_groupby(values)  # type: ignore[misc]
+        return factorized(values, values < 0) if (many := are_many(values)) else self.pandas_own(many).get_labels_groupby(values)
+
+    def map_locations(self, values: Any) -> None:
+        self.keys = values
+
+    def lookup(self, values: Any) -> Any:
+        if many := are_many(self.keys):
+            return places(values, self.keys)
+        table = self.pandas_own(many)
+        table.map_locations(self.keys)
+        return table.lookup(values)
 
 
 class Factorizer:
-    """A merge's. If the first side has many keys, it keeps just those, and is its own `table` and `uniques`."""
+    """A merge's. Once a side has many keys, it keeps just the keys, and is its own `table` and `uniques`."""
 
-    def __init__(self, pandas_own: Any) -> None:
-        self.pandas_own, self.is_new = pandas_own, True
+    def __init__(self, name: str, size_hint: int, **named: Any) -> None:
+        self.make = lambda tables: getattr(tables, name)(size_hint, **named)
         self.keys: Any = None
+
+    @cached_property
+    def pandas_own(self) -> Any:
+        return self.make(tuned_tables)
 
     def __getattr__(self, name: str) -> Any:
         if self.keys is None:
@@ -120,15 +163,15 @@ class Factorizer:
         return {"table": self, "uniques": self, "get_count": self.keys.__len__, "hash_inner_join": self.join}[name]
 
     def factorize(self, values: Any, mask: Any = None) -> Any:
-        if self.keys is not None:
-            known = len(self.keys)
-            codes, self.keys = factorized(np.concatenate([self.keys, values]), False)
-            return codes[known:]
-        was_new, self.is_new = self.is_new, False
-        if not (was_new and mask is None and are_many(values)):
-            return self.pandas_own.factorize(values, mask=mask)
-        codes, self.keys = factorized(values, False)
-        return codes
+        if self.keys is None:
+            if mask is None and "pandas_own" not in vars(self):
+                self.pandas_own = self.make(wheels_tables)
+            if not are_many(values, mask):
+                return self.pandas_own.factorize(values, mask=mask)
+            self.keys = self.pandas_own.uniques.to_array()
+        known = len(self.keys)
+        codes, self.keys = factorized(np.concatenate([self.keys, values]) if known else values, False)
+        return codes[known:]
 
     def lookup(self, values: Any, mask: None = None) -> Any:
         return places(values, self.keys)
@@ -145,7 +188,7 @@ class Engine:
     """An index's. Its table is not built to be asked once for many keys."""
 
     def prefers_sweeps(self: Any) -> bool:
-        return not self.is_mapping_populated and are_many(self.values)
+        return not self.is_mapping_populated and bool(are_many(self.values))
 
     @cached_property
     def is_unique(self: Any) -> bool:
@@ -160,54 +203,39 @@ class Engine:
 
 
 def duplicated(values: Any, keep: Any = "first", mask: Any = None) -> Any:
-    if mask is not None or keep not in ("first", "last", False) or not are_many(values):
-        return None
+    if not (many := are_many(values, mask)) or keep not in ("first", "last", False):
+        return tables_for(many).duplicated(values, keep, mask)
     later = keep != "last" and ~numbered(values)[1]
     return later if keep == "first" else later | ~numbered(values[::-1])[1][::-1]
 
 
 def value_count(values: Any, dropna: bool, mask: Any = None) -> Any:
-    if mask is not None or not are_many(values):
-        return None
+    if not (many := are_many(values, mask)):
+        return tables_for(many).value_count(values, dropna, mask)
     codes, keys = factorized(values, False)
     # What else is returned depends on the version.
-    return keys, np.bincount(codes), *hashtable.value_count(values[:0], dropna)[2:]
+    return keys, np.bincount(codes), *value_count(values[:0], dropna)[2:]
 
 
 def ismember(arr: Any, values: Any) -> Any:
-    return places(arr, values) >= 0 if are_many(values) and arr.dtype == values.dtype and arr.ndim == 1 else None
-
-
-def offer(owner: Any, name: str, stand_in: Callable[..., Any]) -> None:
-    """Has a function ask its stand-in first, which declines by `None`."""
-    function = getattr(owner, name)
-
-    @wraps(function)
-    def call(*arguments: Any, **named: Any) -> Any:
-        answer = stand_in(*arguments, **named)
-        return function(*arguments, **named) if answer is None else answer
-
-    setattr(owner, name, call)
-
-
-def mixed(ours: type, theirs: type) -> type:
-    return type(theirs.__name__, (ours, theirs), {})
+    if (many := are_many(values)) and arr.dtype == values.dtype and arr.ndim == 1:
+        return places(arr, values) >= 0
+    return tables_for(many).ismember(arr, values)
 
 
 def stand_in_for(kind: str) -> None:
-    algorithms._hashtables[kind.lower()] = mixed(PassingTable, getattr(hashtable, f"{kind}HashTable"))
+    algorithms._hashtables[kind.lower()] = partial(PassingTable, f"{kind}HashTable")
     if kind.startswith("Int"):
-        factorizer = getattr(hashtable, f"{kind}Factorizer")
-        setattr(hashtable, f"{kind}Factorizer", lambda *arguments, **named: Factorizer(factorizer(*arguments, **named)))
-        setattr(index, f"{kind}Engine", mixed(Engine, getattr(index, f"{kind}Engine")))
+        setattr(hashtable, f"{kind}Factorizer", partial(Factorizer, f"{kind}Factorizer"))
+        setattr(index, f"{kind}Engine", type(f"{kind}Engine", (Engine, getattr(index, f"{kind}Engine")), {}))
 
 
 if has_budget:
+    tuned_tables, wheels_tables = (SimpleNamespace(**vars(module)) for module in (hashtable, wheels("hashtable")))
     for each in "Int64", "UInt64", "Int32", "UInt32", "Float64":
         stand_in_for(each)
     sorting.hashtable = SimpleNamespace(**{**vars(hashtable), "Int64HashTable": algorithms._hashtables["int64"]})
-    for function in duplicated, value_count, ismember:
-        offer(hashtable, function.__name__, function)
+    hashtable.duplicated, hashtable.value_count, hashtable.ismember = duplicated, value_count, ismember
     # It is being imported, and has taken this by name.
     if hasattr(groups := sys.modules.get("pandas.core.groupby.generic"), "duplicated"):
-        offer(groups, "duplicated", duplicated)
+        vars(groups)["duplicated"] = duplicated

@@ -1,5 +1,5 @@
 # mypy: disable-error-code="import-not-found, import-untyped"
-"""Chooses for each `take` and join between the wheel's own code and a tuned loop. It is the module `pandas._libs.takes`.
+"""Chooses for each `take`, join and sum of groups between the wheel's own code and a tuned loop. It is the module `pandas._libs.takes`.
 
 If all that is used at random fits in the budget, the loop only sweeps far memory. Page faults serve that on other threads, where a tuned
 loop checks and looks ahead on its own. Any other `take` is gathered by numpy: pandas has too many loops for it to train them all.
@@ -9,27 +9,16 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Callable
-from functools import partial, wraps
-from importlib.machinery import PathFinder
-from importlib.util import module_from_spec
+from functools import WRAPPER_ASSIGNMENTS, partial, wraps
 from typing import Any
 
 import numpy as np
 from pandas import _libs
-from pandas._libs.keys import has_budget, room_bytes
+from pandas._libs import groupby, lib
+from pandas._libs.keys import has_budget, loaded_again, room_bytes, table_bytes, wheels
 from pandas.core.array_algos import take
 
 Function = Callable[..., Any]
-
-
-def loaded_again(spec: Any) -> Any:
-    module = module_from_spec(spec)
-    spec.loader.exec_module(module)
-    return module
-
-
-def wheels(name: str) -> Any:
-    return loaded_again(PathFinder.find_spec(f"pandas._libs.{name}", _libs.__path__))
 
 
 def batches_of(indices: Any) -> list[slice]:
@@ -61,12 +50,12 @@ def take_function(ndim: int, arr_dtype: Any, out_dtype: Any, axis: int = 0, mask
     return partial(take_by_size, function(mask_info), function(None), axis % ndim)
 
 
-def join_by_size(tuned: Function, stock: Function) -> Function:
-    @wraps(tuned)
-    def join(left: Any, right: Any, *more: Any, **named: Any) -> Any:
-        return (stock if 8 * (len(left) + len(right)) <= room_bytes() else tuned)(left, right, *more, **named)
+def by_size(tuned: Function, stock: Function, random_bytes: Function) -> Function:
+    @wraps(tuned, (*WRAPPER_ASSIGNMENTS, "__signatures__"))
+    def call(*arguments: Any, **named: Any) -> Any:
+        return (stock if random_bytes(*arguments, **named) <= table_bytes() else tuned)(*arguments, **named)
 
-    return join
+    return call
 
 
 if has_budget:
@@ -75,4 +64,8 @@ if has_budget:
     take._get_take_nd_function = take_function
     joins, wheels_join = vars(sys.modules["pandas._libs.join"]), wheels("join")
     for name in "inner_join", "left_outer_join", "full_outer_join":
-        joins[name] = join_by_size(joins[name], getattr(wheels_join, name))
+        joins[name] = by_size(joins[name], getattr(wheels_join, name), lambda left, right, *_, **__: 16 * (len(left) + len(right)))
+    reductions, wheels_groupby = vars(groupby), wheels("groupby")
+    for name in reductions.keys() & {f"group_{it}" for it in ("sum", "prod", "mean", "var", "min", "max", "nth", "last", "idxmin_idxmax")}:
+        reductions[name] = by_size(reductions[name], getattr(wheels_groupby, name), lambda out, *_, **__: 4 * out.nbytes)
+    lib.count_level_2d = by_size(groupby.count_level_2d, lib.count_level_2d, lambda mask, labels, max_bin: 8 * len(mask) * max_bin)

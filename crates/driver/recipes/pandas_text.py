@@ -10,13 +10,13 @@ from __future__ import annotations
 import sys
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import partial, wraps
 from itertools import pairwise
 from typing import Any
 
 import numpy as np
 from pandas._libs.hashtable import hash_texts
-from pandas._libs.keys import has_budget, numbered, offer, outnumber, room_bytes
+from pandas._libs.keys import has_budget, numbered, outnumber, room_bytes
 
 pa: Any = sys.modules.get("pyarrow")
 pc: Any = sys.modules.get("pyarrow.compute")
@@ -211,6 +211,18 @@ def rows_before(splitter: bytes, run: Any, order: str) -> int:
 
 def is_text(value: Any) -> bool:
     return isinstance(value, (pa.Array, pa.ChunkedArray)) and value.type == pa.large_string() and len(value) > 0
+
+
+def offer(owner: Any, name: str, stand_in: Callable[..., Any]) -> None:
+    """Has a function ask its stand-in first, which declines by `None`."""
+    function = getattr(owner, name)
+
+    @wraps(function)
+    def call(*arguments: Any, **named: Any) -> Any:
+        answer = stand_in(*arguments, **named)
+        return function(*arguments, **named) if answer is None else answer
+
+    setattr(owner, name, call)
 
 
 def by_name(name: str, args: Any, options: Any = None, memory_pool: Any = None, length: Any = None) -> Any:

@@ -2,13 +2,11 @@
 """Drives pandas' merges, groups and selections over the common types, and prints a digest of each answer."""
 
 import os
+import subprocess
 import sys
 import zlib
 from typing import Any
 
-# A profile is of the tuned loops alone. Otherwise this has the stand-ins put in place, for when it names a budget.
-if "FARSIDE_PROFILE" not in os.environ:
-    os.environ["FARSIDE_TRAINING_BUDGET"] = ""
 import numpy as np
 import pandas as pd
 
@@ -60,12 +58,12 @@ def selections(kind: str) -> None:
 
 def many_keys(kind: str) -> None:
     """Trains nothing. It shows whether the stand-ins for hash tables agree with those."""
-    rare = {"f8": [0.0, -0.0], "M8[s]": ["NaT"]}.get(kind, [0])
+    rare: Any = {"f8": [0.0, -0.0], "M8[s]": ["NaT"]}.get(kind, [0])
     keys = np.append(rng.integers(-1 << 62, 1 << 62, 20_000).astype(kind), np.array(rare * 9, kind))
     left, right = (pd.DataFrame({"key": rng.choice(keys, 30_000), "number": rng.integers(0, 9, 30_000)}) for _ in "lr")
     key, distinct = left["key"], right.drop_duplicates("key")
     for how in "inner", "left", "outer":
-        show(f"{how} merges of many keys {kind}", pd.concat([left.merge(it, how, on="key") for it in (right, distinct)]))
+        show(f"{how} merges of many keys {kind}", pd.concat([left.merge(it, how, on="key") for it in (right, distinct, right[:99])]))
     show(f"repeats of many keys {kind}", {keep: key.duplicated(keep) for keep in ("first", "last", False)})
     show(f"lookups of many keys {kind}", {"isin": key.isin(right["key"]), "map": key.map(distinct.set_index("key")["number"])})
     for answer in *key.factorize(), *key.factorize(use_na_sentinel=False), key.unique(), key.value_counts().reset_index():
@@ -88,11 +86,15 @@ def texts(nulls: int) -> None:
         print(f"text {number} with {nulls} nulls", zlib.crc32(pd.DataFrame(answer).to_csv(na_rep="null").encode()))
 
 
-for kind in "i8", "i4", "u8", "f8":
-    merges(kind)
-groups()
-if "FARSIDE_PROFILE" not in os.environ:
-    os.environ["FARSIDE_TRAINING_BUDGET"] = str(1 << 18)
+if "FARSIDE_TRAINING_BUDGET" not in os.environ:
+    for kind in "i8", "i4", "u8", "f8":
+        merges(kind)
+    groups()
+    # The stand-ins are put in place as pandas is imported, and would hide most of the tuned loops.
+    if "FARSIDE_PROFILE" not in os.environ:
+        sys.stdout.flush()
+        subprocess.run([sys.executable, *sys.orig_argv[1:]], env=os.environ | {"FARSIDE_TRAINING_BUDGET": str(1 << 18)}, check=True)
+else:
     for kind in "i8", "i4", "u8", "f8", "M8[s]":
         many_keys(kind)
     for kind in "?", "i1", "i4", "i8", "f4", "f8", "c16", "M8[ns]":
