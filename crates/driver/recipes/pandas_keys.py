@@ -38,8 +38,8 @@ def room_bytes() -> int:
 
 
 def table_bytes() -> int:
-    """How much page faults keep local, if it is all that is used at random."""
-    return room_bytes() * 9 // 5
+    """How much page faults keep local, if it is all that is used at random: half the budget."""
+    return room_bytes() * 3 // 2
 
 
 def loaded_again(spec: Any) -> Any:
