@@ -142,7 +142,7 @@ found:
   %24 = add i64 %.05, 1
   %25 = icmp ult i64 %24, %7
   %26 = freeze i1 %25
-  br i1 %26, label %edge, label %end, !prof !1
+  br i1 %26, label %edge, label %end, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge

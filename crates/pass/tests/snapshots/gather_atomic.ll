@@ -155,7 +155,7 @@ found:
   %27 = add i64 %.05, 1
   %28 = icmp ult i64 %27, %7
   %29 = freeze i1 %28
-  br i1 %29, label %edge, label %end, !prof !1
+  br i1 %29, label %edge, label %end, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge

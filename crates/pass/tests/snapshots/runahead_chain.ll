@@ -187,7 +187,7 @@ run3:
   %39 = add i64 %.044, 1
   %40 = icmp ult i64 %39, %5
   %41 = freeze i1 %40
-  br i1 %41, label %edge16, label %end, !prof !1
+  br i1 %41, label %edge16, label %end, !prof !2
 suspend:
   %42 = call ptr @farside.runahead.suspend(ptr %runahead, i64 32)
   %43 = icmp eq ptr %42, null
@@ -245,7 +245,7 @@ edge18:
   %66 = add i64 %.044, 1
   %67 = icmp ult i64 %66, %5
   %68 = freeze i1 %67
-  br i1 %68, label %edge22, label %end20, !prof !1
+  br i1 %68, label %edge22, label %end20, !prof !2
 end20:
   call void @farside.runahead.end(ptr %runahead, i32 %16)
   br label %edge22

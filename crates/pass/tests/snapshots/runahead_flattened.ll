@@ -191,7 +191,7 @@ found10:
   %43 = add i64 %.039, 1
   %44 = icmp ult i64 %43, %13
   %45 = freeze i1 %44
-  br i1 %45, label %edge11, label %end, !prof !1
+  br i1 %45, label %edge11, label %end, !prof !2
 suspend:
   %46 = call ptr @farside.runahead.suspend(ptr %runahead, i64 24)
   %47 = icmp eq ptr %46, null
@@ -228,7 +228,7 @@ save9:
   %61 = add i64 %.039, 1
   %62 = icmp ult i64 %61, %13
   %63 = freeze i1 %62
-  br i1 %63, label %edge16, label %end14, !prof !1
+  br i1 %63, label %edge16, label %end14, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %20)
   br label %edge11

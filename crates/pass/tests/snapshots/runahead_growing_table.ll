@@ -159,7 +159,7 @@ found:
   %26 = add i64 %.09, 1
   %27 = icmp ult i64 %26, %7
   %28 = freeze i1 %27
-  br i1 %28, label %edge3, label %end, !prof !1
+  br i1 %28, label %edge3, label %end, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge3

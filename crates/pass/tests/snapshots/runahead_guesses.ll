@@ -148,7 +148,7 @@ found:
   %24 = add i64 %.013, 1
   %25 = icmp ult i64 %24, %7
   %26 = freeze i1 %25
-  br i1 %26, label %edge6, label %end, !prof !1
+  br i1 %26, label %edge6, label %end, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge6

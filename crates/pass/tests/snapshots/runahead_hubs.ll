@@ -215,7 +215,7 @@ run2:
   %49 = add i64 %.048, 1
   %50 = icmp ult i64 %49, %7
   %51 = freeze i1 %50
-  br i1 %51, label %edge13, label %end, !prof !1
+  br i1 %51, label %edge13, label %end, !prof !2
 suspend:
   %52 = call ptr @farside.runahead.suspend(ptr %runahead, i64 32)
   %53 = icmp eq ptr %52, null
@@ -231,7 +231,7 @@ save:
   %57 = add i64 %.048, 1
   %58 = icmp ult i64 %57, %7
   %59 = freeze i1 %58
-  br i1 %59, label %edge18, label %end16, !prof !1
+  br i1 %59, label %edge18, label %end16, !prof !2
 suspend8:
   %60 = call ptr @farside.runahead.suspend(ptr %runahead, i64 32)
   %61 = icmp eq ptr %60, null
@@ -445,7 +445,7 @@ found:
   %26 = add i64 %.010, 1
   %27 = icmp ult i64 %26, %7
   %28 = freeze i1 %27
-  br i1 %28, label %edge, label %end, !prof !1
+  br i1 %28, label %edge, label %end, !prof !2
 suspend:
   %29 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %30 = icmp eq ptr %29, null
@@ -459,7 +459,7 @@ save:
   %33 = add i64 %.010, 1
   %34 = icmp ult i64 %33, %7
   %35 = freeze i1 %34
-  br i1 %35, label %edge3, label %end1, !prof !1
+  br i1 %35, label %edge3, label %end1, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %14)
   br label %edge

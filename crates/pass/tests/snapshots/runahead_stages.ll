@@ -308,7 +308,7 @@ run6:
   %.3 = phi i32 [ %.2, %found18 ], [ %58, %save ]
   %49 = icmp ult i64 %18, %5
   %50 = freeze i1 %49
-  br i1 %50, label %edge21, label %end, !prof !2
+  br i1 %50, label %edge21, label %end, !prof !3
 suspend:
   %51 = call ptr @farside.runahead.suspend(ptr %runahead, i64 24)
   %52 = icmp eq ptr %51, null
@@ -438,7 +438,7 @@ found:
   %22 = add i64 %.05, 1
   %23 = icmp ne i64 %22, 32
   %24 = freeze i1 %23
-  br i1 %24, label %edge, label %end, !prof !2
+  br i1 %24, label %edge, label %end, !prof !3
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %10)
   br label %edge

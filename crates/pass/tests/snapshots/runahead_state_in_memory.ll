@@ -151,7 +151,7 @@ found1:
   %29 = add i64 %.07, 1
   %30 = icmp ult i64 %29, %7
   %31 = freeze i1 %30
-  br i1 %31, label %edge, label %end, !prof !1
+  br i1 %31, label %edge, label %end, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %17)
   br label %edge

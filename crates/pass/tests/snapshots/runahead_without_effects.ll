@@ -198,7 +198,7 @@ found3:
   %36 = add nuw i64 %.010, 1
   %37 = icmp ult i64 %36, %9
   %38 = freeze i1 %37
-  br i1 %38, label %edge4, label %end, !prof !3
+  br i1 %38, label %edge4, label %end, !prof !4
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %14)
   br label %edge4

@@ -152,7 +152,7 @@ found1:
   %31 = add i64 %.012, 1
   %32 = icmp ult i64 %31, %8
   %33 = freeze i1 %32
-  br i1 %33, label %edge, label %end, !prof !1
+  br i1 %33, label %edge, label %end, !prof !2
 suspend:
   %34 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %35 = icmp eq ptr %34, null
@@ -169,7 +169,7 @@ save:
   %40 = add i64 %.012, 1
   %41 = icmp ult i64 %40, %8
   %42 = freeze i1 %41
-  br i1 %42, label %edge4, label %end2, !prof !1
+  br i1 %42, label %edge4, label %end2, !prof !2
 end:
   call void @farside.runahead.end(ptr %runahead, i32 %15)
   br label %edge
