@@ -19,10 +19,14 @@ __attribute__((noinline)) uint64_t backwards(const uint32_t *key, const uint64_t
     return sum;
 }
 
-// A loop with atomics has no strips, and reads ahead by itself.
+// A loop with another inside has no strips, and reads ahead by itself.
 __attribute__((noinline)) uint64_t count(const uint32_t *keys, size_t rows, uint64_t *counts) {
     uint64_t sum = 0;
-    for (size_t i = 0; i < rows; i++) sum += __atomic_fetch_add(&counts[keys[i]], 1, __ATOMIC_RELAXED);
+    for (size_t i = 0; i < rows; i++) {
+        uint64_t *own = &counts[keys[i]], seen = 0;
+        while (!__atomic_compare_exchange_n(own, &seen, seen + 1, 0, __ATOMIC_RELAXED, __ATOMIC_RELAXED)) {}
+        sum += seen;
+    }
     return sum;
 }
 

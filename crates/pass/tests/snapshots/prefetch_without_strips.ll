@@ -1,4 +1,4 @@
-; A loop with atomics has no strips. It reads ahead within the page that it is in, and its slice may rest.
+; This loop is too short for strips. It reads ahead within the page that it is in, and its slice may rest.
 ; holds: farside.readable_ahead
 ; holds: farside.note_strips_prefetch
 

@@ -1,7 +1,7 @@
 //! Processor prefetches for `a[f(b[i])]` where `a` is pinned.
 //!
 //! Computing the address once more, from a later value of `b`, takes a few instructions, where a runahead slice takes twenty.
-//! A [strip](super::prefetch) knows that its later values are in view. A loop that has none, such as one with atomics, reads
+//! A [strip](super::prefetch) knows that its later values are in view. A loop that has none, such as one over a local batch, reads
 //! ahead only within the page that it has just read. What it finds there feeds nothing but a prefetch.
 
 use super::Checked;

@@ -40,8 +40,13 @@ pub fn insert(quick: &Quick, start: &Builder) -> (Value, bool) {
     ahead.map_or((start.unit().i64(0), false), |ahead| (ahead, covers_all))
 }
 
-/// How many iterations ahead a strip prefetches.
+/// How many iterations ahead a strip prefetches. If it stores at random, other threads would take back lines that came early.
 fn distance(quick: &Quick, start: &Builder) -> Value {
+    let layout = quick.nest.layout;
+    let mut checks = quick.checks.iter().map(|&(_, index)| &layout.checks[index]);
+    if checks.any(|check| check.stores && layout.sections[check.section].wants_runahead()) {
+        return start.unit().i64(FEWEST_AHEAD);
+    }
     let wanted = start.unit().i64((AHEAD_INSTRUCTIONS / quick.inner.instructions().len()) as u64);
     let reaches = quick.checks.iter().filter_map(|(_, index)| quick.tracks.get(index)?.reach(start));
     let least = reaches.fold(wanted, |least, reach| call(start, "farside.least", &[least, reach]));
