@@ -214,3 +214,7 @@ A second reader found the end-to-end ones as strict as before, and did not read 
 
 The simulator's story demanded that the slow lender be empty at its end. Seeds 400298, 400468 and 400586 failed. In each the lender had been named and emptied; then 14 of the 15 others crashed, and it rightly took the second copies.
 The story now demands that it be empty at the last step at which two other lenders live. Where two live to the end, that is the same demand. A second reader agrees that the old demand was wrong, and finds the new one as strict: the line before it still forbids leaving any other lender.
+
+## Prefetches and stragglers
+
+`guarded_keys.c` has a third loop, and `a_few_stragglers_are_found_too` three more assertions. Neither has lost a demand. The pass's snapshots were recorded again, with the same `holds` and `lacks`. No second reader has seen these yet.

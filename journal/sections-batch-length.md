@@ -96,6 +96,8 @@ The governor's trials are not the cost: with 2 threads, no recording of the thre
 
 ## What comes next
 
+[A later page](sections-prefetch-distance.md) has shorter contexts, and stragglers that are not merged.
+
 - **Shorter contexts.** `join`'s common wait needs 56 bytes, but all have the 88 of its rarest. A vector of control bytes is saved that could be read again.
 - **Sort wants in steps,** while their entries are still in the second cache; and merge stragglers without moving the whole trace.
 - **Let the governor time the batch's length,** since the best one seems to depend on the cache and on whether lenders sleep.
