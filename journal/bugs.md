@@ -430,3 +430,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A suspended job's stale copy was never refreshed](bugs/stale-copy-is-never-refreshed.md)
 - [A crashed job could hang in its goodbye](bugs/crash-hangs-in-its-goodbye.md)
 - [Late reads flooded a full link with probes](bugs/late-reads-flood-a-link-with-probes.md)
+- [A loop got no plan if its table lived between two snapshots](bugs/brief-block-gets-no-plan.md)
+- [A loop that was trained to copy between two arrays crawled within one](sections-tangles.md#appends)

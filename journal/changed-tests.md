@@ -218,3 +218,7 @@ The story now demands that it be empty at the last step at which two other lende
 ## Prefetches and stragglers
 
 `guarded_keys.c` has a third loop, and `a_few_stragglers_are_found_too` three more assertions. Neither has lost a demand. The pass's snapshots were recorded again, with the same `holds` and `lacks`. No second reader has seen these yet.
+
+## Rows within one matrix are appended too
+
+`tangles.c` has two more loops, which copy words and structs. Its old loops, its sizes and its bound on rounds are as they were.

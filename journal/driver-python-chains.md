@@ -49,7 +49,7 @@ on `pandas_orders` at a tenth of the size. So **the other three scripts were not
 | `bincount` alone | 2.06 | 18.7 | **9.1x** | 4x |
 | A group-by alone | 9.6 | 31.0 | 3.2x | 4x |
 
-**The many-to-many merge is still slower tuned.** The stock wheels take 8.0, 8.7 and 9.6 s on far memory. Most of the difference is in the merge: 5.7-6.9 s against 3.8-4.5.
+**The many-to-many merge was still slower tuned,** until [packages chose by the budget](driver-python-budget.md). The stock wheels take 8.0, 8.7 and 9.6 s on far memory. Most of the difference is in the merge: 5.7-6.9 s against 3.8-4.5.
 Our guess is that a tuned loop sends its output from its own thread, where the pager has threads to do that. At 2 GiB the gathers moved little. All-local, the tuned packages take 4%, 21% and 14% longer there.
 
 With a lender killed and 192 MiB local, these suites end as the stock wheels' do locally: pandas' `groupby`, `reshape`, `libs`, `algos`, `take` and `sorting`; numpy's `lib` and `random`, and five files of its `_core`;

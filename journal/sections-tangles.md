@@ -19,6 +19,11 @@ eight iterations of one another. It ends when the nest is entered anew, or after
 
 **Not served.** A gather that writes back, or a stream, runs in place in a tangled object.
 
+## Appends
+
+A loop that copies words or structs has a write-combining buffer, and at first still crawled. Its slice fetched all that it loaded, so its gather never called the runtime; and its stores did not ask for the tangle, which therefore never began.
+Such a buffer now takes part, hidden from compiled code as the gather is. Without the governor, 400,000 structs or words within 96 MiB take 1.1-1.3 s and 1,400 rounds. Before, about 4,000 had been copied after 3 s.
+
 ## Attempts to break it
 
 A program was trained on two arrays and run within one. It had six loops that copy rows, structs and words with planted conflicts, and random updates through a storing gather with repeated keys.
@@ -27,6 +32,6 @@ Three threads passed arrays round at barriers, and it called `mprotect` and `rea
 **What held.** Five runs printed what the stock build did: with one thread and with three, with and without the governor, and one with a lender killed and another paused.
 
 **What is slow.** `to[i] = from[order[i]]` for structs of 40 bytes has a write-combining buffer and a gather. With one page of the array read-only and without the governor, it waited 41 s for 120,000 rows.
-The cause was not found. With the governor that loop goes by faults instead. A sixth run, without the governor and with the same failures of lenders, had not ended after 150 s on very crowded cores.
+That was probably [the fault with appends](#appends); the program was not run again. With the governor that loop goes by faults instead. A sixth run, without the governor and with the same failures of lenders, had not ended after 150 s on very crowded cores.
 
 **Not tried.** `mprotect` or `realloc` during a tangled loop, threads that share a tangled object, and reads that fail for good.
