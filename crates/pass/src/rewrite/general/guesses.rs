@@ -43,13 +43,20 @@ impl Guesses<'_> {
         (if stays { Policy::Stay } else { Policy::StayAWhile }, by_yes > by_no)
     }
 
-    /// Whether the two sides of a block's branch meet again with at least two cursors that only one of them has moved.
+    /// Whether the sides of a block's branch meet again with two cursors, of which each may have moved without the other.
+    /// The ends of a vector that one side appends to are no such pair, and a coin would fill it with guesses.
     fn chooses_cursor(&self, block: Block) -> bool {
         let Some(around) = self.loops.innermost(block) else { return false };
-        let joins = around.blocks.iter().filter(|&&join| self.loops.cfg.immediate_dominator(join) == Some(block));
-        let may_rest =
-            |phi: &Value| phi.operands().iter().any(|old| old.is_phi() && old.block() == Some(around.header));
-        joins.flat_map(|join| join.phis()).filter(may_rest).filter(|&phi| self.moves_cursor(phi)).count() >= 2
+        let rests = |phi: Value| -> HashSet<Block> {
+            let edges = phi.incoming().into_iter();
+            edges.filter(|(old, _)| old.is_phi() && old.block() == Some(around.header)).map(|edge| edge.1).collect()
+        };
+        let mut joins = around.blocks.iter().filter(|&&join| self.loops.cfg.immediate_dominator(join) == Some(block));
+        joins.any(|join| {
+            let cursors = join.phis().into_iter().filter(|&phi| !rests(phi).is_empty() && self.moves_cursor(phi));
+            let all: Vec<_> = cursors.map(rests).collect();
+            all.iter().any(|one| all.iter().any(|other| !one.is_subset(other) && !other.is_subset(one)))
+        })
     }
 
     /// Whether a selection, or a condition that is used as a number, is carried to the next iteration of a long loop. Left
