@@ -63,6 +63,21 @@ Those were not the causes. At 1229e506 the scan of blocks of 4 MiB did not end w
 | 16 KiB | 20 GB | 404 | 103 | 512 | 12 |
 | | 600 GB, before the fourth, and beside builds | **824** | **250** | Cut off | |
 
+### Both sizes of block, to the end
+
+No further mend was needed: a run takes 23 to 28 minutes of processor time, and the earlier ones had been cut off. These had 4% local, 4 threads and 8 test lenders, on five cores that were also building, so they are compared by processor time.
+One run each, and no word was wrong. All are from 168598a5, the last with [the changes for overload](store-overload.md).
+
+| Blocks | Heap | The job's processor time, ms/GB: fill | Update and repair | Scan | Probe | In all | The lenders' in all | Read, for each byte | Written | Longest stall, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 4 MiB | 20 GB | 530 | 125 | 455 | 50 | 1,200 | 1,180 | 1.15 | 2.25 | 38 |
+| | **600 GB** | 480 | 150 | 510 | 49 | 1,200 | 1,310 | 1.17 | 2.25 | not known |
+| 16 KiB | 20 GB | 705 | 140 | 575 | 15 | 1,460 | 1,290 | 1.15 | 2.25 | 72 |
+| | **600 GB** | 680 | 105 | 570 | **30** | 1,420 | 1,390 | 1.14 | 2.26 | 199 |
+
+A byte costs at most 1.1 times what it does at 20 GB, against a mark of 1.5. Two small phases of the small blocks do grow: the probe doubles, and freeing goes from 5 to 23 ms/GB. Together they are 4% of the job's time, and were not looked into.
+The killed lender's 151 GB were repaired in 48 s. We stopped the job with large blocks twice, to make room for another load, so its longest stall says nothing.
+
 ## The core jobs at the largest size that real lenders hold
 
 32 GiB with 2,621 MiB local, 16 threads on 16 cores, and 16 lenders of 5.5 GiB on the other 16, which is most of a machine of 125 GiB. One run each, on one cluster, shortly before 0f3a38b.

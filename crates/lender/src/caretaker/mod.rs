@@ -121,7 +121,12 @@ mod tests {
     use super::*;
 
     /// Whether a draining lender drops a patch for which it sees no source, once so many lenders are away, and so many restarted.
-    fn drops_its_patch((away, restarted): (usize, usize), is_precious: bool) -> bool {
+    fn drops_its_patch(absences: (usize, usize), is_precious: bool) -> bool {
+        drops_it_after(&[], absences, is_precious)
+    }
+
+    /// The same once another lender has seen these slabs released.
+    fn drops_it_after(released: &[SlabId], (away, restarted): (usize, usize), is_precious: bool) -> bool {
         let member = |number: u16| Member {
             id: LenderId(number.into()),
             address: ([127, 0, 0, 1], number).into(),
@@ -148,8 +153,14 @@ mod tests {
             is_precious,
         };
         stocks[0].1[0] = Stock { copies: vec![patch], owed_bytes: Some(bytes), ..nothing() };
+        stocks[1].1[0].released = released.to_vec();
         let errands = caretaker.end_round(&stocks, Duration::ZERO);
         errands.values().flatten().any(|errand| matches!(errand.task, Task::Drop(..)))
+    }
+
+    #[test]
+    fn a_drain_drops_a_patch_once_another_lender_has_seen_that_very_slab_released() {
+        assert_eq!([1, 2].map(|slab| drops_it_after(&[SlabId(slab)], (0, 0), true)), [true, false]);
     }
 
     #[test]
