@@ -38,8 +38,7 @@ fn no_lender_is_called_slow_for_getting_the_small_requests_where_all_round_trips
     let members = Vec::from_iter(lenders.iter().zip(["a", "b", "c", "d"]).map(|(lender, host)| lender.member(host)));
     let store = Store::new(patient(&cluster)).unwrap();
     store.set_members(members.clone());
-    let mut heap = Heap::new(&store, 4);
-    heap.check();
+    let mut heap = Heap::new(&store, 8).with_noise();
     let (slab, contents) = &heap.slabs[0];
     (0..80).for_each(|_| assert_eq!(testing::read(&mut heap.channel, *slab, 0, 64).unwrap(), contents[..64]));
     for member in members {
