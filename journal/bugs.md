@@ -432,3 +432,6 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Late reads flooded a full link with probes](bugs/late-reads-flood-a-link-with-probes.md)
 - [A loop got no plan if its table lived between two snapshots](bugs/brief-block-gets-no-plan.md)
 - [A loop that was trained to copy between two arrays crawled within one](sections-tangles.md#appends)
+- [A healthy lender was called far slower than the others](bugs/healthy-lender-is-called-slow.md)
+- [The patch of a released slab held up a drain](bugs/released-patch-holds-up-a-drain.md)
+- [A wrong plan crawled wherever round trips were slow](bugs/wrong-plan-crawls-on-slow-round-trips.md)

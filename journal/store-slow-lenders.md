@@ -3,7 +3,7 @@
 **The problem.** Every write waits for both copies. With one link of eight at a tenth of its speed, a job [ran four times as fast](study-failures.md) once that lender was dead: 15 MB/s against 69.
 
 **Chosen.** Each channel counts how long it waits for each lender. Once a second [the coordinator](../crates/store/src/protocol/coordinator/pace.rs) compares that with the median.
-A lender *lags* if a byte takes it three times as long, and its load does not explain that: another bears as much without being late. After two lags more than not, its writes are no longer relayed,
+A lender *lags* if a byte and [a round trip](bugs/healthy-lender-is-called-slow.md) both take it three times as long, and its load does not explain that: another bears as much without being late. After two lags more than not, its writes are no longer relayed,
 so that the blame falls on one lender. After four it is left, by the same moves as a hot one. At most four are left, or a quarter of all.
 
 A read that alone is late by an eighth of the patience, 50 ms on a quick network, goes to the other copy. A reply lands in the caller's memory, so both cannot be asked at once, and the first connection is closed.
@@ -45,5 +45,5 @@ The flood's `records` ran once for each figure, on five cores of a crowded machi
 | The same without credits, where every read is late: MB/s from depth 8 on | 20-22 | 20-22 | not run |
 | 40 jobs and 120 lenders, from depth 8 on | 2-3 MB/s, waits of 2.5-5 s | 2-3 MB/s, waits of 3-8 s, beside a build | not run |
 
-All three miss the mark for the wait at the small size. The collapse at the full size is older than late reads, and its cause was not looked for.
+All three miss the mark for the wait at the small size. The collapse at the full size is older than late reads, and [has been mended since](store-overload.md).
 A reader that follows a writer while lenders pause never read a stale value (`flapping.rs`). [The simulator's story](changed-tests.md#the-slow-lender-may-be-one-of-the-last-two) demanded too much on three seeds.

@@ -8,4 +8,4 @@
 - **Cause:** a patch with no source in sight was taken for the remains of a released slab, if every listed lender had answered. But a lender that is paused for long falls off the list.
 - **Fix:** an incomplete copy that has any of the job's writes is dropped only once two others replace it. A first fix counted the lenders that had vanished, and missed one that was draining too or had gone earlier.
 - **Test:** `a_drain_keeps_a_patch…` in the lender's caretaker, which fails without the fix.
-- **Cost:** such remains of a released slab hold up a drain until their job wakes.
+- **Cost:** such remains of a released slab hold up a drain until their job wakes, unless [another lender remembers the release](released-patch-holds-up-a-drain.md).

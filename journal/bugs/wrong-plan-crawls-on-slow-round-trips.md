@@ -37,4 +37,4 @@ A nest now *crawls* if its overhead has been over 16 µs for each iteration, bot
 - **Not explained:** `select` stays four to seven times slower than untuned.
 - **Cost:** in a made-up nest whose every mode crawls, trials take under 15% of the time. No real program of that kind was timed.
 
-The tests are the two about crawls in `crates/governor/tests/replay.rs`.
+The tests are the two about crawls in `crates/governor/tests/replay.rs`. The reproducer's scenarios then passed once, with 26 faults, on five cores beside a build; they seldom failed before.
