@@ -221,4 +221,4 @@ The story now demands that it be empty at the last step at which two other lende
 
 ## Rows within one matrix are appended too
 
-`tangles.c` has two more loops, which copy words and structs. Its old loops, its sizes and its bound on rounds are as they were.
+`tangles.c` has two more loops, which copy words and structs. Its old loops, its sizes and its bound on rounds are as they were. It passes without [the fix for appends](sections-tangles.md#appends), so it only checks their answers; the new `tangled_appends.c` had not ended after 25 s without that fix.

@@ -28,6 +28,13 @@ fn rows_that_the_profile_moved_between_two_matrices_move_within_one() {
 }
 
 #[test]
+fn words_and_structs_that_the_profile_appended_from_another_array_come_from_the_same() {
+    let stats = run("rewrites/tangled_appends.c", &["32", "apart"], &["96", "within"]);
+    // There are 800,000 copies.
+    assert!(stats.fetch_rounds < 20_000, "{} rounds", stats.fetch_rounds);
+}
+
+#[test]
 fn a_loop_for_another_type_has_its_siblings_plan() {
     let stats = run("rewrites/siblings.cpp", &["64", "long"], &["96", "short"]);
     assert!(stats.sections.iter().any(|section| section.kind == "gather" && section.fetched_bytes > 0));
