@@ -42,7 +42,7 @@ These ended at first: `sort_values` by two columns 5.2 s (5.3 all-local), pandas
 | Change | Before | After |
 |---|---|---|
 | `bincount` [by ranges of its table](../crates/driver/recipes/numpy_ranges.h): 45 million keys, 120 MiB local | 3.8 s | 1.5 s, or 33 ns each |
-| `add.at` likewise | 3.8 s | **4.5 s**, with ranges of an eighth of the budget |
+| `add.at` likewise | 3.8 s | **4.5 s**, with ranges of an eighth of the budget; 3.3 s with a quarter |
 | Ranges of a quarter, not an eighth, in a C program that logs values | 85, 87 ns; 7.7 GB read | 67, 67 ns; 4.4 GB. A sixteenth took 115 ns |
 | A library's one output goes by page faults: `pandas_many_to_many` at 2 GiB, where stock took 5.0 and 7.3 s | 8.2, 9.4 s | 7.5, 7.0 s. Its streams by faults too: 8.3, 6.1 s, which was not kept |
 | Takes and joins that fit run the wheel's code: that script's merge, where stock took 2.0-2.1 s | 3.7, 3.9 s | 2.1, 2.1 s |
@@ -54,9 +54,10 @@ These ended at first: `sort_values` by two columns 5.2 s (5.3 all-local), pandas
 
 - **Assignment by ranges** (2913c11c) took 46 ns an item, and the scatter takes 37.
 - **Leaving the wheel tables of up to three fifths of the budget.** At 2 GiB, `pandas_orders` then took 31 s where stock took 20: its table thrashed as it grew. The bound is now a half. With partitions it took 25.4 s against 23.9.
-  So a table of a little over half the budget may still be quicker stock.
+  With the new bound it took 23.3 s against 21.3, and its last group-by 6.5 s against 3.8. **So it is still a little slower tuned** at that size, where its table is about half the budget.
 - **scipy's strong components** still make a round trip for each vertex unless 30 bytes of each fit, and this graph has only four edges a vertex. No denser one was timed.
 - **scipy's `dijkstra` got no plan,** and we blamed the scope, then clashing names, and then the layering. The cause was [in the planner](bugs/brief-block-gets-no-plan.md).
+  With its plan it makes 2,800 faults and not 48,000, but was again stopped after 19 s, of which 12 went on looking ahead. No gain has been shown.
 
 ## Checks
 
