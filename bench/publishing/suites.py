@@ -51,4 +51,5 @@ SUITES = {
         {"tuned": ""},
     ),
     "unseen": strangers("unseen"),
+    "first": strangers("first-runs"),
 }
