@@ -1,16 +1,16 @@
 //! Who has asked for room, and what [the governor](farside_governor::grants) grants each of them now.
+//!
+//! A want or a refusal stands for [`LASTING_NS`], and paged memory's stake is its average over about as long.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use farside_governor::grants::{Want, divide};
+use farside_governor::paging::victims::LASTING_NS;
 
 use super::footprint::MIN_LINE_BYTES;
 use crate::sys::{self, Lock};
-
-/// A want or a refusal stands for this long, and paged memory's stake is its average over about as long.
-const STANDS_NS: u64 = 500_000_000;
 
 /// One asker's standing.
 #[derive(Default)]
@@ -58,15 +58,15 @@ impl Grants {
         let mut book = self.book.lock();
         let now_ns = sys::now_ns();
         let elapsed_ns = now_ns - std::mem::replace(&mut book.divided_ns, now_ns);
-        let [elapsed, regret] = [elapsed_ns, self.regret_ns.swap(0, Relaxed)].map(|ns| ns as f64 / STANDS_NS as f64);
+        let [elapsed, regret] = [elapsed_ns, self.regret_ns.swap(0, Relaxed)].map(|ns| ns as f64 / LASTING_NS as f64);
         book.paging_stake = book.paging_stake * (-elapsed).exp() + regret;
         let refused_bytes = self.refused_bytes.swap(0, Relaxed);
-        if refused_bytes >= book.refusal.0 || now_ns - book.refusal.1 >= STANDS_NS {
+        if refused_bytes >= book.refusal.0 || now_ns - book.refusal.1 >= LASTING_NS {
             book.refusal = (refused_bytes, now_ns);
         }
 
         let stands =
-            |(account, _, since_ns): &(Weak<_>, _, u64)| account.strong_count() > 0 && now_ns - since_ns < STANDS_NS;
+            |(account, _, since_ns): &(Weak<_>, _, u64)| account.strong_count() > 0 && now_ns - since_ns < LASTING_NS;
         let wants: Vec<_> = book.wants.iter().map(|one| if stands(one) { one.1 } else { Want::default() }).collect();
         let grants = divide(room_bytes, MIN_LINE_BYTES + book.refusal.0, book.paging_stake, &wants);
         for ((account, ..), bytes) in book.wants.iter().zip(grants) {
