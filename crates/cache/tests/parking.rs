@@ -5,6 +5,7 @@ mod support;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_cache::{Cache, Home};
@@ -12,22 +13,30 @@ use support::Far;
 
 const BUDGET_BYTES: usize = 192 << 20;
 const LINES: usize = BUDGET_BYTES / LINE_BYTES * 5 / 4;
+/// Of the one word that is used in each line. It is far from the edges, so the faults make no sweep.
+const OFFSET_BYTES: usize = 100 * PAGE_BYTES;
 
-fn pages(far: &Far) -> impl DoubleEndedIterator<Item = &AtomicU64> {
-    far.words().iter().step_by(PAGE_BYTES / 8)
+fn words(far: &Far) -> impl DoubleEndedIterator<Item = &AtomicU64> {
+    far.words().iter().skip(OFFSET_BYTES / 8).step_by(LINE_BYTES / 8)
 }
 
-/// More lines of ones than fit.
+/// Stores a one in line after line, until some have left and stay unsent. It stops there, as a thread that has to wait for room sends them.
 fn filled(cache: &'static Cache) -> Far {
     let far = Far::new(cache, LINES);
-    pages(&far).for_each(|word| word.store(1, Relaxed));
+    let has_unsent = || far.lines().any(|line| cache.home(line) == Home::Unsettled);
+    for word in words(&far) {
+        word.store(1, Relaxed);
+        std::thread::sleep(Duration::from_millis(2));
+        if (0..10).all(|_| has_unsent().then(|| std::thread::sleep(Duration::from_millis(20))).is_some()) {
+            break;
+        }
+    }
     far
 }
 
 #[test]
 fn parked_lines_come_back_and_are_not_missed() {
     let cache = support::start(BUDGET_BYTES);
-    // A thread that has to wait for room sends them early.
     assert!((0..50).any(|_| a_line_that_has_just_left_comes_back_whole(cache)));
     a_sync_saves_them(cache);
     a_child_reads_them_as_they_were(cache);
@@ -35,8 +44,9 @@ fn parked_lines_come_back_and_are_not_missed() {
 
 fn a_line_that_has_just_left_comes_back_whole(cache: &'static Cache) -> bool {
     let far = filled(cache);
-    let (index, line) = far.lines().enumerate().filter(|&(_, line)| cache.home(line) != Home::Mapped).last().unwrap();
-    assert_eq!(far.words()[(index * LINE_BYTES + 100 * PAGE_BYTES) / 8].load(Relaxed), 1);
+    let unsent = far.lines().enumerate().filter(|&(_, line)| cache.home(line) == Home::Unsettled);
+    let Some((index, line)) = unsent.last() else { return false };
+    assert_eq!(far.words()[(index * LINE_BYTES + OFFSET_BYTES) / 8].load(Relaxed), 1);
     cache.home(line) == Home::Mapped
 }
 
@@ -52,15 +62,15 @@ fn a_sync_saves_them(cache: &'static Cache) {
 
 fn a_child_reads_them_as_they_were(cache: &'static Cache) {
     let far = filled(cache);
-    let missed: Vec<_> = far.lines().filter(|&line| cache.home(line) != Home::Mapped).collect();
+    let missed: Vec<_> = far.lines().filter(|&line| !matches!(cache.home(line), Home::Mapped | Home::Zero)).collect();
     let (fork, time) = (cache.forks.begin_fork(), cache.forks.time());
     cache.forks.end_fork();
-    pages(&far).rev().for_each(|word| word.store(2, Relaxed));
+    words(&far).rev().for_each(|word| word.store(2, Relaxed));
     for line in missed {
         let mut page = vec![0; PAGE_BYTES];
-        cache.forks.read(time, line, &mut page);
+        cache.forks.read(time, line + OFFSET_BYTES, &mut page);
         assert_eq!(page[0], 1);
     }
     cache.forks.release(fork);
-    assert!(pages(&far).all(|word| word.load(Relaxed) == 2));
+    assert!(words(&far).all(|word| word.load(Relaxed) == 2));
 }
