@@ -222,3 +222,7 @@ The story now demands that it be empty at the last step at which two other lende
 ## Rows within one matrix are appended too
 
 `tangles.c` has two more loops, which copy words and structs. Its old loops, its sizes and its bound on rounds are as they were. It passes without [the fix for appends](sections-tangles.md#appends), so it only checks their answers; the new `tangled_appends.c` had not ended after 25 s without that fix.
+## The test of parking left nothing parked
+
+`crates/cache/tests/parking.rs` first filled its memory by a quick sweep, which waited for room and so sent every parked line. It passed with a sync that overlooks parked lines, and with lines that come back after a fork.
+It now stops filling once some lines stay unsent.

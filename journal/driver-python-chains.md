@@ -53,7 +53,7 @@ on `pandas_orders` at a tenth of the size. So **the other three scripts were not
 Our guess is that a tuned loop sends its output from its own thread, where the pager has threads to do that. At 2 GiB the gathers moved little. All-local, the tuned packages take 4%, 21% and 14% longer there.
 
 With a lender killed and 192 MiB local, these suites end as the stock wheels' do locally: pandas' `groupby`, `reshape`, `libs`, `algos`, `take` and `sorting`; numpy's `lib` and `random`, and five files of its `_core`;
-scipy's `csgraph`; and igraph's. **All of `_core` in one process crawled**: it had done 7% after six minutes, and was stopped some minutes later. The file that it was then in takes 11 s alone. It was not compared with the stock wheel on far memory.
+scipy's `csgraph`; and igraph's. **All of `_core` in one process crawled**: it had done 7% after six minutes, and was stopped some minutes later. The file that it was then in takes 11 s alone. The stock wheel [crawls too, and did at e301a37](paging-side-by-side.md#two-suspected-regressions).
 numpy 2.2.6 and pandas 2.2.3 also tune, and pass the training's comparison.
 
 ## What failed
