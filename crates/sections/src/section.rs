@@ -276,12 +276,15 @@ impl Section {
     }
 
     /// Asks again whether the object that it is buffering should be pinned. True if it now is, and the buffer should go.
-    pub fn reconsider(&mut self, job: &Job, object: Object) -> bool {
+    /// A gather that has been refused since the poll `began` asks only for the object that it is using. Hundreds of refusals would
+    /// take until the next poll was due.
+    pub fn reconsider(&mut self, job: &Job, object: Object, began: Duration) -> bool {
+        let is_current = object.range().contains(&self.claimed.start);
         match self.spec.kind {
-            Kind::Gather => !object.is_pinned() && self.pin(job, object),
+            Kind::Gather => !object.is_pinned() && (is_current || self.refused.1 < began) && self.pin(job, object),
             Kind::Stream | Kind::Fields | Kind::Combining if object.is_pinned() => self.pin(job, object),
             // The count is of all its objects, and all threads. The one that it has just reached takes that as its share.
-            Kind::Stream | Kind::Fields | Kind::Combining if object.range().contains(&self.claimed.start) => {
+            Kind::Stream | Kind::Fields | Kind::Combining if is_current => {
                 let counters = self.counters.get_or_insert_with(|| Counters::of_buffers(self.spec));
                 let bytes = object.committed_bytes();
                 let bid = Bid::for_sweeps(bytes, object.count_swept(counters.take_moved_bytes().min(bytes)));

@@ -171,8 +171,11 @@ impl Frame {
         let due = self.claims.iter().zip(now.as_nanos() / PERIOD.as_nanos()..).filter_map(|(claim, turn)| {
             (turn % turns == 0 || claim.range == self.sections[claim.section].claimed).then_some(claim)
         });
-        for (section, object) in due.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
-            if self.sections[section].reconsider(job, object) {
+        let mut due: Vec<_> = due.map(|claim| (claim.section, claim.object)).collect();
+        // An object that is always refused must not always come first.
+        fastrand::shuffle(&mut due);
+        for (section, object) in due {
+            if self.sections[section].reconsider(job, object, now) {
                 self.clear(section);
             }
         }
