@@ -161,4 +161,6 @@ pub enum Library {
     WalkList,
     /// Comes before libstdc++'s `_M_need_rehash`, for a table of `c` elements whose policy is at `a`.
     MayRehash,
+    /// OpenMP's `__kmpc_dispatch_next`. Which chunk a thread gets next is up to the others, so its twin stops there.
+    NextChunk,
 }

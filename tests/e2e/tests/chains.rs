@@ -48,6 +48,21 @@ fn independent_chains_are_followed_side_by_side_however_long() {
     assert!(stats.faults + stats.fetch_rounds < HOPS / 16, "{} faults, {} rounds", stats.faults, stats.fetch_rounds);
 }
 
+/// One that went on would have the real run begin each chunk with a miss.
+#[test]
+fn a_twin_stops_at_the_end_of_its_threads_chunk() {
+    const CHUNKS: u64 = 100_000 / 128;
+    let (program, folder) = (Program::compile("speculation/chunks.c", &["-fopenmp"]), scratch());
+    let (tuned, stats) = (program.tune(&["32", "100000"]), folder.path().join("stats.json"));
+    let (cluster, arguments) = (Cluster::start(4, "320MiB"), ["256", "100000"]);
+    let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", stats.to_str().unwrap()];
+    let output = cluster.run(&options, &tuned).args(arguments).finish().success_within(48);
+    assert_eq!(output, program.stock_output(&arguments));
+
+    let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(stats.fetch_rounds > 0 && stats.misses < CHUNKS / 2, "{:#?}", stats.sections);
+}
+
 fn crowd() -> (Program, std::path::PathBuf) {
     let program = Program::compile("speculation/crowd.c", &[]);
     let tuned = program.tune(&["32", "2", "20000", "16", "0"]);

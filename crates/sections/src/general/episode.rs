@@ -297,7 +297,7 @@ impl Speculation {
         let (window, far) = (self.windows.entry(self.twin).or_default(), &self.pass.memory.far);
         let (progress, reach) = (&mut self.progress, self.reach);
         progress.first.get_or_insert(reach);
-        if reach.has_hurried && !matches!(reach.end, Some(End::Window | End::Full)) && reach.fullness < 1.0 / 8.0 {
+        if reach.has_hurried && matches!(reach.end, None | Some(End::Idle | End::Lost)) && reach.fullness < 1.0 / 8.0 {
             window.hurry.fail();
             progress.hurries = false;
         }

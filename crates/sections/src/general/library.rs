@@ -90,6 +90,10 @@ fn imitate_any(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) ->
         // The policy lies two words after the list's head, and its second word is the most elements that fit.
         Library::MayRehash if c >= memory.word(a.wrapping_add(WORD))? => note_table(memory, a.wrapping_sub(2 * WORD)),
         Library::MayRehash => None,
+        Library::NextChunk => {
+            memory.is_blocked = true;
+            Some(0)
+        }
     }
 }
 

@@ -31,7 +31,7 @@ pub(super) struct Memory {
     pub overlay: Overlay,
     pub far: Far,
     pub tables: Tables,
-    /// The twin has come to the end of the input that is buffered.
+    /// The twin has come to the end of the input that is buffered, or of its thread's chunk of a loop.
     pub is_blocked: bool,
     local: Local,
     next_block: usize,

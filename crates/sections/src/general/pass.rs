@@ -57,7 +57,7 @@ pub(super) enum End {
     Idle,
     /// A tail has found neither a miss nor the next iteration.
     Lost,
-    /// It has read all the input that is buffered.
+    /// It has read all the input that is buffered, or finished its thread's chunk of a loop.
     Blocked,
 }
 
@@ -464,7 +464,8 @@ impl Pass {
     /// A twin has come to the end of an iteration.
     #[inline]
     pub fn cross(&mut self, level: usize) {
-        if self.running.is_some() {
+        // A spine that is blocked has left its loop, and those that follow must not become the boundary.
+        if self.running.is_some() || self.memory.is_blocked {
             self.end_turn();
         }
         self.boundaries.cross(level);

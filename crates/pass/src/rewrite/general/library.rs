@@ -49,6 +49,7 @@ pub fn imitation(call: Value) -> Option<(Library, [Value; 3])> {
         (Some(Known::ExtractBytes), _) => (Library::ExtractBytes, padded),
         (Some(Known::AttachBuffer), _) => (Library::AttachBuffer, padded),
         (Some(Known::OpenString), _) => (Library::OpenString, padded),
+        (Some(Known::NextChunk), _) => (Library::NextChunk, [zero, zero, zero]),
         _ if !allocates(call) => return None,
         (_, &[block, .., bytes]) if block.ty().is_pointer() => (Library::Allocate, [block, bytes, zero]),
         _ => (Library::Allocate, [zero, zero, zero]),
