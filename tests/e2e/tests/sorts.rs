@@ -137,7 +137,7 @@ fn a_stable_sort_writes_its_array_only_a_few_times() {
 
 #[test]
 fn keys_behind_pointers_are_fetched_ahead_of_the_comparisons() {
-    const ROWS: u64 = (2 * MIB << 20) / 256;
+    const ROWS: u64 = ((2 * MIB) << 20) / 256;
     let cxx = Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]);
     let (rust, cluster) = (Program::make("tests/programs/sorts", "rust_sorts"), cluster());
     for (program, case) in [(cxx, "qsort_indices"), (rust, "references")] {
