@@ -19,3 +19,32 @@
 | Median | | 4.0 | | **5.2** |
 
 Four were a quarter slower or more than before the pager and the tier were rebuilt. The mark is a median of 3x, with all within 10x.
+
+## `customer-dedup`: twins ran past their thread's chunk
+
+**It is only partly mended.** Figures here and in the next section are single runs on 8 cores of a busy machine, where like runs differ by a third. Every run that ended was right.
+
+A twin guessed its way past OpenMP's call for the next chunk. A trace of passes showed that a shallower loop then became the strands' boundary, which left a pass with one strand, and the real run with misses.
+A twin now stops there, as it does at the end of buffered input. At 2 GiB:
+
+| | `match`, s | Spines' steps, millions | Later passes | Whole run, s |
+|---|---|---|---|---|
+| e301a37 | 6.8 | | | 18.8 |
+| Before | 11.9, 10.8 | 591 | 6,348 | 27.6, 30.1 |
+| The call blocks the twin | 6.3 | 284 | 4,491 | 19.3 |
+| And a blocked spine counts no later loop | 6.7 | 147 | 1,113 | 21.1 |
+
+The second step gained counts, but no time that we could measure. The program of `a_twin_stops_at_the_end_of_its_threads_chunk` has 26 to 57 misses, against 938 to 998.
+
+**At 4 GiB the whole still takes 34.9 s, against e301a37's 27.0.** `match` is level, at 12.6 s against 12.9. But `cluster`, a union-find in one thread, takes 14.1 s against 7.6, with 7.9 s of looking ahead against 4.6.
+A sector there costs about 4,000 cycles of looking ahead, against a mark of 0.4 µs for all its work. We did not find the cause. A trace shows some windows cut short after most of their misses were taken for barren.
+
+On programs that did not guide the change, at 1 GiB: `title_similarity` took 6.9 s against 7.9. `mule_rank` took 29.7 s, and was stopped at 35 without the change; but its `build_graph` took 17.3 s against 13.5, and it thrashes either way.
+
+## `stock-ledger`: polls that left no time for the loop
+
+Its `replay` took 3.2 s at 2 GiB, and was not done after 38 s at 4 GiB. A gather goes through 360 objects, of which only some can be pinned. Each poll bid again for half of them, under the lock that all threads share.
+The profile had 130 thread-seconds in the runtime, mostly at loops' headers, and much of it in waits for a lock. Once those bids take a millisecond, the next poll is due as the last one ends; and the governor counts that time as the program's own.
+
+A gather now stops at its first refusal in a poll, except for the object that it is using, and goes through the objects in random order. `replay` then took 9.6 and 4.7 s, against 2.3 all local, and the whole run 25.1 and 11.5 s.
+No test covers this, as no count shows it.
