@@ -67,7 +67,7 @@ const SLOW_START_PERIODS: f64 = 5.0;
 const FALLING: f64 = 0.85;
 /// A patient choice adds at least this much to an iteration, so less overhead is no reason to try it. That is judged by the
 /// usual cost: waits come in lumps, and any loop has a slow millisecond now and then.
-const PATIENT_COST: Duration = Duration::from_nanos(200);
+pub const PATIENT_COST: Duration = Duration::from_nanos(200);
 /// A nest *crawls* if the overhead of so many iterations is clearly longer than a period, as when each takes a round trip.
 /// A usual trial would see only the first few misses of the new mode, so its trials grow until they last as long as these iterations.
 /// The program's own time is no guide here: it includes waits for a core, and for other threads that crawl.

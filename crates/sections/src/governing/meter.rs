@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use farside_abi::UNTIMED_ALLOWANCE;
 use farside_governor::congestion::{LASTS_FOR_WAITS, LONG_WAIT, Thrift, Transfers};
-use farside_governor::trials::{Excuse, PERIOD, Report};
+use farside_governor::trials::{Excuse, PATIENT_COST, PERIOD, Report};
 
 use super::modes::{GENERAL, Governed, Modes, SHARING, VERSION};
 use crate::job::Job;
@@ -144,13 +144,15 @@ struct Thread {
     /// Its waits for buffers: how many since its last report, and all the time that they have taken.
     waits: Cell<u64>,
     wait_cycles: Cell<u64>,
+    /// The iterations that it has run of nests that have a plan.
+    planned_iterations: Cell<usize>,
     /// Until when it does without the shared cache. That lapses by itself, as nobody says when a nest is over for good.
     declines_sharing_until: Cell<Option<Duration>>,
 }
 
 thread_local! {
     static THREAD: Thread = const {
-        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), waits: Cell::new(0), wait_cycles: Cell::new(0), declines_sharing_until: Cell::new(None) }
+        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), waits: Cell::new(0), wait_cycles: Cell::new(0), planned_iterations: Cell::new(0), declines_sharing_until: Cell::new(None) }
     };
 }
 
@@ -176,6 +178,7 @@ struct Totals {
     sharing_cycles: u64,
     miss_cycles: u64,
     wait_cycles: u64,
+    planned_iterations: usize,
     fault_time: Duration,
     stall_time: Duration,
 }
@@ -192,6 +195,7 @@ impl Totals {
             sharing_cycles,
             miss_cycles: THREAD.with(|thread| thread.miss_cycles.get()),
             wait_cycles: THREAD.with(|thread| thread.wait_cycles.get()),
+            planned_iterations: THREAD.with(|thread| thread.planned_iterations.get()),
             fault_time: farside_sampler::own_fault_time(),
             stall_time: farside_cache::own_stall_time(),
         }
@@ -263,6 +267,9 @@ impl Meter {
         let now = self.job.now();
         let gap = now - std::mem::replace(&mut self.polled_at, now);
         self.iterations += iterations;
+        if self.governed.has_plan {
+            THREAD.with(|thread| thread.planned_iterations.set(thread.planned_iterations.get() + iterations));
+        }
         let fitting = iterations as u128 * (REPORT_GAP / 2).as_nanos() / gap.as_nanos().max(1);
         self.allowance =
             usize::try_from(fitting).unwrap_or(usize::MAX).min(2 * self.allowance).clamp(1, MOST_ALLOWANCE);
@@ -290,6 +297,10 @@ impl Meter {
 
         if own_time > LONGEST_GENERAL_ITERATION && !self.governed.has_plan {
             self.drives_until = ended.now + DRIVING_FACTOR * own_time;
+        }
+        if !self.governed.has_plan {
+            let iterations = ended.planned_iterations - began.planned_iterations;
+            self.drives_until = driving_after(self.drives_until, began.now..ended.now, iterations);
         }
         // A thread that has been busy elsewhere for long, if only in other nests' sections, says nothing about this nest.
         let sharing_cycles = ended.sharing_cycles - began.sharing_cycles;
@@ -333,6 +344,13 @@ impl Meter {
             THREAD.with(|thread| thread.declines_sharing_until.set(declines.then_some(now + 2 * PERIOD)));
         }
     }
+}
+
+/// Until when a loop is taken for a driver, once planned nests have run so many `iterations` in `span`. Its general version would take
+/// those over at [`PATIENT_COST`] each, and could not be left before its own iteration ends. In a recursion that may be the job's end.
+fn driving_after(until: Duration, span: std::ops::Range<Duration>, iterations: usize) -> Duration {
+    let cost = PATIENT_COST * iterations.try_into().unwrap_or(u32::MAX);
+    until.max((until.max(span.start) + cost).min(span.end + DRIVING_FACTOR * LONGEST_GENERAL_ITERATION))
 }
 
 /// A thread's meter for the original version of a nest, which has no frame.
@@ -379,5 +397,19 @@ impl OriginalMeter {
             self.meter.report(vec![None; self.meter.modes.choices()], Transfers::default());
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loop_drives_while_its_planned_nests_are_quicker_than_general_code() {
+        let ms = Duration::from_millis;
+        let after = |each| (0..1000).fold(ms(0), |until, at| driving_after(until, ms(at)..ms(at + 1), each));
+        assert!(after(1000) < ms(1000));
+        // A long wait does not end it, but its lead is bounded.
+        assert_eq!(driving_after(after(30_000), ms(1000)..ms(1040), 0), ms(1100));
     }
 }
