@@ -48,3 +48,19 @@ The profile had 130 thread-seconds in the runtime, mostly at loops' headers, and
 
 A gather now stops at its first refusal in a poll, except for the object that it is using, and goes through the objects in random order. `replay` then took 9.6 and 4.7 s, against 2.3 all local, and the whole run 25.1 and 11.5 s.
 No test covers this, as no count shows it.
+
+## `fraud-rings`: a trial that could not end
+
+**Its time had two modes.** At 4 GiB with 4 threads, one run took 34.9 s, against 34.7 on e301a37. Another was still sorting after 50 s, with 60% of its samples in twins and sectors.
+
+**The cause.** An unplanned loop in the parallel quicksort was blamed for all of its thread's waits, which were mostly those of the planned partition. So it earned a trial of its general version.
+By our reading, an iteration then held a whole branch of the recursion, and general code calls general code. Recordings show that soon after such a trial no thread reported again, so the governor could not go back.
+
+**The fix.** A general version would take over the planned nests under it, at 200 ns or more an iteration. So while those run faster than that in a thread, its unplanned loops count as drivers, and earn no such trial.
+
+| 1,200 MiB in 100 MiB, three seeds side by side on 8 cores | Before | After |
+|---|---|---|
+| Runs in which reports ceased, and the sort had not ended after 45 s | 2 of 3 | 0 of 3; the sorts took 14.7-15.0 s |
+| Overhead that counted towards that trial | 0.15 and 0.23 s just before it | Under 0.01 s |
+
+**This removes the reason for the trial, and not the trap.** General code still cannot be left in the middle of a callee. The fix was not timed at 4 GiB, nor on `bench/unseen`. `trade-marks` and `click-sessions` were not looked at.
