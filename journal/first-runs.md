@@ -22,7 +22,7 @@ Four were a quarter slower or more than before the pager and the tier were rebui
 
 ## `customer-dedup`: twins ran past their thread's chunk
 
-**It is only partly mended.** Figures here and in the next section are single runs on 8 cores of a busy machine, where like runs differ by a third. Every run that ended was right.
+Figures here and in the next two sections are single runs on 8 cores of a busy machine, where like runs differ by a third. Every answer that we compared was right.
 
 A twin guessed its way past OpenMP's call for the next chunk. A trace of passes showed that a shallower loop then became the strands' boundary, which left a pass with one strand, and the real run with misses.
 A twin now stops there, as it does at the end of buffered input. At 2 GiB:
@@ -36,7 +36,8 @@ A twin now stops there, as it does at the end of buffered input. At 2 GiB:
 
 The second step gained counts, but no time that we could measure. The program of `a_twin_stops_at_the_end_of_its_threads_chunk` has 26 to 57 misses, against 938 to 998.
 
-**At 4 GiB the whole still takes 34.9 s, against e301a37's 27.0.** `match` is level, at 12.6 s against 12.9. But `cluster`, a union-find in one thread, takes 14.1 s against 7.6, with 7.9 s of looking ahead against 4.6.
+**At 4 GiB it is about level with e301a37, and no better:** 34.9, 23.6 and 28.0 s, against 27.0, 29.8 and 27.3, in pairs. `generate` was slower in all three, at 3.2 to 4.1 s against 2.5 to 2.8; we did not look for the cause.
+After the first pair we blamed `cluster`, a union-find in one thread. But that took 14.1, 9.6 and 10.3 s, against 7.6, 10.6 and 13.1.
 A sector there costs about 4,000 cycles of looking ahead, against a mark of 0.4 µs for all its work. We did not find the cause. A trace shows some windows cut short after most of their misses were taken for barren.
 
 On programs that did not guide the change, at 1 GiB: `title_similarity` took 6.9 s against 7.9. `mule_rank` took 29.7 s, and was stopped at 35 without the change; but its `build_graph` took 17.3 s against 13.5, and it thrashes either way.
@@ -48,6 +49,11 @@ The profile had 130 thread-seconds in the runtime, mostly at loops' headers, and
 
 A gather now stops at its first refusal in a poll, except for the object that it is using, and goes through the objects in random order. `replay` then took 9.6 and 4.7 s, against 2.3 all local, and the whole run 25.1 and 11.5 s.
 No test covers this, as no count shows it.
+
+## `call-rating`: not mended
+
+At 4 GiB it took 13.3 s, of which `dedup` is 8.8, against 1.3 all local. That loop fills a lock-free set by compare-and-swap, and spends 16 thread-seconds looking ahead. We changed nothing for it.
+A run that shared its cores with a build took 57 s.
 
 ## `fraud-rings`: a trial that could not end
 
