@@ -14,11 +14,12 @@ use std::collections::HashSet;
 use farside_abi::PAGE_BYTES;
 use farside_plan::FunctionId;
 
+use crate::analysis::{access::Access, address::Linear, effects::only_reads, known::Known};
 use crate::ir::{Block, Builder, Function, Opcode, Unit, Value};
 
 const NAME: &str = "stand_in.qsort";
 
-/// A function's calls of `qsort` and `qsort_r` whose comparators the module defines, each with its comparator.
+/// A function's calls of `qsort` and `qsort_r` whose comparators are the module's and keep no state, each with its comparator.
 fn calls(caller: Function) -> Vec<(Value, Function)> {
     let (unit, pointer) = (caller.unit(), caller.unit().pointer());
     let parameters = [pointer, unit.int(64), unit.int(64), pointer, pointer];
@@ -36,9 +37,27 @@ fn calls(caller: Function) -> Vec<(Value, Function)> {
     };
     let with_comparator = |call: Value| {
         let signature = unit.int(32).function(&vec![pointer; call.arguments().len() - 2]);
-        Some((call, call.operand(3).as_function().filter(|one| one.is_defined() && one.ty() == signature)?))
+        let comparator = call.operand(3).as_function().filter(|one| one.is_defined() && one.ty() == signature)?;
+        keeps_no_state(comparator, &mut HashSet::new()).then_some((call, comparator))
     };
     caller.instructions().into_iter().filter(is_sort).filter_map(with_comparator).collect()
+}
+
+/// Whether a function and its callees store only to their own variables. One that draws random numbers, or numbers its keys as it
+/// meets them, could tell that the stand-in compares in another order than glibc.
+fn keeps_no_state(function: Function, seen: &mut HashSet<Function>) -> bool {
+    let is_own = |access: &Access| {
+        Linear::of(function.unit(), access.address()).root.and_then(Value::opcode) == Some(Opcode::LLVMAlloca)
+    };
+    !seen.insert(function)
+        || function.instructions().into_iter().all(|one| {
+            Access::of(one).iter().filter(|access| access.writes()).all(is_own)
+                && (!one.is_call()
+                    || only_reads(one)
+                    || one.call_attribute("noreturn").is_some()
+                    || matches!(Known::imported_by(one), Some(Known::ParseInteger | Known::ParseFloat))
+                    || one.callee().is_some_and(|to| to.is_intrinsic() || to.is_defined() && keeps_no_state(to, seen)))
+        })
 }
 
 /// Whether a function or its callees load a pointer from anywhere but a variable of their own, or an index.

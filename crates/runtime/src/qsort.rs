@@ -31,6 +31,8 @@ use crate::thread::Thread;
 const MOST_LEVELS: u32 = 6;
 /// A part or a tournament takes one in so many of its share of the budget. The rest is for the buffer, or for lines on their way.
 const SLACK: usize = 3;
+/// glibc sorts wider elements through pointers, so that they keep their places until the last comparison.
+const WIDEST_MOVED: usize = 32;
 
 /// The sorts that divide the budget now.
 static SORTS: AtomicUsize = AtomicUsize::new(0);
@@ -78,7 +80,6 @@ fn is_large(array: *mut c_void, count: usize, width: usize) -> bool {
 /// Whether the next `qsort` is sure to be glibc's merge sort. Up to version 2.38 it has a quicksort for what would need a buffer
 /// of over a quarter of the machine's memory.
 fn would_merge(count: usize, width: usize) -> bool {
-    const WIDEST_MOVED: usize = 32;
     let buffer_bytes = if width > WIDEST_MOVED { 2 * count * size_of::<usize>() + width } else { count * width };
     // SAFETY: it has no preconditions.
     let pages = || usize::try_from(unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) }).unwrap_or(0);
@@ -91,10 +92,15 @@ fn would_merge(count: usize, width: usize) -> bool {
 }
 
 /// Whether a tuned program is to use its own copy of glibc's sort, in place of this function of the `library`.
+///
+/// A comparator can notice that the copy moves wide elements, so it gets only those that glibc would not get anyway.
 #[unsafe(no_mangle)]
 extern "C" fn farside_qsort_is_left_to_caller(count: usize, width: usize, library: *const ()) -> bool {
     let is_wanted = match Mode::get() {
-        Mode::Far => JOB.get().is_some_and(|job| !job.cache.is_roomy()),
+        Mode::Far => JOB.get().is_some_and(|job| {
+            !job.cache.is_roomy()
+                && (width <= WIDEST_MOVED || count.wrapping_mul(width) > job.cache.budget_bytes() / SLACK)
+        }),
         mode => mode == Mode::Profiling,
     };
     let kept = errno();

@@ -30,3 +30,10 @@ fn names_are_printed() {
 fn names_are_copied() {
     check("copy");
 }
+
+#[test]
+fn comparators_that_watch_the_sort_see_what_glibc_shows_them() {
+    let program = Program::compile("watchful_comparators.c", &[]);
+    let (tuned, cluster) = (program.tune(&["8"]), Cluster::start(4, "128MiB"));
+    assert_eq!(cluster.run(&["--local-memory=48MiB"], &tuned).arg("96").success(), program.stock_output(&["96"]));
+}
