@@ -435,3 +435,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A healthy lender was called far slower than the others](bugs/healthy-lender-is-called-slow.md)
 - [The patch of a released slab held up a drain](bugs/released-patch-holds-up-a-drain.md)
 - [A wrong plan crawled wherever round trips were slow](bugs/wrong-plan-crawls-on-slow-round-trips.md)
+- [A pool of forked pandas workers thrashes in a small budget](bugs/far-workers-thrash-in-a-small-budget.md) (open)

@@ -152,7 +152,7 @@ that sequence used to be survived after a pause, and [is not now](store-patches.
 
 ### Both easings are undone
 
-Patches are now [only for lenders that seem dead](store-patches.md#only-for-the-dead). No second reader has seen these changes yet.
+Patches are now [only for lenders that seem dead](store-patches.md#only-for-the-dead).
 
 | Test | Change |
 |---|---|
@@ -160,6 +160,11 @@ Patches are now [only for lenders that seem dead](store-patches.md#only-for-the-
 | `a_write_fails_if_its_repair_shakes_hands…` | It is back, with the same limits: the first write must fail. Its slab is still filled with noise |
 | `a_sync_and_then_a_write_fail…`, and `flapping.rs` | They run as before, which makes no patches now. So each runs again with lenders that seem dead |
 | `nor_while_those_that_flap_seem_dead` | Its first form failed in all three runs. In the one that was examined, the job had put a patch on the stranger that answered for a lender. The stranger then vanished for good, and the source was killed: two deaths, where the test is of one. The stranger now has no room. Seeds, load and limits are the same |
+
+**A second reader** finds the first two as strict as at 1229e506: the rule also counts stale copies, but those were on the route then, and the noise only keeps a packed repair from slipping through.
+The other two did not exist then, and have lost no demand. The stranger's first form was indeed two deaths. Nothing asserts that the new form makes a patch.
+
+The planted bug `caretaker-drops-a-patch` no longer applied after 70ff0e78. It makes the same change to the new line, and the simulator catches it.
 
 ## The fuzzer's rows no longer hide a partition's stores
 

@@ -1,6 +1,6 @@
 # `farside rehearse` gave a one-line numpy job too small a cluster
 
-**Status:** mended.
+**Status:** mostly mended. It showed once more at 178488d2, on 32 busy cores, and not in four runs with less load. The cause of that is not known.
 
 - **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** on 32 cores, `import numpy` failed for want of memory.
