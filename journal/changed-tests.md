@@ -231,3 +231,7 @@ The story now demands that it be empty at the last step at which two other lende
 
 `crates/cache/tests/parking.rs` first filled its memory by a quick sweep, which waited for room and so sent every parked line. It passed with a sync that overlooks parked lines, and with lines that come back after a fork.
 It now stops filling once some lines stay unsent.
+
+## Parking, stragglers and prefetches
+
+The cache's `model.rs` gained steps that send and unpark, and counts a parked line as waiting. `parking.rs` was rewritten, as it missed two planted bugs. `guarded_keys.c`, `a_few_stragglers_are_found_too` and the pass's snapshots changed with the gathers. No second reader's verdict on these is recorded here.
