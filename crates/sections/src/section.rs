@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD, PAGE_BYTES};
+use farside_abi::{Effect, Kind, LINE_BYTES, Lookup, NO_RUNAHEAD, PAGE_BYTES};
 use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Fallback};
 use farside_governor::trials::PERIOD;
@@ -383,6 +383,11 @@ impl Section {
         }
         let (spec, intent) = (self.spec, self.intent());
         let tile = self.tile.get_or_insert_with(|| Tile::new(spec, intent));
+        // The governor gives another kind of section a tile in order to try whole lines.
+        if spec.kind == Kind::Tile && object.is_arena() && tile.skips(bytes.start) {
+            return bytes.start & !(LINE_BYTES - 1)
+                ..bytes.end.max(bytes.start + 1).next_multiple_of(LINE_BYTES).min(object.range().end);
+        }
         let retired = tile.last_retired();
         let range = tile.reach(job, &object.range(), bytes, nest_lines);
         if tile.last_retired() != retired {

@@ -104,6 +104,11 @@ impl Object {
         self.entry.spanned_bytes.load(Relaxed).min(self.range().len())
     }
 
+    /// Whether it has addresses to grow into, which only an arena has.
+    pub fn is_arena(self) -> bool {
+        self.spanned_bytes() < self.range().len()
+    }
+
     /// Where it was allocated.
     pub fn site(self) -> &'static str {
         // SAFETY: only `describe` stores here, and it stores a `'static` reference.

@@ -26,6 +26,8 @@ pub const MAX_PIECE_PAGES: usize = MAX_RUN_PAGES + FIRST_RUN_PAGES;
 const FIRST_RUN_PAGES: usize = 32;
 /// A fault next to this many mapped pages continues a stream. Fewer are often there by chance.
 const STREAM_PAGES: usize = 4;
+/// A stream may skip this many pages at the edge of a line.
+pub const EDGE_PAGES: usize = 16;
 /// What a thread's [`Habits`] go by.
 const RECENT_FAULTS: usize = 16;
 

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use farside_abi::{LINE_BYTES, Section};
+use farside_abi::{LINE_BYTES, PAGE_BYTES, Section};
 use farside_cache::{Cache, Hold, Intent, Reservation};
 use farside_governor::budget::Use;
+use farside_governor::paging::fetch::EDGE_PAGES;
 
 use super::prefetch::prefetch;
 use crate::counters::Counters;
@@ -67,6 +68,19 @@ impl Tile {
     /// The loop has reported to its governor. True if the tile had given up until then.
     pub fn renew(&mut self) -> bool {
         std::mem::take(&mut self.jumping) > LONGEST_JUMPING
+    }
+
+    /// Whether the line of an access to an arena is left to page faults. One small block says nothing about the rest of its line, so
+    /// that is fetched only if the loop seems to walk into it: from the line beside it, or at its near end.
+    pub fn skips(&mut self, address: usize) -> bool {
+        let (line, offset) = (address & !(LINE_BYTES - 1), address % LINE_BYTES);
+        let last = self.last.map_or(0, |(last, _)| last);
+        let depth = if line < last { LINE_BYTES - offset } else { offset };
+        let skips = !self.holds(line) && line.abs_diff(last) != LINE_BYTES && depth > EDGE_PAGES * PAGE_BYTES;
+        if skips {
+            self.last = Some((line, 0));
+        }
+        skips
     }
 
     /// Prepares for an access to `bytes` of `object`, in a nest whose tiles hold `nest_lines` together. Returns the addresses

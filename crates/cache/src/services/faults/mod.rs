@@ -15,7 +15,7 @@ use farside_critical::SpinWait;
 use farside_governor::line::Progress;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Look;
-use farside_governor::paging::fetch::{self, Direction, Habits, Repeats};
+use farside_governor::paging::fetch::{self, Direction, EDGE_PAGES, Habits, Repeats};
 use farside_transport::Spinner;
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
@@ -32,8 +32,6 @@ use crate::stats::{Counter, Counters};
 use crate::sys::{self, Fault, Userfault};
 use crate::table::{Home, Table};
 
-/// A stream over lines that come whole anyway may skip this many pages at their edge.
-const EDGE_PAGES: usize = 16;
 /// How long a handler looks out for the next fault before it sleeps. Being woken costs a third of a page fault.
 const POLL_TIME: Duration = Duration::from_micros(200);
 /// Threads whose ids differ by a multiple of this share their [`Habits`].
