@@ -70,3 +70,25 @@ By our reading, an iteration then held a whole branch of the recursion, and gene
 | Overhead that counted towards that trial | 0.15 and 0.23 s just before it | Under 0.01 s |
 
 **This removes the reason for the trial, and not the trap.** General code still cannot be left in the middle of a callee. The fix was not timed at 4 GiB, nor on `bench/unseen`. `trade-marks` and `click-sessions` were not looked at.
+
+## `audience-reach`: tiles over small blocks
+
+Its `reach` phase visits bitmaps of some 30 KB that lie all over an arena. A tile fetched a whole line for each, and more ahead if the jumps went one way. e301a37 did so too. Our guess is that the governor never left the tiles because ten sections shared the blame.
+A planned tile now [leaves an arena's line to faults](../crates/sections/src/mapped/tile.rs), unless the loop comes from the line beside it or enters at its near end. Single runs at 4 GiB, on a busy machine:
+
+| | Seconds | Of which `reach` | GiB read | GiB written |
+|---|---|---|---|---|
+| e301a37 | 26.7 | 16.9 | 43 | 10.0 |
+| 034f8518 | 29.9 | 18.9 | 50 | 9.8 |
+| **With the rule** | 25.6 | 14.4 | 10.5 | 6.0 |
+| With it also for the tiles that the governor gives to other sections | 27.8, 24.4 | 15.6, 14.2 | 10.8, 10.5 | 5.9, 5.6 |
+| 034f8518, **not tuned** | 19.6 | 7.8 | 13.7 | 5.8 |
+
+So the 49.6 s above did not recur, and tuning still makes this program slower: general code and its loads remain in the profile.
+
+**What it costs.** These ran at 1 GiB with the wider rule. `tag_groups` took about 15% longer, so that rule was narrowed; it was not run again. `spill_join` read 2 to 23% more, and took 9.1, 8.0, 5.6 and 8.9 s against 6.0, 6.7, 5.4 and 9.6.
+Its tiles are planned, so that loss probably remains. `chunked_frame`, `csv_frame`, `string_frame`, `string_join` and `mutual_friends` read the same, and `tag_index` 14% less. `bench/unseen` was not run.
+
+## `basket-affinity`: no cause found
+
+One run each took 26.4 s at e301a37 and 28.4 s at 034f8518, with the same bytes and the same time in the runtime. Misses in `to_csc` took 1.1 s against 0.2. Nothing was changed.
