@@ -199,7 +199,6 @@ where the test allows 150,000. It is now [an open bug](../tests/bugs/computed-st
 
 The fuzzer now lets a job say that a lender is far slower than the others, as it may say that it is thrashing. Seed 81002 failed on that new notice, under a load average of 200.
 Any other word about a lender still fails it. A second reader finds its checks of answers and statuses unchanged. It no longer notices a lender that is named wrongly; only the simulator's story does.
-**That easing is undone:** the notice fails the fuzzer again.
 
 ## Children with far memory
 

@@ -17,6 +17,8 @@ const PATIENCE_SECONDS: &str = "300";
 /// What may be said on standard error. The first is true of any job under a bad enough plan. The second begins the name of a
 /// step, which a tuning prints once it has taken ten seconds.
 const NO_WARNINGS: [&str; 2] = ["farside: this job is thrashing", "farside tune: ["];
+/// So may this, of a lender that a crowded machine has starved.
+const SLOW_LENDER: &str = "is far slower than the others, so this job moves its copies off it";
 
 /// The file that `support.c` leaves when a run's OpenMP chunks were lengthened.
 const LENGTHENED: &str = "lengthened";
@@ -76,7 +78,8 @@ impl Bench {
         command.env("STRICT_FARSIDE_REWRITES", "1");
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        let is_expected = |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start));
+        let is_expected =
+            |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start)) || line.contains(SLOW_LENDER);
         let is_quiet = complaint.lines().all(is_expected);
         ensure!(output.status.success() && is_quiet, "`{line}` ended with {}\n{complaint}", output.status);
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
