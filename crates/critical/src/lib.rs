@@ -4,10 +4,15 @@
 //! away, switch to another fiber, or never return. So work that is done on its behalf goes through [`run`]:
 //!
 //! - In a [`Critical`] section, the program's handlers are postponed.
-//! - [`on_own_stack`] moves to a stack that the runtime keeps for each thread.
+//! - [`on_own_stack`] moves to a stack that the runtime keeps for each thread, and puts back `errno` and the
+//!   floating-point flags afterwards.
+//!
+//! **Invariant: outside [`run`] and [`on_own_stack`], nothing allocates, takes a mutex or starts a lazy thread-local.** Each can
+//! set `errno`. The one wait that is allowed there is [`SpinWait`].
 //!
 //! Neither makes a system call unless a signal comes. This crate knows nothing of far memory or of particular handlers.
 
+mod kept;
 mod section;
 mod spin_wait;
 mod stack;

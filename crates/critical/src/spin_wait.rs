@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::kept::Kept;
+
 /// The state of one wait. It yields at first, as a wake-up costs more than a request to a lender, and sleeps later.
 #[derive(Default)]
 pub struct SpinWait {
@@ -28,6 +30,7 @@ impl SpinWait {
 
     /// Lets other threads run, for longer as the wait goes on.
     pub fn pause(&mut self) {
+        let _kept = Kept::new();
         match self.waited_ns() {
             ..Self::YIELD_NS => std::thread::yield_now(),
             waited_ns => std::thread::sleep(Duration::from_nanos(waited_ns / 16).min(Self::LONGEST_SLEEP)),

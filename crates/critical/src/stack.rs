@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use crate::kept::Kept;
 use crate::section::Critical;
 use crate::state::State;
 
@@ -36,7 +37,7 @@ pub fn is_thread_ending() -> bool {
 }
 
 /// Runs `work` on the runtime's stack, or where it is if that is in use: the caller is then on it already. It takes about
-/// a hundred bytes of the caller's stack. A panic in `work` aborts.
+/// a hundred bytes of the caller's stack, and leaves `errno` and the floating-point flags alone. A panic in `work` aborts.
 ///
 /// # Safety
 ///
@@ -46,6 +47,7 @@ pub unsafe fn on_own_stack<T, F: FnOnce() -> T>(work: F) -> T {
     struct Call<F, T>(ManuallyDrop<F>, MaybeUninit<T>);
 
     unsafe extern "C" fn make<T, F: FnOnce() -> T>(call: *mut c_void) {
+        let _kept = Kept::new();
         // SAFETY: it is the call below, which is made once.
         unsafe {
             let Call(work, result) = &mut *call.cast::<Call<F, T>>();

@@ -47,12 +47,12 @@ pub fn with_heap(work: impl FnOnce(&'static Heap)) {
     }
 }
 
-/// Runs the profiler's own work such that the program cannot tell: on another stack, with its floating-point flags kept,
+/// Runs the profiler's own work such that the program cannot tell: on another stack, with `errno` and its flags kept,
 /// and with its signal handlers postponed, as one that jumped away would leave our locks held. What `work` allocates is
 /// not recorded. It is told whether the thread was in the profiler already.
 pub fn unseen<T>(work: impl FnOnce(bool) -> T) -> T {
     farside_critical::run(|| {
-        let (inside, _floats) = (Inside::enter(), farside_shelter::floats::QuietSse::begin());
+        let inside = Inside::enter();
         work(inside.is_none())
     })
 }

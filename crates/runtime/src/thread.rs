@@ -12,7 +12,6 @@ use std::sync::OnceLock;
 use farside_critical::Critical;
 use farside_heap::{Tag, ThreadCache};
 
-use crate::glibc;
 use crate::mode::{HEAP, Mode};
 
 /// All zeros is its first value.
@@ -122,15 +121,12 @@ impl Thread {
     pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
         farside_critical::run(|| {
             let _sampled = farside_sampler::enter(farside_sampler::Cost::RuntimeTime);
-            let errno = glibc::errno();
-            let _floats = farside_shelter::floats::QuietSse::begin();
             let (cache, was_inside) = (self.cache.take(), self.is_inside.replace(true));
             let was_only_local = self.is_only_local.replace(false);
             let result = work();
             self.is_only_local.set(was_only_local);
             self.is_inside.set(was_inside);
             self.cache.set(cache);
-            glibc::set_errno(errno);
             result
         })
     }

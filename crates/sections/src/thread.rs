@@ -62,6 +62,8 @@ static ALL_FRAMES: Mutex<Vec<Arc<Mutex<Frames>>>> = Mutex::new(Vec::new());
 
 thread_local! {
     static THREAD: Thread = const { Thread(OnceCell::new()) };
+    /// Whether `THREAD` has been touched. The first touch allocates, to record its destructor.
+    static HAS_OWN: Cell<bool> = const { Cell::new(false) };
     /// Set between an entry and its leave. Only the handler of a fault or of a refused `new` can find it set.
     static INSIDE: Cell<bool> = const { Cell::new(false) };
 }
@@ -93,7 +95,7 @@ pub(crate) fn with_original<T>(known: &nests::NestState, visit: impl FnOnce(&mut
     let lend = |thread: &Thread| {
         Some(visit(thread.0.get()?.originals.try_borrow_mut().ok()?.get_mut(known.number)?.as_mut()?))
     };
-    THREAD.try_with(lend).ok()?
+    if HAS_OWN.get() { THREAD.try_with(lend).ok()? } else { None }
 }
 
 /// Starts to time a nest's original version in the governor's present modes. Returns the first allowance.
@@ -199,6 +201,7 @@ pub(crate) fn frameless_slots(nest: &Nest) -> *mut AccessSlot {
 
 impl Own {
     fn new(job: &'static Job) -> Self {
+        HAS_OWN.set(true);
         let frames = Arc::default();
         ALL_FRAMES.lock().push(Arc::clone(&frames));
         Self { frames, reader: job.readable.join(), originals: RefCell::default() }
