@@ -8,6 +8,18 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A thread's first tuned loop changed `errno`](bugs/tuned-loop-changes-errno-in-a-new-thread.md)
+- [A tuned `fprintf` read its text before it had the stream's lock](bugs/tuned-fprintf-reads-text-before-the-lock.md)
+- [A tuned `out << text` gave the program's `streambuf` a short-lived copy](bugs/tuned-stream-insertion-passes-a-stack-copy.md)
+- [The stand-ins for libstdc++'s containers ignored `--wrap`](bugs/container-stand-ins-ignore-wrapping.md)
+- [Tuning bypassed the program's wrapper of `strncpy`](bugs/tuning-bypasses-wrapped-strncpy.md)
+- [A tuned `qsort` called the program's wrapper of `malloc`](bugs/tuned-qsort-calls-wrapped-malloc.md)
+- [A tuned stable sort wrote to pages that were protected after it began](bugs/tuned-sort-writes-past-a-write-barrier.md)
+- [A tuned stable sort gave another result with a comparator that remembers](bugs/tuned-stable-sort-differs-with-a-comparator-that-remembers.md)
+- [A tuned stable sort of a column with NaNs gave another result](bugs/tuned-stable-sort-differs-with-nans.md)
+- [A large `qsort` zeroed write-protected pages](bugs/large-qsort-zeroes-write-protected-pages.md)
+- [After a large `qsort`, a registered `io_uring` buffer wrote stale data](bugs/large-qsort-detaches-an-io-uring-buffer.md)
+- [A large `qsort` missorted rows that point into themselves](bugs/large-qsort-missorts-records-that-point-into-themselves.md)
 - [A tuned job with code at a usual address hung instead of being refused](bugs/refusal-of-placed-code-never-comes.md)
 - [A tuned `std::stable_sort` took a comparator's write for a move](bugs/stable-sort-takes-a-write-for-a-move.md)
 - [A suspended job lost synced data in an orderly rolling restart](bugs/suspended-job-dies-in-a-rolling-restart.md)

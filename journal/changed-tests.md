@@ -231,6 +231,11 @@ The story now demands that it be empty at the last step at which two other lende
 `crates/cache/tests/parking.rs` first filled its memory by a quick sweep, which waited for room and so sent every parked line. It passed with a sync that overlooks parked lines, and with lines that come back after a fork.
 It now stops filling once some lines stay unsent.
 
+## Sorts and text, without their stand-ins
+
+`sorts.rs` and `c_library.rs` keep their programs, loads and comparisons with the stock build. They lose the assertions that [the deleted stand-ins](no-stand-ins-for-sorts.md) ran, and their limits on faults and sweeps.
+`a_stable_sort_writes_its_array_only_a_few_times` went whole; its three cases remain in `a_lender_may_be_killed_during_a_sort`.
+
 ## Parking, stragglers and prefetches
 
 The cache's `model.rs` gained steps that send and unpark, and counts a parked line as waiting. `parking.rs` was rewritten, as it missed two planted bugs. `guarded_keys.c`, `a_few_stragglers_are_found_too` and the pass's snapshots changed with the gathers. No second reader's verdict on these is recorded here.

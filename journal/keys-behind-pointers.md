@@ -18,7 +18,7 @@ Each row has the changes above it.
 
 | Change | Phase | All-local | Without | With |
 |---|---|---|---|---|
-| [A tuned copy of `qsort`](../crates/pass/src/qsort.rs), if the comparator follows pointers | 3.6 million indices by score | 0.6 s | stopped after 27 s | 10.6 s |
+| A tuned copy of `qsort`, if the comparator follows pointers | 3.6 million indices by score | 0.6 s | stopped after 27 s | 10.6 s |
 | A loop that the profile never ran counts as long; and a twin's coin has a state of its own. Not timed apart | Rust's `sort_by_key` of references | 0.4 s | stopped after 32 s | 4.1 s |
 | A sign's shift is tossed too; and a recursion's calls outside its loop follow it into the general version. Not timed apart | Rust's `sort_by` of strings | 1.6 s | stopped after 32 s, in a smaller budget | 6.6 s |
 | Twins read an external sort's area in place | Not timed by itself | | | |
@@ -26,7 +26,7 @@ Each row has the changes above it.
 | The copy of `qsort` takes arrays of up to a page too | 1.5 million lists | 1.8 s | a ninth done in 19 s | 12.8 s |
 | Copies of up to two sectors make no slow call | The same, side by side | | 12.8 s | 6.5 s |
 | `printf`'s strings are copied through sectors | `tests/programs/c_library.c` | | 112,000 faults when stopped | under 49,000 in all |
-| [`strcpy` is a length and a copy](../crates/pass/src/strings.rs) | The same | | 120,000 when stopped | under 49,000 in all |
+| `strcpy` is a length and a copy | The same | | 120,000 when stopped | under 49,000 in all |
 
 The coin had gone by the twin's fuel, which is the same after every fork, so a merge's twin moved only one cursor.
 

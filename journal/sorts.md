@@ -1,5 +1,7 @@
 # Sorts: the runtime merges, and the program compares
 
+All of this has since been [deleted](no-stand-ins-for-sorts.md); 1a2f8d8f has the code.
+
 ## The problem
 
 Joins sort, and a library's sort sweeps its array once for each level that does not fit. `std::stable_sort` sweeps it for *every* level, and `qsort` sorts wide elements

@@ -50,16 +50,6 @@
 //! | `farside_copy(to, from, bytes)`, `farside_fill(to, byte, bytes)` | `memmove` and `memset`. |
 //! | `farside_lock(mutex) -> int`, `farside_unlock(mutex) -> int` | `pthread_mutex_lock` and `pthread_mutex_unlock`. |
 //!
-//! # Calls of a stable sort
-//!
-//! | Call | What it does |
-//! |---|---|
-//! | `farside_sort_begin(array, count, width, buffer, buffer_count, finds_runs) -> sort` | Takes over an array whose elements can be copied as bytes, or declines with null. |
-//! | `farside_sort_next(sort) -> *SortStep` | Gives the next [`SortStep`], or null at the end. |
-//! | `farside_sort_end(sort) -> int` | Follows that null, or an exception. Zero means that the array is still to be sorted. |
-//! | `farside_sort_depth_first() -> int` | Says whether local memory is short, so that each half should be finished before the next. |
-//! | `farside_qsort_is_left_to_caller(count, width, library) -> bool` | Says whether the program's own copy of `qsort` may run in place of that function. |
-//!
 //! # Calls of a function that may recurse
 //!
 //! | Call | What it does |
@@ -72,14 +62,12 @@ mod frame;
 pub mod general;
 mod nest;
 pub mod profile;
-mod sorting;
 
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 pub use self::buffers::*;
 pub use self::frame::*;
 pub use self::nest::*;
-pub use self::sorting::*;
 
 /// The function must run its plain copy. It is zero, which is what a library takes for the answer if there is no runtime.
 pub const FRAME_IS_REFUSED: usize = 0;

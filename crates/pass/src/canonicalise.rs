@@ -51,18 +51,20 @@ const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrin
 /// Inlines what loops call, and leaves loops scalar, rolled, rotated, and in loop-simplify and LCSSA form.
 ///
 /// The result depends on the input alone, so an access has the same place in it every time. The calls of a function for whose
-/// name `is_idle` holds are left to LLVM.
-pub fn canonicalise(module: &Module, paths: &GrowthPaths, is_idle: impl Fn(&str) -> bool) -> Result<(), LlvmError> {
+/// name `is_idle` holds are left to LLVM. The link gives the `redefined` symbols another meaning, as by `--wrap`.
+pub fn canonicalise(
+    module: &Module,
+    paths: &GrowthPaths,
+    is_idle: impl Fn(&str) -> bool,
+    redefined: &[String],
+) -> Result<(), LlvmError> {
     allow_optimisation(module);
-    crate::sorts::stand_in(module.unit());
-    crate::strings::spell_out_copies(module.unit());
-    crate::qsort::stand_in(module.unit());
     frames::limit_frames(module);
     frames::plain::copy_early(module.unit(), crate::rewrite::is_loose(module.unit()));
     let idle = module.unit().definitions().into_iter().filter(|function| is_idle(&function.name()));
     let calls = idle.flat_map(Function::instructions).filter(|call| call.callee().is_some_and(Function::is_defined));
     calls.for_each(|call| call.set_call_note(IDLE_NOTE, ""));
-    crate::library::stand_in(module.unit());
+    crate::library::stand_in(module.unit(), redefined);
     // Its header does not say so, and a runahead slice can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
     module.run_passes(LOWER_COROUTINES)?;
@@ -232,7 +234,7 @@ mod tests {
              }}"
         );
         let module = Module::parse(text.as_bytes()).unwrap();
-        canonicalise(&module, &GrowthPaths::default(), |_| false).unwrap();
+        canonicalise(&module, &GrowthPaths::default(), |_| false, &[]).unwrap();
         module.verify().unwrap();
         module.unit().function("caller").unwrap().instructions().into_iter().any(Value::is_call)
     }
@@ -258,7 +260,7 @@ mod tests {
     /// The sizes of the largest function and of the module, in canonical form.
     fn sizes(functions: impl Iterator<Item = String>) -> (usize, usize) {
         let module = Module::parse(functions.collect::<String>().as_bytes()).unwrap();
-        canonicalise(&module, &GrowthPaths::default(), |_| false).unwrap();
+        canonicalise(&module, &GrowthPaths::default(), |_| false, &[]).unwrap();
         let sizes = module.unit().definitions().into_iter().map(|function| function.instructions().len());
         (sizes.max().unwrap(), own_size(&module))
     }

@@ -12,12 +12,9 @@ pub mod ir;
 mod library;
 mod module;
 mod partition;
-mod qsort;
 mod rewrite;
 mod settle;
 mod shield;
-mod sorts;
-mod strings;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::{Cycles, keep_frames, plain::add_choices};

@@ -9,22 +9,34 @@ use std::sync::LazyLock;
 
 const PREFIX: &str = "stand_in.";
 
-static TEXT: LazyLock<String> = LazyLock::new(|| untied(include_str!(concat!(env!("OUT_DIR"), "/libstdcxx.ll"))));
-
-/// Stand-ins without what would tie them to Rust's runtime, or change the flags of the module that they join. They have no landing pads.
-pub fn untied(text: &str) -> String {
+/// Without what would tie it to Rust's runtime, or change the flags of the module that it joins. It has no landing pads.
+static TEXT: LazyLock<String> = LazyLock::new(|| {
+    let text = include_str!(concat!(env!("OUT_DIR"), "/libstdcxx.ll"));
     let lines = text.lines().filter(|line| !line.starts_with("!llvm."));
     let text = lines.collect::<Vec<_>>().join("\n");
     text.replace(" personality ptr @rust_eh_personality", "").replace(r#" "probe-stack"="inline-asm""#, "")
-}
+});
 
 /// A tree's iterator and its constant iterator share their stand-ins.
 fn stand_in_name(symbol: &str) -> String {
     format!("{PREFIX}{}", symbol.replace("crementPKSt", "crementPSt"))
 }
 
+/// Whether a stand-in replaces this function, or may call it.
+fn involves(symbol: &str) -> bool {
+    /// What LLVM makes of the stand-ins' copies, fills and comparisons.
+    const LOWERED: &[&str] = &["bcmp", "memcpy", "memmove", "memset"];
+    LOWERED.contains(&symbol) || [symbol, &stand_in_name(symbol)].iter().any(|name| TEXT.contains(&format!("@{name}(")))
+}
+
 /// Redirects the module's calls. The stand-ins that it does not need are left for the optimiser to remove.
-pub fn stand_in(unit: Unit) {
+///
+/// `--wrap` reaches a stand-in's calls but not the library's, and calls to the library but not those to a stand-in. So there are
+/// no stand-ins if the link has `redefined` a function that they involve.
+pub fn stand_in(unit: Unit, redefined: &[String]) {
+    if redefined.iter().any(|symbol| involves(symbol)) {
+        return;
+    }
     let has_stand_in = |function: &Function| {
         let name = function.name();
         !function.is_defined() && name.starts_with("_Z") && TEXT.contains(&format!("@{}(", stand_in_name(&name)))

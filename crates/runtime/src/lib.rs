@@ -45,7 +45,6 @@ mod pool;
 mod process;
 mod program_break;
 mod pthread;
-mod qsort;
 mod references;
 mod sandboxes;
 mod sanitizers;

@@ -64,11 +64,6 @@ impl Counters {
     pub fn named(section: &Section, kind: &'static str) -> &'static Self {
         // SAFETY: the pass emits a C string.
         let site = unsafe { CStr::from_ptr(section.site) }.to_string_lossy().into_owned();
-        Self::at(site, kind)
-    }
-
-    /// The counters of what is done as `kind` at a site.
-    pub fn at(site: String, kind: &'static str) -> &'static Self {
         ALL.lock().entry((site, kind)).or_insert_with(|| Box::leak(Box::default()))
     }
 

@@ -48,11 +48,6 @@ impl Buffer {
     pub fn is_zeroed(&self) -> bool {
         self.is_zeroed
     }
-
-    /// Says whether forked children get it. They do not get a large one unless they are told to.
-    pub fn set_inherited(&self, is_inherited: bool) {
-        sys::set_inherited(&self.memory.region.range(), is_inherited);
-    }
 }
 
 /// Lends private memory to sections.

@@ -19,7 +19,7 @@ use figures::{cell, escape, percent, show_time};
 const STYLE: &str = include_str!("style.css");
 
 /// For a reader who has not read ARCHITECTURE.md. Only the kinds that a run used are shown.
-const KINDS: [(&str, &str); 11] = [
+const KINDS: [(&str, &str); 10] = [
     ("pinned", "kept local while it is in use"),
     ("tile", "a moving range, mapped ahead of the loop"),
     ("stream", "read in order, ahead of the loop"),
@@ -29,7 +29,6 @@ const KINDS: [(&str, &str); 11] = [
     ("scatter", "random writes, sent thousands at a time"),
     ("shared", "the cache that all threads share, for the general tier and for updates under locks or atomics"),
     ("ranking", "the links of a long list, followed from thousands of places at once"),
-    ("sort", "stable sorts, in runs that fit locally and are then merged"),
     ("fallback", "page faults, for all that no tuned loop asked for"),
 ];
 

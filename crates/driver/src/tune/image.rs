@@ -184,7 +184,12 @@ impl<'a> Image<'a> {
         if let Some(scope) = scope {
             self.cut(unit, scope, &module, 0, |name, _| scope.contains(name))?;
         }
-        farside_pass::canonicalise(&module, paths, |name| scope.is_some_and(|scope| scope.is_idle(name)))?;
+        farside_pass::canonicalise(
+            &module,
+            paths,
+            |name| scope.is_some_and(|scope| scope.is_idle(name)),
+            &self.relink.redefined(),
+        )?;
         Ok((module.to_bitcode(), module.code()))
     }
 

@@ -14,11 +14,6 @@ pub const INACCESSIBLE_MEMORY: u64 = 0b11 << 2;
 const ERRNO_MEMORY: u64 = 0b11 << 4;
 const WRITE_BITS: u64 = 0xaaaa_aaaa;
 
-/// Whether a call is known to write nothing but `errno`.
-pub fn only_reads(call: Value) -> bool {
-    call.call_attribute("memory").is_some_and(|memory| memory & WRITE_BITS & !ERRNO_MEMORY == 0)
-}
-
 /// Says whether the program itself, in any module, defines the function with this symbol.
 pub type Defines<'a> = &'a dyn Fn(&str) -> bool;
 

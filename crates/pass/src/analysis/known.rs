@@ -34,16 +34,10 @@ pub enum Known {
     FindCharacter,
     /// `(string, other)`. Likewise.
     FindString,
-    /// `(string, ..)`. It only reads the string, and keeps nothing of it.
+    /// `(string, ..)`. It reads the string and nothing else of the program's, and keeps nothing of it.
     ReadString,
     /// `(left, right, ..)`. Likewise.
     ReadStrings,
-    /// `(to, string, ..)`. It only reads the second string.
-    AppendString,
-    /// One of `printf`'s kin, whose format is this operand.
-    Print(usize),
-    /// The runtime's answer to the stand-in for `qsort`.
-    LeaveSortToCaller,
     /// `(stream, text, bytes)`.
     WriteToStream,
     /// `(string)`, or `(string, end, base)`.
@@ -110,13 +104,7 @@ const TABLE: &[(Known, &[&str])] = &[
     (Known::CompareStringsUpTo, &["strncmp"]),
     (Known::FindCharacter, &["strchr", "strrchr", "strchrnul"]),
     (Known::FindString, &["strstr", "strpbrk"]),
-    (Known::ReadString, &["strnlen", "strdup", "strndup", "puts", "fputs", "fputs_unlocked"]),
-    (Known::ReadString, &["sscanf", "__isoc99_sscanf", "__isoc23_sscanf"]),
-    (Known::AppendString, &["strcat", "strncat", "stpcpy"]),
-    (Known::Print(0), &["printf"]),
-    (Known::Print(1), &["fprintf", "sprintf"]),
-    (Known::Print(2), &["snprintf"]),
-    (Known::LeaveSortToCaller, &["farside_qsort_is_left_to_caller"]),
+    (Known::ReadString, &["strnlen"]),
     (Known::ReadStrings, &["strcasecmp", "strncasecmp", "strspn", "strcspn", "strcoll"]),
     (Known::ParseInteger, &["atoi", "atol", "atoll", "strtol", "strtoll", "strtoul", "strtoull"]),
     (Known::ParseInteger, &["__isoc23_strtol", "__isoc23_strtoll", "__isoc23_strtoul", "__isoc23_strtoull"]),

@@ -6,7 +6,6 @@ pub mod cfg;
 pub mod duration;
 pub mod effects;
 pub mod fingerprint;
-pub mod formats;
 pub mod induction;
 pub mod known;
 pub mod loops;

@@ -11,13 +11,6 @@ impl Function {
             ffi!(LLVMSetPersonalityFn(self.0, routine.0));
         }
     }
-
-    /// The bytes that a parameter is promised to point at, unless it is null.
-    pub fn optional_bytes(self, parameter: usize) -> Option<u64> {
-        let kind = super::attribute_kind("dereferenceable_or_null");
-        let attribute = ffi!(LLVMGetEnumAttributeAtIndex(self.0, count(parameter + 1), kind));
-        (!attribute.is_null()).then(|| ffi!(LLVMGetEnumAttributeValue(attribute)))
-    }
 }
 
 impl Value {
@@ -29,25 +22,6 @@ impl Value {
 }
 
 impl Builder {
-    /// Ends the block with a call that is never inlined, and goes on at `next`; or at `pad`, if there is one and the callee throws.
-    pub fn call_or_unwind(&self, callee: Function, arguments: &[Value], next: Block, pad: Option<Block>) {
-        let call = match pad {
-            Some(pad) => {
-                let mut raw: Vec<_> = arguments.iter().map(|argument| argument.0).collect();
-                let (ty, length, name) = (callee.ty().0, count(raw.len()), c"".as_ptr());
-                let call = ffi!(LLVMBuildInvoke2(self.0, ty, callee.0, raw.as_mut_ptr(), length, next.0, pad.0, name));
-                ffi!(LLVMSetInstructionCallConv(call, LLVMGetFunctionCallConv(callee.0)));
-                Value(call)
-            }
-            None => (self.call(callee, arguments), self.jump(next)).0,
-        };
-        // Some say how an argument is passed.
-        for place in 1..=count(arguments.len()) {
-            callee.attributes(place).into_iter().for_each(|one| ffi!(LLVMAddCallSiteAttribute(call.0, place, one)));
-        }
-        call.add_call_attribute("noinline");
-    }
-
     /// Ends the block with a copy of `call` that goes on at `next`, or at `pad` if it throws, and erases `call`.
     pub fn invoke_in_place_of(&self, call: Value, next: Block, pad: Block) {
         self.locate_at(call);

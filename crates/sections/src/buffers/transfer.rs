@@ -66,7 +66,7 @@ pub(crate) fn straddles(address: usize, bytes: usize) -> bool {
     address % LINE_BYTES + bytes > LINE_BYTES
 }
 
-pub(crate) fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     let starts = std::iter::successors(Some(range.start), |start| Some((start + 1).next_multiple_of(LINE_BYTES)));
     starts
         .take_while(move |&start| start < range.end)

@@ -22,7 +22,6 @@ use farside_cache::Intent;
 use farside_critical::Critical;
 use farside_sampler::Cost;
 
-use crate::errno::Call;
 use crate::frame::Frame;
 use crate::governing::overstay;
 use crate::job::Job;
@@ -59,7 +58,7 @@ unsafe fn in_nest<T>(work: impl FnOnce() -> T) -> T {
     // SAFETY: a nest runs as a critical section.
     unsafe {
         farside_critical::on_own_stack(move || {
-            let _call = Call::new(Cost::RuntimeTime);
+            let _sampled = farside_sampler::enter(Cost::RuntimeTime);
             work()
         })
     }
@@ -69,7 +68,7 @@ unsafe fn in_nest<T>(work: impl FnOnce() -> T) -> T {
 fn enter(nest: &'static Nest, job: &'static Job, is_from_outside: bool) -> Option<NonNull<AccessSlot>> {
     let section = Critical::begin();
     let enter = || {
-        let _call = Call::new(Cost::RuntimeTime);
+        let _sampled = farside_sampler::enter(Cost::RuntimeTime);
         // SAFETY: the thread was inside no nest, so nothing borrows the frame, which lives until it has left.
         unsafe {
             let frame = thread::enter(job, nest)?.as_mut();
@@ -144,7 +143,7 @@ extern "C" fn farside_ran(nest: &'static Nest, iterations: usize) {
 #[inline(never)]
 fn outside_nest<T>(work: impl FnOnce() -> T) -> T {
     farside_critical::run(|| {
-        let _call = Call::new(Cost::RuntimeTime);
+        let _sampled = farside_sampler::enter(Cost::RuntimeTime);
         work()
     })
 }
@@ -289,7 +288,7 @@ unsafe extern "C" fn farside_look_ahead(
             Launch { descriptor, arguments: std::slice::from_raw_parts(arguments, descriptor.argument_words as usize) };
         match NonNull::new(frame as *mut Frame) {
             Some(frame) => farside_critical::on_own_stack(|| {
-                let _call = Call::new(Cost::LookAheadTime);
+                let _sampled = farside_sampler::enter(Cost::LookAheadTime);
                 thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch));
             }),
             None => (*runahead).countdown = i64::MAX,

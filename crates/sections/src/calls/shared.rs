@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, Reaches, SECTOR_BYTES};
 use farside_cache::Cache;
 
-use crate::errno::Call;
 use crate::governing::meter;
 use crate::governing::meter::Stopwatch;
 use crate::job::Job;
@@ -51,7 +50,7 @@ fn cache_for(address: usize) -> Option<&'static Cache> {
 #[inline(never)]
 pub fn slowly<T>(work: impl FnOnce() -> T) -> T {
     farside_critical::run(move || {
-        let _call = Call::new(farside_sampler::Cost::RuntimeTime);
+        let _sampled = farside_sampler::enter(farside_sampler::Cost::RuntimeTime);
         let misses = farside_cache::own_sector_misses();
         let (stopwatch, result) = (Stopwatch::start(), work());
         stopwatch.charge_shared_cache();

@@ -13,7 +13,6 @@ use super::episode::Outcome;
 use super::pass::{Launch, Pass};
 use super::stacks::{SUSPEND, suspendable};
 use super::{episode, library, registry};
-use crate::errno::Call;
 use crate::job::Job;
 use crate::{nests, stack, thread};
 
@@ -68,7 +67,7 @@ unsafe extern "C" fn farside_run_ahead(
         Job::current().filter(|_| !stack::is_unfit())?;
         farside_critical::run(|| {
             let job = Job::current()?;
-            let _call = Call::new(Cost::LookAheadTime);
+            let _sampled = farside_sampler::enter(Cost::LookAheadTime);
             // SAFETY: compiled code passes its own thread's pace, and a twin that the pass has built. After a pause it is
             // used only in the thread that has paused.
             unsafe { episode::run_ahead(job, pace, &launch, pause) }

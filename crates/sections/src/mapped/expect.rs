@@ -5,7 +5,6 @@ use std::ops::Range;
 use farside_abi::LINE_BYTES;
 use farside_cache::Intent;
 
-use crate::errno::KeptErrno;
 use crate::job::Job;
 
 /// Starts to fetch a range that is about to be swept by page faults.
@@ -20,7 +19,7 @@ pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
     let Some(job) = Job::current().filter(wanted) else { return };
     let Some(object) = job.cache.object_at(bytes.start) else { return };
     farside_critical::run(|| {
-        let (Some(job), _errno) = (Job::current(), KeptErrno::new()) else { return };
+        let Some(job) = Job::current() else { return };
         let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
         for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
             job.cache.pager.prefetch(line, intent);

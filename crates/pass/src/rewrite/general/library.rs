@@ -28,9 +28,6 @@ pub fn imitation(call: Value) -> Option<(Library, [Value; 3])> {
             (Library::ReadStrings, [left, right, zero])
         }
         (Some(Known::WriteToStream), &[stream, text, bytes]) => (Library::ReadBytes, [stream, text, bytes]),
-        (Some(Known::AppendString), &[_, string, ..]) => (Library::ReadStrings, [string, zero, zero]),
-        // This imitation returns its first operand.
-        (Some(Known::LeaveSortToCaller), _) => (Library::ReadBytes, [unit.i64(1), zero, zero]),
         (Some(Known::ParseInteger), _) => (Library::ParseInteger, padded),
         (Some(Known::ParseFloat), _) => (Library::ParseFloat, padded),
         (Some(Known::ReadLine), _) => (Library::ReadLine, padded),

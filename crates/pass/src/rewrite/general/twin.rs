@@ -18,7 +18,7 @@
 use super::flow::{self, Flow};
 use super::guesses::{Guesses, Policy};
 use super::{Callee, Twins, instruction_set, library};
-use crate::analysis::{formats::strings_printed, loops::Loop};
+use crate::analysis::loops::Loop;
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Unit, Value};
 use crate::rewrite::fast_paths::call;
 use farside_abi::SECTOR_BYTES;
@@ -469,10 +469,6 @@ impl Twin<'_> {
     }
 
     fn call_library(&mut self, instruction: Value) -> Option<Guess> {
-        for pair in strings_printed(instruction).chunks(2) {
-            let string = |at: usize| pair.get(at).map_or(self.unit.i64(0), |&operand| instruction.operand(operand));
-            self.imitate(Library::ReadStrings, [0, 1, 2].map(string));
-        }
         let Some((function, operands)) = library::imitation(instruction) else {
             return self.call_pure(instruction);
         };

@@ -194,7 +194,7 @@ fn scratch_bytes(instruction: Value) -> u64 {
         _ if super::copies::is_plain_intrinsic(instruction) || is_long_comparison(instruction) => 0,
         _ => MAX_WIDTH as u64,
     };
-    let for_strings = Reader::of(instruction).map_or(0, |reader| reader.scratch_bytes());
+    let for_strings = if Reader::of(instruction).is_none() { 0 } else { MAX_WIDTH as u64 };
     Access::of(instruction).iter().map(needed).fold(for_strings, u64::max)
 }
 

@@ -1,54 +1,43 @@
-//! Hands copies of far text to the C and C++ library functions that only read it, and would otherwise fault on it.
+//! Hands copies of far text to the C library's functions that only read it, and would otherwise fault on it.
 //!
-//! A text of up to [`MAX_WIDTH`] bytes is copied to the stack, and a pointer into the copy that the
+//! None of them takes a lock, allocates or calls the program's code, so the program can see neither the copy nor when it was made.
+//!
+//! A text of up to [`MAX_WIDTH`](farside_abi::MAX_WIDTH) bytes is copied to the stack, and a pointer into the copy that the
 //! function gives back is moved to the original. A longer text is used in place.
 
 use super::redirect;
 use crate::analysis::access::{Access, Direction};
-use crate::analysis::{address::may_be_far, formats::strings_printed, known::Known};
+use crate::analysis::{address::may_be_far, known::Known};
 use crate::ir::{Builder, Value};
 use crate::rewrite::fast_paths::call;
-use farside_abi::MAX_WIDTH;
 
 /// A call of such a function.
 pub struct Reader {
     call: Value,
     known: Known,
-    /// The operands that it reads, each with the operand that has its length, unless it ends in a zero.
-    texts: Vec<(usize, Option<usize>)>,
+    /// How many of its first operands are texts.
+    texts: usize,
 }
 
 impl Reader {
     pub fn of(call: Value) -> Option<Self> {
         let (known, unit) = (Known::imported_by(call)?, call.block()?.function().unit());
-        let texts: &[_] = match known {
-            Known::Find => &[(0, Some(2))],
-            Known::StringLength | Known::FindCharacter | Known::ReadString => &[(0, None)],
-            Known::ParseInteger | Known::ParseFloat => &[(0, None)],
-            Known::CompareStrings | Known::CompareStringsUpTo | Known::ReadStrings | Known::FindString => {
-                &[(0, None), (1, None)]
-            }
-            Known::WriteToStream => &[(1, Some(2))],
-            Known::AppendString => &[(1, None)],
-            Known::Print(_) => &Vec::from_iter(strings_printed(call).into_iter().map(|text| (text, None))),
+        let texts = match known {
+            Known::Find | Known::StringLength | Known::FindCharacter | Known::ReadString => 1,
+            Known::ParseInteger | Known::ParseFloat => 1,
+            Known::CompareStrings | Known::CompareStringsUpTo | Known::ReadStrings | Known::FindString => 2,
             _ => return None,
         };
-        let (reader, arguments) = (Self { call, known, texts: texts.to_vec() }, call.arguments());
+        let (reader, arguments) = (Self { call, known, texts }, call.arguments());
         let has = |operand: usize, ty| arguments.get(operand).is_some_and(|argument| argument.ty() == ty);
-        let is_typed = |&(text, length): &(usize, Option<usize>)| {
-            has(text, unit.pointer()) && length.is_none_or(|length| has(length, unit.int(64)))
-        };
+        let is_typed =
+            (0..texts).all(|text| has(text, unit.pointer())) && (known != Known::Find || has(2, unit.int(64)));
         let may_give_pointer = (!reader.returns_pointer() || call.ty().is_pointer())
             && (!reader.stores_end() || has(1, unit.pointer()))
             && !call.is_terminator();
         let gives_pointer = reader.returns_pointer() || reader.stores_end();
-        let is_fit = texts.iter().all(is_typed) && (!gives_pointer || may_give_pointer);
-        (is_fit && texts.iter().any(|&(text, _)| may_be_far(arguments[text]))).then_some(reader)
-    }
-
-    /// The room that it needs in each of the two places for copies.
-    pub fn scratch_bytes(&self) -> u64 {
-        (self.texts.len().div_ceil(2) * MAX_WIDTH) as u64
+        let is_fit = is_typed && (!gives_pointer || may_give_pointer);
+        (is_fit && arguments[..texts].iter().copied().any(may_be_far)).then_some(reader)
     }
 
     fn returns_pointer(&self) -> bool {
@@ -69,16 +58,8 @@ impl Reader {
             return instruction.set_operand(instruction.operand_count() - 1, chosen);
         }
         instruction.forget_tail();
-        for (index, &(operand, length)) in self.texts.iter().enumerate() {
-            let scratch = match index / 2 {
-                0 => scratch[index],
-                row => builder.offset(scratch[index % 2], builder.unit().i64((row * MAX_WIDTH) as u64)),
-            };
-            let text = instruction.operand(operand);
-            let used = match length {
-                Some(at) => call(&builder, "farside.check_out", &[text, zero, instruction.operand(at), scratch]),
-                None => call(&builder, "farside.check_out_string", &[text, scratch]),
-            };
+        for (operand, scratch) in (0..self.texts).zip(scratch) {
+            let used = call(&builder, "farside.check_out_string", &[instruction.operand(operand), scratch]);
             redirect(&Access { instruction, operand, length: zero, direction: Direction::Read }, used);
         }
         let used = instruction.operand(0);
