@@ -25,6 +25,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A suspended job lost synced data in an orderly rolling restart](bugs/suspended-job-dies-in-a-rolling-restart.md)
 - [During an exit, a thread outlived its fatal signal and went on to commit](bugs/thread-outlives-its-fatal-signal.md) \*
 - [A silent job lost its heap after an hour, although nobody needed the room](bugs/silent-job-loses-heap-that-nobody-needs.md)
+- [A child's sync returned 0 for heap that no lender held](bugs/childs-sync-saves-nothing.md)
 - [`farside_sync` returned 0 for writes that only one lender held](bugs/sync-returns-0-with-one-copy.md)
 - [Heap that the kernel had swapped out was taken for untouched, and read as zeros](bugs/swapped-out-heap-becomes-zeros.md)
 - [A forked child read what its parent wrote after the fork](bugs/forked-child-sees-parents-later-writes.md)

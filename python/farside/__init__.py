@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import dataclasses
+import errno
 import json
 import os
 
@@ -30,10 +31,18 @@ class Stats:
     under_replicated_bytes: int
 
 
+def _is_in_a_job() -> bool:
+    """A job answers this advice for all of its descendants, and no kernel knows it."""
+    return bool(_process.madvise(ctypes.c_void_p(20), ctypes.c_size_t(0), int.from_bytes(b"FARS", "big")) == 1)
+
+
 def sync() -> None:
     """Returns once every heap write before the call is on two lenders, or raises `OSError`. Outside a job it returns at once."""
-    if hasattr(_process, "farside_sync") and _process.farside_sync() != 0:
-        number = ctypes.get_errno()
+    if hasattr(_process, "farside_sync"):
+        number = ctypes.get_errno() if _process.farside_sync() != 0 else 0
+    else:
+        number = errno.ENOTSUP if _is_in_a_job() else 0
+    if number:
         raise OSError(number, f"cannot sync far memory: {os.strerror(number)}")
 
 

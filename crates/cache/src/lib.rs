@@ -71,7 +71,7 @@ pub use restrictions::{Attributes, Restrictions};
 pub use services::buffers::{Buffer, Buffers};
 pub use services::forks::{Forks, set_inherited};
 pub use services::protection::{Change, Protection};
-pub use services::sync::SyncError;
+pub use services::sync::{SyncError, copy_bytes};
 pub use sharing::Sharing;
 pub use space::pool_room::{MAX_POOL_BYTES, PoolRoom};
 pub use space::{AddressSpace, AllocError};
@@ -175,7 +175,7 @@ impl Cache {
             buffers: Buffers::new(evictor),
             protection: Protection::new(pager),
             forks: Forks::new(pager),
-            saver: Saver::new(pager, &space.pool_room),
+            saver: Saver::new(pager, &space.pool_room, &store),
             budget,
             lanes,
             counters,
@@ -258,8 +258,19 @@ impl Cache {
     /// Returns once every write that happened before the call is on two lenders. If it fails, the lines and sectors that it
     /// could not save are dirty again, and the job may go on until it needs their room.
     pub fn sync(&self) -> Result<(), SyncError> {
-        self.saver.sync()?;
+        self.sync_with(Vec::new)
+    }
+
+    /// Like [`Self::sync`], and also saves the private pages in the ranges that `local` lists. Their copies last until a sync lists them no more.
+    pub fn sync_with(&self, local: impl FnOnce() -> Vec<std::ops::Range<usize>>) -> Result<(), SyncError> {
+        self.saver.sync(local)?;
         let _stall = self.counters.stall();
+        Ok(self.store.sync()?)
+    }
+
+    /// Returns once two lenders hold all that [`Forks::read`] gives a child in place of a page that it has not inherited.
+    pub fn sync_snapshots(&self) -> Result<(), SyncError> {
+        self.saver.sync_snapshots()?;
         Ok(self.store.sync()?)
     }
 

@@ -14,7 +14,7 @@ use std::{io, mem};
 ///
 /// # Errors
 ///
-/// If some write could not be saved twice, as when only one lender is left.
+/// If some write could not be saved twice, as when only one lender is left, or in a job's child that runs in local memory.
 ///
 /// # Examples
 ///
@@ -28,7 +28,7 @@ pub fn sync() -> io::Result<()> {
     // SAFETY: the name is a C string.
     let symbol = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"farside_sync".as_ptr()) };
     if symbol.is_null() {
-        return Ok(());
+        return if is_in_a_job() { Err(io::Error::from_raw_os_error(libc::ENOTSUP)) } else { Ok(()) };
     }
     // SAFETY: `farside.h` gives the symbol this signature.
     let farside_sync = unsafe { mem::transmute::<*mut c_void, extern "C" fn() -> c_int>(symbol) };
@@ -36,4 +36,10 @@ pub fn sync() -> io::Result<()> {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// A job answers this advice for all of its descendants, and no kernel knows it.
+fn is_in_a_job() -> bool {
+    // SAFETY: it names no bytes.
+    unsafe { libc::madvise(20 as *mut c_void, 0, c_int::from_be_bytes(*b"FARS")) == 1 }
 }

@@ -166,6 +166,7 @@ impl Gatekeeper {
                 let parcel = job.parcel.take().ok_or(Errno::MFILE.into());
                 parcel.and_then(|parcel| parcel.with(|parcel| listener.give(&stopped, parcel, Some(number)))?)
             }
+            (Some(Request::Greet), _) => Ok(1),
             (Some(_), _) => Err(Errno::INVAL.into()),
         };
         let result = result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO));

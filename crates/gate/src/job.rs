@@ -78,6 +78,11 @@ pub fn entrust_child(userfault: BorrowedFd, lifeline: BorrowedFd) -> io::Result<
     }
 }
 
+/// Whether this process is a job, or descends from one.
+pub fn is_behind_gate() -> bool {
+    matches!(ask(Request::Greet), Ok(1))
+}
+
 fn ask(request: Request) -> io::Result<usize> {
     loop {
         // SAFETY: the call concerns no memory. A signal interrupts it only before the gatekeeper has seen it.

@@ -26,6 +26,8 @@ pub(crate) enum Request {
     /// By the only thread of a job's forked [child](crate::children). Returns the number of a socket, on which it sends its
     /// userfaultfd to be kept, and its lifeline as a parcel. A byte comes back if both have arrived.
     Entrust,
+    /// Returns 1, which no kernel does. The Rust and Python APIs make this call too, where there is no runtime.
+    Greet,
 }
 
 impl Request {
@@ -36,6 +38,7 @@ impl Request {
             Self::Witness => (2, 0),
             Self::Deliver(number) => (3, number),
             Self::Entrust => (9, 0),
+            Self::Greet => (20, 0),
         };
         Call::new(libc::SYS_madvise, &[kind, 0, REQUEST_ADVICE as usize, number.cast_unsigned() as usize])
     }
@@ -46,6 +49,7 @@ impl Request {
             2 => Self::Witness,
             3 => Self::Deliver(call.int(3)),
             9 => Self::Entrust,
+            20 => Self::Greet,
             // An older runtime asks with 0, and would wait for the listener. The kernel refuses its call.
             _ => return None,
         };

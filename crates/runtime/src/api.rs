@@ -2,29 +2,50 @@
 
 use std::ffi::{CStr, c_char, c_int};
 
-use farside_cache::SyncError;
+use farside_abi::FAR_BASE;
+use farside_cache::{MAX_POOL_BYTES, SyncError};
 use farside_heap::{Site, Tag};
 
 use crate::glibc::{say, set_errno};
-use crate::job::JOB;
+use crate::job::{self, JOB, local_ranges};
 use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
 
 /// See `farside.h`.
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync() -> c_int {
-    let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
-    let errno = Thread::current().inside(|| {
-        let why = job.wake().then(|| job.cache.sync())?.err()?;
-        say(format_args!("cannot sync: {why}"));
-        Some(if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO })
-    });
-    errno.map(set_errno).map_or(0, |()| -1)
+    let is_in_job = match Mode::get() {
+        Mode::Far => true,
+        Mode::Forked => JOB.get().is_some_and(|job| job.place.invitation.is_some()),
+        Mode::Plain => farside_gate::is_behind_gate(),
+        Mode::Profiling => false,
+    };
+    if !is_in_job {
+        return 0;
+    }
+    job::become_worker();
+    let explain = |(errno, why)| (say(format_args!("cannot sync: {why}")), errno).1;
+    Thread::current().inside(|| sync().map_err(explain)).map_err(set_errno).map_or(-1, |()| 0)
+}
+
+/// The error has an `errno`, and the reason.
+fn sync() -> Result<(), (c_int, String)> {
+    const IS_LOCAL: &str = "this child of a job runs in local memory; docs/limits/processes.md says which children do";
+    const NOT_BY_ANCESTOR: &str =
+        "the process from which this one has inherited its heap has gone, or cannot reach two lenders";
+    let job = JOB.get().filter(|job| Mode::get() == Mode::Far && job.wake());
+    let job = job.ok_or_else(|| (libc::ENOTSUP, IS_LOCAL.into()))?;
+    // This comes first, as an ancestor that exits meanwhile leaves its part in this process's local memory.
+    crate::fork::sync_snapshots(job).map_err(|_| (libc::EIO, NOT_BY_ANCESTOR.into()))?;
+    let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
+    let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited).collect());
+    saved.map_err(|why| (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string()))
 }
 
 /// For the Python module: the job's totals as JSON, in the manner of `snprintf`. Outside a job the length is 0.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_stats(text: *mut u8, room_bytes: usize) -> c_int {
+    job::become_worker();
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
     let json = Thread::current().inside(|| job.totals().to_json() + "\0");
     if json.len() <= room_bytes {
@@ -32,12 +53,6 @@ unsafe extern "C" fn farside_stats(text: *mut u8, room_bytes: usize) -> c_int {
         unsafe { text.copy_from_nonoverlapping(json.as_ptr(), json.len()) };
     }
     c_int::try_from(json.len() - 1).unwrap_or(0)
-}
-
-/// For tuned Python packages, which choose algorithms by it: this process's budget. Outside a job it is 0.
-#[unsafe(no_mangle)]
-extern "C" fn farside_budget_bytes() -> usize {
-    JOB.get().filter(|_| Mode::get() == Mode::Far).map_or(0, |job| job.cache.budget_bytes())
 }
 
 /// A shared library has a `farside_sync` of its own, which calls this if it is there.

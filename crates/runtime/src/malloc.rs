@@ -11,6 +11,7 @@ use farside_heap::{Exhausted, MIN_ALIGN_BYTES, PAGE_BYTES, Request};
 
 use crate::caller::Caller;
 use crate::glibc::{self, next};
+use crate::job::local_ranges;
 use crate::mode::{HEAP, Mode, heap_of, is_own};
 use crate::thread::{Thread, profile};
 use crate::{job, local, local_heap};
@@ -102,11 +103,15 @@ fn allocate(caller: Caller, bytes: usize, align_bytes: usize, zeroed: bool) -> B
             let request = Request { bytes, align_bytes, zeroed, tag: thread.tag.get() };
             block_or_null(bytes, thread.with_cache(|cache| heap.allocate(cache, request)))
         }
-        None => noted(of_glibc(), bytes),
+        // SAFETY: the block is glibc's, or null.
+        None => unsafe { noted(of_glibc(), bytes) },
     }
 }
 
-fn noted(block: Block, bytes: usize) -> Block {
+/// Takes note of a block that glibc has given the program, unless it is null.
+unsafe fn noted(block: Block, bytes: usize) -> Block {
+    // SAFETY: passed on to the caller.
+    unsafe { local_ranges::add_block(block) };
     profile(|| farside_profiler::on_alloc(block.addr(), bytes));
     block
 }
@@ -148,6 +153,7 @@ unsafe fn release(block: Block) {
             // SAFETY: it is not the heap's, so it is glibc's, or null.
             unsafe {
                 job::note_local_free(|| glibc::usable_bytes(block));
+                local_ranges::remove_block(block);
                 glibc::free(block);
             }
         }
@@ -193,7 +199,12 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
             {
                 move_to(malloc(bytes, caller), block, bytes, caller)
             }
-            (_, None) => glibc::realloc(block, bytes),
+            (_, None) => {
+                local_ranges::remove_block(block);
+                let moved = glibc::realloc(block, bytes);
+                local_ranges::add_block(if moved.is_null() { block } else { moved });
+                moved
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use farside_gate::{Call, MIN_FAR_BYTES, Verdict, bypass};
 
 use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller};
-use crate::job::is_for_far_memory;
+use crate::job::{is_for_far_memory, local_ranges};
 use crate::mappings::{self, MAX_CHUNK_BYTES};
 use crate::mode::Mode;
 use crate::syscalls::{make, returned};
@@ -66,7 +66,13 @@ fn maps_heap(call: &Call) -> bool {
     mappings::may_be_far(protection, call.int(3)) && is_large && offset.is_multiple_of(PAGE_BYTES)
 }
 
-/// Serves such a call.
+/// Whether an `mmap` is large, private and anonymous. A sync saves its result, even if that cannot be far.
+fn maps_much(call: &Call) -> bool {
+    call.arguments[1] >= MIN_FAR_BYTES
+        && call.int(3) & (libc::MAP_TYPE | libc::MAP_ANONYMOUS) == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS
+}
+
+/// Serves a call that [maps heap](maps_heap).
 fn map_far(call: &Call) -> Result<usize, c_int> {
     let ([address, bytes, ..], protection) = (call.arguments, call.int(2));
     let map = || {
@@ -87,12 +93,18 @@ fn grows_heap(address: usize, new_bytes: usize, flags: c_int) -> bool {
     flags == libc::MREMAP_MAYMOVE && (MIN_FAR_BYTES..ALL_ADDRESSES_BYTES).contains(&new_bytes) && !is_far(address)
 }
 
-/// Serves an `mmap` or `mremap` that the gate has stopped, if its result is to be far.
+/// Serves an `mmap` or `mremap` that the gate has stopped, if its result is part of the heap.
 pub(crate) fn serve_stopped(call: &Call) -> Option<Verdict> {
     let [address, bytes, new_bytes, ..] = call.arguments;
     let result = match call.number {
         _ if Mode::get() != Mode::Far => None,
         libc::SYS_mmap if maps_heap(call) && is_for_far_memory(bytes) => Some(map_far(call)),
+        libc::SYS_mmap
+            if maps_much(call) && call.int(3) & libc::MAP_FIXED == 0 && !call.places_code_at_a_usual_address() =>
+        {
+            // SAFETY: the mapping replaces nothing.
+            Some(unsafe { bypass(call) }.inspect(|&start| local_ranges::add(start, bytes)))
+        }
         // SAFETY: the program has asked for it.
         libc::SYS_mremap if grows_heap(address, new_bytes, call.int(3)) && is_for_far_memory(new_bytes) => unsafe {
             mappings::grow_into_far_memory(Thread::current().tag.get(), address, bytes, new_bytes)
@@ -118,6 +130,9 @@ pub(crate) unsafe extern "C" fn mmap_for(
     }
     // SAFETY: the caller's contract is passed on.
     let result = unsafe { make(&call, caller) };
+    if let Some(start) = result.ok().filter(|&start| maps_much(&call) && !is_far(start) && caller.is_program()) {
+        local_ranges::add(start, bytes);
+    }
     if let (Ok(start), true) = (result, is_heap) {
         profile(|| farside_profiler::on_alloc(start, bytes));
     }

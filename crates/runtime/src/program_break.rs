@@ -4,14 +4,14 @@
 //! library's, these functions are not for several threads at once.
 
 use std::ffi::{c_int, c_long};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_gate::Call;
 
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::next;
-use crate::job::JOB;
+use crate::job::{self, JOB, Job, local_ranges};
 use crate::mappings;
 use crate::mode::Mode;
 use crate::syscalls::{make, returned};
@@ -25,6 +25,8 @@ const MOST_BYTES: usize = 4 << 40;
 static START: AtomicUsize = AtomicUsize::new(0);
 static END: AtomicUsize = AtomicUsize::new(0);
 static BREAK: AtomicUsize = AtomicUsize::new(0);
+/// A child that could not be far has seen the kernel's break. That must not jump in its own children.
+static IS_KERNELS: AtomicBool = AtomicBool::new(false);
 
 export_with_caller!(brk(address: usize) -> c_long, "rsi" => brk_for);
 export_with_caller!(sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
@@ -34,7 +36,17 @@ export_with_caller!(__sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
 /// The far break, or `None` if this process uses the kernel's.
 fn far_break() -> Option<Result<usize, c_int>> {
     let (thread, is_reserved) = (Thread::current(), BREAK.load(Relaxed) != 0);
-    let job = JOB.get().filter(|job| is_reserved || Mode::get() == Mode::Far && thread.inside(|| job.wake()))?;
+    let wake = || {
+        if !thread.is_inside() {
+            job::become_worker();
+        }
+        Mode::get() == Mode::Far && thread.inside(|| JOB.get().is_some_and(Job::wake))
+    };
+    if !is_reserved && (IS_KERNELS.load(Relaxed) || !wake()) {
+        IS_KERNELS.store(JOB.get().is_some(), Relaxed);
+        return None;
+    }
+    let job = JOB.get()?;
     // What the runtime has made an allocator ask for must be local, and so will its `mmap` be.
     if thread.is_inside() {
         return Some(Err(libc::ENOMEM));
@@ -71,13 +83,27 @@ fn move_break(old: usize, new: usize, caller: Caller) -> Result<(), c_int> {
     Ok(())
 }
 
+unsafe fn kernels_sbrk(step_bytes: isize) -> c_long {
+    // SAFETY: that is its signature, and the caller's contract is passed on.
+    unsafe { next!(c"__sbrk" as unsafe extern "C" fn(isize) -> c_long)(step_bytes) }
+}
+
+/// What a job's child gains by `call` is local heap.
+fn move_kernels_break(call: impl FnOnce() -> c_long) -> c_long {
+    // SAFETY: a step of zero moves nothing.
+    let now = || usize::try_from(unsafe { kernels_sbrk(0) }).unwrap_or(0);
+    let (old, result) = (now(), call());
+    local_ranges::add(old, now().saturating_sub(old));
+    result
+}
+
 unsafe extern "C" fn sbrk_for(step_bytes: isize, caller: Caller) -> c_long {
     match far_break() {
         Some(old) => {
             returned(old.and_then(|old| move_break(old, old.wrapping_add_signed(step_bytes), caller).map(|()| old)))
         }
-        // SAFETY: that is its signature, and the caller's contract is passed on.
-        None => unsafe { next!(c"__sbrk" as unsafe extern "C" fn(isize) -> c_long)(step_bytes) },
+        // SAFETY: the caller's contract is passed on.
+        None => move_kernels_break(|| unsafe { kernels_sbrk(step_bytes) }),
     }
 }
 
@@ -85,6 +111,6 @@ unsafe extern "C" fn brk_for(address: usize, caller: Caller) -> c_long {
     match far_break() {
         Some(old) => returned(old.and_then(|old| move_break(old, address, caller).map(|()| 0))),
         // SAFETY: that is its signature, and the caller's contract is passed on.
-        None => unsafe { next!(c"brk" as unsafe extern "C" fn(usize) -> c_int)(address) }.into(),
+        None => move_kernels_break(|| unsafe { next!(c"brk" as unsafe extern "C" fn(usize) -> c_int)(address) }.into()),
     }
 }

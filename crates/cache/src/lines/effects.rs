@@ -285,6 +285,11 @@ impl Lines {
     pub fn present_pages(&self, start: usize) -> PageSet {
         PageSet::ALL.without(&self.page_map.missing_pages(start))
     }
+
+    /// Visits the runs of such pages in `range` that are neither a file's nor shared memory.
+    pub(crate) fn visit_private_pages(&self, range: &Range<usize>, visit: impl FnMut(Range<usize>)) {
+        self.page_map.visit_private(range, visit);
+    }
 }
 
 /// A hash of a line, under a seed that the program does not know. A CRC would not do: it stays the same when a record is

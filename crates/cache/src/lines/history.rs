@@ -245,6 +245,11 @@ impl LineGuard<'_> {
             }
     }
 
+    /// The bytes that only this process holds for its children, each with the time at which they were put back.
+    pub fn absences(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.history.iter().flat_map(|history| &history.absences).map(|it| (it.times.end, &it.bytes[..]))
+    }
+
     /// Adds to the whole pages at `address` those that neither the child of a fork at `time` nor the lenders have.
     pub fn add_absent_pages(&self, time: u64, address: usize, into: &mut [u8]) {
         let absences = self.history.iter().flat_map(|history| &history.absences);

@@ -5,6 +5,5 @@ pub mod faults;
 pub mod forks;
 pub mod janitor;
 pub mod keeper;
-pub mod pool_copy;
 pub mod protection;
 pub mod sync;

@@ -1,4 +1,4 @@
-//! The lenders' room for the copy that a sync makes of the heap's local pool.
+//! The lenders' room for the copy that a sync makes of the heap's local pool, and of a child's first blocks.
 //!
 //! It is reserved before the pool grows, so that a sync needs no room which a full cluster could refuse. A job that has
 //! never had far memory or synced reserves none, and so depends on no lender. The room for a line that the heap
@@ -20,7 +20,9 @@ pub const MAX_POOL_BYTES: usize = 256 << 20;
 /// A refusal takes long, and the heap has other places for a block. So the pool does not ask again for this long.
 const QUIET: Duration = Duration::from_secs(1);
 /// The pool's lines are counted from its start.
-const MOST_LINES: usize = MAX_POOL_BYTES / LINE_BYTES;
+const POOL_LINES: usize = MAX_POOL_BYTES / LINE_BYTES;
+/// The further ones are for local memory outside the pool.
+const MOST_LINES: usize = POOL_LINES + 5;
 
 /// Where the copy of one line goes.
 #[derive(Clone, Copy)]
@@ -87,9 +89,15 @@ impl PoolRoom {
         true
     }
 
+    /// Has room reserved, with the pool's, for about this much other local memory. Call it before the first far memory.
+    pub fn expect_further(&self, bytes: usize) {
+        let lines = self.lines[POOL_LINES..].iter().take(bytes.div_ceil(LINE_BYTES));
+        lines.for_each(|line| line.is_used.store(true, SeqCst));
+    }
+
     /// Gives back the room for the lines that the heap no longer needs. During a sync that is left to the next call.
     pub fn trim(&self, is_needed: &dyn Fn(usize) -> bool) {
-        let unneeded = || self.lines.iter().enumerate().filter(|&(index, _)| !is_needed(index));
+        let unneeded = || self.lines[..POOL_LINES].iter().enumerate().filter(|&(index, _)| !is_needed(index));
         unneeded().for_each(|(_, line)| line.is_used.store(false, SeqCst));
         if unneeded().any(|(_, line)| line.has_room.load(SeqCst))
             && let Some(_copying) = self.copying.try_lock()
@@ -135,14 +143,14 @@ impl PoolRoom {
         Ok(start..start + bytes)
     }
 
-    /// Lends the room of each line to `copy`. A room is new only the first time.
-    pub(crate) fn lend(&self, copy: impl FnOnce(&[Option<Room>])) {
+    /// Lends the room of each of the pool's lines, and the further room, to `copy`. A room is new only the first time.
+    pub(crate) fn lend(&self, copy: impl FnOnce(&[Option<Room>], &[Option<Room>])) {
         let _copying = self.copying.lock();
         let mut slabs = self.slabs.lock();
         let rooms = slabs.rooms.to_vec();
         slabs.rooms.iter_mut().flatten().for_each(|room| room.is_new = false);
         drop(slabs);
-        copy(&rooms);
+        copy(&rooms[..POOL_LINES], &rooms[POOL_LINES..]);
     }
 
     fn grow(&self, slabs: &mut Slabs, is_wanted: impl Fn(usize) -> bool) -> Result<(), Refused> {

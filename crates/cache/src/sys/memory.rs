@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::LINE_BYTES;
 use linux_raw_sys::general::{
-    PAGE_IS_HUGE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, page_region, pm_scan_arg,
+    PAGE_IS_FILE, PAGE_IS_HUGE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, page_region, pm_scan_arg,
 };
 use linux_raw_sys::mempolicy::{MPOL_LOCAL, MPOL_MF_MOVE, MPOL_MF_STRICT};
 
@@ -300,9 +300,16 @@ impl PageMap {
         self.has_any(range, PAGE_IS_PFNZERO) || self.missing_pages(range.start) != PageSet::default()
     }
 
+    /// Visits each run of pages in `range` that hold anonymous bytes, in memory or in swap.
+    pub fn visit_private(&self, range: &Range<usize>, visit: impl FnMut(Range<usize>)) {
+        visit_present_except(&self.0, range, PAGE_IS_FILE | PAGE_IS_PFNZERO, visit)
+            .unwrap_or_else(|error| broken("look at the pages of local memory", &error));
+    }
+
     fn has_any(&self, range: &Range<usize>, category: u32) -> bool {
         let mut runs = [page_region { start: 0, end: 0, categories: 0 }];
-        scan(&self.0, range, category, &mut runs).unwrap_or_else(|error| broken("look at a line's pages", &error)).0 > 0
+        scan(&self.0, range, category, 0, &mut runs).unwrap_or_else(|error| broken("look at a line's pages", &error)).0
+            > 0
     }
 }
 
@@ -316,21 +323,35 @@ fn missing_among(entries: [u64; LINE_PAGES]) -> PageSet {
 }
 
 /// Visits each run of mapped pages in `range`, swapped ones too. It takes time only for those, and allocates nothing.
+pub(crate) fn visit_present(range: &Range<usize>, visit: impl FnMut(Range<usize>)) -> io::Result<()> {
+    visit_present_except(&File::open("/proc/self/pagemap")?, range, 0, visit)
+}
+
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
-pub(crate) fn visit_present(range: &Range<usize>, mut visit: impl FnMut(Range<usize>)) -> io::Result<()> {
-    let (pagemap, mut runs) =
-        (File::open("/proc/self/pagemap")?, [page_region { start: 0, end: 0, categories: 0 }; 64]);
+fn visit_present_except(
+    pagemap: &File,
+    range: &Range<usize>,
+    excluded: u32,
+    mut visit: impl FnMut(Range<usize>),
+) -> io::Result<()> {
+    let mut runs = [page_region { start: 0, end: 0, categories: 0 }; 64];
     let mut start = range.start;
     while start < range.end {
-        let (count, end) = scan(&pagemap, &(start..range.end), PAGE_IS_PRESENT | PAGE_IS_SWAPPED, &mut runs)?;
+        let (count, end) = scan(pagemap, &(start..range.end), PAGE_IS_PRESENT | PAGE_IS_SWAPPED, excluded, &mut runs)?;
         runs[..count].iter().for_each(|run| visit(run.start as usize..run.end as usize));
         start = end as usize;
     }
     Ok(())
 }
 
-/// Lists the runs of pages in `range` that are in any of the `categories`. Returns how many, and the address that it got to.
-fn scan(pagemap: &File, range: &Range<usize>, categories: u32, runs: &mut [page_region]) -> io::Result<(usize, u64)> {
+/// Lists the runs of pages in `range` that are in any of the `categories`, and in none of the `excluded`. Returns how many, and the address that it got to.
+fn scan(
+    pagemap: &File,
+    range: &Range<usize>,
+    categories: u32,
+    excluded: u32,
+    runs: &mut [page_region],
+) -> io::Result<(usize, u64)> {
     const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
     let mut scan = pm_scan_arg {
         size: size_of::<pm_scan_arg>() as u64,
@@ -339,6 +360,8 @@ fn scan(pagemap: &File, range: &Range<usize>, categories: u32, runs: &mut [page_
         vec: runs.as_mut_ptr().expose_provenance() as u64,
         vec_len: runs.len() as u64,
         category_anyof_mask: categories.into(),
+        category_inverted: excluded.into(),
+        category_mask: excluded.into(),
         // SAFETY: the other fields are integers.
         ..unsafe { std::mem::zeroed() }
     };

@@ -1,8 +1,8 @@
 //! What passes between a job's server and a forked descendant, on sockets that keep the bounds of messages.
 //!
 //! A process that is about to fork sends a [`Message::Birth`] with one end of a new connection. The child inherits the other
-//! end, describes itself there, and waits until it is served. Later it uses the connection only to announce its own forks
-//! and its wish for a signal at its parent's end.
+//! end, describes itself there, and waits until it is served. Later it uses the connection only to announce its own forks,
+//! its syncs, and its wish for a signal at its parent's end.
 //! Nothing here allocates.
 
 use std::ffi::c_int;
@@ -47,6 +47,8 @@ pub(super) enum Message {
     Failed(c_int),
     /// The child has asked for this signal at its parent's end. Zero is none.
     DeathSignal(c_int),
+    /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been.
+    Sync,
     /// The server's answer. To `DeviceWanted` it comes with the device, and to `Ready` with the lifeline.
     Done,
     /// The same answer to `Ready`, if the child must keep its userfaultfd open itself.
@@ -95,6 +97,7 @@ impl Message {
             Self::Failed(error) => [8, error.unsigned_abs().into(), 0],
             Self::Done => [9, 0, 0],
             Self::KeepUserfault => [10, 0, 0],
+            Self::Sync => [12, 0, 0],
             Self::DeathSignal(signal) => [11, signal.unsigned_abs().into(), 0],
         };
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -138,6 +141,7 @@ impl Message {
             9 => Self::Done,
             10 => Self::KeepUserfault,
             11 => Self::DeathSignal(first.try_into().unwrap_or(0)),
+            12 => Self::Sync,
             _ => return Err(Errno::PIPE),
         };
         Ok((message, file))

@@ -32,7 +32,7 @@ use rustix::net::SendFlags;
 
 use crate::descriptors;
 use crate::glibc::{self, __clone, Start, exit_now, say};
-use crate::job::{JOB, Job};
+use crate::job::{JOB, Job, local_ranges};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::wires::keep_writable;
@@ -55,6 +55,7 @@ struct Forking {
     room: Option<Room>,
     /// The stack may be far, as a fiber's is, and the child uses it before it is served.
     stack: [Option<Wire>; 3],
+    _ranges: local_ranges::Held,
     _turn: MutexGuard<'static, ()>,
     /// A handler might fork too, or touch far memory in the child before it is served.
     _signals: SignalMask,
@@ -201,6 +202,24 @@ fn raise(alarm: Alarm, ancestor: &Job) {
     unsafe { ptr::with_exposed_provenance::<u8>(alarm.page(ancestor.cache.addresses().start)).read_volatile() };
 }
 
+/// Returns once the ancestors that serve the `worker` have saved their snapshots, or have left them to it.
+pub(crate) fn sync_snapshots(worker: &Job) -> io::Result<()> {
+    let ask = |connection: &Connection| {
+        let (ours, servers) = messages::pair()?;
+        Message::Sync.send(connection.socket().ok_or(io::ErrorKind::NotConnected)?, Some(servers.as_fd()))?;
+        Ok::<_, io::Error>(ours)
+    };
+    let asked: Vec<_> = connection::servers().map(|(ancestor, it)| (ancestor, without_forks(|| ask(it)))).collect();
+    asked.into_iter().try_for_each(|(ancestor, socket)| {
+        // The server fills the first page of its addresses only when it has delivered all others.
+        let has_left = || worker.cache.lines.present_pages(ancestor.cache.addresses().start).contains(0);
+        match socket.and_then(|socket| Ok(Message::receive(socket)?)) {
+            Err(error) if !has_left() => Err(error),
+            _ => Ok(()),
+        }
+    })
+}
+
 /// Whether an ancestor serves some of this process's faults.
 pub(crate) fn is_served() -> bool {
     connection::servers().next().is_some()
@@ -247,7 +266,8 @@ fn prepare() {
             let announced = announced.inspect_err(|_| job.cache.forks.release(fork));
             failure = announced.map(|socket| Connection::to(job).keep_childs(socket)).err();
         }
-        FORKING.set(Some(ManuallyDrop::new(Forking { failure, room, stack, _turn: turn, _signals: signals })));
+        let _ranges = local_ranges::hold();
+        FORKING.set(Some(ManuallyDrop::new(Forking { failure, room, stack, _ranges, _turn: turn, _signals: signals })));
     });
 }
 
@@ -291,7 +311,8 @@ fn in_parent() {
 fn in_child() {
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
-        let (Some(Forking { failure, room, stack, _turn, _signals }), Some(job)) = (take_forking(), JOB.get()) else {
+        let (Some(Forking { _signals, _turn, _ranges, failure, room, stack }), Some(job)) = (take_forking(), JOB.get())
+        else {
             return;
         };
         // The wires are the parent's.

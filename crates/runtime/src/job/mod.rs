@@ -1,6 +1,7 @@
 //! One process of a job: the one that `farside run` became, or a descendant. Each has a far heap of its own.
 
 mod growth;
+pub(crate) mod local_ranges;
 mod place;
 mod reporting;
 mod stats;

@@ -9,7 +9,7 @@ use farside_launch::{Commons, Invitation, Member, Seat};
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
 
-use super::{JOB, Job};
+use super::{JOB, Job, local_ranges};
 use crate::glibc::say;
 
 /// The longest that a child waits for its first share. Its agent may have been killed.
@@ -85,6 +85,7 @@ impl Job {
             }
             commons.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
             members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
+            self.cache.space.pool_room.expect_further(farside_cache::copy_bytes(&local_ranges::all()));
             let start = Instant::now();
             while seat.share_bytes.load(SeqCst) == 0 && start.elapsed() < SHARE_TIMEOUT {
                 std::thread::sleep(POLL_PERIOD);

@@ -49,6 +49,7 @@ pub(crate) unsafe fn grow_into_far_memory(
             unsafe { copy_pages(&old, start) };
             change(new.clone(), Change::Protect(protection, None))?;
             farside_sections::avoid_hole(old.clone());
+            crate::job::local_ranges::remove(address, old.len());
             on_old(libc::SYS_munmap, 0).map(|_| start)
         };
         fill().inspect_err(|_| {

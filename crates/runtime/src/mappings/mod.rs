@@ -19,7 +19,7 @@ use std::ffi::c_int;
 
 use farside_abi::FAR_RANGE;
 use farside_cache::Change;
-use farside_gate::{Call, MADV_GUARD_INSTALL, Verdict};
+use farside_gate::{Call, MADV_GUARD_INSTALL, MIN_FAR_BYTES, Verdict, bypass};
 use farside_heap::PAGE_BYTES;
 use libc::PROT_READ;
 
@@ -28,9 +28,39 @@ pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{MAX_CHUNK_BYTES, map, may_be_a_reservation, may_be_far};
 use crate::backing::is_far;
+use crate::job::local_ranges;
 use crate::mode::Mode;
 
+/// Decides a call, and keeps track of the [local ranges](local_ranges) that it unmaps or moves.
 pub(crate) fn serve(call: &Call) -> Verdict {
+    let [address, bytes, new_bytes, ..] = call.arguments;
+    let is_heap = || is_far(address) || local_ranges::contains(address);
+    match call.number {
+        _ if !address.is_multiple_of(PAGE_BYTES) => decide(call),
+        libc::SYS_munmap => {
+            local_ranges::remove(address, bytes);
+            decide(call)
+        }
+        libc::SYS_mremap if is_heap() || bytes < MIN_FAR_BYTES && new_bytes >= MIN_FAR_BYTES => {
+            let old = local_ranges::remove(address, bytes);
+            let result = match decide(call) {
+                // SAFETY: the program has asked for it.
+                Verdict::Proceed => unsafe { bypass(call) },
+                Verdict::Return(result) => result,
+            };
+            if result.is_err() || call.int(3) & libc::MREMAP_DONTUNMAP != 0 {
+                old.into_iter().for_each(|range| local_ranges::add(range.start, range.len()));
+            }
+            if let Some(start) = result.ok().filter(|&start| !(is_far(address) && is_far(start))) {
+                local_ranges::add(start, new_bytes);
+            }
+            Verdict::Return(result)
+        }
+        _ => decide(call),
+    }
+}
+
+fn decide(call: &Call) -> Verdict {
     let [address, bytes, ..] = call.arguments;
     let touches_far = address < FAR_RANGE.end && address.saturating_add(bytes) > FAR_RANGE.start;
     let done = |result: Result<(), c_int>| Verdict::Return(result.map(|()| 0));

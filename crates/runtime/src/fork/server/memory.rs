@@ -85,6 +85,8 @@ impl Memory {
     }
 
     pub fn unwatch(&self, userfault: &Userfault) {
+        // This tells the process that it needs us no more.
+        let _ = userfault.fill(&(self.start..self.start + PAGE_BYTES), Filling::Copy(&[0; PAGE_BYTES]));
         // What stays watched has the gatekeeper kill the process if it faults there.
         self.inherited.iter().chain(self.windowed.iter()).for_each(|range| _ = userfault.unwatch(range));
     }

@@ -6,6 +6,7 @@
 mod memory;
 mod parting;
 mod snapshot;
+mod syncs;
 mod userfault;
 
 use std::cell::RefCell;
@@ -29,6 +30,7 @@ use self::memory::{Ending, Memory};
 pub(super) use self::parting::Parting;
 use self::parting::{Grace, Leaver, TICK};
 use self::snapshot::Snapshot;
+use self::syncs::Syncs;
 use self::userfault::{Event, Userfault};
 use super::messages::{self, Message};
 use crate::job::Job;
@@ -64,6 +66,8 @@ enum Notice {
         range: Range<usize>,
         bytes: Vec<u8>,
     },
+    /// Whether the snapshots are saved.
+    Synced(bool),
     /// The job wants to end, and waits for the answer.
     Leaving(Leaver),
     /// The job is about to end, and no gatekeeper will kill its descendants. It waits until the sender is dropped.
@@ -73,6 +77,7 @@ enum Notice {
 /// What the readers do for the server. They have the job's descriptors.
 enum Errand {
     Read { number: u64, time: u64, range: Range<usize> },
+    Sync,
     End(Ending),
 }
 
@@ -107,6 +112,7 @@ struct Server {
     errands: Sender<Errand>,
     descendants: HashMap<u64, Descendant>,
     next_number: u64,
+    syncs: Syncs,
     leaving: Vec<Leaver>,
     parting_since: Option<Instant>,
     is_ending: bool,
@@ -168,6 +174,9 @@ fn run_errands(job: &Job, to_do: &Mutex<Receiver<Errand>>, inbox: &Inbox) {
     while let Some(errand) = next() {
         match errand {
             Errand::End(Ending(why)) => job.cache.forks.end_job(why.as_deref()),
+            Errand::Sync => {
+                inbox.post(Notice::Synced(job.cache.sync_snapshots().is_ok() && !job.has_left.load(SeqCst)))
+            }
             Errand::Read { number, time, range } => {
                 let mut bytes = vec![0; range.len()];
                 job.cache.forks.read(time, range.start, &mut bytes);
@@ -219,6 +228,7 @@ impl Server {
             errands,
             descendants,
             next_number: 2,
+            syncs: Syncs::default(),
             leaving,
             parting_since,
             is_ending,
@@ -246,6 +256,9 @@ impl Server {
                     let _ = self.errands.send(Errand::End(ending));
                 }
             }
+            if self.syncs.begin() {
+                let _ = self.errands.send(Errand::Sync);
+            }
             if self.descendants.is_empty() || last_tick.elapsed() >= TICK {
                 last_tick = Instant::now();
                 self.tick();
@@ -271,6 +284,10 @@ impl Server {
 
     fn notice(&mut self, notice: Notice, births: &OwnedFd) -> Result<(), Ending> {
         match notice {
+            Notice::Synced(is_saved) => {
+                self.syncs.end(is_saved);
+                Ok(())
+            }
             Notice::Leaving(leaver) => {
                 self.leaving.push(leaver);
                 self.hear_births(births)
@@ -364,6 +381,7 @@ impl Server {
                 }
                 Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
                 Ok((Message::DeathSignal(signal), _)) => one.death_signal = Some(signal),
+                Ok((Message::Sync, socket)) => keep(socket).into_iter().for_each(|socket| self.syncs.ask(socket)),
                 Ok(_) if one.is_served => {}
                 Ok((Message::DeviceWanted, _)) => {
                     answer(socket, &Message::Done, self.device.as_ref().map(AsFd::as_fd))?

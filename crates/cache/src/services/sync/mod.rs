@@ -1,18 +1,26 @@
 //! Sync points: getting every earlier write onto two lenders.
 //!
 //! A write that happened before the call is in a line that is dirty, is parked or fails its audit, or in a write-back or a drain in flight, or is saved
-//! already, or is in a sector, or in the local pool. So it is enough to recall all sectors, to send each line that is dirty now, once, to copy the pool, and
-//! then to wait for all that is in flight.
+//! already, or is in a sector, in the local pool or in other local memory. So it is enough to recall all sectors, to send each line that is dirty
+//! now, once, to copy those two, and then to wait for all that is in flight.
 
-use std::collections::BTreeSet;
+mod pieces;
+mod pool_copy;
+mod scattered_copy;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::ptr;
+use std::sync::Arc;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
-use farside_store::{Class, Op, Refused, Unreachable};
+use farside_store::{Class, Op, Refused, Store, Unreachable};
 
+use self::pieces::{PIECE_BYTES, send_changed};
+use self::pool_copy::PoolCopy;
+use self::scattered_copy::ScatteredCopy;
 use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::{Budget, Frame};
 use crate::eviction::Evictor;
@@ -20,11 +28,10 @@ use crate::lanes::{LaneGuard, Lanes, Purpose, Ticket};
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::{Event, State};
-use crate::services::pool_copy::PoolCopy;
 use crate::sharing::Sharing;
 use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
-use crate::sys;
+use crate::sys::{self, Lock};
 
 /// Why a sync could not save the heap.
 #[derive(Debug, thiserror::Error)]
@@ -32,12 +39,23 @@ pub enum SyncError {
     /// A write could not be made twice.
     #[error(transparent)]
     Unreachable(#[from] Unreachable),
-    /// The job has had no far memory yet, and so no room for the copy of its local pool.
+    /// The copy of some local memory has no room yet, and cannot get any.
     #[error("fewer than two lenders on different hosts answer and take copies")]
     TooFewLenders,
     /// Likewise, and the lenders are full.
     #[error(transparent)]
     Refused(Refused),
+}
+
+impl From<Refused> for SyncError {
+    fn from(refused: Refused) -> Self {
+        if refused.answering_hosts < 2 { Self::TooFewLenders } else { Self::Refused(refused) }
+    }
+}
+
+/// The most that a sync's copy of these local ranges takes.
+pub fn copy_bytes(ranges: &[Range<usize>]) -> usize {
+    ranges.iter().map(|range| (range.end.div_ceil(PIECE_BYTES) - range.start / PIECE_BYTES) * PIECE_BYTES).sum()
 }
 
 fn is_dirty(line: &LineGuard) -> bool {
@@ -60,28 +78,99 @@ pub(crate) struct Saver {
     sharing: &'static Sharing,
     pool_room: &'static PoolRoom,
     pool_copy: PoolCopy,
+    /// By address.
+    local_copy: Lock<ScatteredCopy<usize>>,
+    /// By line, by the end of the absence, and by the offset in its bytes.
+    absent_copy: Lock<ScatteredCopy<(LineId, u64, usize)>>,
 }
 
 impl Saver {
-    pub(crate) fn new(pager: &'static Pager, pool_room: &'static PoolRoom) -> Self {
+    pub(crate) fn new(pager: &'static Pager, pool_room: &'static PoolRoom, store: &Arc<Store>) -> Self {
         let &Pager { counters, budget, lanes, lines, evictor, sharing, .. } = pager;
-        Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy: PoolCopy::new(evictor) }
+        let pool_copy = PoolCopy::new(evictor);
+        let local_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
+        let absent_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
+        Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy, local_copy, absent_copy }
     }
 
-    pub fn sync(&self) -> Result<(), SyncError> {
+    pub fn sync(&self, local: impl FnOnce() -> Vec<Range<usize>>) -> Result<(), SyncError> {
         let _stall = self.counters.stall();
         // Only a job that has had no far memory can be refused.
-        let pool = self.pool_room.keep().map_err(|refused| match refused.answering_hosts {
-            0 | 1 => SyncError::TooFewLenders,
-            _ => SyncError::Refused(refused),
-        })?;
+        let pool = self.pool_room.keep()?;
+        self.await_writes(|since_ns| {
+            self.sharing.try_recall_all(since_ns);
+            self.send_dirty_lines(since_ns);
+            self.pool_room.lend(|rooms, further| {
+                self.pool_copy.update(&pool, rooms, since_ns);
+                further.iter().flatten().filter(|it| it.is_new).for_each(|it| self.local_copy.lock().add_room(it.slab));
+            });
+            self.copy_local(local, since_ns)
+        })
+    }
+
+    /// Saves what forked children may read and have not inherited. That had left the cache at their fork. So it is on the lenders,
+    /// or parked, or in flight, or has been put back unsaved.
+    pub fn sync_snapshots(&self) -> Result<(), SyncError> {
+        self.await_writes(|since_ns| {
+            for id in self.evictor.parked_lines() {
+                let mut wait = SpinWait::default();
+                while self.lines.line(id).parked_at.is_some() {
+                    self.evictor.hurry(id);
+                    self.lanes.help_writes(&mut wait);
+                }
+            }
+            self.lanes.finish_writes();
+            self.copy_absences(since_ns)
+        })
+    }
+
+    /// Calls `send` with the time, and then waits for all writes. Any that fails meanwhile fails the sync, and not the job.
+    fn await_writes(&self, send: impl FnOnce(u64) -> Result<(), Refused>) -> Result<(), SyncError> {
         let since_ns = sys::now_ns();
         self.evictor.failures.begin_sync();
-        self.sharing.try_recall_all(since_ns);
-        self.send_dirty_lines(since_ns);
-        self.pool_room.lend(|rooms| self.pool_copy.update(&pool, rooms, since_ns));
+        let sent = send(since_ns);
         self.lanes.finish_writes();
-        Ok(self.evictor.failures.end_sync(since_ns)?)
+        self.evictor.failures.end_sync(since_ns)?;
+        Ok(sent?)
+    }
+
+    /// The ranges are listed under the lock, or a sync with an older list could drop what another has just saved.
+    fn copy_local(&self, ranges: impl FnOnce() -> Vec<Range<usize>>, since_ns: u64) -> Result<(), Refused> {
+        let (mut copy, mut runs) = (self.local_copy.lock(), BTreeMap::<usize, Vec<_>>::new());
+        if self.evictor.failures.any_since(since_ns) {
+            return Ok(());
+        }
+        for range in ranges() {
+            self.lines.visit_private_pages(&range, |run| {
+                for start in (run.start - run.start % PIECE_BYTES..run.end).step_by(PIECE_BYTES) {
+                    runs.entry(start).or_default().push(run.start.max(start)..run.end.min(start + PIECE_BYTES));
+                }
+            });
+        }
+        let read = |(start, runs): &(usize, Vec<Range<usize>>), piece: &mut [u8]| {
+            for run in runs {
+                self.lines.restrictions.read_local(run.start, &mut piece[run.start - start..run.end - start]);
+            }
+        };
+        send_changed(self.evictor, copy.arrange(runs)?, read, since_ns);
+        Ok(())
+    }
+
+    fn copy_absences(&self, since_ns: u64) -> Result<(), Refused> {
+        let (mut copy, mut sources) = (self.absent_copy.lock(), BTreeMap::new());
+        if self.evictor.failures.any_since(since_ns) {
+            return Ok(());
+        }
+        let lines = self.lines.errands.with_history.lock().clone();
+        for id in lines {
+            for (end, bytes) in self.lines.line(id).absences() {
+                let pieces = (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
+                sources.extend(pieces.map(|(offset, piece)| ((id, end, offset), piece.to_vec())));
+            }
+        }
+        let read = |(_, bytes): &(_, Vec<u8>), piece: &mut [u8]| piece[..bytes.len()].copy_from_slice(bytes);
+        send_changed(self.evictor, copy.arrange(sources)?, read, since_ns);
+        Ok(())
     }
 
     /// Gives up at the first failure since `since_ns`.

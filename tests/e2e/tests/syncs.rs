@@ -1,0 +1,157 @@
+//! A sync that returns 0 has put all the heap that its caller can read on two lenders, in every process of a job.
+//!
+//! The tests look for each page of `syncs/family.c` in the lenders' own memory.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use farside_e2e::{Cluster, Program, Run, Running, Signal, root, wait_for, wait_until};
+
+const LENDERS: usize = 3;
+const PAGE_BYTES: usize = 4096;
+const FIRST_PROCESS: &str = "exec";
+const STEP: &str = "";
+
+fn family(cluster: &Cluster, prefix: &str, arguments: &str) -> Command {
+    family_with(cluster, &[], prefix, arguments)
+}
+
+fn family_with(cluster: &Cluster, options: &[&str], prefix: &str, arguments: &str) -> Command {
+    let mut job = cluster.run(&[&["--local-memory=64MiB"], options].concat(), "sh");
+    job.args(["-c", &format!("{prefix} \"$0\" {arguments}; exit")]).arg(Program::compile("syncs/family.c", &[]).far);
+    job
+}
+
+/// Returns its result, and the number of pages in each region.
+fn sync(job: &mut Running) -> (String, Vec<u64>) {
+    let before = job.stdout().len();
+    job.send_line("");
+    let line = wait_for("the sync", || Some(job.stdout()[before..].strip_suffix('\n')?.to_owned()));
+    let mut words = line.split(' ');
+    (words.next().unwrap().into(), words.map(|pages| pages.parse().unwrap()).collect())
+}
+
+/// The first word of each page that the process has written.
+fn first_words(pid: u32) -> HashSet<u64> {
+    let (memory, mut words, mut piece) =
+        (File::open(format!("/proc/{pid}/mem")).unwrap(), HashSet::new(), vec![0; 1 << 20]);
+    for line in std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap().lines().filter(|it| it.contains(" rw-")) {
+        let (start, end) = line.split(' ').next().unwrap().split_once('-').unwrap();
+        let [start, end] = [start, end].map(|edge| u64::from_str_radix(edge, 16).unwrap());
+        for address in (start..end).step_by(piece.len()) {
+            let bytes = memory.read_at(&mut piece, address).unwrap_or(0);
+            words
+                .extend(piece[..bytes].chunks(PAGE_BYTES).map(|page| u64::from_ne_bytes(*page.first_chunk().unwrap())));
+        }
+    }
+    words
+}
+
+fn assert_sync_saves_all(job: &mut Running, cluster: &Cluster, lenders: std::ops::Range<usize>, case: &str) {
+    let (result, regions) = sync(job);
+    assert_eq!(result, "saved", "{case}: {}", job.stderr());
+    let held: Vec<_> = lenders.map(|lender| first_words(cluster.process(lender).pid())).collect();
+    for (region, pages) in (0..).zip(regions) {
+        let copies =
+            |page: &u64| held.iter().filter(|it| it.contains(&(0xfa_751d << 40 | region << 24 | page))).count();
+        let unsaved = (0..pages).filter(|page| copies(page) < 2).count();
+        assert_eq!(unsaved, 0, "{case}: of the {pages} pages of region {region}");
+    }
+}
+
+fn saves_all(prefix: &str, cases: &[&str], environment: &[(&str, &str)]) {
+    for arguments in cases {
+        let cluster = Cluster::start(LENDERS, "256MiB");
+        let mut job = family(&cluster, prefix, arguments).envs(environment.iter().copied()).start();
+        // Between the two, the program overwrites a third of its regions.
+        (0..2).for_each(|_| assert_sync_saves_all(&mut job, &cluster, 0..LENDERS, arguments));
+        job.finish().success();
+    }
+}
+
+#[test]
+fn the_first_process_saves_the_mappings_that_cannot_be_far() {
+    saves_all(FIRST_PROCESS, &["0 s", "80 s"], &[("SBRK", "1")]);
+}
+
+#[test]
+fn a_step_saves_its_first_blocks() {
+    saves_all(STEP, &["0 s", "0 g", "0 ss"], &[]);
+}
+
+#[test]
+fn a_forked_child_saves_a_heap_that_it_has_inherited_whole() {
+    saves_all(FIRST_PROCESS, &["4 ss", "4 sg"], &[]);
+}
+
+#[test]
+fn a_forked_child_saves_a_far_heap_and_what_it_has_written_over_that() {
+    saves_all(FIRST_PROCESS, &["80 ss", "80 sg"], &[("SBRK", "1")]);
+}
+
+#[test]
+fn a_grandchild_saves_the_heaps_of_all_its_ancestors() {
+    saves_all(STEP, &["80 sss", "80 sgg"], &[]);
+}
+
+#[test]
+fn a_child_whose_parent_has_exited_saves_what_it_was_left() {
+    // The shell keeps the job alive until the orphan has closed its output.
+    saves_all("run() { \"$@\" | cat; }; run", &["80 xs", "80 sxg"], &[]);
+}
+
+#[test]
+fn children_save_the_blocks_of_other_allocators() {
+    for library in ["libjemalloc.so.2", "libtcmalloc_minimal.so.4"] {
+        saves_all(&format!("LD_PRELOAD={library}"), &["0 s", "80 ss"], &[]);
+    }
+}
+
+#[test]
+fn a_forked_childs_sync_awaits_the_repair_of_its_parents_heap() {
+    let cluster = Cluster::with_options(LENDERS, &["--capacity=256MiB", "--bandwidth=200Mbit/s"], false);
+    let mut job = family(&cluster, FIRST_PROCESS, "80 sg").env("ONLY_SYNC", "1").start();
+    assert_sync_saves_all(&mut job, &cluster, 0..LENDERS, "before the loss");
+    cluster.kill(0);
+    assert_sync_saves_all(&mut job, &cluster, 1..LENDERS, "after the loss");
+    job.finish().success();
+}
+
+#[test]
+fn a_small_childs_sync_fails_without_lenders() {
+    for (prefix, arguments) in [(STEP, "0 s"), (FIRST_PROCESS, "0 ss")] {
+        let cluster = Cluster::start(LENDERS, "64MiB");
+        let mut job = family_with(&cluster, &["--unreachable-timeout=5s"], prefix, arguments).start();
+        assert_eq!(sync(&mut job).0, "saved");
+        (0..LENDERS).for_each(|lender| cluster.kill(lender));
+        assert_eq!(sync(&mut job).0, "EIO", "{arguments}");
+    }
+}
+
+#[test]
+fn a_sync_fails_once_the_parent_that_kept_the_snapshot_has_been_killed() {
+    let cluster = Cluster::start(LENDERS, "256MiB");
+    let mut job = family(&cluster, FIRST_PROCESS, "80 sg").env("ONLY_SYNC", "1").start();
+    assert_eq!(sync(&mut job).0, "saved");
+    job.signal(Signal::KILL);
+    wait_until("the parent to end", || !job.is_running());
+    assert_eq!(sync(&mut job).0, "EIO");
+}
+
+#[test]
+fn the_sync_of_a_child_that_runs_locally_fails() {
+    let cluster = Cluster::start(LENDERS, "256MiB");
+    for (prefix, arguments) in [("FARSIDE_CHILDREN=local", "0 s"), ("prlimit --nofile=500", "0 s"), (STEP, "0 ggggg")] {
+        let mut job = family(&cluster, prefix, arguments).start();
+        assert_eq!(sync(&mut job).0, "EOPNOTSUPP", "{prefix} {arguments}");
+        job.finish().success();
+    }
+    let mut script = cluster.run(&["--local-memory=64MiB", "--children=local"], "sh");
+    script
+        .args(["-c", "/usr/bin/python3 -Bc 'import farside; farside.sync()'; exit"])
+        .env("PYTHONPATH", root().join("python"));
+    let outcome = script.finish();
+    assert!(outcome.status == 1 && outcome.stderr.contains("Operation not supported"), "{outcome:#?}");
+}

@@ -1,0 +1,87 @@
+// Each generation writes heap of every kind, and then forks the next. The last one syncs at each line of its input.
+// Arguments: the MiB of the first generation's table, and a letter for each generation: `s` stays small, `g` grows far, and `x` exits
+// without waiting for its child.
+//
+// Each word names its region and page, so that a test can look for it on the lenders. A sync prints the regions that must be there.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, KIB = 1 << 10, MIB = 1 << 20, MOST = 256 };
+
+static struct { uint64_t *start; size_t bytes; } regions[MOST];
+static size_t count;
+
+static void need(int is_so, const char *what) {
+  if (!is_so) perror(what), exit(3);
+}
+
+// Makes these bytes a new region, in place of any that began there.
+static void *mark(void *start, size_t bytes) {
+  need(start && start != MAP_FAILED && count < MOST, "allocating");
+  for (size_t region = 0; region < count; region++)
+    if (regions[region].start == start) regions[region].bytes = 0;
+  regions[count].start = start, regions[count].bytes = bytes;
+  for (size_t word = 0; word < bytes / 8; word++) regions[count].start[word] = 0xfa751dUL << 40 | count << 24 | word * 8 / PAGE;
+  count++;
+  return start;
+}
+
+static void *map(size_t bytes, int flags) {
+  return mark(mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0), bytes);
+}
+
+static void overwrite_some(size_t first) {
+  for (size_t region = first, end = count; region < end; region += 3)
+    if (regions[region].bytes) mark(regions[region].start, regions[region].bytes);
+}
+
+static void move(size_t region) {
+  size_t bytes = regions[region].bytes;
+  regions[region].start = mremap(regions[region].start, bytes, bytes + 3 * MIB, MREMAP_MAYMOVE);
+  need(regions[region].start != MAP_FAILED, "mremap");
+}
+
+static void write_every_kind(void) {
+  mark(malloc(8 * KIB), 8 * KIB);
+  mark(calloc(1, 512 * KIB), 512 * KIB);
+  mark(realloc(malloc(200 * KIB), 600 * KIB), 600 * KIB);
+  mark(aligned_alloc(PAGE, 16 * KIB), 16 * KIB);
+  if (getenv("SBRK")) mark(sbrk(256 * KIB), 256 * KIB);
+  map(256 * KIB, MAP_STACK);
+  map(256 * KIB, MAP_32BIT);
+  map(256 * KIB, 0);
+}
+
+int main(int argc, char **argv) {
+  int (*sync)(void) = dlsym(RTLD_DEFAULT, "farside_sync");
+  size_t table_bytes = atol(argv[1]) * MIB, mapping = 0;
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  for (const char *role = argv[2]; *role; role++) {
+    if (mapping) move(mapping), overwrite_some(role - argv[2]);
+    write_every_kind();
+    mapping = count - 1;
+    if (role == argv[2] && table_bytes) mark(malloc(table_bytes / 2), table_bytes / 2), map(table_bytes / 2, 0);
+    if (*role == 'g') map(10 * MIB, 0);
+    if (!role[1]) break;
+    pid_t parent = getpid(), child = fork();
+    int status = 0;
+    need(child >= 0, "fork");
+    if (child) return *role != 'x' && (wait(&status) != child || status);
+    while (*role == 'x' && getppid() == parent) usleep(1000);
+  }
+  char line[8];
+  for (int round = 0; fgets(line, sizeof line, stdin); round++) {
+    if (round && !getenv("ONLY_SYNC")) overwrite_some(0);
+    printf("%s", sync() ? strerrorname_np(errno) : "saved");
+    for (size_t region = 0; region < count; region++) printf(" %zu", regions[region].bytes / PAGE);
+    puts("");
+  }
+}
