@@ -1,7 +1,7 @@
 //! Lets a copy take writes while it is being filled from another, and says which of its bytes it has.
 //!
 //! It *has* a byte once that has been written or has landed, and a piece lands only on bytes that it lacks. So a write never waits
-//! for a piece, and the source need not have the write: the copy can even be finished from one that has missed all of them.
+//! for a piece, and the source need not have the write yet.
 //!
 //! Runs of bytes merge, so sweeps and pages need few notes. Scattered elements need one each. All of a lender's copies share
 //! an allowance for notes, beyond which writes are refused until their copy is complete.
@@ -52,13 +52,6 @@ impl Fill {
     pub fn has(&self, bytes: Range<usize>) -> bool {
         let is_noted = |(index, bits)| self.blocks.get(&index).is_some_and(|noted| noted & bits == bits);
         self.is_in_a_run(&bytes) || self.runs.gaps(&bytes).flat_map(blocks_of).all(is_noted)
-    }
-
-    /// Likewise, for some of a read's bytes, rows or elements.
-    pub(crate) fn can_serve(&self, shape: &Shape, body: &Body<'_>, items: Range<usize>) -> bool {
-        let mut has_all = true;
-        each_run(shape, body, items, |run| has_all = has_all && self.has(run));
-        has_all
     }
 
     /// A piece has arrived. Calls `store` for each run of its bytes that the copy lacks, counted from the piece's start.
@@ -127,7 +120,7 @@ fn bits_of(bytes: Range<usize>) -> u128 {
     u128::MAX >> (BLOCK_BYTES - bytes.len()) << bytes.start
 }
 
-/// Visits the bytes of the slab that some of a request's items read or set.
+/// Visits the bytes of the slab that some of a write's items set.
 fn each_run(shape: &Shape, body: &Body<'_>, items: Range<usize>, mut visit: impl FnMut(Range<usize>)) {
     let (offset, width) = (shape.offset as usize, shape.width as usize);
     let is_selected = |bit: usize| body.mask.is_none_or(|mask| mask[bit / 8] >> (bit % 8) & 1 != 0);
@@ -135,12 +128,7 @@ fn each_run(shape: &Shape, body: &Body<'_>, items: Range<usize>, mut visit: impl
     match shape.pattern {
         Pattern::Range => visit(offset + items.start, items.len()),
         Pattern::Rows => {
-            for start in items.filter(|&row| is_selected(row)).map(|row| offset + row * shape.stride as usize) {
-                match body.fields.as_ref().map(|fields| fields.as_slice().iter()) {
-                    Some(fields) => fields.for_each(|it| visit(start + usize::from(it.offset), it.width.into())),
-                    None => visit(start, width),
-                }
-            }
+            items.filter(|&row| is_selected(row)).for_each(|row| visit(offset + row * shape.stride as usize, width));
         }
         Pattern::Elements if body.mask.is_none() => {
             body.offsets[items].iter().for_each(|start| visit(start.get() as usize, width));

@@ -98,7 +98,7 @@ pub struct CopyReport {
     pub epoch: Epoch,
     /// Its size.
     pub bytes: u64,
-    /// Its lender is about to drop it, or is overwriting it, so nobody may count on it.
+    /// Its lender is about to drop it, so nobody may count on it.
     pub is_doomed: bool,
 }
 

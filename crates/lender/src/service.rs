@@ -338,10 +338,7 @@ impl Task {
                 let copy = if queue == Queue::Pull(job) {
                     turn.state.ledger.read().admit_pull(job, slab, epoch)?
                 } else {
-                    turn.state
-                        .ledger
-                        .read()
-                        .admit_read(job, slab, epoch, |it| it.fill().can_serve(&shape, body, own.clone()))?
+                    turn.state.ledger.read().admit_read(job, slab, epoch)?
                 };
                 let first = (own.start - items.start) * width;
                 let data = if is_columnar { &mut *data } else { &mut data[first..][..own.len() * width] };

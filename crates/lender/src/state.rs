@@ -186,9 +186,12 @@ impl State {
         let counters = self.counters();
         let connected = self.connected.lock().keys().copied().collect();
         let ledger = self.ledger.read();
-        let copies = ledger.copies().filter_map(|(job, slab, copy)| {
-            let is_doomed = copy.is_doomed() || !copy.is_complete();
-            Some(CopyReport { job, slab, epoch: copy.whole_in()?, bytes: copy.bytes(), is_doomed })
+        let copies = ledger.complete_copies().map(|(job, slab, copy)| CopyReport {
+            job,
+            slab,
+            epoch: copy.epoch(),
+            bytes: copy.bytes(),
+            is_doomed: copy.is_doomed(),
         });
         let incomplete = ledger.copies().filter(|(.., copy)| !copy.is_complete());
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

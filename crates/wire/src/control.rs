@@ -133,16 +133,7 @@ pub enum Command {
         /// A copy in an earlier epoch than this may have missed writes, and counts as missing.
         floor: Epoch,
     },
-    /// Keeps every write from a stale copy, which stays in its epoch, so that it can be a source. It is answered as a fence.
-    Freeze {
-        /// The slab.
-        slab: SlabId,
-        /// Comes back in the answer.
-        epoch: Epoch,
-        /// A copy in an earlier epoch than this counts as missing.
-        floor: Epoch,
-    },
-    /// Makes a copy from another lender's. An incomplete one that is here already is finished, and a stale one overwritten.
+    /// Makes a copy from another lender's. One that is here already is taken over if it is good, and otherwise replaced.
     Pull(Pull),
     /// Drops a copy, complete or not, if there is one.
     Free {
@@ -196,7 +187,7 @@ pub enum Command {
     Appeal(Help),
     /// Says that the job has done what it could about the appeals so far. It is answered as a ping.
     Helped,
-    /// Asks the source of a carried copy for a piece. The epoch is [`Pull::source_floor`].
+    /// Asks the source of a carried copy for a piece. The epoch is [`Pull::floor`].
     Fetch(Place, Epoch),
     /// Gives the target its next piece. The last makes the copy complete.
     Deliver(Place, Piece),
@@ -215,8 +206,6 @@ pub struct News {
     pub slab: SlabId,
     /// The epoch of its copy, if it has a complete one. That holds every write which has completed in this epoch or before.
     pub copy: Option<Epoch>,
-    /// It has an incomplete one.
-    pub has_part: bool,
     /// The lenders against whose loss it has promised room for one.
     pub promises: Vec<LenderId>,
 }
@@ -311,10 +300,8 @@ pub struct Pull {
     pub slab: SlabId,
     /// That of the new copy. The source takes no more writes of earlier ones.
     pub epoch: Epoch,
-    /// A copy in an earlier epoch than this may have missed writes.
+    /// A copy in an earlier epoch than this may have missed writes, and is no source.
     pub floor: Epoch,
-    /// The source must be no older. It is below the floor only to finish a copy that has the writes which the source has missed.
-    pub source_floor: Epoch,
     /// The slab's size.
     pub bytes: u64,
     /// The lender to copy from.
@@ -391,7 +378,7 @@ pub enum Outcome {
     Pulled(SlabId, Epoch),
     /// There is no room for the new copy.
     NoRoomToPull(SlabId, Epoch),
-    /// The source did not deliver. What there is of the new copy stays until it is freed.
+    /// The source did not deliver. There is no new copy.
     NotPulled(SlabId, Epoch),
     /// There is no copy any more, unless the floor has kept it.
     Freed(SlabId),

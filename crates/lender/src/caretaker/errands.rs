@@ -28,8 +28,7 @@ pub enum Task {
     Doom(SlabId, Epoch, bool),
     /// Drops a copy if it is still doomed, or [being filled](Condition::Filling). Only the lender's own caretaker orders this.
     Drop(SlabId, Epoch),
-    /// Creates a frozen copy from another lender's frozen copy, finishes one that is [being filled](Condition::Filling), or
-    /// refreshes an older one.
+    /// Creates a frozen copy from another lender's frozen copy, or refreshes an older one.
     Clone(Pull),
     /// Makes a promise, if there is room for it.
     StandBy(SlabId, Promise),
@@ -65,12 +64,6 @@ pub struct Held {
     pub bytes: u64,
     /// The copy's epoch.
     pub epoch: Epoch,
-    /// If it is incomplete, the earliest epoch of a copy that it can be finished from.
-    pub base: Epoch,
-    /// The latest epoch of which it has all that was written, if any.
-    pub whole_in: Option<Epoch>,
-    /// It has bytes that the job has written, so the slab may need it even while it is incomplete.
-    pub is_precious: bool,
     /// What may be done with it.
     pub condition: Condition,
     /// It is marked, and is dropped if the next round sees its replacements again. That round's evidence may be seconds old by

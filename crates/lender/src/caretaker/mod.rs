@@ -15,9 +15,7 @@
 //! 3. **A copy is dropped only when two others, on two hosts, are frozen and no older.** Its caretaker first *marks* it, and counts
 //!    the others in a later round, leaving out the marked ones of its own epoch. Of any caretakers that race, the last to mark
 //!    therefore counts two copies that remain. The job, for its part, drops a complete copy only if it is below the floor.
-//! 4. **A copy that the job has left half-made may have the only second copy of some writes.** Its caretaker freezes it, and finishes it
-//!    from any frozen copy that is no older than its base. It is dropped only once two hosts have those writes, or the slab is gone.
-//! 5. **An older copy is refreshed where it lies,** if no lender has room for a clone. It stays complete in its own epoch until that is done.
+//! 4. **An older copy is refreshed where it lies,** if no lender has room for a clone. It stays complete in its own epoch until that is done.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -97,7 +95,6 @@ impl Caretaker {
             }
             let sightings = Sighting::of_slabs_at(own, &sites);
             let mut planner = Planner::new(job, own, sites, owed_bytes, &mut self.tried, &mut self.rng);
-            planner.sees_all = stocks.len() >= self.members.len();
             sightings.iter().for_each(|sighting| planner.plan(sighting));
             (is_busy, owed_bytes) = (is_busy || planner.is_busy, planner.owed_bytes);
             for (lender, task) in planner.tasks {
@@ -111,62 +108,5 @@ impl Caretaker {
         self.soonest_at = now + BUSY_REST * lenders;
         self.due_at = if is_busy { self.soonest_at } else { now + IDLE_REST * lenders };
         errands
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use farside_wire::{Epoch, SLAB_UNIT_BYTES};
-
-    use super::*;
-
-    /// Whether a draining lender drops a patch for which it sees no source, once so many lenders are away, and so many restarted.
-    fn drops_its_patch(absences: (usize, usize), is_precious: bool) -> bool {
-        drops_it_after(&[], absences, is_precious)
-    }
-
-    /// The same once another lender has seen these slabs released.
-    fn drops_it_after(released: &[SlabId], (away, restarted): (usize, usize), is_precious: bool) -> bool {
-        let member = |number: u16| Member {
-            id: LenderId(number.into()),
-            address: ([127, 0, 0, 1], number).into(),
-            host: format!("host{number}"),
-            capacity_bytes: SLAB_UNIT_BYTES,
-            draining: number == 1,
-        };
-        let (mut all, mut caretaker) = (Vec::from_iter((1..=5).map(member)), Caretaker::new(LenderId(1)));
-        caretaker.handle_members(&all);
-        all[1..][..restarted].iter_mut().for_each(|member| member.id.0 += 10);
-        caretaker.handle_members(&all[..all.len() - away]);
-        let asked = caretaker.begin_round(&[JobId(1)], true, Duration::ZERO).unwrap();
-        let nothing = || crate::ledger::Ledger::<()>::new(0).stock(JobId(1));
-        let mut stocks = Vec::from_iter(asked.into_iter().map(|member| (member, vec![nothing()])));
-        let (slab, bytes, condition) = (SlabId(1), SLAB_UNIT_BYTES, Condition::Filling);
-        let patch = Held {
-            slab,
-            bytes,
-            epoch: Epoch(1),
-            base: Epoch(0),
-            whole_in: None,
-            condition,
-            is_doomed: false,
-            is_precious,
-        };
-        stocks[0].1[0] = Stock { copies: vec![patch], owed_bytes: Some(bytes), ..nothing() };
-        stocks[1].1[0].released = released.to_vec();
-        let errands = caretaker.end_round(&stocks, Duration::ZERO);
-        errands.values().flatten().any(|errand| matches!(errand.task, Task::Drop(..)))
-    }
-
-    #[test]
-    fn a_drain_drops_a_patch_once_another_lender_has_seen_that_very_slab_released() {
-        assert_eq!([1, 2].map(|slab| drops_it_after(&[SlabId(slab)], (0, 0), true)), [true, false]);
-    }
-
-    #[test]
-    fn a_drain_keeps_a_patch_whose_other_holders_may_only_be_away() {
-        for absences in [(2, 0), (1, 1), (0, 0), (1, 0), (0, 2)] {
-            assert!(!drops_its_patch(absences, true) && drops_its_patch(absences, false));
-        }
     }
 }

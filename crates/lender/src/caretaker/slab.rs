@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use farside_wire::control::{Claim, Pull, Room};
-use farside_wire::{Epoch, JobId, LenderId, Member, SlabId};
+use farside_wire::{JobId, LenderId, Member, SlabId};
 
 use super::PATIENCE;
 use super::errands::{Condition, Held, Stock, Task};
@@ -107,8 +107,6 @@ pub(super) struct Planner<'a> {
     pub tasks: Vec<(LenderId, Task)>,
     /// Whether somebody is waiting for the next round.
     pub is_busy: bool,
-    /// Whether every lender has answered.
-    pub sees_all: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -120,7 +118,7 @@ impl<'a> Planner<'a> {
         tried: &'a mut BTreeSet<(JobId, SlabId, LenderId)>,
         rng: &'a mut fastrand::Rng,
     ) -> Self {
-        Self { job, own, sites, tried, rng, clones: 0, owed_bytes, tasks: Vec::new(), is_busy: false, sees_all: false }
+        Self { job, own, sites, tried, rng, clones: 0, owed_bytes, tasks: Vec::new(), is_busy: false }
     }
 
     pub fn plan(&mut self, seen: &Sighting) {
@@ -156,7 +154,8 @@ impl<'a> Planner<'a> {
     fn tend_own_copy(&mut self, own: Held, seen: &Sighting) -> bool {
         let Held { slab, bytes, epoch, condition, is_doomed, .. } = own;
         match condition {
-            Condition::Filling => return self.finish(own, seen),
+            // One that the job was carrying would never be complete.
+            Condition::Filling => return self.hurry(self.own, Task::Drop(slab, epoch)),
             Condition::Cloning => return false,
             Condition::Open | Condition::Frozen | Condition::Marked => {}
         }
@@ -188,56 +187,8 @@ impl<'a> Planner<'a> {
         false
     }
 
-    /// Sees to a copy that the job has left half-made. True if that changes anything.
-    fn finish(&mut self, own: Held, seen: &Sighting) -> bool {
-        let own_site = self.own;
-        let mut others = seen.copies.iter().filter(|(site, _)| *site != own_site);
-        let sources = others.clone().filter(|(_, it)| it.whole_in >= Some(own.base));
-        let source = sources.max_by_key(|(_, it)| (it.condition != Condition::Open, self.rng.u32(..)));
-        // A lender that is paused for long falls off the list, so no source in sight does not prove that there is none.
-        let is_useless = self.sees_all
-            && !own.is_precious
-            && source.is_none()
-            && others.all(|(_, it)| it.condition.is_complete() || own.whole_in < Some(it.base));
-        let replacements = seen.complete().filter(|(_, it)| it.epoch >= own.epoch && it.condition != Condition::Marked);
-        let is_released = self.sites.iter().any(|site| site.stock.released.contains(&own.slab));
-        if self.hosts(replacements).len() >= 2 || is_released || (is_useless && self.site().is_leaving()) {
-            return self.hurry(self.own, Task::Drop(own.slab, own.epoch));
-        }
-        match source {
-            Some(&(site, it)) if it.condition == Condition::Open => self.hurry(site, Task::Freeze(it.slab, it.epoch)),
-            Some(&(site, _)) => self.hurry(self.own, self.clone_from(site, own, own.base, Claim::Unpromised)),
-            None => false,
-        }
-    }
-
-    /// The order to make a copy like this one.
-    fn clone_from(
-        &self,
-        site: usize,
-        Held { slab, bytes, epoch, .. }: Held,
-        source_floor: Epoch,
-        claim: Claim,
-    ) -> Task {
-        let Member { id: source, address, .. } = *self.sites[site].member;
-        let (floor, patience, longest_silence, is_carried) = (epoch, PATIENCE, PATIENCE * SILENCE_FACTOR, false);
-        Task::Clone(Pull {
-            slab,
-            epoch,
-            floor,
-            source_floor,
-            bytes,
-            source,
-            address,
-            claim,
-            patience,
-            longest_silence,
-            is_carried,
-        })
-    }
-
     /// Has the leader's copy cloned until two hosts have one that stays.
-    fn order_clones(&mut self, own @ Held { slab, bytes, epoch, condition, .. }: Held, seen: &Sighting) {
+    fn order_clones(&mut self, Held { slab, bytes, epoch, condition, .. }: Held, seen: &Sighting) {
         self.clones += seen.newest().filter(|(_, copy)| copy.condition == Condition::Cloning).count();
         let mut hosts = self.hosts(seen.newest().filter(|(_, copy)| copy.condition != Condition::Marked));
         let mut is_repair = self.hosts(seen.newest()).len() < 2;
@@ -247,7 +198,11 @@ impl<'a> Planner<'a> {
                 self.hurry(self.own, Task::Freeze(slab, epoch));
                 return;
             }
-            self.hurry(target, self.clone_from(self.own, own, epoch, claim));
+            let Member { id: source, address, .. } = *self.site().member;
+            let (floor, patience, longest_silence, is_carried) = (epoch, PATIENCE, PATIENCE * SILENCE_FACTOR, false);
+            let pull =
+                Pull { slab, epoch, floor, bytes, source, address, claim, patience, longest_silence, is_carried };
+            self.hurry(target, Task::Clone(pull));
             self.tried.insert((self.job, slab, self.id(target)));
             let Site { member, room, .. } = &mut self.sites[target];
             (room.bytes, room.free_bytes) = (room.bytes.saturating_sub(bytes), room.free_bytes.saturating_sub(bytes));

@@ -71,13 +71,13 @@ impl<M> Replica<M> {
         self.is_frozen.store(true, Ordering::Relaxed);
     }
 
-    pub(super) fn is_half_made(&self) -> bool {
+    fn is_half_made(&self) -> bool {
         self.condition() == Condition::Filling
     }
 
     fn condition(&self) -> Condition {
         if !self.is_complete() {
-            if self.is_frozen() && self.making.lock().pull.is_some() { Condition::Cloning } else { Condition::Filling }
+            if self.is_frozen() { Condition::Cloning } else { Condition::Filling }
         } else if !self.is_frozen() || self.writers.load(Ordering::Acquire) > 0 {
             Condition::Open
         } else if self.is_marked.load(Ordering::Relaxed) {
@@ -100,14 +100,7 @@ impl<M> Account<M> {
         changes.sort_unstable();
         let news = |(serial, slab)| {
             let copy = self.copies.get(&slab).filter(|copy| copy.is_complete()).map(|copy| copy.epoch());
-            let has_part = copy.is_none() && self.copies.contains_key(&slab);
-            News {
-                serial,
-                slab,
-                copy,
-                has_part,
-                promises: self.promises_for(slab).map(|promise| promise.against).collect(),
-            }
+            News { serial, slab, copy, promises: self.promises_for(slab).map(|promise| promise.against).collect() }
         };
         changes.into_iter().take(MAX_NEWS).map(news).collect()
     }
@@ -136,10 +129,8 @@ impl<M> Ledger<M> {
         let silent = account.into_iter().filter(|account| account.is_silent());
         let copies = silent.clone().flat_map(|account| &account.copies);
         let held = |(&slab, copy): (_, &Arc<Replica<M>>)| {
-            let (whole_in, condition, is_doomed) = (copy.whole_in(), copy.condition(), copy.is_doomed());
-            let base = copy.making.lock().base;
-            let is_precious = whole_in.is_some() || copy.is_patch.load(Ordering::Relaxed);
-            Held { is_precious, slab, bytes: copy.bytes, epoch: copy.epoch(), base, whole_in, condition, is_doomed }
+            let (condition, is_doomed) = (copy.condition(), copy.is_doomed());
+            Held { slab, bytes: copy.bytes, epoch: copy.epoch(), condition, is_doomed }
         };
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),

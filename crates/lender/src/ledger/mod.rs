@@ -23,7 +23,6 @@ use farside_wire::control::{Answer, Books, Claim, Command, Help, Outcome, Piece,
 use farside_wire::data::Status;
 use farside_wire::{Epoch, JobId, LenderId, Member, SlabId, is_slab_size};
 use parking_lot::{Mutex, MutexGuard};
-use pulls::Making;
 use rustc_hash::FxHashMap;
 
 use crate::fill::Fill;
@@ -42,12 +41,11 @@ pub struct Replica<M> {
     is_frozen: AtomicBool,
     is_marked: AtomicBool,
     is_doomed: AtomicBool,
-    /// It has taken a write while it was incomplete.
-    is_patch: AtomicBool,
     /// Writes that were admitted and are not yet wholly applied.
     writers: AtomicU32,
     fill: Mutex<Fill>,
-    making: Mutex<Making>,
+    /// The one whose pieces may land.
+    pull: Mutex<Option<Pull>>,
 }
 
 impl<M> Replica<M> {
@@ -71,9 +69,14 @@ impl<M> Replica<M> {
         self.fill.lock()
     }
 
-    /// Otherwise only the bytes in its [`Self::fill`] may be read.
+    /// Otherwise it takes writes, but is not read.
     pub fn is_complete(&self) -> bool {
         self.is_complete.load(Ordering::Acquire)
+    }
+
+    /// Whether it has all that was written up to the epoch `floor`.
+    fn is_good(&self, floor: Epoch) -> bool {
+        self.is_complete() && self.epoch() >= floor
     }
 }
 
@@ -379,22 +382,9 @@ impl<M> Ledger<M> {
                 }
             }
             Command::Fence { slab, epoch, floor } => match self.copy(job, slab) {
-                Ok(copy) if copy.is_complete() && copy.epoch() >= floor => {
+                Ok(copy) if copy.is_good(floor) => {
                     if copy.epoch.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0 {
                         copy.thaw();
-                    }
-                    if copy.writers.load(Ordering::Acquire) > 0 {
-                        return Step::Retry;
-                    }
-                    Outcome::Fenced(slab, epoch)
-                }
-                _ => Outcome::Missing(slab, epoch),
-            },
-            Command::Freeze { slab, epoch, floor } => match self.copy(job, slab) {
-                Ok(copy) if copy.whole_in() >= Some(floor) => {
-                    // One that is being overwritten has been fenced for that.
-                    if copy.is_complete() {
-                        copy.freeze();
                     }
                     if copy.writers.load(Ordering::Acquire) > 0 {
                         return Step::Retry;
@@ -416,7 +406,7 @@ impl<M> Ledger<M> {
             }
             Command::Free { slab, floor } => {
                 match account.copies.get(&slab).zip(floor) {
-                    Some((copy, floor)) if copy.is_complete() && copy.epoch() >= floor => account.absence.note(slab),
+                    Some((copy, floor)) if copy.is_good(floor) => account.absence.note(slab),
                     _ => {
                         if floor.is_none() {
                             account.absence.note_release(slab);
@@ -449,16 +439,9 @@ impl<M> Ledger<M> {
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
     /// It may also be behind, if it was meant for this very copy: a fence takes nothing away from that.
     /// A frozen copy may have come here since the read was sent, and so vouches for no later epoch than its own.
-    /// An incomplete copy serves only if it `has` all that is asked for.
-    pub fn admit_read(
-        &self,
-        job: JobId,
-        slab: SlabId,
-        epoch: Epoch,
-        has: impl FnOnce(&Replica<M>) -> bool,
-    ) -> Result<Arc<Replica<M>>, Status> {
+    pub fn admit_read(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<Arc<Replica<M>>, Status> {
         let copy = self.copy(job, slab)?;
-        if !copy.is_complete() && !has(copy) {
+        if !copy.is_complete() {
             return Err(Status::UnknownSlab);
         }
         let is_admitted = epoch >= copy.first_epoch && (epoch <= copy.epoch() || !copy.is_frozen());
@@ -475,9 +458,6 @@ impl<M> Ledger<M> {
             return Err(Status::WrongEpoch);
         }
         copy.writers.fetch_add(1, Ordering::Relaxed);
-        if !copy.is_complete() {
-            copy.is_patch.store(true, Ordering::Relaxed);
-        }
         Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
 
@@ -605,7 +585,7 @@ impl<M> Ledger<M> {
         if !is_slab_size(bytes) || bytes > room_bytes || account.copies.contains_key(&slab) {
             return None;
         }
-        let (is_complete, is_frozen, is_marked, is_doomed, writers, making) = Default::default();
+        let (is_complete, is_frozen, is_marked, is_doomed, writers, pull) = Default::default();
         let (first_epoch, epoch) = (epoch, AtomicU32::new(epoch.0));
         let copy = Arc::new(Replica {
             memory: allocate(bytes)?,
@@ -616,10 +596,9 @@ impl<M> Ledger<M> {
             is_frozen,
             is_marked,
             is_doomed,
-            is_patch: AtomicBool::new(false),
             writers,
             fill: Mutex::new(Fill::new(Arc::clone(&self.notes_bytes))),
-            making,
+            pull,
         });
         account.copies.insert(slab, Arc::clone(&copy));
         account.promises_for(slab).for_each(|promise| self.slack.remove(promise));
@@ -652,10 +631,6 @@ mod tests {
         }
     }
 
-    fn first_byte(copy: &Replica<()>) -> bool {
-        copy.fill().has(0..1)
-    }
-
     fn ledger_with_slab(units: u64) -> Ledger<()> {
         let mut ledger = Ledger::new(10 * SLAB_UNIT_BYTES);
         assert!(ledger.open_session(JOB, 1));
@@ -681,7 +656,6 @@ mod tests {
             slab,
             epoch,
             floor: Epoch(0),
-            source_floor: Epoch(0),
             bytes,
             source,
             address,
@@ -775,11 +749,7 @@ mod tests {
             assert!(!starts_pull(&mut ledger, 3, None) && !starts_pull(&mut ledger, 3, Some(1)));
             assert!(starts_pull(&mut ledger, 2, Some(1)));
             assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
-            assert_eq!(
-                ledger.admit_read(JOB, SlabId(2), Epoch(1), first_byte).err(),
-                Some(Status::UnknownSlab),
-                "not filled yet"
-            );
+            assert_eq!(ledger.admit_read(JOB, SlabId(2), Epoch(1)).err(), Some(Status::UnknownSlab), "not filled yet");
             // The promise outlives a pull that is called off.
             run(&mut ledger, Command::Free { slab: SlabId(2), floor: None });
         }
@@ -791,7 +761,7 @@ mod tests {
         assert!(starts_pull(&mut ledger, 2, None));
         let copy = Arc::clone(ledger.copy(JOB, SlabId(2)).unwrap());
         (0..1 << 16).for_each(|word| copy.fill().note(word * 8..word * 8 + 8));
-        let pull = copy.making.lock().pull.unwrap();
+        let pull = copy.pull.lock().unwrap();
         ledger.finish_pull(JOB, &pull, &copy, true);
         ledger.max_notes_bytes = 1000;
         assert!(starts_pull(&mut ledger, 3, None) && ledger.admit_write(JOB, SlabId(3), Epoch(1)).is_ok());
@@ -812,17 +782,17 @@ mod tests {
     fn a_read_survives_a_fence_but_is_not_served_by_a_later_copy() {
         let mut ledger = ledger_with_slab(1);
         run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0) });
-        assert!(ledger.admit_read(JOB, SLAB, Epoch(0), first_byte).is_ok());
+        assert!(ledger.admit_read(JOB, SLAB, Epoch(0)).is_ok());
         run(&mut ledger, Command::Free { slab: SLAB, floor: None });
         let copy = ledger.create(JOB, SLAB, SLAB_UNIT_BYTES, Epoch(2), u64::MAX, |_| Some(())).unwrap();
         copy.is_complete.store(true, Ordering::Relaxed);
-        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1), first_byte).err(), Some(Status::WrongEpoch));
+        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1)).err(), Some(Status::WrongEpoch));
     }
 
     #[test]
     fn old_sessions_other_jobs_and_reclaimed_jobs_get_nothing() {
         let mut ledger = ledger_with_slab(1);
-        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0), first_byte).err(), Some(Status::UnknownSlab));
+        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0)).err(), Some(Status::UnknownSlab));
         assert!(ledger.open_session(JOB, 2));
         assert_eq!(run(&mut ledger, Command::Free { slab: SLAB, floor: None }), None);
         assert_eq!(ledger.reclaim(JOB), SLAB_UNIT_BYTES);

@@ -1,8 +1,6 @@
-//! Copies that are incomplete: how a pull begins, goes on from where another has failed, and ends.
+//! How a pull begins and ends.
 //!
-//! Invariant: **an incomplete copy, laid over any copy that was complete in its *base* epoch or later, is complete in its own epoch.**
-//! The base is the job's floor when the copy was begun, and every write since has come here. So the copy is never dropped for the
-//! failure of a pull: it may be the only second holder of those writes.
+//! Invariant: **an incomplete copy is never needed.** Two complete ones have every write that it has, so it may be dropped at any time.
 //!
 //! A caretaker may also *refresh* a frozen copy from a later one. It gains only later bytes, so it stays complete in its own epoch
 //! throughout, and enters the later one at the end. That is needed, as only the job knows whether it has missed a write at all.
@@ -18,111 +16,76 @@ use farside_wire::{Epoch, JobId, SlabId};
 use super::{Ledger, Replica, Step};
 use crate::fill::Fill;
 
-/// How an incomplete copy is to be finished.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Making {
-    pub base: Epoch,
-    /// The one pull whose pieces may land.
-    pub pull: Option<Pull>,
-    /// If it is made in the memory of a stale copy, that one's epoch. It can still stand in for that, as a source.
-    pub overwrites: Option<Epoch>,
-}
-
 impl<M> Replica<M> {
     /// Whether this pull is the one to fill it. Any other is pointless.
     pub fn awaits(&self, pull: &Pull) -> bool {
-        self.making.lock().pull.as_ref() == Some(pull)
+        self.pull.lock().as_ref() == Some(pull)
     }
 
     /// Lands a piece of a pull of `epoch`, as [`Fill::land`] does, unless a later pull has taken over.
     pub fn land(&self, epoch: Epoch, piece: Range<usize>, store: impl FnMut(Range<usize>)) {
         let mut fill = self.fill();
-        let awaited = if self.is_complete() { self.making.lock().pull.map(|it| it.epoch) } else { Some(self.epoch()) };
+        let awaited = if self.is_complete() { self.pull.lock().map(|it| it.epoch) } else { Some(self.epoch()) };
         if awaited == Some(epoch) {
             fill.land(piece, store);
         }
     }
 
-    /// The latest epoch of which it has all that was written.
-    pub fn whole_in(&self) -> Option<Epoch> {
-        if self.is_complete() { Some(self.epoch()) } else { self.making.lock().overwrites }
-    }
-
     pub(super) fn end_pull(&self) {
-        self.making.lock().pull = None;
+        *self.pull.lock() = None;
     }
 }
 
 impl<M> Ledger<M> {
     /// Carries out a job's order.
     pub(super) fn begin_pull(&mut self, job: JobId, pull: Pull, allocate: impl FnOnce(u64) -> Option<M>) -> Step<M> {
-        let Pull { slab, epoch, floor, source_floor, .. } = pull;
+        let Pull { slab, epoch, floor, .. } = pull;
         let answer = |ledger: &Self, outcome: fn(_, _) -> _| Step::Answer(ledger.answer(job, outcome(slab, epoch)));
-        let old = self.copy(job, slab).ok().cloned();
-        let current = old.as_ref().filter(|old| old.epoch() >= floor);
-        let base = current.map_or(floor, |current| current.making.lock().base);
-        if source_floor < base || old.as_ref().is_some_and(|old| old.epoch() >= epoch || old.bytes != pull.bytes) {
-            return answer(self, Outcome::NotPulled);
-        }
-        let copy = if let Some(old) = old {
-            if old.writers.load(Ordering::Acquire) > 0 {
+        // A caretaker may have made one, of which the job has not heard yet.
+        if let Ok(old) = self.copy(job, slab) {
+            if old.epoch() >= epoch || old.bytes != pull.bytes {
+                return answer(self, Outcome::NotPulled);
+            } else if old.writers.load(Ordering::Acquire) > 0 {
                 return Step::Retry;
-            }
-            let mut fill = old.fill();
-            if old.epoch() < floor {
-                let overwrites = old.whole_in();
-                *old.making.lock() = Making { base, pull: None, overwrites };
-                *fill = Fill::new(Arc::clone(&self.notes_bytes));
-                old.is_complete.store(false, Ordering::Relaxed);
-            }
-            old.epoch.store(epoch.0, Ordering::Relaxed);
-            drop(fill);
-            old.thaw();
-            if old.is_complete() {
+            } else if old.is_good(floor) {
+                old.epoch.store(epoch.0, Ordering::Relaxed);
+                old.thaw();
                 return answer(self, Outcome::Pulled);
             }
-            old.making.lock().pull = Some(pull);
-            old
-        } else if pull.bytes > self.room_for_copy(job, slab, pull.claim) {
+            self.discard(job, slab);
+            self.recount_hold(job);
+        }
+        if pull.bytes > self.room_for_copy(job, slab, pull.claim) {
             return answer(self, Outcome::NoRoomToPull);
-        } else if let Some(copy) = self.create_for(job, pull, allocate) {
-            copy
-        } else {
-            return answer(self, Outcome::NotPulled);
-        };
-        if pull.is_carried { answer(self, Outcome::Pulling) } else { Step::Pull(pull, copy) }
+        }
+        match self.create_for(job, pull, allocate) {
+            None => answer(self, Outcome::NotPulled),
+            Some(_) if pull.is_carried => answer(self, Outcome::Pulling),
+            Some(copy) => Step::Pull(pull, copy),
+        }
     }
 
-    /// Carries out a caretaker's order. A copy that the job has left half-made is frozen and finished, and an older one refreshed.
+    /// Carries out a caretaker's order. An older copy is refreshed.
     pub(super) fn begin_clone(
         &mut self,
         job: JobId,
         pull: Pull,
         allocate: impl FnOnce(u64) -> Option<M>,
     ) -> Option<Arc<Replica<M>>> {
-        let copy = match self.copy(job, pull.slab).ok().cloned() {
-            None if pull.source_floor == pull.epoch => self.create_for(job, pull, allocate)?,
-            Some(old) if old.is_half_made() && old.epoch() == pull.epoch => {
-                let mut making = Some(old.making.lock()).filter(|making| making.base <= pull.source_floor)?;
-                making.pull = Some(pull);
-                self.note(job, pull.slab);
-                Arc::clone(&old)
-            }
-            Some(old) if old.is_complete() && old.epoch() < pull.epoch && pull.source_floor == pull.epoch => {
-                old.freeze();
-                self.note(job, pull.slab);
-                let (mut fill, mut making) = (old.fill(), old.making.lock());
-                if making.pull.is_some() || old.bytes != pull.bytes || old.writers.load(Ordering::Acquire) > 0 {
-                    return None;
-                }
-                *fill = Fill::new(Arc::clone(&self.notes_bytes));
-                making.pull = Some(pull);
-                Arc::clone(&old)
-            }
-            _ => return None,
+        let Ok(old) = self.copy(job, pull.slab).cloned() else {
+            return self.create_for(job, pull, allocate).inspect(|copy| copy.freeze());
         };
-        copy.freeze();
-        Some(copy)
+        if !old.is_complete() || old.epoch() >= pull.epoch {
+            return None;
+        }
+        old.freeze();
+        self.note(job, pull.slab);
+        let (mut fill, mut awaited) = (old.fill(), old.pull.lock());
+        if awaited.is_some() || old.bytes != pull.bytes || old.writers.load(Ordering::Acquire) > 0 {
+            return None;
+        }
+        (*fill, *awaited) = (Fill::new(Arc::clone(&self.notes_bytes)), Some(pull));
+        Some(Arc::clone(&old))
     }
 
     fn create_for(
@@ -133,7 +96,7 @@ impl<M> Ledger<M> {
     ) -> Option<Arc<Replica<M>>> {
         let room_bytes = self.room_for_copy(job, pull.slab, pull.claim);
         let copy = self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate)?;
-        *copy.making.lock() = Making { base: pull.floor, pull: Some(pull), overwrites: None };
+        *copy.pull.lock() = Some(pull);
         self.recount_hold(job);
         Some(copy)
     }
@@ -156,8 +119,7 @@ impl<M> Ledger<M> {
                 if copy.is_frozen() {
                     self.note(job, pull.slab);
                 }
-            } else if copy.making.lock().base == pull.epoch {
-                // It is a caretaker's clone, of which the job knows nothing.
+            } else if !copy.is_complete() {
                 self.discard(job, pull.slab);
                 self.recount_hold(job);
             }
@@ -167,8 +129,9 @@ impl<M> Ledger<M> {
 
     /// A carried piece has landed. With the last, the copy is complete.
     pub fn finish_piece(&mut self, job: JobId, place: Place, copy: &Replica<M>) -> Answer {
-        if !place.ahead(1).is_within(copy.bytes) && place.epoch == copy.epoch() {
-            copy.is_complete.store(true, Ordering::Release);
+        let pull = copy.pull.lock().filter(|pull| pull.epoch == place.epoch && !place.ahead(1).is_within(copy.bytes));
+        if let Some(pull) = pull {
+            self.finish_pull(job, &pull, copy, true);
         }
         self.answer(job, Outcome::Delivered(place))
     }
@@ -176,7 +139,7 @@ impl<M> Ledger<M> {
     /// The copy to fill another from, if it has all that was written up to the epoch `floor`.
     pub fn admit_pull(&self, job: JobId, slab: SlabId, floor: Epoch) -> Result<Arc<Replica<M>>, Status> {
         let copy = self.copy(job, slab)?;
-        if copy.whole_in() >= Some(floor) { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
+        if copy.is_good(floor) { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
     }
 }
 
@@ -199,7 +162,6 @@ mod tests {
             slab,
             epoch,
             floor: epoch,
-            source_floor: epoch,
             bytes,
             source: LenderId(0),
             address: ([127, 0, 0, 1], 1).into(),
@@ -213,7 +175,7 @@ mod tests {
         drop(permit);
         let (copy, mut landed) = (ledger.begin_clone(job, pull, |_| None).unwrap(), 0);
         copy.land(epoch, 0..8, |run| landed += run.len());
-        assert_eq!((landed, copy.whole_in()), (8, Some(old)));
+        assert_eq!((landed, copy.is_complete(), copy.epoch()), (8, true, old));
 
         ledger.handle_command(job, 1, Command::Fence { slab, epoch, floor: old }, |_| None);
         assert!(ledger.admit_write(job, slab, epoch).is_ok());

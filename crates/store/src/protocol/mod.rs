@@ -12,9 +12,9 @@
 //!    submitted, which is after any write that the read must see has completed.
 //! 3. **Nothing lands late.** A write is sent once in an epoch. If its fate is unknown, it is sent again only after
 //!    the slab's copies were fenced, together with all that followed it on its channel, in order.
-//! 4. **Suspicion is never fatal.** A lost lender's copy is kept until two others are complete. If the lender is only silent, the slab takes
-//!    no writes meanwhile. If it seems dead they go on, and it leaves the route. But a firewall may be what refuses the connections, so the
-//!    new copy has all that it has missed, and can be finished from it: the slab outlives the source if the lender comes back.
+//! 4. **Suspicion is never fatal.** A lost lender's copy stays on the route, and the slab takes no writes, until two
+//!    other copies are complete. If the lender comes back before that, its copy is as good as it was. That holds for one
+//!    that seems dead too, since a firewall may be what refuses the connections.
 //! 5. **Lenders may act for a job that is silent.** They freeze, clone and drop its copies, in ways that keep all of the above: see
 //!    `caretaker` in `farside-lender`. A copy of theirs joins the route if no write was let go in a later epoch than its own.
 //!
@@ -34,6 +34,6 @@ pub(crate) use dispatcher::FIRST_CREDIT_BYTES;
 pub(crate) use dispatcher::{Dispatcher, LinkId, Part, Payload};
 pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;
-pub(crate) use view::{Contact, Notice, Peer, View};
 #[cfg(test)]
-pub(crate) use view::{Route, Writing};
+pub(crate) use view::Writing;
+pub(crate) use view::{Contact, Notice, Peer, View};

@@ -61,13 +61,10 @@ pub(crate) struct Route {
     pub id: SlabId,
     pub bytes: u64,
     pub epoch: Epoch,
-    /// Those that hold every completed write. With the one that is being filled they are on two hosts, except while the job
-    /// finds out where lenders have moved them in its absence.
+    /// The complete ones. They are on two hosts, except while the job finds out where lenders have moved them in its absence.
     pub copies: Copies,
-    /// A copy that is being filled. It gets every write, and is asked for what it has only when no other answers.
+    /// A copy that is being filled. It gets every write, and is not read.
     pub filling: Option<Peer>,
-    /// Those that have missed the writes which that one has taken. It could be finished from any of them.
-    pub stale: Vec<Peer>,
     pub writing: Writing,
     /// It has one copy, and no lender in reach has room for a second.
     pub lacks_room: bool,
@@ -110,8 +107,7 @@ impl Tables {
         let (up, down): (Vec<_>, Vec<_>) = route.copies.iter().map(contact).partition(|contact| contact.is_up);
         let lacks_second_copy = is_write && up.len() == 1;
         let blamed = down.into_iter().chain(up.into_iter().filter(|_| !lacks_second_copy));
-        let others = route.stale.iter().map(contact).chain(route.filling.iter().map(contact).filter(|it| !it.is_up));
-        let lenders = blamed.chain(others).map(|contact| contact.address).collect();
+        let lenders = blamed.map(|contact| contact.address).collect();
         Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room }
     }
 

@@ -11,7 +11,7 @@ use farside_lender::ledger::{Ledger, Replica, Step, WritePermit};
 use farside_wire::control::{Outcome, PIECE_BYTES, Piece, Place, Pull};
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
-use farside_wire::{Class, Epoch, LenderId, Member, SlabId};
+use farside_wire::{Class, LenderId, Member, SlabId};
 
 use super::model::{CELLS, Cells, Frame, Value};
 use super::network::{JOB, Network, ToJob, ToLender};
@@ -31,11 +31,6 @@ fn byte_of(cell: usize, copy: &Replica<Memory>) -> Range<usize> {
 fn cell_at(place: Place, copy: &Replica<Memory>) -> Option<&Cell<Value>> {
     let cell = (0..CELLS).find(|&cell| byte_of(cell, copy).start == place.range().start)?;
     Some(&copy.memory().as_array_of_cells()[cell])
-}
-
-fn known_cells(copy: &Replica<Memory>) -> [Option<Value>; CELLS] {
-    let has = |cell| copy.is_complete() || copy.fill().has(byte_of(cell, copy));
-    std::array::from_fn(|cell| has(cell).then(|| copy.memory().get()[cell]))
 }
 
 fn fetch(place: Place, copy: &Replica<Memory>) -> Piece {
@@ -148,16 +143,6 @@ impl Lender {
         copies.find(|&(job, id, _)| (job, id) == (JOB, slab)).map(|(_, _, copy)| copy.memory().get())
     }
 
-    /// The cells that its copy has, complete or not.
-    pub fn known_cells(&self, slab: SlabId) -> Option<[Option<Value>; CELLS]> {
-        self.ledger.copies().find(|&(job, id, _)| (job, id) == (JOB, slab)).map(|(_, _, copy)| known_cells(copy))
-    }
-
-    /// What it would give to a pull.
-    pub fn source_cells(&self, slab: SlabId) -> Option<Cells> {
-        self.ledger.admit_pull(JOB, slab, Epoch(0)).ok().map(|copy| copy.memory().get())
-    }
-
     pub fn is_applying(&self, connection: u64) -> bool {
         self.is_alive && self.accepted.get(&connection).is_some_and(|accepted| accepted.applying.is_some())
     }
@@ -209,9 +194,6 @@ impl Lender {
                     match self.ledger.handle_command(job, session, command.clone(), |_| Some(Memory::default())) {
                         Step::Answer(answer) => network.send_to_job(id, ToJob::Answer(answer)),
                         Step::Pull(order, copy) => {
-                            if self.source_cells(order.slab).is_some() {
-                                network.count("stale copy overwritten");
-                            }
                             network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(job, &order)));
                             self.start_pull(Some(id), order, copy, network.now);
                         }
@@ -289,13 +271,7 @@ impl Lender {
     fn begin(&mut self, id: u64, frame: Frame, is_late: bool, network: &mut Network) {
         self.credits.handle_delay(Class::Demand, Duration::from_micros(network.rng.u64(..8000)));
         if frame.writes.is_none() {
-            let read = |(_, slab, epoch)| {
-                let copy = self.ledger.admit_read(JOB, slab, epoch, |copy| !known_cells(copy).contains(&None))?;
-                if !copy.is_complete() {
-                    network.count("read from a copy being filled");
-                }
-                Ok(copy.memory().get())
-            };
+            let read = |(_, slab, epoch)| Ok(self.ledger.admit_read(JOB, slab, epoch)?.memory().get());
             let cells: Result<Vec<_>, _> = frame.each().into_iter().map(read).collect();
             if frame.parts.is_some() {
                 network.count(if cells.is_ok() { "bundle read" } else { "bundle refused" });
@@ -346,7 +322,7 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
             network.count("pull waited for half a minute");
         }
         if !has_failed && !is_silent {
-            match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.source_floor) {
+            match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.floor) {
                 Ok(original) => pull.advance(&original.memory().get(), lenders[index].pull_time, network),
                 Err(_) => has_failed = true,
             }
@@ -354,16 +330,6 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
         if has_failed || (pull.next_cell == CELLS && pull.coming.is_empty()) {
             let answer = lenders[index].ledger.finish_pull(JOB, &pull.order, &pull.copy, !has_failed);
             network.count(if matches!(answer.outcome, Outcome::Pulled(..)) { "copy pulled" } else { "pull failed" });
-            let source = lenders.iter().find(|lender| lender.member.id == pull.order.source).unwrap();
-            let is_stale = source.ledger.admit_pull(JOB, pull.order.slab, pull.order.floor).is_err();
-            if is_stale && matches!(answer.outcome, Outcome::Pulled(..)) {
-                let by_job = pull.connection.is_some();
-                network.count(if by_job {
-                    "finished from a stale copy"
-                } else {
-                    "caretaker finished from a stale copy"
-                });
-            }
             if let Some(connection) = pull.connection {
                 network.send_to_job(connection, ToJob::Answer(answer));
             }

@@ -103,18 +103,10 @@ fn writes_go_on_during_slow_pulls_and_none_is_undone() {
 }
 
 #[test]
-fn writes_that_go_on_beside_a_repair_outlive_its_source_and_its_target() {
+fn a_lender_that_only_seemed_dead_outlives_both_ends_of_its_repair() {
     let mut tally = run_each(0..300, |seed| World::new(seed).run_with_broken_repairs());
-    add(&mut tally, run_each(0..100, |seed| World::new(seed).run_suspended_with_a_patch()));
-    let rare_events = [
-        "caretaker finished from a stale copy",
-        "finished from a stale copy",
-        "read from a copy being filled",
-        "stale copy overwritten",
-    ];
-    for event in rare_events {
-        assert!(tally.contains_key(event), "the seeds never got to \"{event}\": {tally:#?}");
-    }
+    add(&mut tally, run_each(0..100, |seed| World::new(seed).run_suspended_in_a_repair()));
+    assert!(tally.contains_key("both ends of a repair crashed"), "{tally:#?}");
 }
 
 #[test]
@@ -127,11 +119,6 @@ fn a_lender_that_was_only_silent_outlives_both_ends_of_its_repair() {
 fn caretakers_refresh_a_stale_copy_if_no_other_lender_takes_one() {
     let tally = run_each(0..200, |seed| World::new(seed).run_suspended_with_a_stale_copy());
     assert!(tally.contains_key("stale copy refreshed"), "{tally:#?}");
-}
-
-#[test]
-fn a_stale_copy_is_kept_although_the_news_of_it_crosses_an_order_to_overwrite_it() {
-    World::new(400_477).run_with_broken_repairs();
 }
 
 #[test]
@@ -307,7 +294,7 @@ fn many_seeds_lose_nothing() {
         ("data: suspended", |seed| World::new(seed).run_suspended()),
         ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
         ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
-        ("data: suspended with a patch", |seed| World::new(seed).run_suspended_with_a_patch()),
+        ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),
         ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
         ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
         ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),

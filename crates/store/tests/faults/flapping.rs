@@ -26,7 +26,7 @@ impl Heap {
     }
 
     /// Writes a word of every record.
-    pub fn write_column(&mut self, index: usize, offset: u16) {
+    fn write_column(&mut self, index: usize, offset: u16) {
         let data = self.noise(RECORDS * 8);
         let (slab, contents) = &mut self.slabs[index];
         for (record, word) in contents.chunks_mut(RECORD_BYTES).zip(data.chunks(8)) {
@@ -39,7 +39,7 @@ impl Heap {
     }
 
     /// Reads a word of every record, so often that the lender transposes its copy.
-    pub fn check_column(&mut self, index: usize, offset: u16) {
+    fn check_column(&mut self, index: usize, offset: u16) {
         let ((slab, contents), mut found) = (&self.slabs[index], vec![0; RECORDS * 8]);
         for _ in 0..8 {
             let (stride, rows) = (narrow(RECORD_BYTES), narrow(RECORDS));
@@ -99,7 +99,7 @@ fn count_and_watch(store: &Store, is_over: &AtomicBool) {
     });
 }
 
-/// If lenders `seem_dead`, another answers for them while they are away, so that writes go on.
+/// If lenders `seem_dead`, another answers for them while they are away.
 fn flap(seed: u64, seem_dead: bool) {
     let config = farside_lender::Config::new(64 << 20, farside_wire::Secret::from_bytes(b"only for tests"));
     let mut cluster =
@@ -108,9 +108,7 @@ fn flap(seed: u64, seem_dead: bool) {
     let (store, mischief) = proxied(&cluster, Config { least_patience, unreachable_timeout, ..cluster.config() });
     let heaps = [(); 3].map(|()| Heap::new(&store, 2).with_noise());
     let (mut rng, mut living, is_over) = (Rng::with_seed(seed), Vec::from_iter(0..5), AtomicBool::new(false));
-    // It has no room, as a copy there would be out of reach for good: a second death.
     let stranger = LocalCluster::start(1, 4 << 20);
-    stranger.lender(0).resize(0, false);
     let set_away = |index: usize, is_away: bool| {
         mischief[index].is_frozen.store(is_away && !seem_dead, Ordering::Relaxed);
         *mischief[index].detour.lock().unwrap() = (is_away && seem_dead).then(|| stranger.members()[0].address);

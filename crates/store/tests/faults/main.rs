@@ -488,6 +488,11 @@ fn outlives_the_source(slabs: usize, save: impl Fn(&Store, &mut Heap) + Send + S
 }
 
 #[test]
+fn writes_complete_to_slabs_that_lost_a_copy_only_once_they_would_outlive_the_source() {
+    [1, 6].into_iter().for_each(|slabs| outlives_the_source(slabs, |_, heap| heap.write(|| ())));
+}
+
+#[test]
 fn a_sync_waits_for_the_repair_of_slabs_that_were_written_before_the_loss() {
     [1, 12].into_iter().for_each(|slabs| outlives_the_source(slabs, |store, _| store.sync().unwrap()));
 }

@@ -1,4 +1,4 @@
-//! Writes that go on while a repair stands still, and what they outlive.
+//! Repairs that stand still, and what their slabs outlive.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,15 +8,13 @@ use farside_store::testing::{self, LocalCluster};
 use farside_store::{Config, SLAB_UNIT_BYTES, Store};
 
 use crate::proxy::{self, Mischief};
-use crate::{Heap, SLAB_BYTES, eventually, heap_whose_repair_will_stand_still, patient};
+use crate::{Heap, SLAB_BYTES, eventually, patient};
 
-/// The first of three lenders has missed writes, because another lender answers at its address. The third has those writes, and
-/// little else: its pulls from the second stand still.
-fn patched_heap(slabs: usize) -> (LocalCluster, Arc<Store>, Heap, [Arc<Mischief>; 2]) {
-    let (cluster, store, mut heap, [lost, source]) = heap_behind_proxies(slabs, patient);
+/// The first of three lenders seems dead, because another answers at its address. The third's pulls from the second stand still.
+fn heap_in_repair(slabs: usize) -> (LocalCluster, Arc<Store>, Heap, [Arc<Mischief>; 2]) {
+    let (cluster, store, heap, [lost, source]) = heap_behind_proxies(slabs, patient);
     *lost.detour.lock().unwrap() = Some(cluster.members()[2].address);
-    (0..3).for_each(|_| heap.write(|| ()));
-    assert_eq!(store.stats().repaired_bytes, 0);
+    eventually(|| cluster.lender(2).counters().used_bytes > 0);
     (cluster, store, heap, [lost, source])
 }
 
@@ -48,10 +46,12 @@ pub fn check_every_byte(heap: &mut Heap) {
 #[test]
 fn writes_during_a_repair_outlive_its_source_or_its_target_if_the_lost_lender_returns() {
     for (slabs, victims) in [(1, [1, 2]), (6, [1, 2]), (6, [2, 1])] {
-        let (mut cluster, store, mut heap, [lost, source]) = patched_heap(slabs);
-        cluster.kill(victims[0]);
-        source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
-        *lost.detour.lock().unwrap() = None;
+        let (mut cluster, store, mut heap, [lost, source]) = heap_in_repair(slabs);
+        heap.write(|| {
+            cluster.kill(victims[0]);
+            source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
+            *lost.detour.lock().unwrap() = None;
+        });
         check_every_byte(&mut heap);
         store.sync().unwrap();
         eventually(|| cluster.lender(0).counters().used_bytes == slabs as u64 * SLAB_UNIT_BYTES);
@@ -79,8 +79,35 @@ fn a_paused_lender_that_returns_outlives_both_ends_of_its_repair() {
 }
 
 #[test]
-fn lenders_refresh_a_stale_copy_whose_patch_has_died_while_the_job_is_cut_off() {
-    let (mut cluster, _store, mut heap, [lost, source]) = patched_heap(1);
+fn so_does_one_that_has_seemed_dead() {
+    let (mut cluster, store, mut heap, [lost, source]) = heap_in_repair(1);
+    let (slab, mut channel) = (heap.slabs[0].0, store.channel());
+    let write = std::thread::spawn(move || testing::write(&mut channel, slab, 0, &[1]));
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(!write.is_finished(), "the lost lender's copy has missed a write");
+    [2, 1].into_iter().for_each(|lender| cluster.kill(lender));
+    source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
+    *lost.detour.lock().unwrap() = None;
+    assert!(testing::read(&mut heap.channel, slab, 1, SLAB_BYTES - 1).unwrap() == heap.slabs[0].1[1..]);
+}
+
+#[test]
+fn a_stranger_at_a_lost_lenders_address_does_not_replace_its_copy() {
+    let (mut cluster, stranger) = (LocalCluster::start(2, 4 << 20), LocalCluster::start(1, 4 << 20));
+    let (store, mischief) = crate::proxied(&cluster, patient(&cluster));
+    let mut heap = Heap::new(&store, 1).with_noise();
+    *mischief[0].detour.lock().unwrap() = Some(stranger.members()[0].address);
+    eventually(|| !stranger.lender(0).jobs().is_empty());
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(stranger.used_bytes(), 0);
+    cluster.kill(1);
+    *mischief[0].detour.lock().unwrap() = None;
+    check_every_byte(&mut heap);
+}
+
+#[test]
+fn lenders_refresh_an_older_copy_if_the_repairs_target_has_died_while_the_job_is_cut_off() {
+    let (mut cluster, _store, mut heap, [lost, source]) = heap_in_repair(1);
     let written_bytes = cluster.lender(0).counters().written_bytes;
     source.is_frozen.store(true, Ordering::Relaxed);
     cluster.kill(2);
@@ -94,42 +121,16 @@ fn lenders_refresh_a_stale_copy_whose_patch_has_died_while_the_job_is_cut_off() 
 }
 
 #[test]
-fn a_write_during_a_repair_can_be_read_from_the_new_copy_alone() {
-    let (mut cluster, store, mut heap, source) = heap_whose_repair_will_stand_still(6);
-    cluster.kill(0);
-    heap.slabs.iter().for_each(|(slab, old)| testing::write(&mut heap.channel, *slab, 0, &old[..100_000]).unwrap());
-    heap.write(|| ());
-    assert_eq!(store.stats().repaired_bytes, 0);
-    cluster.kill(1);
-    source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
-    heap.check();
-}
-
-#[test]
 fn a_new_copy_never_answers_for_bytes_that_it_lacks() {
-    let (mut cluster, _store, mut heap, [lost, source]) = patched_heap(1);
+    let (mut cluster, _store, mut heap, [lost, source]) = heap_in_repair(1);
     cluster.kill(1);
     source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
-    let requests = cluster.lender(2).counters().requests;
     std::thread::scope(|scope| {
-        scope.spawn(|| check_every_byte(&mut heap));
-        eventually(|| cluster.lender(2).counters().requests > requests);
+        let reading = scope.spawn(|| check_every_byte(&mut heap));
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(!reading.is_finished());
         *lost.detour.lock().unwrap() = None;
     });
-}
-
-#[test]
-fn a_new_copy_that_is_scanned_into_columns_is_finished_in_them() {
-    let (mut cluster, store, mut heap, [lost, source]) = patched_heap(1);
-    heap.write_column(0, 20);
-    cluster.kill(1);
-    source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
-    heap.check_column(0, 20);
-    *lost.detour.lock().unwrap() = None;
-    heap.check_column(0, 24);
-    store.sync().unwrap();
-    cluster.kill(2);
-    check_every_byte(&mut heap);
 }
 
 #[test]

@@ -13,12 +13,11 @@ use crate::protocol::view::{Peer, Slab};
 
 impl Coordinator {
     pub(super) fn handle_news(&mut self, peer: Peer, news: &[News]) {
-        for News { slab: id, copy, has_part, promises, .. } in news {
+        for News { slab: id, copy, promises, .. } in news {
             // Nothing has been written to a slab that is being reserved, so it starts again under another id.
             self.reservations.iter_mut().for_each(|reservation| reservation.withdraw(*id, &mut self.peers));
             if let Some(replicas) = find(&mut self.slabs, *id) {
                 match *copy {
-                    None if *has_part => replicas.handle_part(peer, &mut self.peers),
                     None => replicas.handle_missing(peer, &mut self.peers),
                     Some(epoch) => replicas.adopt(peer, epoch, &mut self.peers),
                 }

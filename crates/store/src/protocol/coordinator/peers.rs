@@ -63,6 +63,8 @@ pub(super) struct Lender {
     listed_capacity_bytes: u64,
     is_listed_as_draining: bool,
     pub is_listed: bool,
+    /// It was never listed, and has only answered at another's address. That way to it may not last, so it is given no copy.
+    pub is_stranger: bool,
     /// Among those that are listed.
     pub partners: BTreeSet<Peer>,
     /// It is draining, and the others were found to lack room for all that the job needs. So the job's promises there do not hold it up.
@@ -128,6 +130,7 @@ impl Lender {
             is_listed_as_draining: member.draining,
             member,
             is_listed,
+            is_stranger: !is_listed,
             partners: BTreeSet::new(),
             is_given_up: false,
             is_given_up_again: false,
@@ -206,6 +209,7 @@ impl Lender {
         self.copies > 0
     }
 
+    /// A firewall or a wrong route can feign this, so it only shortens waits.
     pub fn seems_dead(&self) -> bool {
         self.was_refused
     }
@@ -380,7 +384,7 @@ impl Peers {
                 Some(lender) => {
                     (lender.listed_capacity_bytes, lender.is_listed_as_draining) =
                         (member.capacity_bytes, member.draining);
-                    (lender.member, lender.is_listed) = (member, true);
+                    (lender.member, lender.is_listed, lender.is_stranger) = (member, true, false);
                     lender.update_member();
                 }
                 None => self.lenders.push(Lender::new(member, true, self.now)),

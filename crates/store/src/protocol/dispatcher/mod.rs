@@ -83,8 +83,6 @@ struct Pending<P: Payload> {
     /// Of its latest try.
     epoch: Epoch,
     links: usize,
-    /// A lender has said that it lacks the data, so a copy that is being filled is not asked.
-    was_refused: bool,
     has_failed: bool,
     failures: u32,
     losses: Losses,
@@ -251,7 +249,7 @@ impl<P: Payload> Dispatcher<P> {
     /// Returns the slot of a new request, which is neither on links nor parked yet.
     fn add(&mut self, token: u64, id: SlabId, class: Class, payload: P) -> usize {
         self.serial += 1;
-        let (epoch, links, was_refused, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
+        let (epoch, links, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
         let serial = self.serial;
         self.pending.insert(Pending {
             payload,
@@ -261,7 +259,6 @@ impl<P: Payload> Dispatcher<P> {
             serial,
             epoch,
             links,
-            was_refused,
             has_failed,
             failures,
             losses,
@@ -298,7 +295,6 @@ impl<P: Payload> Dispatcher<P> {
         } else if !request.payload.is_write() && request.parts.is_empty() {
             // Usually the route has moved on, and this is ignored. If not, a fence finds out what the lender has.
             self.notices.push(Notice::Fence(request.id, request.epoch));
-            self.pending[slot].was_refused = true;
         }
         self.leave_link(slot, is_done);
     }
@@ -465,8 +461,7 @@ impl<P: Payload> Dispatcher<P> {
                 None => links.extend(copies.iter().map(|&peer| LinkId::direct(Class::WriteBack, peer))),
             }
         } else {
-            let part = filling.filter(|&peer| !request.was_refused && self.lenders.contact(peer).is_up);
-            let Some(peer) = self.lenders.choose(&copies, request.class, self.now).or(part) else { return Try::Stuck };
+            let Some(peer) = self.lenders.choose(&copies, request.class, self.now) else { return Try::Stuck };
             links.push(LinkId::direct(request.class, peer));
         }
         self.tag = self.tag.wrapping_add(1);
@@ -643,16 +638,7 @@ mod tests {
             Contact { id: LenderId(0), address, is_up: true, is_copying: false, relays: false, slowest_request: step };
         let route = |slab, epoch| {
             let (id, copies, writing) = (Slab(slab).id(1), peers.into_iter().collect(), Writing::Open);
-            Some(Route {
-                id,
-                bytes: 0,
-                epoch: Epoch(epoch),
-                copies,
-                filling: None,
-                stale: Vec::new(),
-                writing,
-                lacks_room: false,
-            })
+            Some(Route { id, bytes: 0, epoch: Epoch(epoch), copies, filling: None, writing, lacks_room: false })
         };
         let config = Config { unreachable_timeout: 10 * step, ..Config::new(JobId(1), Secret::from_bytes(b"")) };
         let (mut dispatcher, mut completions) = (Dispatcher::new(Arc::clone(&view), &config, 0), Vec::new());

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use farside_wire::{Epoch, Member, SLAB_UNIT_BYTES, SlabId};
 
-use super::repairs::{patch_of, patched};
 use super::{RECOVERY_LIMIT, World};
 use crate::protocol::Loss;
 use crate::simulator::Tally;
@@ -120,13 +119,13 @@ impl World {
         self.network.tally
     }
 
-    /// The job is suspended while writes go on beside a repair. The source crashes, and the lender that was lost returns.
-    pub fn run_suspended_with_a_patch(mut self) -> Tally {
+    /// The job is suspended during a repair. The source crashes, and the lender that was lost returns.
+    pub fn run_suspended_in_a_repair(mut self) -> Tally {
         self.wait_for_ever();
         let source = loop {
             self.lose_lenders_for_a_while();
-            match self.source_of_a_patch() {
-                Some(source) if self.network.one_in(30) => break source,
+            match self.repair() {
+                Some(repair) if self.network.one_in(30) => break repair.source,
                 _ if self.network.now >= RESTLESS_TIME => return self.recover(),
                 _ => {}
             }
@@ -138,31 +137,29 @@ impl World {
         self.network.tally
     }
 
-    /// As above, but the patch's lender crashes, and none is in reach but the source and the one that was lost. The job sleeps until
+    /// As above, but the target crashes, and none is in reach but the source and the one that was lost. The job sleeps until
     /// those are two copies again, or wakes at any moment before.
     pub fn run_suspended_with_a_stale_copy(mut self) -> Tally {
         self.wait_for_ever();
-        let route = loop {
+        let repair = loop {
             self.lose_lenders_for_a_while();
-            let route = self.view.read().routes.iter().flatten().find(|route| patch_of(route).is_some()).cloned();
-            match route {
-                Some(route) if self.network.one_in(30) => break route,
+            match self.repair() {
+                Some(repair) if self.network.one_in(30) => break repair,
                 _ if self.network.now >= RESTLESS_TIME => return self.recover(),
                 _ => {}
             }
         };
         self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: true });
         self.suspend(Duration::MAX);
-        let patch = self.index_of(route.filling.unwrap());
-        self.lenders[patch].is_alive = false;
-        let holders = Vec::from_iter(route.copies.iter().chain(&route.stale).map(|&peer| self.index_of(peer)));
+        self.lenders[repair.target].is_alive = false;
+        let holders = [repair.source, repair.lost];
         for index in self.living().into_iter().filter(|index| !holders.contains(index)) {
             self.lenders[index].paused_until = Duration::MAX;
         }
         self.announce();
         let is_restless = self.network.rng.bool();
         self.wait_until("a stale copy to be refreshed", |world| {
-            let newest = world.newest_copies().remove(&route.id).unwrap_or_default();
+            let newest = world.newest_copies().remove(&repair.slab).unwrap_or_default();
             let is_refreshed = world.span_two_hosts(newest);
             if is_refreshed {
                 world.network.count("stale copy refreshed");
@@ -312,30 +309,17 @@ impl World {
         }
         let hosts = if self.absence().awaits_repair { 1 } else { 2 };
         for model in self.live_models().into_iter().filter(|_| !self.is_reckless) {
-            self.check_hosts(model, &self.models[model].completed, hosts, true, |index| self.lenders[index].is_alive);
+            self.check_hosts(model, &self.models[model].completed, hosts, |index| self.lenders[index].is_alive);
         }
     }
 
     /// So many hosts have all of a slab's writes up to `floor`, on lenders that count.
-    pub(super) fn check_hosts(
-        &self,
-        model: usize,
-        floor: &[u32; CELLS],
-        hosts: usize,
-        may_patch: bool,
-        counts: impl Fn(usize) -> bool,
-    ) {
+    pub(super) fn check_hosts(&self, model: usize, floor: &[u32; CELLS], hosts: usize, counts: impl Fn(usize) -> bool) {
         let (model, tables) = (&self.models[model], self.view.read());
         let Some(route) = tables.routes[model.slab.index()].as_ref().filter(|_| model.is_checked) else { return };
         let lenders = self.lenders.iter().enumerate().filter(|&(index, _)| counts(index));
         let is_whole = |it: &Lender| it.cells(route.id).is_some_and(|cells| model.accepts(&cells, floor));
-        // A patch counts if another lender has a stale copy to finish it from.
-        let is_patch = |it: &Lender| {
-            let stale = lenders.clone().filter(|(_, stale)| may_patch && !is_whole(stale));
-            stale.filter_map(|(_, stale)| patched(it, stale, route.id)).any(|cells| model.accepts(&cells, floor))
-        };
-        let holders =
-            lenders.clone().filter(|(_, it)| is_whole(it) || (it.ledger.holds(JOB, route.id) && is_patch(it)));
+        let holders = lenders.filter(|(_, it)| is_whole(it));
         let found: BTreeSet<_> = holders.map(|(_, lender)| &lender.member.host).collect();
         assert!(found.len() >= hosts, "only {found:?} hold {model:?}, on {route:?}");
     }
@@ -353,8 +337,7 @@ impl World {
                 holders.extend((copy.epoch() == *epoch && copy.is_complete() && !copy.is_doomed()).then_some(index));
             }
         }
-        newest
-            .retain(|&slab, _| self.living().into_iter().any(|index| self.lenders[index].source_cells(slab).is_some()));
+        newest.retain(|&slab, _| self.living().into_iter().any(|index| self.lenders[index].cells(slab).is_some()));
         newest.into_iter().map(|(slab, (_, holders))| (slab, holders)).collect()
     }
 

@@ -19,7 +19,6 @@ use super::model::{CELLS, Frame, Model};
 use super::network::{JOB, Network, address_of};
 use crate::protocol::{Completion, Config, Loss, Peer, Placement, Unreachable, View};
 use absence::Absence;
-use repairs::{patch_of, patched};
 
 const FAULTY_TIME: Duration = Duration::from_secs(6);
 /// The job's patience may have grown to ten seconds, and a connection is given many times that.
@@ -225,7 +224,7 @@ impl World {
         }
         for route in self.view.read().routes.iter().flatten() {
             assert!(
-                self.span_two_hosts(route.copies.iter().chain(patch_of(route)).map(|&peer| self.index_of(peer))),
+                self.span_two_hosts(route.copies.iter().map(|&peer| self.index_of(peer))),
                 "one host has {route:?}"
             );
         }
@@ -317,10 +316,7 @@ impl World {
         self.network.count("sync");
         let was_alive = |index: usize| were_alive.get(index).is_none_or(|&was_alive| was_alive);
         if self.absence.is_some() {
-            return floors
-                .iter()
-                .enumerate()
-                .for_each(|(model, floor)| self.check_hosts(model, floor, 2, false, was_alive));
+            return floors.iter().enumerate().for_each(|(model, floor)| self.check_hosts(model, floor, 2, was_alive));
         }
         let mut holders = Vec::new();
         for (model, floor) in self.models.iter().zip(&floors).filter(|(model, _)| model.is_checked) {
@@ -387,7 +383,7 @@ impl World {
         self.is_reckless && (!error.lenders.is_empty() || self.absence.is_some())
     }
 
-    /// Every copy that may be read holds all that was acknowledged, and there are at least two. A patch over a stale copy counts as one.
+    /// Every copy that may be read holds all that was acknowledged, and there are at least two.
     fn check_copies(&mut self, model: usize) {
         // After an absence the route may be out of date until it has settled. All lenders' copies are checked at every step.
         if self.absence.is_none() {
@@ -402,14 +398,7 @@ impl World {
         if self.absence.is_some() && route.copies.iter().all(|peer| !lender(peer).unwrap().is_alive) {
             return assert!(self.is_reckless, "a slab was lost");
         }
-        if route.stale.is_empty() {
-            assert!(matches!(route.copies[..], [first, second, ..] if first != second), "{route:?}");
-        }
-        for stale in &route.stale {
-            let [patch, stale] = [&route.filling.expect("a patch"), stale].map(|peer| lender(peer).unwrap());
-            let cells = patched(patch, stale, route.id).expect("the patch and the stale copy exist");
-            model.check(&cells, &model.completed, "a patch over a stale copy");
-        }
+        assert!(matches!(route.copies[..], [first, second, ..] if first != second), "{route:?}");
         for peer in &route.copies {
             let cells = lender(peer).unwrap().cells(route.id).expect("a copy on the route exists");
             model.check(&cells, &model.completed, "a copy");
@@ -437,16 +426,11 @@ impl World {
             if self.absence.is_some() && (is_moved || (living == 0 && !self.is_reckless)) {
                 return Some("the job has not found where a slab was moved");
             }
-            let is_alive = |peer: &&Peer| lender(tables.contacts[peer.index()].id).is_alive;
-            let parts = [route.filling.as_slice(), &route.stale].map(|peers| peers.iter().filter(is_alive).count());
-            if !parts.contains(&0) {
-                return Some("a patch is not finished");
-            }
             assert!(living > 0 || self.is_reckless, "a slab was lost");
             if living > 0 && (living != 2 || holders.clone().any(|holder| !holder.is_alive || holder.member.draining)) {
                 return Some("a slab does not have just two copies, on lenders that stay");
             }
-            owned_bytes += if living > 0 { living } else { parts[0] + parts[1] } as u64 * route.bytes;
+            owned_bytes += living as u64 * route.bytes;
         }
         let copies = self.lenders.iter().filter(|lender| lender.is_alive).map(|lender| {
             let rivals = lender.ledger.complete_copies().filter(|&(job, ..)| job == RIVAL);
@@ -484,7 +468,7 @@ impl World {
         let tables = self.view.read();
         let is_dead = |id| self.lenders.iter().any(|lender| lender.member.id == id && !lender.is_alive);
         let was_used = |id| self.lenders.iter().any(|lender| lender.member.id == id && lender.ledger.used_bytes() > 0);
-        let mut copies = tables.routes.iter().flatten().flat_map(|route| route.copies.iter().chain(&route.stale));
+        let mut copies = tables.routes.iter().flatten().flat_map(|route| &route.copies);
         !tables.contacts.iter().any(|contact| contact.is_up && is_dead(contact.id) && was_used(contact.id))
             && !copies.any(|peer| is_dead(tables.contacts[peer.index()].id))
     }

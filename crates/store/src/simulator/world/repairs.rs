@@ -1,6 +1,6 @@
-//! The story of repairs that lose their source, or their target, after writes have gone on beside them.
+//! The stories of repairs that lose their source, their target or both, while writes are waiting.
 //!
-//! The lender that was lost first has only seemed dead, so each crash is a single failure, and nothing may be lost.
+//! The lender that was lost first has only seemed dead, so nothing may be lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,22 +8,18 @@ use std::time::Duration;
 use farside_wire::{Secret, SlabId};
 
 use super::{FAULTY_TIME, World};
-use crate::protocol::{Config, Peer, Route};
+use crate::protocol::Config;
 use crate::simulator::Tally;
 use crate::simulator::job::{Channel, Control};
 use crate::simulator::lender::Lender;
-use crate::simulator::model::Cells;
 use crate::simulator::network::JOB;
 
-/// The incomplete copy that has the writes which a lost lender has missed.
-pub(super) fn patch_of(route: &Route) -> Option<&Peer> {
-    route.filling.as_ref().filter(|_| !route.stale.is_empty())
-}
-
-/// The copy that would come of finishing the one lender's from the other's.
-pub(super) fn patched(patch: &Lender, stale: &Lender, slab: SlabId) -> Option<Cells> {
-    let (known, rest) = (patch.known_cells(slab)?, stale.source_cells(slab)?);
-    Some(std::array::from_fn(|cell| known[cell].unwrap_or(rest[cell])))
+/// One that is under way, with its lenders.
+pub(super) struct Repair {
+    pub slab: SlabId,
+    pub lost: usize,
+    pub source: usize,
+    pub target: usize,
 }
 
 impl World {
@@ -31,11 +27,11 @@ impl World {
         self.wait_for_ever();
         while self.network.now < 3 * FAULTY_TIME {
             self.lose_lenders_for_a_while();
-            let patch = self.view.read().routes.iter().flatten().find_map(patch_of).copied();
-            let victim =
-                if self.network.rng.bool() { self.source_of_a_patch() } else { patch.map(|it| self.index_of(it)) };
-            let is_safe = self.is_repaired() && !self.has_lost_a_patch();
-            if let Some(victim) = victim.filter(|_| self.network.one_in(60) && is_safe) {
+            let victim = self.repair().and_then(|it| self.network.rng.choice([it.source, it.target]));
+            if let Some(victim) = victim.filter(|_| self.network.one_in(60) && self.is_repaired()) {
+                if self.repair().is_some_and(|it| victim == it.source && !self.lenders[it.target].is_alive) {
+                    self.network.count("both ends of a repair crashed");
+                }
                 self.lenders[victim].is_alive = false;
                 if self.network.rng.bool() {
                     self.add_lender(None, 3);
@@ -76,12 +72,6 @@ impl World {
         self.recover()
     }
 
-    /// Whether a crash has left completed writes with one holder.
-    fn has_lost_a_patch(&self) -> bool {
-        let patches = Vec::from_iter(self.view.read().routes.iter().flatten().filter_map(patch_of).copied());
-        patches.into_iter().any(|patch| !self.lenders[self.index_of(patch)].is_alive)
-    }
-
     /// No request may fail, and only the story itself crashes lenders.
     pub(super) fn wait_for_ever(&mut self) {
         let (seed, relays) = (self.network.rng.u64(..), self.network.rng.bool());
@@ -105,9 +95,15 @@ impl World {
         self.live_models().into_iter().for_each(|model| self.check_copies(model));
     }
 
-    /// A lender that has the only complete copy of a slab.
-    pub(super) fn source_of_a_patch(&self) -> Option<usize> {
-        let source = self.view.read().routes.iter().flatten().find(|route| !route.stale.is_empty())?.copies[0];
-        Some(self.index_of(source))
+    /// A repair of the loss of a lender that lives. Its target may have died.
+    pub(super) fn repair(&self) -> Option<Repair> {
+        let tables = self.view.read();
+        tables.routes.iter().flatten().find_map(|route| {
+            let holder = |is_up| route.copies.iter().find(|peer| tables.contacts[peer.index()].is_up == is_up);
+            let [lost, source] = [holder(false)?, holder(true)?].map(|&peer| self.index_of(peer));
+            let is_target = |it: &Lender| it.ledger.holds(JOB, route.id) && it.cells(route.id).is_none();
+            let repair = Repair { slab: route.id, lost, source, target: self.lenders.iter().rposition(is_target)? };
+            (route.copies.len() == 2 && self.lenders[lost].is_alive).then_some(repair)
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use farside_wire::Epoch;
 use farside_wire::control::{CARRIED_PIECES, Claim, Command, Outcome, Place, Pull};
 
-use super::{Change, Gap, HOPELESS_PULLS, NewCopy, Replicas, Stage};
+use super::{Change, HOPELESS_PULLS, NewCopy, Replicas, Stage};
 use crate::protocol::coordinator::peers::Peers;
 use crate::protocol::view::{Copies, Peer};
 
@@ -22,48 +22,16 @@ const SILENCE_FACTOR: u32 = 4;
 const REST_FACTOR: u32 = 4;
 
 impl Replicas {
-    /// Whether writes could go to the `kept` copies and a new one on `target`, while that is being filled.
-    pub(super) fn may_write_beside(&self, kept: &[Peer], target: Peer, peers: &Peers) -> bool {
-        let span_two_hosts = |copies: &[Peer]| peers.one_per_host(copies.iter().copied()).len() >= 2;
-        let is_only_silent = |peer: &Peer| !kept.contains(peer) && !self.is_in_gap(*peer) && !peers[*peer].seems_dead();
-        match &self.gap {
-            _ if self.copies.iter().any(is_only_silent) => false,
-            _ if self.failed_pulls >= HOPELESS_PULLS && self.lacks_a_copy(peers) => false,
-            Some(gap) => gap.patch == Some(target) && !kept.is_empty(),
-            None if span_two_hosts(kept) => kept.len() == self.copies.len(),
-            // Otherwise lenders have moved the second copy, and the job is about to hear where.
-            None => span_two_hosts(&self.copies),
-        }
-    }
-
+    /// Lets the writes that are waiting go on beside a pull, if no copy would miss them.
     pub(super) fn let_writes_go_on(&mut self, peers: &Peers) {
-        let Some(Change { kept, unfenced, new: Some(new) }) = &self.change else { return };
+        let Some(Change { kept, unfenced, new: Some(new) }) = &mut self.change else { return };
         if self.is_urgent
             && new.stage == Stage::Begun
             && unfenced.is_empty()
-            && self.may_write_beside(kept, new.target, peers)
+            && kept.len() == self.copies.len()
+            && peers.one_per_host(kept.clone()).len() >= 2
         {
-            let stale: Copies = self.copies.iter().copied().filter(|peer| !kept.contains(peer)).collect();
-            if !stale.is_empty() {
-                self.gap = Some(Gap { base: self.base(), stale, patch: Some(new.target) });
-            }
-            self.floor = self.epoch;
-            self.new_copy(self.epoch).into_iter().for_each(|new| new.stage = Stage::TakingWrites);
-        }
-    }
-
-    /// No complete copy is in reach. If the patch and a stale copy are, they make one.
-    pub(super) fn finish_patch(&mut self, peers: &mut Peers) {
-        let source = self.stale().iter().copied().find(|&peer| peers[peer].is_up());
-        let target = self.patch().filter(|&peer| peers[peer].is_up() && peers.now >= peers[peer].shunned_until);
-        let Some((source, target)) = source.zip(target) else { return };
-        let new = self.order(source, target, Claim::Unpromised, peers);
-        if !(new.is_carried && peers.detours.is_busy(self.is_urgent)) {
-            self.epoch = self.epoch.next();
-            // A write from before the repair may still be on its way there, and would complete.
-            peers.send(source, Command::Freeze { slab: self.id, epoch: self.epoch, floor: self.base() });
-            new.begin(peers);
-            self.change = Some(Change { kept: Copies::new(), unfenced: Copies::from_iter([source]), new: Some(new) });
+            (self.floor, new.stage) = (self.epoch, Stage::TakingWrites);
         }
     }
 
@@ -76,7 +44,6 @@ impl Replicas {
                 slab: self.id,
                 epoch,
                 floor: self.floor,
-                source_floor: self.source_floor(),
                 bytes: self.bytes,
                 source: peers[peer].member.id,
                 address: peers[peer].member.address,
@@ -92,7 +59,7 @@ impl Replicas {
     }
 
     pub fn handle_pulling(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) {
-        let (first, floor) = (Place { slab: self.id, epoch, index: 0 }, self.source_floor());
+        let (first, floor) = (Place { slab: self.id, epoch, index: 0 }, self.floor);
         let Some(new) = self.new_copy(epoch).filter(|new| new.target == peer) else { return };
         new.stage = Stage::Begun;
         if new.is_carried {
@@ -107,7 +74,7 @@ impl Replicas {
 
     /// Returns the bytes that were copied, if this completes a change.
     pub fn handle_delivered(&mut self, peer: Peer, place: Place, peers: &mut Peers) -> Option<u64> {
-        let (bytes, further, floor) = (self.bytes, place.ahead(CARRIED_PIECES), self.source_floor());
+        let (bytes, further, floor) = (self.bytes, place.ahead(CARRIED_PIECES), self.floor);
         let new = self.new_copy(place.epoch).filter(|new| new.target == peer)?;
         if further.is_within(bytes) {
             peers.send(new.source, Command::Fetch(further, floor));
@@ -151,43 +118,20 @@ impl Replicas {
         if place.is_some() || self.change.as_ref().and_then(|change| change.new).is_some_and(|new| new.target == peer) {
             self.abort(peers);
         }
-        place.into_iter().for_each(|place| _ = self.copies.remove(place));
-        if self.is_in_gap(peer)
-            && let Some(gap) = &mut self.gap
-        {
-            gap.stale.retain(|stale| *stale != peer);
-            gap.patch.take_if(|patch| *patch == peer);
-            peers.free(peer, self.id, Some(self.floor));
-        } else if place.is_some() {
-            peers.forget(peer);
-        }
-    }
-
-    /// The lender has an incomplete copy, which its caretaker may have frozen.
-    pub fn handle_part(&mut self, peer: Peer, peers: &mut Peers) {
-        if self.is_in_gap(peer) { self.abort(peers) } else { self.handle_missing(peer, peers) }
+        place.into_iter().for_each(|place| peers.forget(self.copies.remove(place)));
     }
 
     /// The lender has a complete copy in `epoch`, which the job may not know of, or which may be frozen.
     pub fn adopt(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) {
-        let is_stale = epoch < self.floor;
-        if epoch < self.base() || (is_stale && self.patch().is_none_or(|patch| patch == peer)) {
+        if epoch < self.floor {
             self.handle_missing(peer, peers);
             return peers.send_surely(peer, Command::Free { slab: self.id, floor: Some(self.floor) });
         }
-        let is_target = self.change.as_ref().and_then(|change| change.new).is_some_and(|new| new.target == peer);
-        if is_stale && is_target && !self.copies.contains(&peer) && self.copies.remaining_capacity() > 1 {
-            // The pull has begun to overwrite it, so the abort would drop it as incomplete.
-            self.copies.push(peer);
-            self.gap.iter_mut().for_each(|gap| gap.stale.push(peer));
-        }
         self.abort(peers);
         self.epoch = self.epoch.next();
-        if self.patch() == Some(peer) {
-            self.promote_patch(peers);
-        } else if !self.copies.contains(&peer) {
-            if self.copies.remaining_capacity() <= usize::from(self.patch().is_some()) {
-                let Some(place) = self.copies.iter().position(|&it| !peers[it].is_up() && !self.is_in_gap(it)) else {
+        if !self.copies.contains(&peer) {
+            if self.copies.is_full() {
+                let Some(place) = self.copies.iter().position(|&it| !peers[it].is_up()) else {
                     return peers.send_surely(peer, Command::Free { slab: self.id, floor: Some(self.epoch) });
                 };
                 peers.free(self.copies.remove(place), self.id, Some(self.floor));
@@ -195,33 +139,14 @@ impl Replicas {
             peers.charge(peer, 0);
             self.copies.push(peer);
         }
-        if let Some(gap) = &mut self.gap {
-            gap.stale.retain(|stale| *stale != peer);
-            gap.stale.extend(is_stale.then_some(peer));
-        }
-        if !is_stale {
-            // So that it can be read, even if no change can begin. No write goes in this epoch.
-            self.fence(peer, peers);
-        }
+        // So that it can be read, even if no change can begin. No write goes in this epoch.
+        self.fence(peer, peers);
     }
 
     pub fn release(mut self, peers: &mut Peers) {
         self.abort(peers);
         self.standbys.release(peers);
-        self.copies.iter().chain(&self.patch()).for_each(|&peer| peers.free(peer, self.id, None));
-    }
-
-    /// The patch is complete, and takes the place of the stale copies.
-    fn promote_patch(&mut self, peers: &mut Peers) {
-        let Some(Gap { stale, patch, .. }) = self.gap.take() else { return };
-        self.copies.retain(|peer| !stale.contains(peer));
-        self.copies.extend(patch);
-        stale.into_iter().for_each(|peer| peers.free(peer, self.id, Some(self.floor)));
-        self.needs_fence = true;
-    }
-
-    fn source_floor(&self) -> Epoch {
-        if self.change.as_ref().is_some_and(|change| change.kept.is_empty()) { self.base() } else { self.floor }
+        self.copies.iter().for_each(|&peer| peers.free(peer, self.id, None));
     }
 
     fn fence(&self, peer: Peer, peers: &mut Peers) {
@@ -274,9 +199,7 @@ impl Replicas {
         kept.iter().for_each(|&peer| self.fence(peer, peers));
         if let Some(new) = new {
             new.begin(peers);
-            if !self.is_in_gap(new.target) {
-                peers.charge(new.target, self.bytes);
-            }
+            peers.charge(new.target, self.bytes);
         }
         self.change = Some(Change { unfenced: kept.clone(), kept, new });
     }
@@ -291,15 +214,10 @@ impl Replicas {
             kept.push(new.target);
             self.failed_pulls = 0;
         }
-        if kept.len() == 1 {
-            // The source that failed has not missed a write, and is kept in case it returns.
-            self.promote_patch(peers);
-        } else {
-            self.floor = self.epoch;
-            let dropped = self.copies.iter().copied().chain(self.patch()).filter(|peer| !kept.contains(peer));
-            dropped.for_each(|peer| peers.free(peer, self.id, Some(self.floor)));
-            (self.copies, self.gap, self.is_urgent) = (kept, None, false);
-        }
+        self.floor = self.epoch;
+        let dropped = self.copies.iter().filter(|peer| !kept.contains(peer));
+        dropped.for_each(|&peer| peers.free(peer, self.id, Some(self.floor)));
+        (self.copies, self.is_urgent) = (kept, false);
         (self.hopeless_for, self.failing_for) = Default::default();
         Some(if new.is_some() { self.bytes } else { 0 })
     }
@@ -308,9 +226,7 @@ impl Replicas {
         self.needs_fence = true;
         if let Some(new) = self.change.take().and_then(|change| change.new) {
             new.end(peers);
-            if !self.is_in_gap(new.target) {
-                peers.free(new.target, self.id, Some(self.base()));
-            }
+            peers.free(new.target, self.id, Some(self.floor));
         }
     }
 }

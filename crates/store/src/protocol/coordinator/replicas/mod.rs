@@ -8,9 +8,9 @@
 //! Every route spans two hosts, and a write goes to all copies on it. A new copy shares a host only with one that it replaces. Until
 //! that is dropped the two count as one, so if the other host is lost meanwhile, writes wait for a repair.
 //!
-//! A pull takes as long as its slab is large, so writes that are waiting go on beside it: to the copies that are kept, and to the new one.
-//! In a repair that opens a [`Gap`], and so is done only without lenders that seem dead. One that is only silent is likely to return,
-//! and misses no write: its copy alone then outlives both the source and the target.
+//! A pull takes as long as its slab is large. If every copy on the route is kept, as in a drain, writes that are waiting go on beside it:
+//! to those copies, and to the new one. In a repair they wait. Nothing proves that the lost lender is dead, as a firewall may be what refuses
+//! its callers. So it misses no write, and its copy alone outlives both the source and the target.
 //!
 //! Where [pulls fail](super::detours), the job carries the pieces from the source to the target. Nothing else differs: it fetches them only
 //! after the source's fence.
@@ -58,20 +58,6 @@ struct Change {
     new: Option<NewCopy>,
 }
 
-/// Writes have gone on during a repair, without the lost lenders.
-///
-/// The new copy, the *patch*, has those writes, and each stale copy has all the rest. Together they are the slab's second copy: if the
-/// source fails and a lost lender returns, the patch is finished from that. So neither is given up before two copies are complete,
-/// and no write goes without the patch.
-#[derive(Debug)]
-struct Gap {
-    /// The floor before those writes.
-    base: Epoch,
-    stale: Copies,
-    /// `None` if its lender has dropped it.
-    patch: Option<Peer>,
-}
-
 /// Why a slab needs one more copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -95,7 +81,6 @@ pub(super) struct Replicas {
     epoch: Epoch,
     /// The latest epoch in which writes were let go. Any complete copy that is no older holds them all, whoever has made it.
     floor: Epoch,
-    /// The stale ones included.
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
@@ -120,7 +105,6 @@ pub(super) struct Replicas {
     /// And the time that went into pulls which failed.
     failing_for: Duration,
     change: Option<Change>,
-    gap: Option<Gap>,
 }
 
 impl Replicas {
@@ -146,7 +130,6 @@ impl Replicas {
             planned_at: None,
             failing_for: Duration::ZERO,
             change: None,
-            gap: None,
         }
     }
 
@@ -163,9 +146,8 @@ impl Replicas {
         } else {
             Writing::Held
         };
-        let copies = self.copies.iter().copied().filter(|peer| !self.stale().contains(peer)).collect();
-        let (filling, stale, lacks_room) = (filling.or(self.patch()), self.stale().to_vec(), self.awaits_room(peers));
-        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, filling, stale, writing, lacks_room }
+        let (copies, lacks_room) = (self.copies.clone(), self.awaits_room(peers));
+        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, filling, writing, lacks_room }
     }
 
     /// Whether it has as many copies as it should, on lenders that stay.
@@ -313,7 +295,7 @@ impl Replicas {
         let counted = peers.one_per_host(kept.clone());
         self.standbys.planned.take_if(|_| counted.len() < 2);
         let may_drop_copies = match counted[..] {
-            [] => return self.finish_patch(peers),
+            [] => return,
             [_] => false,
             [first, second, ..] => {
                 // The lender that is left can stand by, unless it has promised too much. Then the drop is what mends that.
@@ -365,30 +347,9 @@ impl Replicas {
         !self.needs_fence && self.change.is_none()
     }
 
-    fn stale(&self) -> &[Peer] {
-        self.gap.as_ref().map_or(&[], |gap| &gap.stale)
-    }
-
-    fn patch(&self) -> Option<Peer> {
-        self.gap.as_ref()?.patch
-    }
-
-    fn is_in_gap(&self, peer: Peer) -> bool {
-        self.patch() == Some(peer) || self.stale().contains(&peer)
-    }
-
-    /// The earliest epoch whose copies are of any use.
-    fn base(&self) -> Epoch {
-        self.gap.as_ref().map_or(self.floor, |gap| gap.base)
-    }
-
-    fn can_be_read(&self, copy: Peer, peers: &Peers) -> bool {
-        peers[copy].is_up() && !self.stale().contains(&copy)
-    }
-
     /// A lender whose copy has to be replaced.
     fn lost(&self, peers: &Peers) -> Option<Peer> {
-        self.copies.iter().copied().find(|&peer| !self.can_be_read(peer, peers))
+        self.copies.iter().copied().find(|&peer| !peers[peer].is_up())
     }
 
     /// Whether one is lost, or has been moved by its lender and not found yet.
@@ -397,11 +358,11 @@ impl Replicas {
     }
 
     fn reachable(&self, peers: &Peers) -> Copies {
-        self.copies.iter().copied().filter(|&peer| self.can_be_read(peer, peers)).collect()
+        self.copies.iter().copied().filter(|&peer| peers[peer].is_up()).collect()
     }
 
     fn stays(&self, peer: Peer, peers: &Peers) -> bool {
-        self.can_be_read(peer, peers) && !peers[peer].member.draining && !self.leaving.contains(&peer)
+        peers[peer].is_up() && !peers[peer].member.draining && !self.leaving.contains(&peer)
     }
 
     /// The copies that are to stay, each on a host of its own.

@@ -14,8 +14,6 @@ const MAX_PULLS_PER_LENDER: usize = 2;
 /// Which of a target's memory a new copy would take.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Memory {
-    /// That of the patch, or of a stale copy.
-    TakenAlready,
     Unpromised,
     PromisedToThisSlab,
     /// The last resort of a repair. It may be refused, as the job does not know against whose loss that was promised.
@@ -33,8 +31,8 @@ impl Replicas {
         let is_standby =
             self.copies.iter().any(|&copy| is_replaced(copy) && self.standbys.lender_for(copy) == Some(peer));
         let lender = &peers[peer];
-        if self.is_in_gap(peer) {
-            return (purpose == Purpose::Repair && lender.is_up()).then_some(Memory::TakenAlready);
+        if lender.is_stranger {
+            return None;
         }
         let may_take_slack = matches!(purpose, Purpose::Repair | Purpose::LastDrain(_));
         // A copy on a draining lender must move again, but is better than none.
@@ -74,37 +72,29 @@ impl Replicas {
         let source =
             kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
         let Some(source) = source else { return Search::Busy };
-        // A new copy takes writes long before its turn to be filled, for which it waits at its lender.
-        let may_jump_the_queue = purpose == Purpose::Repair && self.is_urgent;
-        let is_source_busy = peers[source].pulls_out + usize::from(!self.is_urgent) >= MAX_PULLS_PER_LENDER;
-        if is_source_busy && !may_jump_the_queue {
+        if peers[source].pulls_out + usize::from(!self.is_urgent) >= MAX_PULLS_PER_LENDER {
             return Search::Busy;
         }
         let others = if purpose == Purpose::Repair { kept } else { staying };
         let candidates = peers.iter().filter(|&(peer, _)| {
-            (!self.copies.contains(&peer) || self.is_in_gap(peer))
+            !self.copies.contains(&peer)
                 && kept.len() < MAX_COPIES
                 && !others.iter().any(|&it| peers.share_a_host(it, peer))
         });
         let candidates =
             candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
         let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
-        let target = candidates.min_by_key(|&(peer, lender, memory)| {
+        let target = candidates.min_by_key(|&(_, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
             let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining, lender.is_slow);
-            let is_stranger = (purpose != Purpose::Speed || self.wanted == 2)
+            let is_no_partner = (purpose != Purpose::Speed || self.wanted == 2)
                 && !others.iter().any(|it| lender.partners.contains(it));
-            let is_new = (self.patch() != Some(peer), memory != Memory::TakenAlready);
-            (is_shunned(lender), is_new, is_last_resort, is_stranger, lender.pulls_in, Reverse(emptiness), rng.u32(..))
+            (is_shunned(lender), is_last_resort, is_no_partner, lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
-        let must_queue = |target: Peer| {
-            (is_source_busy || peers[target].pulls_in >= MAX_PULLS_PER_LENDER)
-                && !(may_jump_the_queue && self.may_write_beside(kept, target, peers))
-        };
         match target {
             None => Search::NoRoom,
-            Some((target, lender, _)) if is_shunned(lender) || must_queue(target) => Search::Busy,
+            Some((_, lender, _)) if is_shunned(lender) || lender.pulls_in >= MAX_PULLS_PER_LENDER => Search::Busy,
             Some((target, _, memory)) => {
                 let id = |peer: Peer| peers[peer].member.id;
                 let claim = match (purpose, memory, self.lost(peers)) {
