@@ -1,5 +1,7 @@
 # Writes during a repair: the new copy is a patch
 
+**Patches were deleted,** since [nothing proves a death](bugs/rejected-lenders-copy-is-useless-after-a-broken-repair.md). 1a2f8d8f is the last release that has them. Packed pulls remain.
+
 **The problem.** A write to a slab that had lost a copy waited until the whole slab had been copied. A slab of 1 GiB takes 0.34 s on an idle link of 25 Gbit/s, and the mark is 250 ms.
 [A first design](store-writes-during-repair.md) let writes go on, but gave up the lost lender's copy. If that lender had only been cut off, and the source then died, the slab was lost to a single crash.
 

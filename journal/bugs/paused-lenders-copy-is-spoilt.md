@@ -1,6 +1,6 @@
 # A paused lender's copy was spoilt, and two deaths then lost the slab
 
-**Status:** mended for pauses and partitions. Not where a living lender's address refuses connections, or leads to another lender.
+**Status:** mended. What this page leaves over was [mended later](rejected-lenders-copy-is-useless-after-a-broken-repair.md).
 
 - **Found by:** a tester, by reading. It came with a655c779, and was never released.
 - **How it showed:** a lender pauses, a write goes on beside the repair, and the lender returns. If the repair's source and target then both die, the slab is lost, with its synced data. 1229e506 survived that.

@@ -1,6 +1,6 @@
 # The patch of a released slab held up a drain
 
-**Status:** mended, unless no lender remembers the release. It was never released.
+**Status:** mended. [Patches are gone](rejected-lenders-copy-is-useless-after-a-broken-repair.md), and a caretaker now drops any half-made copy. The rest of this page is the first fix.
 
 - **Found by:** seed 12 of the simulator's story of a suspended job, once [fewer pings](../store-overload.md) had changed its course.
 - **How it showed:** a drain did not end while the job slept.

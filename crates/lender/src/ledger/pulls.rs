@@ -152,24 +152,40 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_refresh_waits_for_old_writes_and_ends_at_a_fence() {
-        let (mut ledger, job, slab, bytes) = (Ledger::new(SLAB_UNIT_BYTES), JobId(1), SlabId(1), SLAB_UNIT_BYTES);
-        ledger.open_session(job, 1);
-        ledger.handle_command(job, 1, Command::Reserve { slab, bytes, replaces: None }, |_| Some(()));
-        let (old, epoch) = (Epoch(0), Epoch(1));
-        let pull = Pull {
+    fn order(slab: SlabId, epoch: Epoch) -> Pull {
+        Pull {
             slab,
             epoch,
             floor: epoch,
-            bytes,
+            bytes: SLAB_UNIT_BYTES,
             source: LenderId(0),
             address: ([127, 0, 0, 1], 1).into(),
             claim: Claim::Unpromised,
             patience: Duration::ZERO,
             longest_silence: Duration::ZERO,
             is_carried: false,
-        };
+        }
+    }
+
+    #[test]
+    fn a_copy_that_the_job_has_carried_can_be_refreshed() {
+        let (mut ledger, job, slab, epoch) = (Ledger::new(SLAB_UNIT_BYTES), JobId(1), SlabId(1), Epoch(1));
+        ledger.open_session(job, 1);
+        ledger.begin_pull(job, Pull { is_carried: true, ..order(slab, epoch) }, |_| Some(()));
+        let copy = Arc::clone(ledger.copy(job, slab).unwrap());
+        for place in (0..).map(|index| Place { slab, epoch, index }).take_while(|it| it.is_within(copy.bytes)) {
+            ledger.finish_piece(job, place, &copy);
+        }
+        assert!(ledger.begin_clone(job, order(slab, epoch.next()), |_| None).is_some());
+    }
+
+    #[test]
+    fn a_refresh_waits_for_old_writes_and_ends_at_a_fence() {
+        let (mut ledger, job, slab, bytes) = (Ledger::new(SLAB_UNIT_BYTES), JobId(1), SlabId(1), SLAB_UNIT_BYTES);
+        ledger.open_session(job, 1);
+        ledger.handle_command(job, 1, Command::Reserve { slab, bytes, replaces: None }, |_| Some(()));
+        let (old, epoch) = (Epoch(0), Epoch(1));
+        let pull = order(slab, epoch);
         let permit = ledger.admit_write(job, slab, old).unwrap();
         assert!(ledger.begin_clone(job, pull, |_| None).is_none());
         drop(permit);
