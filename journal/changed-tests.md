@@ -239,3 +239,16 @@ It now stops filling once some lines stay unsent.
 ## Parking, stragglers and prefetches
 
 The cache's `model.rs` gained steps that send and unpark, and counts a parked line as waiting. `parking.rs` was rewritten, as it missed two planted bugs. `guarded_keys.c`, `a_few_stragglers_are_found_too` and the pass's snapshots changed with the gathers. No second reader's verdict on these is recorded here.
+
+## Repairs without patches
+
+[Patches were deleted](bugs/rejected-lenders-copy-is-useless-after-a-broken-repair.md), and with them the promise that writes go on during a dead lender's repair.
+
+| Test | Change |
+|---|---|
+| The simulator's story of broken repairs | Put back: it kills a source whose target has died, and asserts that it did. Only complete copies count as holders now |
+| `nor_while_those_that_flap_seem_dead` | Put back: the stranger has room |
+| `writes_complete_to_slabs_that_lost_a_copy…` | Put back as it was |
+| `writes_during_a_repair_outlive…`, `a_new_copy_never_answers…`, `lenders_refresh…`, and the simulator's two suspensions during a repair | The same faults and reads. They no longer need a write to complete during the repair |
+| The checker's `writes-during-a-repair` | The same fault and load. It reads all back, in place of demanding that the writes end while the repair stands still |
+| `a_write_during_a_repair_can_be_read_from_the_new_copy_alone`, `a_new_copy_that_is_scanned_into_columns…`, the caretaker's two tests of patches, seed 400477, three plants | Deleted with the code that they tested: an incomplete copy is never read, and never needed |
