@@ -1,11 +1,10 @@
 //! What a cache needs in order to start.
 
 use std::io;
-use std::sync::Once;
 
 use farside_store::Unreachable;
 
-use crate::sys::{self, Userfault};
+use crate::sys::Userfault;
 
 /// The least budget in which a process, its sockets and a few lines fit.
 pub const MIN_BUDGET_BYTES: usize = 48 << 20;
@@ -73,21 +72,12 @@ impl Config {
     }
 
     pub(crate) fn end_with(&self, status: i32, error: impl std::fmt::Display) -> ! {
-        self.end(status, || sys::say(error))
+        farside_shelter::end_job_after(status, error, self.before_exit)
     }
 
     /// For a reason that has been given already.
     pub(crate) fn end_silently(&self, status: i32) -> ! {
-        self.end(status, || ())
-    }
-
-    fn end(&self, status: i32, explain: impl FnOnce()) -> ! {
-        static ONCE: Once = Once::new();
-        ONCE.call_once(|| {
-            explain();
-            (self.before_exit)(status);
-        });
-        sys::exit(status)
+        self.end_with(status, "the whole job ends here")
     }
 }
 

@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use farside_shelter::Ending;
 use rustix::fs::MemfdFlags;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::time::{ClockId, clock_gettime};
@@ -23,6 +24,8 @@ const CLOSED: u32 = u32::MAX;
 /// All zeros is its first value.
 #[repr(C)]
 pub struct Commons {
+    /// How the job ends, if Farside ends it.
+    pub ending: Ending,
     /// [`OPEN`], [`CLOSED`], or the id of a process that is finding out whether it may close.
     door: AtomicU32,
     /// When a process last forked or started a program, by the monotonic clock. 0 if none has.

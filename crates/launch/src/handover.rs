@@ -27,7 +27,7 @@ pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 6;
+const HANDOVER_VERSION: u32 = 7;
 
 /// What the agent gives each program.
 pub struct Admission {
@@ -134,20 +134,24 @@ impl Handover {
     /// Announces this program to the agent, which gives it a new heap's identity and ends the previous program's.
     pub fn connect(&self) -> io::Result<Admission> {
         self.withdraw()?;
+        // Otherwise one of the new sockets would get its number.
+        let standard_error = rustix::io::fcntl_getfd(io::stderr()).map(|_| io::stderr());
         // The previous program may have left half a message, so each program has a stream of its own.
         let (ours, theirs) = UnixStream::pair()?;
+        let _ = standard_error.map(|file| passing::send(&ours, file));
         // If this fails, no answer comes.
         let _ = passing::send(&self.socket, theirs);
         Admission::receive(Link::new(ours))
     }
 }
 
-/// The agent's side: takes the stream of a new program of process `pid`. It fails once there can be no more.
-pub fn accept(socket: impl AsFd, pid: u32) -> io::Result<Option<Link>> {
+/// The agent's side: takes the stream and the standard error of a new program of process `pid`. It fails once there can be no more.
+pub fn accept(socket: impl AsFd, pid: u32) -> io::Result<Option<(Link, Option<OwnedFd>)>> {
     let stream = passing::receive(socket)?.ok_or(io::ErrorKind::UnexpectedEof)?;
     // A child that was started during an `exec` may have the socket too, and must not end the job's heap.
     let sender = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
-    Ok((sender == pid).then(|| stream.into()))
+    let standard_error = if rustix::io::ioctl_fionread(&stream)? > 0 { passing::receive(&stream)? } else { None };
+    Ok((sender == pid).then(|| (stream.into(), standard_error)))
 }
 
 /// Comes before the admission, and must be the same at both ends.

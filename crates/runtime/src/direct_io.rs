@@ -19,12 +19,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use farside_cache::may_test_references;
 use farside_gate::{Call, Verdict};
-use farside_launch::EXIT_REFUSED;
 use farside_shelter::PerProcess;
 use farside_shelter::shelter;
 use rustix::fs::FsWord;
 
-use crate::glibc::{exit_now, read_memory, say};
+use crate::glibc::{end_job, read_memory, say};
 use crate::job::JOB;
 
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
@@ -73,8 +72,7 @@ pub(crate) fn needs_test() -> bool {
     }
     let cause = "on this machine any descriptor";
     if !try_to_test(cause) {
-        refuse(cause, "use a machine whose /proc/filesystems lists no such file system");
-        exit_now(EXIT_REFUSED);
+        end_job(refusal(cause, "use a machine whose /proc/filesystems lists no such file system"));
     }
     true
 }
@@ -111,12 +109,12 @@ fn try_to_test(cause: &str) -> bool {
     may_test_references()
 }
 
-fn refuse(cause: &str, other_cure: &str) {
-    say(format_args!(
+fn refusal(cause: &str, other_cure: &str) -> String {
+    format!(
         "{}. That is refused, as far memory can then be evicted only with the help of `mbind` or of transparent huge pages, \
          and this job has neither. Allow one of them, or {other_cure}",
         danger(cause)
-    ));
+    )
 }
 
 /// Whether direct I/O on this kind of file system needs the test.
@@ -144,7 +142,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         _ => file_system_of(call.int(0), second),
     };
     if file_system.is_some_and(is_suspect) && !try_to_test("`O_DIRECT`") {
-        refuse("`O_DIRECT`", "do without direct I/O");
+        say(refusal("`O_DIRECT`", "do without direct I/O"));
         return Verdict::Return(Err(libc::EINVAL));
     }
     Verdict::Proceed

@@ -15,7 +15,7 @@ use farside_gate::Verdict;
 use farside_launch::{HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
 
 use crate::environment::{self, HANDOVER, Strings, are_readable, is_readable};
-use crate::glibc::{errno, next, say, set_errno};
+use crate::glibc::{end_job, errno, next, say, set_errno};
 use crate::job::{JOB, Job};
 use crate::thread::Thread;
 use crate::{children, fork};
@@ -72,10 +72,7 @@ unsafe fn replace(
             }
             with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
         });
-        let entries = prepared.unwrap_or_else(|why| {
-            say(format_args!("refused an `exec`. {why}"));
-            fork::end_job()
-        });
+        let entries = prepared.unwrap_or_else(|why| end_job(format_args!("refused an `exec`. {why}")));
         (entries, fork::part_from_children(None, || false), turn)
     });
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
@@ -96,6 +93,7 @@ fn wind_up(job: &Job) -> impl Sized + use<> {
     crate::signals::refuse_unseen_handlers();
     crate::job::refuse_hidden_stores();
     job.report(None);
+    farside_shelter::yield_to_ending();
     turn
 }
 

@@ -117,6 +117,11 @@ pub(crate) fn post(message: impl Display) {
     farside_shelter::post(format!("farside: {message}\n"));
 }
 
+/// Ends the whole job with status 78, from whichever of its processes. It neither locks nor allocates.
+pub(crate) fn end_job(why: impl Display) -> ! {
+    farside_shelter::end_job(farside_abi::EXIT_REFUSED, why)
+}
+
 /// Ends the process at once.
 pub(crate) fn exit_now(status: c_int) -> ! {
     // SAFETY: it takes no pointer.

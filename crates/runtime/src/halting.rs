@@ -23,12 +23,11 @@ use std::time::Duration;
 
 use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
-use farside_launch::EXIT_REFUSED;
 use farside_shelter::PerProcess;
 use rustix::thread::futex;
 use rustix_futex_sync::ReentrantMutex;
 
-use crate::glibc::{exit_now, read_text, say};
+use crate::glibc::{end_job, read_text};
 use crate::pthread::{is_only_thread, is_own_thread, program_threads};
 use crate::signals::{FIRST_QUEUED_SIGNAL, SIGSETXID};
 use crate::small_stacks;
@@ -169,10 +168,10 @@ fn count_as_reached() -> bool {
 }
 
 fn refuse_to_go_on() -> ! {
-    say("the job's exit has stalled, and the threads that it halted cannot safely go on. The whole job ends here. \
-         Have the program wait for its children, or end them");
-    crate::fork::condemn_children();
-    exit_now(EXIT_REFUSED)
+    end_job(
+        "the job's exit has stalled, and the threads that it halted cannot safely go on. The whole job ends here. \
+         Have the program wait for its children, or end them",
+    )
 }
 
 fn send(process_id: u32) {

@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::glibc::say;
+use crate::glibc::end_job;
 
 const NAMES: [&CStr; 9] = [
     c"setjmp",
@@ -58,10 +58,9 @@ extern "C" fn jump(context: usize, index: usize) -> usize {
 #[cold]
 fn leave_new_handler() {
     if SAVED_IN_NEST.get().is_some() {
-        say(
+        end_job(
             "cannot tell whether a `longjmp` leaves a tuned loop, as its new-handler has called `setjmp`. Run it untuned",
         );
-        crate::fork::end_job();
     }
     // SAFETY: the program is running, so no call into the nest's frame is under way, and it jumps out of the loop.
     unsafe { farside_sections::leave_by_jump() };

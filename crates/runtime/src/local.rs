@@ -34,11 +34,10 @@ fn has_own_mapping(block: *mut u8, layout: Layout) -> bool {
 #[inline]
 fn granted(block: *mut u8) -> *mut u8 {
     if block.is_null() {
-        farside_shelter::say(
-            "farside: the kernel gives the runtime no more local memory. If the program has made very many mappings, as by \
-             protecting single pages, raise `sysctl vm.max_map_count`\n",
+        crate::glibc::end_job(
+            "the kernel gives the runtime no more local memory. If the program has made very many mappings, as by \
+             protecting single pages, raise `sysctl vm.max_map_count`",
         );
-        crate::fork::end_job();
     }
     block
 }

@@ -6,11 +6,11 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_gate::{Call, bypass};
-use farside_launch::{Admission, Commons, EXIT_REFUSED, Feed, Link, Settings};
+use farside_launch::{Admission, Commons, Feed, Link, Settings};
 use rustix::fs::{FileType, OFlags, makedev};
 
 use crate::environment::{self, Arrival, Strings};
-use crate::glibc::{exit_now, next, say, set_errno};
+use crate::glibc::{end_job, exit_now, next, set_errno};
 use crate::job::Job;
 use crate::mode::Mode;
 use crate::thread::Thread;
@@ -48,8 +48,7 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     jumps::prepare();
     Thread::current().inside(|| {
         if let Err(error) = choose_mode() {
-            say(format_args!("cannot start the job: {error}"));
-            exit_now(EXIT_REFUSED);
+            end_job(format_args!("cannot start the job: {error}"));
         }
     });
 }
@@ -96,6 +95,7 @@ fn admit_child(link: Link) -> Option<Admission> {
 
 /// Prepares a new program, and gives it its heap.
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
+    farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
     fork::watch()?;
     let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
     let filters = crate::sandboxes::count_filters();
@@ -140,8 +140,7 @@ fn start_worker(parent: &'static Job) {
             start_heap(settings, feed, commons, signals::adopt_handlers)
         };
         if let Err(error) = allocators::without_the_programs(start) {
-            say(format_args!("cannot give a forked child far memory: {error}"));
-            fork::end_job();
+            end_job(format_args!("cannot give a forked child far memory: {error}"));
         }
     });
 }
@@ -162,6 +161,7 @@ fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish:
         job::abandon(status);
     };
     job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker })?;
+    farside_shelter::follow_ending(before_exit)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
     crate::soft_dirty::prepare();
@@ -174,6 +174,7 @@ fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish:
     finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_clerk(gate)?;
+    farside_shelter::yield_to_ending();
     Ok(())
 }
 
@@ -223,8 +224,10 @@ fn leave(status: c_int) {
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
         let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
+        farside_shelter::yield_to_ending();
         job::finish(status);
         job::say_goodbye(|| _ = halt_the_program());
+        farside_shelter::yield_to_ending();
         exit_now(status)
     })
 }

@@ -148,11 +148,9 @@ unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_v
             libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::gettid(), signal)
         };
         if sent != 0 {
-            // The thread may be inside the allocator.
-            const MESSAGE: &str = "farside: a real-time signal had to wait, and `rt_tgsigqueueinfo` found the user's queue \
-                of signals full. Raise `ulimit -i`\n";
-            farside_shelter::say(MESSAGE);
-            crate::fork::end_job();
+            glibc::end_job(
+                "a real-time signal had to wait, and `rt_tgsigqueueinfo` found the user's queue of signals full. Raise `ulimit -i`",
+            );
         }
     }
     glibc::set_errno(errno);
@@ -431,11 +429,10 @@ fn unseen_handlers() -> impl Iterator<Item = (c_int, Action)> {
 /// Ends a job that has both rewritten loops and code at a usual address.
 pub(crate) fn refuse_placed_code() -> ! {
     let _signals = farside_cache::SignalMask::block();
-    glibc::say(
+    glibc::end_job(
         "the program has put code at an address where Farside cannot see it set a signal's handler, which tuned \
          loops cannot allow for. Let the kernel choose that address, or run with `--without sections`",
-    );
-    crate::fork::end_job()
+    )
 }
 
 /// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. That takes a
@@ -449,11 +446,10 @@ pub(crate) fn refuse_unseen_handlers() {
         refuse_placed_code();
     }
     if let Some((signal, _)) = unseen_handlers().next() {
-        glibc::say(format_args!(
+        glibc::end_job(format_args!(
             "a library has set a handler for signal {signal} by a raw `rt_sigaction`, which tuned loops cannot allow \
              for. Have it call `sigaction`, or run the program untuned"
         ));
-        crate::fork::end_job();
     }
 }
 

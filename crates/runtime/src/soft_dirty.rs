@@ -7,10 +7,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use farside_abi::PAGE_BYTES;
-use farside_launch::EXIT_REFUSED;
 use farside_shelter::PerProcess;
 
-use crate::glibc::{exit_now, say};
+use crate::glibc::end_job;
 
 /// It is kept only if the kernel has those bits.
 static PAGE_MAP: PerProcess<File> = PerProcess::empty();
@@ -35,10 +34,9 @@ fn is_code_dirty(page_map: &File) -> Option<bool> {
 /// Call it whenever pages have been moved out, and before each write to the lenders: a tuned loop's stores go there unmapped.
 pub(crate) fn refuse_if_tracked() {
     if PAGE_MAP.get().and_then(is_code_dirty) == Some(false) {
-        say(
+        end_job(
             "the job's writes are being tracked by soft-dirty bits, which far pages lack. Have its collector use `mprotect`, \
              or collect without generations",
         );
-        exit_now(EXIT_REFUSED);
     }
 }

@@ -13,7 +13,7 @@ use farside_gate::{CLibrary, Call, Gate, Verdict, bypass};
 use farside_launch::EXIT_REFUSED;
 
 use crate::caller::{C_LIBRARY, Caller};
-use crate::glibc::{self, exit_now, say};
+use crate::glibc::{self, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::{descriptors, direct_io, diversion, exec, mappings, references, sandboxes, signals, usual_addresses};
@@ -48,7 +48,8 @@ fn serve(call: &Call) -> Verdict {
 ///
 /// `place` is asked first about each stopped call. It does what the stand-ins for `mmap` and `mremap` do before they [`make`] theirs.
 pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
-    static FORSAKEN: Once = Once::new();
+    const FORSAKEN: &str =
+        "the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it";
     BEFORE_EXIT.get_or_init(|| before_exit);
     C_LIBRARY.get_or_init(CLibrary::locate);
     let (joined, prepared) = &*Box::leak(Box::new((OnceLock::<Gate>::new(), Once::new())));
@@ -68,11 +69,7 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
             }
             Caller(from).is_program().then(|| place(call)).flatten().unwrap_or_else(|| serve(call))
         });
-        FORSAKEN.call_once(|| {
-        say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");
-        crate::fork::kill_children();
-        });
-        exit_now(EXIT_REFUSED)
+        farside_shelter::end_job_after(EXIT_REFUSED, FORSAKEN, |_| crate::fork::kill_children())
     };
     // The threads come first. If the program has another C library than `farside run`, starting one is a stopped call.
     (0..GATE_THREADS)

@@ -12,7 +12,6 @@ use std::ops::Range;
 
 use farside_critical::Suspension;
 use farside_launch::EXIT_REFUSED;
-use farside_shelter::say;
 use libc::{REG_RIP, REG_RSP, ucontext_t};
 
 use crate::thread;
@@ -129,14 +128,7 @@ pub unsafe fn leave_by_jump() {
 /// A loop goes on after the thread has given it up, or on another thread.
 #[cold]
 pub(crate) fn end_for_coming_back() -> ! {
-    end("farside: the handler of a SIGSEGV, SIGBUS or SIGFPE switched away from a rewritten loop, which cannot be \
-         resumed. Run the program untuned\n")
-}
-
-fn end(message: &str) -> ! {
-    say(message);
-    loop {
-        // SAFETY: it takes no pointer.
-        unsafe { libc::syscall(libc::SYS_exit_group, EXIT_REFUSED) };
-    }
+    const WHY: &str = "the handler of a SIGSEGV, SIGBUS or SIGFPE switched away from a rewritten loop, which cannot be \
+        resumed. Run the program untuned";
+    farside_shelter::end_job(EXIT_REFUSED, WHY)
 }

@@ -7,7 +7,9 @@
 
 mod annexes;
 mod clerk;
+mod ending;
 pub mod floats;
+mod last_acts;
 mod notices;
 pub mod passing;
 mod peeking;
@@ -20,6 +22,10 @@ use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
 pub use annexes::{Kept, Poller};
 pub use clerk::{Courier, appoint_clerk, make, make_pair, privately, share_with_clerk, use_private_descriptors};
+pub use ending::{Ending, Step};
+pub use last_acts::{
+    PRINTING_TIME, WINDING_UP_TIME, end_job, end_job_after, follow_ending, share_ending, yield_to_ending,
+};
 pub use notices::{keep_standard_error, say};
 pub use peeking::{peek, stop_peeking};
 pub use per_process::{Latest, PerProcess, begin_anew};

@@ -41,6 +41,11 @@ pub fn post(text: String) {
     if WRITER.load(Relaxed) != std::process::id() {
         return say(&text);
     }
+    post_within(text, PATIENCE);
+}
+
+/// Says whether it was written in that time. The writing thread must have been started.
+pub(crate) fn post_within(text: String, patience: Duration) -> bool {
     let mut queue = QUEUE.lock().unwrap_or_else(PoisonError::into_inner);
     if queue.waiting.len() == MOST_WAITING {
         queue.waiting.pop_front();
@@ -49,8 +54,9 @@ pub fn post(text: String) {
     CHANGED.notify_all();
     let is_awaited = |queue: &mut Queue| !queue.is_behind && (queue.is_writing || !queue.waiting.is_empty());
     let (mut queue, wait) =
-        CHANGED.wait_timeout_while(queue, PATIENCE, is_awaited).unwrap_or_else(PoisonError::into_inner);
+        CHANGED.wait_timeout_while(queue, patience, is_awaited).unwrap_or_else(PoisonError::into_inner);
     queue.is_behind |= wait.timed_out();
+    !queue.is_behind
 }
 
 fn write_for_ever() {

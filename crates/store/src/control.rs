@@ -119,9 +119,8 @@ impl Shared {
         desk.orders.push(order);
         drop(desk);
         if is_urgent && let Err(error) = self.ring() {
-            farside_shelter::say(&format!("farside: cannot wake the store's thread: {error}; the job ends here\n"));
-            // SAFETY: it takes no pointer, and runs none of the program's code.
-            unsafe { libc::syscall(libc::SYS_exit_group, farside_abi::EXIT_REFUSED) };
+            let why = format_args!("cannot wake the store's thread: {error}; the job ends here");
+            farside_shelter::end_job(farside_abi::EXIT_REFUSED, why);
         }
     }
 

@@ -39,29 +39,19 @@ pub(crate) fn now_ns() -> u64 {
     u64::try_from(START.elapsed().as_nanos()).unwrap_or(u64::MAX)
 }
 
-/// Prints one line with one system call and no lock, for the program's own may be held by a faulting thread.
-pub(crate) fn say(message: impl Display) {
-    farside_shelter::say(&format!("farside: {message}\n"));
-}
-
-/// The same for a thread that others depend on, and that must not wait for standard error.
+/// Prints one line, without waiting long for standard error.
 pub(crate) fn post(message: impl Display) {
     farside_shelter::post(format!("farside: {message}\n"));
-}
-
-/// Ends the process without running any of the program's code, which might touch far memory.
-pub(crate) fn exit(status: i32) -> ! {
-    // SAFETY: the call takes no pointer, and does not return.
-    unsafe { libc::syscall(libc::SYS_exit_group, status) };
-    unreachable!("exit_group returned")
 }
 
 /// Ends the job because the kernel refused something that correctness depends on.
 pub(crate) fn broken(doing: &str, error: &io::Error) -> ! {
     // A job that is dumping core has unmapped far memory itself, and must end by its signal.
     core_dump::unless_dying(|| ());
-    say(format_args!("cannot {doing}: {error}; the job ends here rather than read wrong data"));
-    exit(EXIT_REFUSED)
+    farside_shelter::end_job(
+        EXIT_REFUSED,
+        format_args!("cannot {doing}: {error}; the job ends here rather than read wrong data"),
+    )
 }
 
 /// Stops paging, and unmaps every far page that is not local, so that a core dump cannot show it as zeros; and each line

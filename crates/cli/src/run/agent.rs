@@ -1,6 +1,6 @@
 //! A job's agent: the process that speaks to the directory for it.
 //!
-//! It is nobody's child, has a session of its own, and holds none of the job's descriptors. So it renews the lease while
+//! It is nobody's child, has a session of its own, and holds none of the job's descriptors but its standard error. So it renews the lease while
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit.
 
 use std::net::SocketAddr;
@@ -23,6 +23,7 @@ use super::admission::{self, Turn, Waiter};
 use super::cores::Cores;
 use super::detached::spawn_detached;
 use super::listing::Listing;
+use super::mark::Mark;
 use super::processes::{handle_of, has_ended, resume_on_news};
 use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
@@ -110,7 +111,7 @@ pub fn serve() -> Result<()> {
             audience.set_members(members.next_change());
         }
     });
-    tree.serve_first(&link, |has_called| {
+    let printing = tree.serve_first(&link, |has_called| {
         cores.follow_job();
         if has_called && agent.has_begun.swap(true, Ordering::Relaxed) {
             agent.note_program();
@@ -118,15 +119,15 @@ pub fn serve() -> Result<()> {
     });
     // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
     let mending = thread::spawn(move || cores.mend());
-    tree.serve_the_rest();
+    let status = tree.serve_the_rest();
     // The next job may want the port, while this agent still waits for etcd.
     agent.stop_metrics.iter().for_each(|stop| _ = stop.send(()));
     let ended_at = host::unix_seconds();
     agent.listing.lock().end();
     agent.report_exit();
     // Nobody could be told of a failure.
-    let _ = agent.directory.remember(&agent.watch.outcome().of(&agent.request.record, ended_at));
-    let _ = mending.join();
+    let _ = agent.directory.remember(&agent.watch.outcome().ended_with(status).of(&agent.request.record, ended_at));
+    let _ = (mending.join(), printing.map(thread::JoinHandle::join));
     // The members are still being watched, so the directory must not be dropped.
     std::process::exit(0)
 }
@@ -148,7 +149,7 @@ impl Agent {
         let (process, audience) =
             (Arc::new(handle_of(pid).context("cannot watch the job's process")?), Audience::default());
         audience.add_process(pid, Arc::clone(&process));
-        let (everyone, locals) = (audience.clone(), Locals::new(audience.clone()));
+        let (everyone, locals) = (audience.clone(), Locals::new(audience.clone(), Mark::of(request.record.id)));
         let keeps_lines = request.settings.stats_path.is_some();
         let watch = Watch::new(request.max_thrashing, keeps_lines, move |event| everyone.tell_all(event));
         let door = request.childrens_runtime.as_deref().map(Door::open).transpose();

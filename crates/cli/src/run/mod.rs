@@ -12,6 +12,7 @@ mod detached;
 mod freeing;
 pub mod gate;
 mod listing;
+mod mark;
 mod processes;
 pub mod program;
 mod replacing;
@@ -207,6 +208,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         replaces: options.replaces.clone(),
     };
     host::raise_descriptor_limit();
+    mark::Mark::of(record.id).wear();
 
     let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
     let childrens_runtime = (options.children == Children::Far).then_some(runtime_path);

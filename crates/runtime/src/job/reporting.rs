@@ -63,11 +63,9 @@ impl Job {
                 }
                 Event::Notice(text) => post(text),
                 Event::GiveUp(why) => {
-                    say(why);
                     // No more can come, as this thread would have to receive them.
                     reporter.findings.lock().are_final = true;
-                    before_exit(EXIT_THRASHED);
-                    exit_now(EXIT_THRASHED)
+                    farside_shelter::end_job_after(EXIT_THRASHED, why, before_exit)
                 }
                 Event::Kill => {
                     say_goodbye(|| ());
@@ -76,6 +74,7 @@ impl Job {
             }
         }
         if self.place.is_first() && !reporter.has_finished.load(Relaxed) {
+            self.place.commons.ending.take(farside_shelter::Step::OthersAreStopped);
             post(
                 "this job's agent has ended. The job goes on, and learns of drains and new lenders from its lenders. \
                  `farside status`, `farside cancel` and its metrics no longer reach it, and new child processes are local",

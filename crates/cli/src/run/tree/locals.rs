@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use farside_launch::Commons;
 use farside_launch::memory::process_bytes;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, test_kill_process};
 
 use super::audience::Audience;
 use crate::family::{self, family_of};
-use crate::run::processes::has_ended;
+use crate::run::mark::Mark;
+use crate::run::processes::{handle_of, has_ended};
 use crate::values::show_size;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -24,14 +25,15 @@ const SMALL_BYTES: u64 = 32 << 20;
 
 pub struct Locals {
     audience: Audience,
+    mark: Mark,
     /// Those that have become jobs of their own.
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>)>>,
     bytes: AtomicU64,
 }
 
 impl Locals {
-    pub fn new(audience: Audience) -> Arc<Self> {
-        Arc::new(Self { audience, seceded: Mutex::default(), bytes: AtomicU64::new(0) })
+    pub fn new(audience: Audience, mark: Mark) -> Arc<Self> {
+        Arc::new(Self { audience, mark, seceded: Mutex::default(), bytes: AtomicU64::new(0) })
     }
 
     /// What they had at the last look.
@@ -46,19 +48,46 @@ impl Locals {
     /// Signals them and all the job's other processes.
     pub fn signal_with_the_others(&self, signal: Signal) {
         // They are found first, while their parents live.
-        let pids = self.find();
+        let pids = self.find_with_orphans();
         for signal in [signal, Signal::CONT] {
             self.audience.signal(signal);
             family::signal(&pids, signal);
         }
     }
 
-    fn find(&self) -> Vec<u32> {
+    /// Stops all the job's processes but one, however fast they fork, and adds them to those that are `stopped`.
+    pub(super) fn stop_all_but(&self, spared: u32, stopped: &mut Vec<u32>) {
+        loop {
+            let mut running = [self.audience.pids(), self.find_with_orphans()].concat();
+            running.retain(|&pid| pid != spared && !stopped.contains(&pid) && can_be_ended(pid));
+            if running.is_empty() {
+                return;
+            }
+            family::signal(&running, Signal::STOP);
+            stopped.extend(running);
+        }
+    }
+
+    /// Whether any is left that a signal of ours could end.
+    pub(super) fn are_left(&self) -> bool {
+        self.find_with_orphans().into_iter().any(can_be_ended)
+    }
+
+    /// Anybody could wear the job's mark. That earns it the job's signals, but no part of the budget.
+    fn find_with_orphans(&self) -> Vec<u32> {
+        self.find(family::all().filter(|&pid| self.mark.is_on(pid)))
+    }
+
+    /// Those of `known` that belong here, and all that descend from them or from a process with a seat.
+    fn find(&self, known: impl IntoIterator<Item = u32>) -> Vec<u32> {
         self.seceded().retain(|(_, process)| !has_ended(process, Some(Duration::ZERO)));
         // The first process of a container adopts its own agent.
-        let belongs = |pid| self.seceded().iter().all(|it| it.0 != pid) && !family::runs_farside(pid);
+        let belongs = |pid| {
+            pid != std::process::id() && self.seceded().iter().all(|it| it.0 != pid) && !family::runs_farside(pid)
+        };
         let seated = self.audience.pids();
-        family_of(seated.clone(), belongs).split_off(seated.len())
+        let unseated = known.into_iter().filter(|&pid| !seated.contains(&pid) && belongs(pid));
+        family_of(seated.iter().copied().chain(unseated).collect(), belongs).split_off(seated.len())
     }
 
     /// Starts the thread that measures them.
@@ -67,7 +96,7 @@ impl Locals {
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
-                let (start, pids) = (Instant::now(), if commons.has_spawned() { self.find() } else { Vec::new() });
+                let (start, pids) = (Instant::now(), if commons.has_spawned() { self.find([]) } else { Vec::new() });
                 let size = |pid| {
                     Some((
                         pid,
@@ -94,4 +123,9 @@ impl Locals {
             }
         });
     }
+}
+
+fn can_be_ended(pid: u32) -> bool {
+    Pid::from_raw(pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
+        && handle_of(pid).is_ok_and(|process| !has_ended(&process, Some(Duration::ZERO)))
 }

@@ -3,6 +3,7 @@
 //! The job ends with its first process, unless a child has far memory then, or has just been started and soon gets some. In that case it ends with the last that has a seat.
 
 mod audience;
+mod ending;
 mod locals;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use super::freeing;
 use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::watch::Watch;
 pub use audience::Audience;
+use ending::Ender;
 pub use locals::Locals;
 
 /// How often the budget is divided while there are several processes, and how often a lone one is looked at.
@@ -74,6 +76,7 @@ pub struct Tree {
     audience: Audience,
     locals: Arc<Locals>,
     watch: Watch,
+    ender: Ender,
 }
 
 impl Tree {
@@ -88,6 +91,7 @@ impl Tree {
         settings.invitation = door.as_ref().map(|door| door.invitation.clone());
         door.iter().for_each(|door| resume_on_news(&door.listener));
         Arc::clone(&locals).watch(commons, settings.local_memory_bytes);
+        let ender = Ender::start(&commons.ending, first.clone(), Arc::clone(&locals));
         let (callers, programs, heaps, unused_heaps, freeing) = Default::default();
         Ok(Self {
             settings,
@@ -103,6 +107,7 @@ impl Tree {
             audience,
             locals,
             watch,
+            ender,
         })
     }
 
@@ -112,14 +117,16 @@ impl Tree {
     }
 
     /// Serves the first process until it has ended. It calls on `socket` with each program, and `look` is told whether it just has.
-    pub fn serve_first(&mut self, socket: &Link, mut look: impl FnMut(bool)) {
+    /// Returns the thread that prints its last message, if it could not.
+    pub fn serve_first(&mut self, socket: &Link, mut look: impl FnMut(bool)) -> Option<JoinHandle<()>> {
         let ((pid, process), mut is_open) = (self.first.clone(), true);
         // A child may hold the socket open after the process has ended, so both are waited for.
         while !has_ended(&process, Some(Duration::ZERO)) {
             let call = is_open.then(|| PollFd::new(socket, PollFlags::IN));
             let has_call = call.clone().is_some_and(|call| await_any(&mut [call], Some(Duration::ZERO)));
             match has_call.then(|| farside_launch::accept(socket, pid)) {
-                Some(Ok(Some(link))) => {
+                Some(Ok(Some((link, standard_error)))) => {
+                    self.ender.keep_standard_error(standard_error);
                     // The new program may need the old one's room at once.
                     self.retire(FIRST_SEAT);
                     self.freeing.drain(..).for_each(|thread| drop(thread.join()));
@@ -130,17 +137,20 @@ impl Tree {
             }
             look(has_call);
         }
+        self.ender.note_first_has_ended()
     }
 
-    /// Then serves those that it has left, until the job has ended. A cancellation keeps even small ones in it.
-    pub fn serve_the_rest(&mut self) {
+    /// Then serves those that it has left, until the job has ended. A cancellation keeps even small and local ones in it.
+    /// Returns the status, if Farside has ended the job.
+    pub fn serve_the_rest(&mut self) -> Option<i32> {
         let (first, mut lasts) = (self.first.0, self.audience.is_cancelled());
         let is_far = |seat: &Seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != first;
         loop {
             let has_others = self.programs.values().any(|program| !program.has_ended());
             lasts |= self.programs.values().any(|program| is_far(program.seat) && !program.has_ended());
             let expects_more = self.door.is_some() && self.commons.has_young() && !self.commons.is_closed();
-            if !(lasts && has_others || expects_more) && self.commons.close(|seat| has_others && is_far(seat)) {
+            let is_held = lasts && has_others || expects_more || self.audience.is_cancelled() && self.locals.are_left();
+            if !is_held && self.commons.close(|seat| has_others && is_far(seat)) {
                 break;
             }
             self.turn(Vec::new());
@@ -148,6 +158,7 @@ impl Tree {
         // Those that call from now on are local.
         (self.door, self.callers) = (None, Vec::new());
         self.programs.keys().for_each(|&seat| self.watch.end(seat));
+        self.ender.finish()
     }
 
     /// Waits for one of the `events`, for news of a child or for the next division, and deals with the last two.

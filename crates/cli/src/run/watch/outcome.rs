@@ -19,6 +19,11 @@ impl Outcome {
         self.thrashing_seconds += stats.thrashing_seconds;
     }
 
+    /// With the `status` that Farside has given the job, if it has.
+    pub fn ended_with(self, status: Option<i32>) -> Self {
+        Self { status: status.and_then(|status| status.try_into().ok()).or(self.status), ..self }
+    }
+
     pub fn with_peaks(self, stats: &Stats) -> Self {
         Self {
             peak_local_bytes: self.peak_local_bytes.max(stats.peak_local_bytes),

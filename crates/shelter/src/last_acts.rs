@@ -1,0 +1,155 @@
+//! The one way in which Farside ends a process: with its whole job.
+//!
+//! Whoever cannot go on records a status and a message in the job's [`Ending`]. The first process prints the message and winds up.
+//! The agent then stops all the others, the first exits with that status, and the agent kills the rest.
+//!
+//! **Invariant: no process of the job sees another one end.** A pipeline would print a wrong total, and a pool wait for ever.
+//!
+//! **Invariant: no exit waits long for standard error.** A thread that waits for lost data inside a `write` holds that file's lock.
+//!
+//! A job may outlive its agent. Each process that has our threads then exits by itself, and the one that could not go on does so last.
+
+use std::fmt::Display;
+use std::io;
+use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
+
+use crate::ending::{Ending, Step};
+use crate::{posting, say};
+
+/// The longest that standard error delays the end.
+pub const PRINTING_TIME: Duration = Duration::from_secs(2);
+/// The longest that the first process may take to wind up.
+pub const WINDING_UP_TIME: Duration = Duration::from_secs(20);
+/// The longest that the agent may take to stop the others.
+const STOPPING_TIME: Duration = Duration::from_secs(5);
+/// For those that exit earlier to do so.
+const HEAD_START: Duration = Duration::from_secs(1);
+const STACK_BYTES: usize = 256 << 10;
+
+static ALONE: Ending = Ending::alone();
+static ENDING: AtomicPtr<Ending> = AtomicPtr::new((&raw const ALONE).cast_mut());
+
+/// The job's first process.
+static FIRST: Part = Part::none();
+/// It has the thread that follows the job to its end.
+static FOLLOWER: Part = Part::none();
+/// One of its threads has begun the last acts.
+static LEAVER: Part = Part::none();
+
+/// The id of the process that has some part. A forked child inherits none.
+struct Part(AtomicU32);
+
+impl Part {
+    const fn none() -> Self {
+        Self(AtomicU32::new(0))
+    }
+
+    /// False if this process had it already.
+    fn take(&self) -> bool {
+        self.0.swap(std::process::id(), SeqCst) != std::process::id()
+    }
+
+    fn is_ours(&self) -> bool {
+        self.0.load(SeqCst) == std::process::id()
+    }
+}
+
+fn ending() -> &'static Ending {
+    // SAFETY: only references that last for good are stored.
+    unsafe { &*ENDING.load(SeqCst) }
+}
+
+/// From now on this process, and any that it forks, ends only with the job of that `ending`.
+pub fn share_ending(ending: &'static Ending, is_first: bool) {
+    ENDING.store(std::ptr::from_ref(ending).cast_mut(), SeqCst);
+    is_first.then(|| FIRST.take());
+}
+
+/// Starts the thread that ends this process when its job ends. It calls `wind_up` with the status.
+pub fn follow_ending(wind_up: fn(i32)) -> io::Result<()> {
+    let follow = move || {
+        let (ending, status) = (ending(), ending().await_decision());
+        if FIRST.is_ours() || LEAVER.is_ours() && ending.has(Step::FirstIsDone) {
+            offer_message(ending, |text| posting::post_within(text.into(), PRINTING_TIME));
+        }
+        if !LEAVER.take() {
+            stand_by(status);
+        }
+        leave(status, wind_up, HEAD_START)
+    };
+    std::thread::Builder::new().name("farside-ending".into()).stack_size(STACK_BYTES).spawn(follow)?;
+    FOLLOWER.take();
+    Ok(())
+}
+
+/// Call it before a program starts or exits. It returns unless Farside is ending the job.
+pub fn yield_to_ending() {
+    if let Some(status) = ending().status() {
+        stand_by(status);
+    }
+}
+
+/// Ends the whole job with this status and message. It neither locks nor allocates, and runs none of the program's code.
+pub fn end_job(status: i32, why: impl Display) -> ! {
+    end_job_after(status, why, |_| ())
+}
+
+/// The same, but calls `wind_up` with the job's status, unless another thread has come first.
+pub fn end_job_after(status: i32, why: impl Display, wind_up: fn(i32)) -> ! {
+    let (ending, is_foremost) = (ending(), LEAVER.take());
+    let must_print = ending.decide(status, why) || FIRST.is_ours();
+    ending.wait_for(Step::Decided, PRINTING_TIME);
+    if must_print && !FOLLOWER.is_ours() {
+        offer_message(ending, |text| (say(text), true).1);
+    }
+    let status = ending.status().unwrap_or(status);
+    if !is_foremost {
+        stand_by(status);
+    }
+    leave(status, wind_up, 2 * HEAD_START)
+}
+
+fn offer_message(ending: &Ending, print: impl FnOnce(&str) -> bool) {
+    if !ending.has(Step::Offered) && print(ending.message()) {
+        ending.take(Step::Printed);
+    }
+    ending.take(Step::Offered);
+}
+
+fn leave(status: i32, wind_up: fn(i32), delay: Duration) -> ! {
+    let ending = ending();
+    wind_up(status);
+    ending.wait_for(Step::Offered, 2 * PRINTING_TIME);
+    if FIRST.is_ours() {
+        ending.take(Step::FirstIsDone);
+    }
+    ending.wait_for(Step::FirstIsDone, WINDING_UP_TIME);
+    ending.wait_for(Step::OthersAreStopped, STOPPING_TIME);
+    if !FIRST.is_ours() && !std::ptr::eq(ending, &raw const ALONE) {
+        sleep(delay);
+    }
+    exit(status)
+}
+
+/// Another thread is ending this process. It may need a lock that this one holds.
+fn stand_by(status: i32) -> ! {
+    sleep(WINDING_UP_TIME + STOPPING_TIME);
+    exit(status)
+}
+
+/// The C library's is a cancellation point.
+fn sleep(time: Duration) {
+    use rustix::thread::{ClockId, NanosleepRelativeResult::Interrupted, clock_nanosleep_relative};
+    let mut rest = time.try_into().unwrap_or_default();
+    while let Interrupted(time) = clock_nanosleep_relative(ClockId::Monotonic, &rest) {
+        rest = time;
+    }
+}
+
+fn exit(status: i32) -> ! {
+    loop {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::syscall(libc::SYS_exit_group, status) };
+    }
+}

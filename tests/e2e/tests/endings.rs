@@ -1,0 +1,102 @@
+//! A job ends as a whole, whichever of its processes Farside has to end.
+
+use farside_e2e::{Cluster, Outcome, Run, Running, Signal, processes_with, root, scratch, signal, wait_until};
+
+const LOST: &str = "unreachable";
+const SUM: &str = r#"awk '{ sum += $1 } END { print "total", sum + 0 }'"#;
+
+struct Night {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+}
+
+impl Night {
+    /// In the script, `$JOB` is `endings.py`.
+    fn start(script: &str) -> (Self, Running) {
+        let night = Self { cluster: Cluster::start(2, "256MiB"), folder: scratch() };
+        let mut job = night.cluster.run(&["--local-memory=96MiB", "--unreachable-timeout=3s", "--name=night"], "bash");
+        job.env("JOB", format!("/usr/bin/python3 {}", root().join("tests/programs/endings.py").display()));
+        let job = job.args(["-c", script]).env("NIGHT", night.folder.path()).current_dir(&night.folder).start();
+        wait_until("the job to be ready", || night.folder.path().join("ready").exists() || !job.is_running());
+        (night, job)
+    }
+
+    fn lose_data(&self, job: Running) -> Outcome {
+        (0..2).for_each(|lender| self.cluster.kill(lender));
+        std::fs::write(self.folder.path().join("go"), "").unwrap();
+        wait_until("every process to end", || self.processes().is_empty());
+        job.finish()
+    }
+
+    fn processes(&self) -> Vec<u32> {
+        processes_with(&format!("NIGHT={}", self.folder.path().display()))
+    }
+}
+
+#[track_caller]
+fn ends_as_a_whole(script: &str) {
+    let (night, job) = Night::start(script);
+    let outcome = night.lose_data(job);
+    outcome.failure(69, &[]);
+    assert!(outcome.stdout.is_empty() && outcome.stderr.matches(LOST).count() == 1, "{outcome:#?}");
+}
+
+#[test]
+fn a_pipeline_prints_no_total_once_a_step_has_lost_its_data() {
+    ends_as_a_whole(&format!("$JOB alone | {SUM}; echo next"));
+}
+
+#[test]
+fn local_steps_and_orphans_end_with_the_job() {
+    ends_as_a_whole(&format!(
+        "mkfifo pipe; (FARSIDE_CHILDREN=local setsid {SUM} < pipe &); ($JOB alone > pipe; echo next)"
+    ));
+}
+
+#[test]
+fn a_pool_ends_when_a_forked_worker_loses_its_data() {
+    ends_as_a_whole("exec $JOB fork");
+}
+
+#[test]
+fn a_script_ends_when_a_steps_spawned_worker_loses_its_data() {
+    ends_as_a_whole("$JOB spawn || echo next");
+}
+
+#[test]
+fn the_reason_reaches_the_jobs_standard_error_although_a_steps_own_is_captured() {
+    ends_as_a_whole("exec $JOB captured");
+}
+
+#[test]
+fn a_job_ends_as_a_whole_without_its_agent() {
+    let (night, job) = Night::start(&format!("$JOB alone | {SUM}; echo next"));
+    night.cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::KILL));
+    let outcome = night.lose_data(job);
+    outcome.failure(69, &[LOST]);
+    assert!(!outcome.stdout.contains("next"), "{outcome:#?}");
+}
+
+#[test]
+fn a_job_that_loses_its_data_while_it_prints_ends_and_says_why() {
+    for script in ["exec $JOB print >&2", "$JOB print >&2; echo next"] {
+        ends_as_a_whole(script);
+    }
+}
+
+#[test]
+fn cancelling_succeeds_only_once_local_steps_orphans_and_subshells_have_gone() {
+    let (night, _job) = Night::start(
+        "stubborn() { trap '' TERM; echo $BASHPID >> pids; \"$@\"; }; export FARSIDE_CHILDREN=local; mkfifo never; touch pids
+        stubborn exec sleep 900 &
+        (stubborn exec setsid sleep 900 &)
+        stubborn read <> never &
+        until [ $(wc -l < pids) = 3 ]; do sleep 0.02; done; touch ready; wait",
+    );
+    night.cluster.farside(&["cancel", "--grace=1s", "night"]).success();
+    let pids = std::fs::read_to_string(night.folder.path().join("pids")).unwrap();
+    let left: Vec<u32> =
+        pids.lines().map(|pid| pid.parse().unwrap()).filter(|&pid| farside_e2e::is_alive(pid)).collect();
+    left.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    assert!(left.is_empty(), "{left:?} of {pids}");
+}

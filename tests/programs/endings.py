@@ -1,0 +1,27 @@
+"""usage: endings.py alone|print|fork|spawn|captured. Fills 150 MiB, waits for the file `go`, and reads it all."""
+
+import multiprocessing
+import os
+import subprocess
+import sys
+import time
+
+
+def work(_):
+    data = bytearray(os.urandom(1 << 20)) * 150
+    open("ready", "w").close()
+    while not os.path.exists("go"):
+        time.sleep(0.02)
+    if sys.argv[1] == "print":
+        os.write(1, data)
+    return data.count(data[:64])
+
+
+if __name__ == "__main__":
+    if sys.argv[1] in ("alone", "print"):
+        print(work(0))
+    elif sys.argv[1] == "captured":
+        print("total", subprocess.run([sys.executable, __file__, "alone"], capture_output=True, check=False).stdout)
+    else:
+        with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
+            print("total", *pool.map(work, [0]))
