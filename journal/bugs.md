@@ -8,6 +8,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Farside ended one process of a job, and the job hung or printed a wrong total](bugs/workers-lost-data-does-not-end-the-job.md)
+- [A job that lost its data while it printed never ended](bugs/job-hangs-if-data-is-lost-while-it-prints.md)
+- [`farside cancel` succeeded while the job's processes went on writing](bugs/cancel-leaves-processes-running.md)
 - [A thread's first tuned loop changed `errno`](bugs/tuned-loop-changes-errno-in-a-new-thread.md)
 - [A tuned `fprintf` read its text before it had the stream's lock](bugs/tuned-fprintf-reads-text-before-the-lock.md)
 - [A tuned `out << text` gave the program's `streambuf` a short-lived copy](bugs/tuned-stream-insertion-passes-a-stack-copy.md)
