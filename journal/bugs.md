@@ -12,6 +12,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job that lost its data while it printed never ended](bugs/job-hangs-if-data-is-lost-while-it-prints.md)
 - [`farside cancel` succeeded while the job's processes went on writing](bugs/cancel-leaves-processes-running.md)
 - [A thread's first tuned loop changed `errno`](bugs/tuned-loop-changes-errno-in-a-new-thread.md)
+- [Tuning changed a sum under `omp simd` or `-ffast-math`](bugs/tuned-simd-sum-differs-from-stock.md)
 - [A tuned `fprintf` read its text before it had the stream's lock](bugs/tuned-fprintf-reads-text-before-the-lock.md)
 - [A tuned `out << text` gave the program's `streambuf` a short-lived copy](bugs/tuned-stream-insertion-passes-a-stack-copy.md)
 - [The stand-ins for libstdc++'s containers ignored `--wrap`](bugs/container-stand-ins-ignore-wrapping.md)

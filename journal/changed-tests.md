@@ -252,3 +252,15 @@ The cache's `model.rs` gained steps that send and unpark, and counts a parked li
 | `writes_during_a_repair_outlive…`, `a_new_copy_never_answers…`, `lenders_refresh…`, and the simulator's two suspensions during a repair | The same faults and reads. They no longer need a write to complete during the repair |
 | The checker's `writes-during-a-repair` | The same fault and load. It reads all back, in place of demanding that the writes end while the repair stands still |
 | `a_write_during_a_repair_can_be_read_from_the_new_copy_alone`, `a_new_copy_that_is_scanned_into_columns…`, the caretaker's two tests of patches, seed 400477, three plants | Deleted with the code that they tested: an incomplete copy is never read, and never needed |
+
+## Arithmetic that is left to the compiler
+
+Such a file is [no longer tuned](bugs/tuned-simd-sum-differs-from-stock.md), so one pragma would have kept a whole test from the pass. No second reader's verdict on these is recorded yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `sums_that_may_be_reordered…` | It demands the stock build's value of both sums, not only of the first. |
+| `tables.c` has its pragma only with `-DPRAGMA` | Both of its tests gained a build with that flag. |
+| Generated programs of other shapes get `-fopenmp-simd` on one seed in eight | The programs are the same, and their sums under the pragma are exact in any order. |
+| The test of LLVM's private method for fast-math flags is deleted | Nothing calls that method now. |
+| `tangles.c` prints a sum after each loop | Later loops hid up to 40% of what earlier ones wrote. |

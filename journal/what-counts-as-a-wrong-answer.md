@@ -1,5 +1,7 @@
 # What counts as a wrong answer
 
+**This rule is withdrawn.** A result is right if it is that of the user's own stock build, and these five are bugs again. [Their pages](bugs.md) say what became of each.
+
 ## The problem
 
 Much work had gone into matching one stock build bit for bit, where the stock tools differ among themselves. Five open bugs had no exact fix short of never tuning a recursion,

@@ -36,6 +36,16 @@ impl Module {
         }
     }
 
+    /// Keeps all later passes from relying on its copies of the inline functions for whose names `has_lost` holds.
+    pub fn distrust_copies(&self, has_lost: impl Fn(&str) -> bool) {
+        for symbol in self.unit().definitions().into_iter().map(|function| function.symbol()) {
+            let is_copy = matches!(symbol.linkage(), Linkage::LLVMLinkOnceODRLinkage | Linkage::LLVMWeakODRLinkage);
+            if is_copy && has_lost(&symbol.name()) {
+                symbol.set_linkage(Linkage::LLVMWeakAnyLinkage);
+            }
+        }
+    }
+
     /// Keeps the module's copies of inline functions even once it has no use for them, as other modules may have given up theirs.
     pub fn keep_copies(&self) {
         for symbol in self.unit().symbols() {

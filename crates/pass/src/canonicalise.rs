@@ -60,7 +60,7 @@ pub fn canonicalise(
 ) -> Result<(), LlvmError> {
     allow_optimisation(module);
     frames::limit_frames(module);
-    frames::plain::copy_early(module.unit(), crate::rewrite::is_loose(module.unit()));
+    frames::plain::copy_early(module.unit());
     let idle = module.unit().definitions().into_iter().filter(|function| is_idle(&function.name()));
     let calls = idle.flat_map(Function::instructions).filter(|call| call.callee().is_some_and(Function::is_defined));
     calls.for_each(|call| call.set_call_note(IDLE_NOTE, ""));

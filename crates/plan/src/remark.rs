@@ -123,6 +123,13 @@ pub enum Obstacle {
         /// The name of its file.
         object: String,
     },
+    /// A whole object keeps its machine code, as the compiler was free to choose its floating-point results.
+    LooseArithmetic {
+        /// The name of its file.
+        object: String,
+        /// The link compiled it, so all other objects keep their machine code too.
+        has_lto: bool,
+    },
     /// The whole function is left as it was, as its rewrite was not valid code.
     InvalidRewrite {
         /// Its symbol.

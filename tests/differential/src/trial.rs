@@ -146,7 +146,9 @@ impl Trial<'_> {
             false => ("program.c", ["clang-22", "farside-cc"]),
         };
         fs::write(self.folder.join(source), generate::program_of_shapes(seed, is_cpp))?;
-        let flags = format!("-O{level} -w -Wno-narrowing -fopenmp-simd {source}");
+        // A file whose sums may be reordered is not tuned, so most seeds ignore the pragma.
+        let simd = if seed.is_multiple_of(8) { " -fopenmp-simd" } else { "" };
+        let flags = format!("-O{level} -w -Wno-narrowing{simd} {source}");
         self.shell(&format!("{stock} {flags} ../support.o -lm -o stock"))?;
         let form = self.rng.u8(..5);
         self.shell(&match form {

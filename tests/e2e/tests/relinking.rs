@@ -675,8 +675,40 @@ fn an_untuned_program_keeps_its_tables_under_any_flags() {
 #[test]
 fn tables_that_the_compiler_computes_in_part_or_only_under_some_flags() {
     same_as_stock(
-        "for flags in -O2 '-O2 -fno-vectorize' '-O1 -funroll-loops' '-O3 -fno-math-errno' '-O2 -mllvm -unroll-threshold=900'; do
+        "for flags in -O2 '-O2 -DPRAGMA' '-O2 -fno-vectorize' '-O1 -funroll-loops' '-O3 -fno-math-errno' '-O2 -mllvm -unroll-threshold=900'; do
            $CC $flags -DFIRST=tables main.c sum.c weight.c tables.c -lm -o job; ./job; tune ./job; ./job
+         done",
+    );
+}
+
+#[test]
+fn results_that_are_left_to_the_compiler_are_the_stock_builds_and_other_files_are_tuned() {
+    same_as_stock(
+        "$CC -O2 -DFIRST=loose -c main.c sum.c weight.c
+         for flags in -ffast-math -fopenmp-simd -freciprocal-math '-ffp-contract=fast -march=native' -DREASSOCIATES -DVECTORISES; do
+           $CC -O2 $flags -c loose.c; $CC main.o sum.o weight.o loose.o -lm -o job; ./job; tune ./job; ./job
+           if [ -e log ]; then grep -q 'loose.o is left as it was' log; farside explain job | grep -q sum.c; fi
+         done",
+    );
+}
+
+#[test]
+fn so_they_are_after_the_users_own_lto_and_in_a_library_that_has_nothing_else() {
+    same_as_stock(
+        "for flags in '-flto=thin -ffast-math' '-flto -ffast-math' '-flto=thin -fopenmp-simd'; do
+           $CC -O2 $flags -DFIRST=loose main.c sum.c weight.c loose.c -lm -o job; ./job; tune ./job; ./job
+         done
+         $CC -O2 -fopenmp-simd -fPIC -shared loose.c -lm -o libloose.so
+         clang-22 -O2 -DFIRST=loose main.c sum.c weight.c ./libloose.so -o job; tune_library libloose.so ./job; ./job",
+    );
+}
+
+#[test]
+fn a_strict_file_goes_on_calling_the_copy_that_a_loose_file_has_of_an_inline_function() {
+    same_as_stock(
+        "for lto in '' -flto=thin; do
+           $CXX -O2 $lto -ffast-math -DLOOSE -c copies.cpp -o loose.o; $CXX -O2 -c copies.cpp
+           $CXX -O2 $lto loose.o copies.o -o job; ./job; tune ./job; ./job
          done",
     );
 }
@@ -702,7 +734,8 @@ fn tables_and_powers_that_the_users_own_lto_computes() {
          echo 'int printf(const char *, ...); double power(double, double), large(double); volatile double x = .7331;
                int ask(void) { for (int i = 0; i < 100; i++) printf(\"%a\\\\n\", large(10) + POWER); return 0; }' > ask.c
          job() { $CC -flto=thin main.c sum.c weight.c \"$@\" -lm -o job; ./job; tune ./job; ./job; }
-         job -O2 -DFIRST=tables tables.c; job -O3 -fno-math-errno -DFIRST=tables tables.c
+         job -O2 -DFIRST=tables tables.c; job -O2 -DPRAGMA -DFIRST=tables tables.c
+         job -O3 -fno-math-errno -DFIRST=tables tables.c
          job -O2 -DFIRST=ask -DPOWER=0 ask.c other.c; job -O2 -fno-math-errno -DFIRST=ask '-DPOWER=power(x + i, -1)' ask.c other.c",
     );
 }

@@ -17,14 +17,11 @@ fn assert_same_as_stock(program: &Program, small: &[&str], large: &[&str]) {
 }
 
 #[test]
-fn sums_that_may_be_reordered_are_the_same_in_every_version() {
+fn sums_that_may_be_reordered_are_the_stock_builds_in_every_version() {
     for flag in ["-ffast-math", "-fopenmp-simd"] {
         let program = Program::compile("same/sums.c", &[flag]);
-        let [local, planned, general] = outputs(&program.tune(&["4000000"]), &["16000000"]);
-        assert_eq!([&planned, &general], [&local; 2], "{flag}");
-        let stock = program.stock_output(&["16000000"]);
-        assert_eq!(local.lines().next(), stock.lines().next(), "the sweep keeps its one version");
-        assert_eq!(command(&program.far).arg("16000000").success(), stock);
+        assert_same_as_stock(&program, &["4000000"], &["16000000"]);
+        assert_eq!(command(&program.far).arg("16000000").success(), program.stock_output(&["16000000"]));
     }
 }
 

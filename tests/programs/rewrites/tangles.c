@@ -21,6 +21,13 @@ typedef struct { uint64_t words[5]; } Record;
 APPEND(gather_words, uint64_t)
 APPEND(gather_records, Record)
 
+// Each loop overwrites some of what the last has written, so each has a sum of its own.
+__attribute__((noinline)) static void print_sum(const uint64_t *matrix, const uint64_t *other, size_t words) {
+    uint64_t sum = 0;
+    for (size_t at = 0; at < words; at++) sum = sum * 31 + matrix[at] + (other[at] >> 3);
+    printf("%016lx\n", sum);
+}
+
 int main(int count, char **arguments) {
     size_t words = (size_t)atoi(arguments[1]) << 17;
     int is_within = !strcmp(arguments[2], "within");
@@ -31,16 +38,13 @@ int main(int count, char **arguments) {
         size_t *order = malloc(2 * rows * sizeof *order);
         for (size_t row = 0; row < 2 * rows; row++) order[row] = (row * row * 0xbf58476d1ce4e5b9 >> 20) % all;
         for (size_t row = 4; row < rows; row += 500) order[row] = row + row % 7 - 3, order[rows + row] = order[row - 1 - row % 3];
-        gather((char *)other, (char *)matrix, order, rows, bytes);
-        scatter((char *)matrix, (char *)other, order, rows, bytes);
-        shuffle((char *)other, (char *)matrix, order, rows, bytes);
+        gather((char *)other, (char *)matrix, order, rows, bytes), print_sum(matrix, other, words);
+        scatter((char *)matrix, (char *)other, order, rows, bytes), print_sum(matrix, other, words);
+        shuffle((char *)other, (char *)matrix, order, rows, bytes), print_sum(matrix, other, words);
         if (bytes >= sizeof(Record)) {
-            gather_words(other, matrix, order, rows);
-            gather_records((Record *)other, (Record *)matrix, order, rows);
+            gather_words(other, matrix, order, rows), print_sum(matrix, other, words);
+            gather_records((Record *)other, (Record *)matrix, order, rows), print_sum(matrix, other, words);
         }
-        uint64_t sum = 0;
-        for (size_t at = 0; at < words; at++) sum = sum * 31 + matrix[at] + (other[at] >> 3);
-        printf("%zu: %016lx\n", bytes, sum);
         free(order);
     }
 }

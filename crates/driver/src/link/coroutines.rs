@@ -1,7 +1,8 @@
-//! Keeps the arithmetic of a file with C++ coroutines to that of the stock build.
+//! Keeps the arithmetic of a file with C++ coroutines, or of a [loose](Module::is_loose) one, to that of the stock build.
 //!
-//! When clang makes a fat object, it splits coroutines later than otherwise. So it computes other tables itself, and their last bits
-//! differ. Such a file is compiled again as the stock compiler does it, with its bitcode saved before any pass has run.
+//! When clang makes a fat object, it splits coroutines and rotates some loops later than otherwise. So it computes other tables itself,
+//! whose last bits differ, and may order a sum otherwise. Such a file is compiled again as the stock compiler does it, with its bitcode
+//! saved before any pass has run.
 //! A second link then [runs all of clang's passes](super::passes) on that.
 
 use farside_pass::Module;
@@ -14,17 +15,18 @@ use crate::seal;
 pub const EMBED_FLAGS: &[&str] = &["-Xclang", "-fembed-bitcode=bitcode"];
 
 /// If clang links at once, only the linker sees its objects. `farside-cc` takes this for a sign to start again.
-pub const WARNING: &str = "farside-ld: warning: a coroutine's arithmetic may round otherwise than in the stock build";
+pub const WARNING: &str = "farside-ld: warning: some arithmetic may round otherwise than in the stock build";
 
-/// Whether a fat object has coroutines, and arithmetic that the compiler may have done itself.
+/// Whether a fat object is loose, or has coroutines and arithmetic that the compiler may have done itself.
 pub fn may_round_otherwise(contents: &[u8]) -> bool {
     let level = member::recorded_flags(contents)
         .into_iter()
         .rfind(|flag| flag.starts_with("-O") || flag.starts_with("--optimize"));
     let is_optimised = level.is_some_and(|level| level != "-O0");
     let bitcode = member::bitcode(contents).filter(|_| is_optimised && member::offers_bitcode(contents));
-    let bitcode = bitcode.filter(|bitcode| memchr::memmem::find(bitcode, b"llvm.coro.begin").is_some());
-    bitcode.and_then(|bitcode| Module::parse(bitcode).ok()).is_some_and(|module| farside_pass::has_open_calls(&module))
+    let has_coroutines = bitcode.is_some_and(|bitcode| memchr::memmem::find(bitcode, b"llvm.coro.begin").is_some());
+    let module = bitcode.and_then(|bitcode| Module::parse(bitcode).ok());
+    module.is_some_and(|module| module.is_loose() || has_coroutines && farside_pass::has_open_calls(&module))
 }
 
 /// Gives the [`WARNING`] if this run of clang has made such an object, which therefore has no closed seal.

@@ -276,8 +276,10 @@ impl Tune {
         let profiles = workload.profile(&instrumented, Output::Shown)?;
         let profile = profiles.last().expect("the user's runs have one");
         self.keep("profile.json", || profile.to_bytes())?;
+        // Code that is kept as it was built runs unseen.
+        let keeps_some = images.iter().any(|image| image.remarks().next().is_some());
         ensure!(
-            self.libraries.is_empty() || !profile.functions.is_empty(),
+            self.libraries.is_empty() || !profile.functions.is_empty() || keeps_some,
             "{} ran no code of those libraries; check that it loads these copies of them, and ends by calling exit",
             self.program.display()
         );

@@ -69,8 +69,8 @@ pub fn pair(function: Function, copy: Function) {
 }
 
 /// Copies each function of a visible cycle that inlining might enlarge, as the stock compiler left it. If it cannot be copied,
-/// or the module [may round otherwise](crate::rewrite::is_loose) in each copy, nothing is inlined into it instead.
-pub fn copy_early(unit: Unit, is_loose: bool) {
+/// nothing is inlined into it instead.
+pub fn copy_early(unit: Unit) {
     let is_at_risk = |&function: &Function| {
         let may_be_inlined = |call: Value| {
             call.callee().is_some_and(|callee| callee.is_defined() && callee != function)
@@ -80,7 +80,7 @@ pub fn copy_early(unit: Unit, is_loose: bool) {
     };
     let (mut pins, mut unknown) = (Vec::new(), None);
     for function in unit.definitions().into_iter().filter(is_at_risk).filter(|function| !function.is_imported()) {
-        if is_loose || !can_have_copy(function) {
+        if !can_have_copy(function) {
             stop_inlining(function);
             continue;
         }

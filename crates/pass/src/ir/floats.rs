@@ -6,12 +6,6 @@ use llvm_sys::{
 };
 use llvm_sys::{core::*, debuginfo::*, prelude::LLVMValueRef};
 
-unsafe extern "C" {
-    /// `llvm::Instruction::copyFastMathFlags`. The C API's setter can only add flags.
-    #[link_name = "_ZN4llvm11Instruction17copyFastMathFlagsENS_13FastMathFlagsE"]
-    fn replace_fast_math_flags(instruction: LLVMValueRef, flags: u32);
-}
-
 impl Function {
     /// Declares an intrinsic of floating-point arithmetic for so many lanes; one lane is the plain number. None for other functions.
     pub fn vector_form(self, lanes: u32) -> Option<Function> {
@@ -42,27 +36,13 @@ impl Value {
         ffi!(LLVMMetadataReplaceAllUsesWith(itself, hints));
     }
 
-    fn fast_math_flags(self) -> u32 {
-        let has_flags = self.is_instruction() && ffi!(LLVMCanValueUseFastMathFlags(self.0)) != 0;
-        if has_flags { ffi!(LLVMGetFastMathFlags(self.0)) } else { 0 }
-    }
-
-    /// Whether an operation may change places with its neighbours.
-    pub fn may_be_reordered(self) -> bool {
-        self.fast_math_flags() & LLVMFastMathAllowReassoc != 0
-    }
-
-    /// Whether it may be reordered, fused or approximated.
+    /// Whether an operation may be reordered, fused or approximated.
     pub fn may_round_otherwise(self) -> bool {
-        let others = LLVMFastMathAllowContract | LLVMFastMathAllowReciprocal | LLVMFastMathApproxFunc;
-        self.may_be_reordered() || self.fast_math_flags() & others != 0
-    }
-
-    /// Makes an instruction keep to IEEE arithmetic.
-    pub fn forget_fast_math(self) {
-        if self.fast_math_flags() != 0 {
-            ffi!(replace_fast_math_flags(self.0, 0));
-        }
+        let licences =
+            LLVMFastMathAllowReassoc | LLVMFastMathAllowContract | LLVMFastMathAllowReciprocal | LLVMFastMathApproxFunc;
+        self.is_instruction()
+            && ffi!(LLVMCanValueUseFastMathFlags(self.0)) != 0
+            && ffi!(LLVMGetFastMathFlags(self.0)) & licences != 0
     }
 
     /// Whether this is the back edge of a loop with a pragma about vectorisation.
@@ -84,25 +64,5 @@ impl Value {
         self.is_terminator()
             && (operands(ffi!(LLVMGetMetadata(self.0, self.metadata_kind("llvm.loop")))).into_iter())
                 .any(|hint| operands(hint).first().is_some_and(is_request))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::Module;
-
-    /// The symbol is private to LLVM, and its name says nothing of how the flags are passed.
-    #[test]
-    fn llvms_own_method_clears_every_fast_math_flag_and_nothing_else() {
-        let with = |flags: &str| {
-            let text = format!("define double @f(double %x) {{\n %y = fadd {flags} double %x, %x\n ret double %y\n}}");
-            Module::parse(text.as_bytes()).unwrap()
-        };
-        for flags in ["fast", "reassoc", "nnan", "ninf", "nsz", "arcp", "contract", "afn"] {
-            let module = with(flags);
-            assert_ne!(module.to_text(), with("").to_text());
-            module.unit().function("f").unwrap().instructions()[0].forget_fast_math();
-            assert_eq!(module.to_text(), with("").to_text(), "{flags}");
-        }
     }
 }

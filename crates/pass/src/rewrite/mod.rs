@@ -33,7 +33,6 @@ mod net;
 mod polls;
 mod protocol;
 mod remarks;
-mod rounding;
 mod runahead;
 mod sections;
 mod shared;
@@ -44,7 +43,6 @@ mod write;
 
 pub use growth::is_copy as is_plain_copy;
 pub use net::{Spoilt, rewrite};
-pub use rounding::{has_licence, is_loose};
 pub use standalone::fit_for_library;
 
 use crate::analysis::effects::Defines;
@@ -71,13 +69,7 @@ fn announce_start_of_rust(unit: Unit) {
     }
 }
 
-fn rewrite_function(
-    function: Function,
-    plan: &FunctionPlan,
-    twins: &Twins,
-    defines: Defines,
-    is_loose: bool,
-) -> Vec<Remark> {
+fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defines: Defines) -> Vec<Remark> {
     let numbering = Numbering::new(function);
     let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
     let plain_copy = (frames::may_recurse(function) && !plain::has_copy(function) && plain::can_have_copy(function))
@@ -106,21 +98,11 @@ fn rewrite_function(
     }
 
     let governed = twins.governed(&loops, &advice, &headers);
-    let is_rewritten =
-        |nest: &&Loop| nests::obstacle(&loops, nest, &advice).is_none() || governed.contains(&nest.header);
-    let copied = headers.iter().filter_map(|&header| loops.headed_by(header)).filter(is_rewritten);
-    let copied = copied.chain(governed.iter().filter_map(|&header| loops.headed_by(header)));
-    let copied =
-        if twins.is_called(function) { function.blocks() } else { copied.flat_map(|one| one.blocks.clone()).collect() };
-    // Ask first, as the answer depends on what `rounding` is about to remove.
+    // What a pragma says of a loop's accesses does not hold for their checks.
+    let ends = function.blocks().into_iter().map(Block::terminator);
+    ends.filter(|end| end.asks_to_vectorise()).for_each(|end| end.remove_metadata("llvm.loop"));
     let obstacles: Vec<_> =
         headers.iter().map(|&header| nests::obstacle(&loops, loops.headed_by(header)?, &advice)).collect();
-    rounding::fix(&copied, is_loose);
-    // A sum that still has its one version keeps it, unless the function is seen to recurse.
-    let may_be_paired = frames::is_in_cycle(function) || !rounding::has_licence(&function.blocks());
-    if let Some(copy) = plain_copy.filter(|_| may_be_paired) {
-        [function, copy].into_iter().for_each(|one| rounding::fix(&one.blocks(), is_loose));
-    }
     lengthen_chunks(&loops, &[&headers[..], &governed].concat(), &advice, defines);
     let mut versions = twins.prepare(function, &advice, &governed);
 
@@ -151,9 +133,7 @@ fn rewrite_function(
     }
     let tags_a_call = plan.calls.values().any(|call| call.site.is_some() || call.temporary);
     match plain_copy {
-        Some(copy) if may_be_paired && (has_changed || tags_a_call && frames::is_in_cycle(function)) => {
-            plain::pair(function, copy)
-        }
+        Some(copy) if has_changed || tags_a_call && frames::is_in_cycle(function) => plain::pair(function, copy),
         unused => unused.into_iter().for_each(Function::erase),
     }
     if is_bulky {

@@ -46,11 +46,6 @@ pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice) -> Option<Obstacle>
     if let Some(what) = unsupported(nest) {
         return Some(Obstacle::Unsupported { what: what.into() });
     }
-    if super::rounding::keeps_one_version(nest, advice) {
-        return Some(Obstacle::Unsupported {
-            what: "a floating-point sum whose order is the compiler's choice".into(),
-        });
-    }
     let planned = advice.planned_in(&nest.blocks);
     let moves_ranges = planned.iter().any(|(access, _)| access.bytes().is_none());
     let only_hints = planned.iter().all(|(_, planned)| matches!(planned.pattern, Pattern::Tile { random: false, .. }));

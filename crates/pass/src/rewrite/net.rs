@@ -2,7 +2,7 @@
 //! code is not valid.
 
 use super::general::Twins;
-use super::{announce_start_of_rust, fast_paths, remarks, rewrite_function, rounding};
+use super::{announce_start_of_rust, fast_paths, remarks, rewrite_function};
 use crate::analysis::effects::Defines;
 use crate::frames::plain;
 use crate::ir::{Function, Unit};
@@ -83,14 +83,13 @@ fn rewrite_each(
     plan: &Plan,
     defines: Defines,
 ) -> Result<Vec<Remark>, Spoilt> {
-    let is_loose = rounding::is_loose(unit);
     fast_paths::link(unit);
     let twins = Twins::new(unit, plan, defines);
     let (mut remarks, mut too_large) = (Vec::new(), Vec::new());
     for one @ &Planned { function, plan, .. } in planned {
         let targets = function.computed_targets();
         let work = || {
-            let remarks = rewrite_function(function, plan, &twins, defines, is_loose);
+            let remarks = rewrite_function(function, plan, &twins, defines);
             let made = [function].into_iter().chain(twins.twin(function));
             made.for_each(|one| effort::spend_on_compiling(fast_paths::blocks_when_inlined(one)));
             remarks
@@ -257,7 +256,7 @@ mod tests {
         let (function, twins) =
             (module.unit().function("report").unwrap(), Twins::new(module.unit(), &nothing, &|_| false));
         let before = effort::steps_left();
-        let remarks = rewrite_function(function, &plan, &twins, &|_| false, false);
+        let remarks = rewrite_function(function, &plan, &twins, &|_| false);
         assert!(matches!(&remarks[0].outcome, Outcome::Rewritten(sections) if sections[0].obstacle.is_none()));
         before - effort::steps_left()
     }

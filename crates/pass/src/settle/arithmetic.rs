@@ -4,9 +4,7 @@
 
 use std::collections::HashSet;
 
-use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Builder, Function, Opcode, Unit, Value};
-use crate::rewrite::has_licence;
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
 
@@ -61,19 +59,13 @@ pub fn forbid_folding(unit: Unit) {
     }
 }
 
-/// The calls whose last bit depends on what LLVM knows, unless their author has left rounding to the compiler.
+/// The calls whose last bit depends on what LLVM knows.
 pub fn open_calls(function: Function) -> Vec<Value> {
     let is_open = |call: &Value| {
         let name = call.callee().map(Function::name).unwrap_or_default();
         name.starts_with(MULTIPLY_ADD) || is_inexact(&name)
     };
-    let mut calls: Vec<_> = function.instructions().into_iter().filter(is_open).collect();
-    if !calls.is_empty() && has_licence(&function.blocks()) {
-        let loops = Loops::new(function);
-        let asks = |around: &Loop| around.latches.iter().any(|latch| latch.terminator().asks_to_vectorise());
-        calls.retain(|call| !call.may_round_otherwise() && !loops.around(call.block().expect("a call")).any(asks));
-    }
-    calls
+    function.instructions().into_iter().filter(is_open).collect()
 }
 
 fn settle_multiply_add(call: Value, callee: Function, type_name: &str) {

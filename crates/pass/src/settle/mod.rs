@@ -7,6 +7,7 @@
 
 mod arithmetic;
 mod folded;
+mod licence;
 mod private;
 
 use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
@@ -26,6 +27,7 @@ const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 /// [in the module](with_folded_calls) already.
 pub fn settle(module: &Module) -> bool {
     arithmetic::settle(module.unit())
+        | licence::withhold_from_callees(module)
         | settle_allocations(module)
         | let_exceptions_through(module)
         | settle_constant_tests(module)

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use super::licence::is_float;
 use crate::ir::{Function, Linkage, Opcode, Value};
 use crate::module::Module;
 
@@ -32,7 +33,7 @@ pub fn make_copies_private(module: &Module, is_own: impl Fn(&str) -> bool) {
 fn floats(module: &Module) -> Vec<Value> {
     let instructions = module.unit().definitions().into_iter().flat_map(Function::instructions);
     let values = instructions.flat_map(|one| one.operands().into_iter().chain([one]));
-    values.filter(|value| value.ty().element().unwrap_or(value.ty()).is_any_float()).collect()
+    values.filter(|&value| is_float(value)).collect()
 }
 
 /// Whether all are computed from constants and from what other files report, as the seconds of a timer are.

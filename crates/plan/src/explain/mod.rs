@@ -38,7 +38,9 @@ fn left_as_built(report: &Report) -> String {
             Obstacle::VectorLibrary { object }
             | Obstacle::Assembly { object }
             | Obstacle::Edited { object }
+            | Obstacle::LooseArithmetic { object, has_lto: false }
             | Obstacle::UnrepeatablePasses { object } => object.clone(),
+            Obstacle::LooseArithmetic { object, has_lto: true } => format!("all that -flto links with {object}"),
             Obstacle::InvalidRewrite { function } | Obstacle::TooMuchWork { function } => {
                 format!("`{}` at {}", demangle(function), remark.location)
             }
@@ -296,6 +298,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::UnrepeatablePasses { .. } => (
             "options such as -mllvm steered its compilation, and another could change the last bits of its arithmetic",
             "Build it without those, or move its floating-point arithmetic to a file of its own.",
+        ),
+        Obstacle::LooseArithmetic { .. } => (
+            "-ffast-math, `omp simd` or their like let the compiler choose its results, and tuning would change those",
+            "Build it without them, or move the arithmetic that needs them to a file of its own, without -flto.",
         ),
         Obstacle::InvalidRewrite { .. } => (
             "Farside could not rewrite it correctly",

@@ -13,7 +13,9 @@ TABLE(widths) { for (int i = 1; i < 64; i++) to[i] = edge[i] * .1 - edge[i - 1] 
 TABLE(window) { for (int i = 0; i < 40; i++) to[i] = .54f - .46f * cosf(6.2831853f * i / 39); }
 TABLE(powers) { for (int i = 0; i < 24; i++) to[i] = pow(unknown, i * .5 - 5); }
 TABLE(beside_a_pragma) {
+#ifdef PRAGMA
 #pragma clang loop vectorize(enable)
+#endif
     for (int i = 32; i < 64 + (int)unknown; i++) to[i] += unknown;
     for (int i = 0; i < 32; i++) to[i] = -1 + i * .1;
 }

@@ -8,6 +8,7 @@
 //! replaying the first link, and then written out. Libraries and their paths come from the first link's [`Interface`].
 
 mod arithmetic;
+mod loose;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
@@ -47,6 +48,8 @@ const FROM_THE_INTERFACE: &[&str] =
 struct Input {
     /// Its file in the folder, as the first link saw it.
     name: String,
+    /// The name that the user knows it by.
+    given_name: String,
     /// The file of its bitcode, if that is to be compiled again.
     bitcode: Option<PathBuf>,
     /// The name of the archive that it came from.
@@ -90,6 +93,7 @@ impl Relink {
             whole_line.extend(relink.unpack_part(index + 1, part, bundle.opens_rust_library, libraries)?);
         }
         relink.put_in_order(whole_line.clone())?;
+        relink.keep_loose_code()?;
         relink.restore_folded_calls()?;
         relink.keep_arithmetic_apart()?;
         relink.first_line = whole_line;
@@ -158,7 +162,7 @@ impl Relink {
             Part::Object { name: given, contents, archive, is_lazy } => {
                 let name = format!("{position}-{}", given.chars().take(48).collect::<String>());
                 let (path, was_bitcode) = (self.write(&name, &contents)?, member::is_bitcode(&contents));
-                let is_rust = given.ends_with(".rcgu.o");
+                let (is_rust, given_name) = (given.ends_with(".rcgu.o"), given.clone());
                 self.copies.extend(member::copies(&contents));
                 let of_rust = || member::rust_library_bitcode(&given, &contents).filter(|_| opens_rust_library);
                 let bitcode = match member::bitcode(&contents).or_else(of_rust) {
@@ -182,7 +186,17 @@ impl Relink {
                 let stands_alone = member::has_indirect_function(&contents)
                     || member::has_outer_assembly(&contents)
                     || flags.iter().any(|flag| flag == member::FULL_LTO_FLAG);
-                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, is_rust, flags, stands_alone });
+                self.inputs.push(Input {
+                    name,
+                    given_name,
+                    bitcode,
+                    archive,
+                    is_lazy,
+                    was_bitcode,
+                    is_rust,
+                    flags,
+                    stands_alone,
+                });
                 return Ok(object_arguments(path, is_lazy));
             }
             Part::File { prefix, contents } => {
@@ -306,10 +320,12 @@ impl Relink {
         }
         let alone: Vec<_> = self.inputs.iter().filter(|input| stands_alone(input) && !input.is_lazy).collect();
         let own = if alone.is_empty() { HashSet::new() } else { self.unshared_copies()? };
+        let in_machine_code = self.copies_in_machine_code()?;
         for input in alone {
             let Some(path) = &input.bitcode else { continue };
             let module = Module::parse(&fs::read(path)?)?;
             farside_pass::make_copies_private(&module, |name| own.contains(name));
+            module.distrust_copies(|name| in_machine_code.contains(name));
             module.keep_copies();
             units.push(Unit { name: input.name.clone(), contents: module.to_bitcode() });
         }

@@ -23,7 +23,7 @@ pub use version::Versions;
 
 use super::advice::Advice;
 use super::version::spill_escaping_values;
-use super::{list_ranking, nests, polls, rounding};
+use super::{list_ranking, nests, polls};
 use crate::analysis::{access::Access, effects::Defines, loops::Loop, loops::Loops};
 use crate::frames::plain;
 use crate::ir::{Block, Builder, Function, Unit, Value};
@@ -121,7 +121,6 @@ impl<'a> Twins<'a> {
             let found = loops.around(found.header).find(|around| nests.contains(&around.header)).unwrap_or(found);
             if nests::unsupported(found).is_none()
                 && !list_ranking::is_needed(loops, advice, &found.blocks)
-                && !rounding::keeps_one_version(found, advice)
                 && !governed.contains(&found.header)
             {
                 governed.push(found.header);
@@ -133,11 +132,6 @@ impl<'a> Twins<'a> {
     /// A function's twin, if it has one.
     pub fn twin(&self, function: Function) -> Option<Function> {
         self.of.get(&function).copied()
-    }
-
-    /// Whether the whole of a function may get a general version.
-    pub fn is_called(&self, function: Function) -> bool {
-        self.of.contains_key(&function) && self.plan_of(function).is_some_and(|plan| plan.is_called)
     }
 
     /// Builds a function's twin, and copies its general versions. Those of loops are for the `governed` headers.
