@@ -234,7 +234,8 @@ It now stops filling once some lines stay unsent.
 ## Sorts and text, without their stand-ins
 
 `sorts.rs` and `c_library.rs` keep their programs, loads and comparisons with the stock build. They lose the assertions that [the deleted stand-ins](no-stand-ins-for-sorts.md) ran, and their limits on faults and sweeps.
-`a_stable_sort_writes_its_array_only_a_few_times` went whole; its three cases remain in `a_lender_may_be_killed_during_a_sort`.
+`a_stable_sort_writes_its_array_only_a_few_times` went whole; its three cases remain in the tests that kill a lender.
+The cases that give glibc's `qsort` wide rows or indices now take a page fault for most comparisons, and had run for eight minutes on crowded cores. They moved to the soak with their loads; `make test` kills a lender during `qsort8` instead.
 
 ## Parking, stragglers and prefetches
 

@@ -96,47 +96,75 @@ fn rust_elements_may_hold_a_cell() {
     check_each(rust(), &["counting"]);
 }
 
-#[test]
-fn input_may_be_in_order_or_mostly_one_key() {
+fn check_shapes(case: &str) {
     let ((program, tuned), cluster) = (cxx(), cluster());
     for shape in ["rising", "falling", "skewed"] {
-        check(&cluster, &program, &tuned, &["stable64,qsort64", &MIB.to_string(), "1", KEYS, shape]);
+        check(&cluster, &program, &tuned, &[case, &MIB.to_string(), "1", KEYS, shape]);
     }
 }
 
 #[test]
+fn input_may_be_in_order_or_mostly_one_key() {
+    check_shapes("stable64");
+}
+
+#[test]
+#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
+fn so_may_that_of_qsort() {
+    check_shapes("qsort64");
+}
+
+#[test]
+#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
 fn qsort_compares_the_pairs_that_glibcs_does_in_a_stock_program() {
     let (program, arguments) =
         (cxx().0, ["qsort_by_no_order,qsort_throwing,qsort_huge,qsort8", &MIB.to_string(), "2", KEYS]);
     check(&cluster(), &program, &program.stock, &arguments);
 }
 
-#[test]
-fn keys_may_lie_behind_pointers() {
-    let cxx = Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]);
-    let (rust, cluster) = (Program::make("tests/programs/sorts", "rust_sorts"), cluster());
-    for (program, case) in [(cxx, "qsort_indices"), (rust, "references")] {
-        let (tuned, arguments) = (program.tune(&[case, "12", "1", KEYS]), [case, &(2 * MIB).to_string(), "1", KEYS]);
-        let output = cluster.run(&["--local-memory=56MiB", "--governor=general"], &tuned).args(arguments).success();
-        assert_eq!(output, program.stock_output(&arguments));
-    }
+fn check_keys_behind_pointers(program: &Program, case: &str) {
+    let (tuned, arguments) = (program.tune(&[case, "12", "1", KEYS]), [case, &(2 * MIB).to_string(), "1", KEYS]);
+    let output = cluster().run(&["--local-memory=56MiB", "--governor=general"], &tuned).args(arguments).success();
+    assert_eq!(output, program.stock_output(&arguments));
 }
 
 #[test]
+fn keys_may_lie_behind_pointers() {
+    check_keys_behind_pointers(&Program::make("tests/programs/sorts", "rust_sorts"), "references");
+}
+
+#[test]
+#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
+fn so_may_those_of_qsort() {
+    check_keys_behind_pointers(&Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]), "qsort_indices");
+}
+
+#[test]
+#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
 fn so_does_it_in_a_tuned_program() {
     let (program, tuned) = cxx();
     check(&cluster(), &program, &tuned, &["qsort_by_no_order", &MIB.to_string(), "2", KEYS]);
 }
 
+fn kill_a_lender_during((program, tuned): (Program, PathBuf), case: &str) {
+    let (cluster, arguments) = (cluster(), [case, &(2 * MIB).to_string(), "2", KEYS]);
+    let job = cluster.run(&["--local-memory", "48MiB"], &tuned).args(arguments).start();
+    job.wait_for_output("sorting\nsorting\n");
+    cluster.kill(cluster.wait_for_busiest());
+    assert_eq!(job.finish().success(), program.stock_output(&arguments));
+}
+
 #[test]
 fn a_lender_may_be_killed_during_a_sort() {
-    for ((program, tuned), case) in [(cxx(), "stable64"), (cxx(), "qsort64"), (rust(), "stable64")] {
-        let (cluster, arguments) = (cluster(), [case, &(2 * MIB).to_string(), "2", KEYS]);
-        let job = cluster.run(&["--local-memory", "48MiB"], &tuned).args(arguments).start();
-        job.wait_for_output("sorting\nsorting\n");
-        cluster.kill(cluster.wait_for_busiest());
-        assert_eq!(job.finish().success(), program.stock_output(&arguments));
+    for (program, case) in [(cxx(), "stable64"), (cxx(), "qsort8"), (rust(), "stable64")] {
+        kill_a_lender_during(program, case);
     }
+}
+
+#[test]
+#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
+fn or_during_a_qsort_of_wide_rows() {
+    kill_a_lender_during(cxx(), "qsort64");
 }
 
 #[test]
