@@ -25,7 +25,8 @@ impl Phase<'_> {
         // The rest of the program does not depend on this part.
         let rng = self.rng.clone();
         let has_words = |other: &View| other.extent * self.arrays[other.array].record_bytes() >= 2 * NEAR_BYTES;
-        let others = self.views.iter().filter(|other| other.role.owns_whole_records() && has_words(other));
+        // The words span several records, so all of those must be the thread's own.
+        let others = self.views.iter().filter(|other| other.role == Role::Blocks && has_words(other));
         if let Some(other) = others.max_by_key(|other| other.array != view.array).cloned() {
             let near = self.dialect.address(&self.record_at(&other, "0"), 0);
             let near = self.bind("near", &self.dialect.cast(&near, 64));
