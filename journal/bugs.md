@@ -8,6 +8,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A handler's jump to `mprotect` was taken for the runtime's own call](bugs/handlers-jump-to-mprotect-goes-unseen.md)
+- [`MADV_DONTFORK` and `MADV_DONTDUMP` succeeded, and did nothing](bugs/dontfork-and-dontdump-are-ignored.md)
+- [A thread did not run on the stack that it was given](bugs/thread-does-not-run-on-its-stack.md)
 - [Farside ended one process of a job, and the job hung or printed a wrong total](bugs/workers-lost-data-does-not-end-the-job.md)
 - [A job that lost its data while it printed never ended](bugs/job-hangs-if-data-is-lost-while-it-prints.md)
 - [`farside cancel` succeeded while the job's processes went on writing](bugs/cancel-leaves-processes-running.md)

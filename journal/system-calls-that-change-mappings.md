@@ -87,7 +87,8 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 | `mremap` that may move a plain local mapping, and makes it 256 KiB or more | The mapping becomes far | `grown_from_a_small_mapping` |
 | `MADV_DONTNEED`, `MADV_DONTNEED_LOCKED`, `MADV_FREE` | Zeros, whatever the protection, which stays; `MADV_FREE` may keep mapped pages. Pages on the lenders become [holes](cache-engines-by-faults.md) | `every_advice`, `purging_parts_of_lines` |
 | `MADV_GUARD_INSTALL`, `MADV_GUARD_REMOVE` | Work, by way of `mprotect` | `guard_advice` |
-| Advice on speed, dumps or `DONTFORK`; `MADV_POPULATE_*` | Checked, and ignored | `every_advice` |
+| `MADV_DONTFORK`, `MADV_DONTDUMP` | [Kept by the runtime](bugs/dontfork-and-dontdump-are-ignored.md) | `advice.rs` |
+| Advice on speed; `MADV_POPULATE_*` | Checked, and ignored | `every_advice` |
 | `MADV_REMOVE`, unknown advice | `EINVAL`, as in the kernel | `every_advice` |
 | `MADV_WIPEONFORK`, `MADV_HWPOISON`, later kernels' advice | `EINVAL`, and says why | `refused_calls` |
 | `process_madvise` | As `madvise`, range by range | `advice_by_process` |

@@ -55,7 +55,7 @@ is compared with the stock build. "As stock" means that they agree.
 | `set_tid_address`, `CLONE_CHILD_CLEARTID` | an address that it writes as the thread dies | As stock: wired | `cleared_thread_ids` |
 | `rseq` | an address that it writes after a preemption, maybe under one of our locks | As stock: wired | `restartable_sequences` |
 | `sigaltstack` | an address | As stock | `far_signal_stack` |
-| `pthread_attr_setstack` | | The thread gets [a local stack](runtime-what-stays-local.md) | `far_stacks`, in `torture.rs` |
+| `pthread_attr_setstack` | | The stack is [made local](bugs/thread-does-not-run-on-its-stack.md) | `far_stacks`, in `torture.rs` |
 | `vfork`, `posix_spawn`, `system`, `popen` | the job's own memory | As stock | `every_way_to_fork` |
 | `fork`, `_Fork`, `clone`; `fork`, `clone` and `clone3` by `syscall()` | a copy of the mapped pages | [A true snapshot](runtime-fork.md) | `every_way_to_fork`, `snapshot_*`, `late_*`, `orphans` |
 | `fork`, `clone` or `clone3` by a bare instruction | | `ENOSYS`, and in the job itself a message | `fork_by_a_bare_instruction`, `clone3_by_a_bare_instruction`, `bare_fork_in_a_child` |

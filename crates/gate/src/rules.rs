@@ -138,7 +138,14 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_rseq, far_pointer(0)),
     (libc::SYS_set_tid_address, far_pointer(0)),
     (libc::SYS_set_robust_list, When::Bare),
-    (libc::SYS_clone, When::All(&[When::Has { argument: 0, bits: libc::CLONE_CHILD_CLEARTID }, far_pointer(3)])),
+    (
+        libc::SYS_clone,
+        When::All(&[
+            When::Has { argument: 0, bits: libc::CLONE_VM },
+            When::Has { argument: 0, bits: libc::CLONE_CHILD_CLEARTID },
+            far_pointer(3),
+        ]),
+    ),
     // Forks other than glibc's own, which has the second flag.
     (libc::SYS_fork, When::Always),
     (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM | libc::CLONE_CHILD_SETTID }),

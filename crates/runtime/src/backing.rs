@@ -105,13 +105,20 @@ impl Backing for FarMemory {
             if self.cache.restrictions.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
                 return Err(Exhausted("a block cannot be resized while a file is mapped over it".into()));
             }
-            let reset = self.cache.protection.change(range, Change::Reset, || {});
+            let reset = self.cache.protection.change(range.clone(), Change::Reset, || {});
             reset
                 .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))?;
         }
         let object = self.forget(object);
+        // Another thread may get the old addresses as soon as the object has left them.
+        let advised = crate::withheld::within(&range);
+        crate::withheld::forget(&range);
         let resized = self.cache.space.resize(object, bytes, may_move);
         let start = self.remember(object);
+        for (piece, advice) in advised {
+            let [low, high] = [piece.start, piece.end].map(|at| (at - range.start + start).min(object.range().end));
+            crate::withheld::advise(low..high, advice);
+        }
         resized.map(|()| start).map_err(exhausted)
     }
 
@@ -155,7 +162,10 @@ impl Backing for FarMemory {
 
     fn release(&self, range: Range<usize>) {
         crate::pool::reset(&range);
-        self.cache.protection.free_attributes(range);
+        self.cache.protection.free_attributes(range.clone());
+        // Freed pages stay mapped, so children and core dumps get whatever is left in them.
+        crate::withheld::within(&range).into_iter().for_each(|(piece, _)| self.give_up(piece));
+        crate::withheld::forget(&range);
     }
 
     fn discard(&self, range: Range<usize>) {

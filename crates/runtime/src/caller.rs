@@ -40,13 +40,33 @@ impl Code {
 impl Caller {
     #[inline]
     pub(crate) fn is_runtime(self) -> bool {
-        RUNTIME.holds(self.0)
+        RUNTIME.holds(self.0) && self.0 != (call_program as *const ()).addr() + RETURN_OFFSET
     }
 
     #[inline]
     pub(crate) fn is_program(self) -> bool {
         !self.is_runtime() && !DYNAMIC_LINKER.holds(self.0)
     }
+}
+
+/// The bytes of [`call_program`]'s first two instructions.
+const RETURN_OFFSET: usize = 3;
+
+/// Calls a function of the program's, of up to three words, from a frame that an exception may pass.
+///
+/// If that function ends by a jump to `mprotect`, say, then `mprotect` returns to the function's caller. This one counts as the program.
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn call_program(first: usize, second: usize, third: usize, function: usize) -> usize {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rax",
+        ".cfi_adjust_cfa_offset 8",
+        "call rcx",
+        "pop rcx",
+        ".cfi_adjust_cfa_offset -8",
+        "ret",
+        ".cfi_endproc",
+    )
 }
 
 /// Finds the code of both. Until then every caller counts as the program.

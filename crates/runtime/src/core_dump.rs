@@ -15,6 +15,7 @@ use farside_cache::Object;
 use rustix::process::{Pid, Resource, getpid, getppid, getrlimit};
 
 use crate::job::Job;
+use crate::withheld::Withheld;
 
 /// The signals whose default action is to dump core.
 pub(crate) const SIGNALS: [c_int; 10] = [
@@ -81,9 +82,25 @@ pub(crate) fn applies_to(signal: c_int) -> bool {
     is_enabled() && SIGNALS.contains(&signal) || is_crash && MAY_END_A_CONTAINER.load(Relaxed)
 }
 
+/// Unmaps the far pages that the core must not have.
+///
+/// # Safety
+/// The process ends next.
+pub(crate) unsafe fn trim(job: &Job) {
+    let withheld = Withheld::try_hold();
+    // SAFETY: the caller's.
+    unsafe {
+        farside_cache::trim_for_core_dump(|pages, keep| {
+            if let Some(withheld) = withheld.as_ref().filter(|_| !may_lack_stores(job, pages.start)) {
+                withheld.dumped(&pages).for_each(keep);
+            }
+        });
+    }
+}
+
 /// Whether a tuned loop may hold newer values for this line in its buffers. A crash can come between any two of the loop's
 /// instructions, where they cannot be drained.
-pub(crate) fn may_lack_stores(job: &Job, line: usize) -> bool {
+fn may_lack_stores(job: &Job, line: usize) -> bool {
     job.cache.object_at(line).is_some_and(Object::has_store_buffers) && farside_sections::is_any_thread_in_a_nest()
 }
 

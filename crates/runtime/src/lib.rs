@@ -59,4 +59,5 @@ mod thread;
 mod uncancellable;
 mod usual_addresses;
 mod wires;
+mod withheld;
 mod wrappers;

@@ -21,7 +21,7 @@ use crate::allocators;
 use crate::backing::is_far;
 use crate::caller::Caller;
 use crate::glibc::next;
-use crate::mode::Mode;
+use crate::mode::{Mode, is_own};
 use crate::stacks::Routine;
 use crate::thread::{ExitKey, Thread};
 use crate::wires::{self, Purpose};
@@ -63,14 +63,15 @@ unsafe extern "C" fn pthread_create(
     let create = unsafe { next!(c"pthread_create" as Create) };
     if !Caller(routine as usize).is_runtime() {
         crate::job::become_worker();
-        // SAFETY: the caller's contract is passed on, and the copy has all that the original has but a stack.
+        // SAFETY: the caller's contract is passed on.
         return unsafe {
             let mut stack_bytes = 0;
             if !attributes.is_null() && libc::pthread_attr_getstacksize(attributes, &raw mut stack_bytes) == 0 {
                 crate::small_stacks::note_stack(stack_bytes);
             }
-            let copy = without_far_stack(attributes);
-            let attributes = copy.as_ref().map_or(attributes, std::ptr::from_ref);
+            if attributes.as_ref().is_some_and(|attributes| keep_stack_local(attributes).is_err()) {
+                return libc::EAGAIN;
+            }
             crate::stacks::create_thread(attributes, routine, argument, |attributes, routine, argument| {
                 create(thread, attributes, routine, argument)
             })
@@ -133,29 +134,24 @@ unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
     result
 }
 
-/// A thread's stack holds its thread-local variables, ours too. Offered a far one, it gets a local one of the same size.
-/// Returns a copy of `attributes` that asks for that. The original stays as the program has set it.
-unsafe fn without_far_stack(attributes: *const pthread_attr_t) -> Option<pthread_attr_t> {
-    /// The start of glibc's `struct pthread_attr`. No function takes a stack back.
-    #[repr(C)]
-    struct Fields {
-        scheduling: [c_int; 2],
-        flags: c_int,
-        guard_bytes: usize,
-        stack_top: usize,
+/// A thread's stack holds its thread-local variables, ours too, which are used under locks that a fault needs. So a far one is made
+/// local. What a forked child has inherited needs none of its own locks. The error is an `errno`.
+///
+/// # Safety
+/// `attributes` are initialised.
+unsafe fn keep_stack_local(attributes: &pthread_attr_t) -> Result<(), c_int> {
+    let (mut low, mut bytes) = (std::ptr::null_mut(), 0);
+    // SAFETY: the caller's.
+    unsafe { libc::pthread_attr_getstack(attributes, &raw mut low, &raw mut bytes) };
+    // glibc keeps a stack's top, which is null until the program sets one. `pthread_attr_setstackaddr` sets no size.
+    let top = low.addr().wrapping_add(bytes);
+    if !is_far(top.wrapping_sub(1)) || !is_own(top - 1) {
+        return Ok(());
     }
-    const HAS_STACK: c_int = 8;
-
-    // SAFETY: the caller's attributes are null or initialised, and begin with those fields. The copy is never destroyed.
-    unsafe {
-        let mut copy = *attributes.as_ref()?;
-        let fields = &mut *(&raw mut copy).cast::<Fields>();
-        if fields.flags & HAS_STACK == 0 || !is_far(fields.stack_top.wrapping_sub(1)) {
-            return None;
-        }
-        (fields.flags, fields.stack_top) = (fields.flags & !HAS_STACK, 0);
-        Some(copy)
-    }
+    // SAFETY: the caller's.
+    unsafe { libc::pthread_attr_getstacksize(attributes, &raw mut bytes) };
+    let _signals = SignalMask::block();
+    Thread::current().inside(|| crate::mappings::keep_for_stack(top.saturating_sub(bytes)..top))
 }
 
 /// glibc allocates the slots of all keys but the first 32. In a forked child it clears those of the other threads

@@ -126,7 +126,7 @@ unsafe extern "C" fn handle_fault(signal: c_int, info: *mut siginfo_t, context: 
 /// Calls a handler from a frame that an exception may pass.
 #[unsafe(naked)]
 unsafe extern "C" fn call_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void, handler: Handler) {
-    std::arch::naked_asm!(".cfi_startproc", "jmp rcx", ".cfi_endproc")
+    std::arch::naked_asm!(".cfi_startproc", "jmp {}", ".cfi_endproc", sym crate::caller::call_program)
 }
 
 unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
@@ -167,7 +167,7 @@ unsafe extern "C" fn dump_core(signal: c_int, info: *mut siginfo_t, context: *mu
                 if core_dump::is_enabled() {
                     // A thread that touches what is about to be unmapped must stop here too, and not run the program's handler.
                     change_action(libc::SIGSEGV, |_| Some(dump_core as Handler as usize));
-                    farside_cache::trim_for_core_dump(|line| core_dump::may_lack_stores(job, line));
+                    core_dump::trim(job);
                 }
                 let code = if action.flags & libc::SA_SIGINFO != 0 { (*info).si_code } else { libc::SI_USER };
                 if core_dump::takes_the_agent_along(signal, code) {

@@ -197,7 +197,8 @@ impl LineGuard<'_> {
         }
     }
 
-    fn keep_small(&mut self) {
+    /// The kernel makes no huge page here, until the line's memory has gone.
+    pub(crate) fn keep_small(&mut self) {
         if !self.is_kept_small && sys::allow_huge_pages(&self.id.range(), false).is_ok() {
             self.is_kept_small = true;
             self.lines.kept_small.fetch_add(1, Relaxed);

@@ -41,6 +41,8 @@ pub struct Attributes {
     pub is_guard: bool,
     /// By `mlock`.
     pub is_locked: bool,
+    /// A thread has been given it as its stack.
+    pub is_stack: bool,
     /// Another mapping has taken its place: a file's, or shared memory.
     pub is_overlaid: bool,
     /// A device held it when it stopped being writable, and may still write to it, and a copy would not do.
@@ -54,6 +56,7 @@ impl Attributes {
         key: 0,
         is_guard: false,
         is_locked: false,
+        is_stack: false,
         is_overlaid: false,
         is_device_held: false,
     };
@@ -69,7 +72,7 @@ impl Attributes {
 
     /// Whether the page can be neither moved nor safely copied.
     pub fn stays_local(self) -> bool {
-        self.is_locked || self.is_overlaid || self.key != 0
+        self.is_locked || self.is_stack || self.is_overlaid || self.key != 0
     }
 
     fn restrictions(self) -> u8 {

@@ -54,20 +54,18 @@ pub(crate) fn broken(doing: &str, error: &io::Error) -> ! {
     )
 }
 
-/// Stops paging, and unmaps every far page that is not local, so that a core dump cannot show it as zeros; and each line
-/// whose address `is_stale`. Of several threads that call it, it returns only to the first.
+/// Stops paging, and unmaps every far page that is not local, so that a core dump cannot show it as zeros; and all of a line's local pages
+/// but the parts that `choose` names. Of several threads that call it, it returns only to the first.
 ///
 /// # Safety
 /// The process ends next.
-pub unsafe fn trim_for_core_dump(is_stale: impl Fn(usize) -> bool) {
+pub unsafe fn trim_for_core_dump(choose: impl Fn(Range<usize>, &mut dyn FnMut(Range<usize>))) {
     core_dump::stop_paging();
     let visit_runs = |keep: &mut dyn FnMut(Range<usize>)| {
         // If the pages cannot be listed, none is kept.
         let _ = visit_present(&FAR_RANGE, |run| {
             let lines = (run.start / LINE_BYTES * LINE_BYTES..run.end).step_by(LINE_BYTES);
-            lines
-                .filter(|&line| !is_stale(line))
-                .for_each(|line| keep(line.max(run.start)..run.end.min(line + LINE_BYTES)));
+            lines.for_each(|line| choose(line.max(run.start)..run.end.min(line + LINE_BYTES), keep));
         });
     };
     // SAFETY: the caller's.

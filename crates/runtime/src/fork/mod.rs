@@ -36,6 +36,7 @@ use crate::job::{JOB, Job, local_ranges};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::wires::keep_writable;
+use crate::withheld::Withheld;
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use filters::expect_filter;
@@ -55,6 +56,7 @@ struct Forking {
     room: Option<Room>,
     /// The stack may be far, as a fiber's is, and the child uses it before it is served.
     stack: [Option<Wire>; 3],
+    withheld: Withheld,
     _ranges: local_ranges::Held,
     _turn: MutexGuard<'static, ()>,
     /// A handler might fork too, or touch far memory in the child before it is served.
@@ -266,8 +268,16 @@ fn prepare() {
             let announced = announced.inspect_err(|_| job.cache.forks.release(fork));
             failure = announced.map(|socket| Connection::to(job).keep_childs(socket)).err();
         }
-        let _ranges = local_ranges::hold();
-        FORKING.set(Some(ManuallyDrop::new(Forking { failure, room, stack, _ranges, _turn: turn, _signals: signals })));
+        let (_ranges, withheld) = (local_ranges::hold(), Withheld::hold());
+        FORKING.set(Some(ManuallyDrop::new(Forking {
+            failure,
+            room,
+            stack,
+            withheld,
+            _ranges,
+            _turn: turn,
+            _signals: signals,
+        })));
     });
 }
 
@@ -311,15 +321,16 @@ fn in_parent() {
 fn in_child() {
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
-        let (Some(Forking { _signals, _turn, _ranges, failure, room, stack }), Some(job)) = (take_forking(), JOB.get())
+        let (Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack }), Some(job)) =
+            (take_forking(), JOB.get())
         else {
             return;
         };
         // The wires are the parent's.
         std::mem::forget((stack, failure));
-        let (errno, is_jobs_child) = (glibc::errno(), Mode::get() == Mode::Far);
+        let is_jobs_child = Mode::get() == Mode::Far;
         if !is_jobs_child && !is_served() {
-            return;
+            return withheld.unmap_in_child();
         }
         Mode::Forked.set();
         farside_sections::note_forked();
@@ -340,7 +351,7 @@ fn in_child() {
         if let Some(socket) = socket_to_server() {
             room.give_back(socket);
         }
-        glibc::set_errno(errno);
+        withheld.unmap_in_child();
     });
 }
 
@@ -430,5 +441,5 @@ pub(crate) fn by_system_call(
 
 #[unsafe(naked)]
 unsafe extern "C" fn call_on_stack(argument: *mut c_void, start: Start, stack: *mut c_void) -> c_int {
-    std::arch::naked_asm!("push rbp", "mov rbp, rsp", "and rdx, -16", "mov rsp, rdx", "call rsi", "leave", "ret")
+    std::arch::naked_asm!("push rbp", "mov rbp, rsp", "and rdx, -16", "mov rsp, rdx", "mov rcx, rsi", "call {}", "leave", "ret", sym crate::caller::call_program)
 }

@@ -17,6 +17,7 @@ pub(super) fn advise(address: usize, bytes: usize, advice: c_int) -> Result<(), 
     // The kernel says whether it knows the advice.
     in_kernel(&(address..address), advice)?;
     holds(&range).then_some(()).ok_or(libc::ENOMEM)?;
+    crate::withheld::advise(range.clone(), advice);
     cache()
         .restrictions
         .attributes(&range)
@@ -41,7 +42,7 @@ fn advise_piece(range: Range<usize>, attributes: Attributes, advice: c_int) -> R
         libc::MADV_POPULATE_READ if attributes.protection & libc::PROT_READ == 0 => return Err(libc::EINVAL),
         libc::MADV_POPULATE_WRITE if attributes.protection & libc::PROT_WRITE == 0 => return Err(libc::EINVAL),
         libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE if attributes.is_guard => return Err(libc::EFAULT),
-        // These concern only speed, or what a core dump or a forked child need not have.
+        // These concern only speed, or have been noted above.
         libc::MADV_NORMAL..=libc::MADV_WILLNEED
         | libc::MADV_DONTFORK..=libc::MADV_DODUMP
         | libc::MADV_KEEPONFORK..=libc::MADV_POPULATE_WRITE

@@ -17,6 +17,7 @@ use crate::backing::is_far;
 use crate::fork;
 use crate::glibc::addresses_of;
 use crate::mode::is_own;
+use crate::withheld;
 
 const ANONYMOUS: usize = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as usize;
 
@@ -40,24 +41,53 @@ pub(super) fn concerns_inherited_memory(call: &Call) -> Option<bool> {
 }
 
 pub(super) fn serve(call: &Call) -> Verdict {
-    let [address, bytes, _, _, target, _] = call.arguments;
+    let [address, bytes, new_bytes, _, target, _] = call.arguments;
     let in_turn = |work: &dyn Fn() -> Result<usize, c_int>| Verdict::Return(fork::between_forks(work));
     let advise =
         |advice: c_int| in_turn(&|| kernel(libc::SYS_madvise, &[address, bytes, advice.cast_unsigned() as usize]));
     let as_it_is = || in_turn(&|| kernel(call.number, &call.arguments));
+    let forget = |start, bytes| pages(start, bytes).iter().for_each(withheld::forget);
+    let replacing = |start, bytes| in_turn(&|| kernel(call.number, &call.arguments).inspect(|_| forget(start, bytes)));
     let is_unseen = |advice| fork::is_served() && UNSEEN_ADVICE.contains(&advice);
     match (call.number, call.int(2)) {
-        (libc::SYS_mremap, _) if is_far(address) => in_turn(&|| remap(call)),
-        (libc::SYS_mremap, _) if call.int(3) & MREMAP_FIXED != 0 && is_far(target) => as_it_is(),
+        (libc::SYS_mremap, _) if is_far(address) => in_turn(&|| remap_with_advice(call)),
+        (libc::SYS_mremap, _) if call.int(3) & MREMAP_FIXED != 0 && is_far(target) => replacing(target, new_bytes),
         (libc::SYS_process_madvise, _) if is_unseen(call.int(3)) => Verdict::Return(Err(libc::EINVAL)),
         _ if !is_far(address) => Verdict::Proceed,
-        (libc::SYS_mmap | libc::SYS_munmap, _) => as_it_is(),
+        (libc::SYS_mmap | libc::SYS_munmap, _) => replacing(address, bytes),
+        (
+            libc::SYS_madvise,
+            advice @ (libc::MADV_DONTFORK | libc::MADV_DOFORK | libc::MADV_DONTDUMP | libc::MADV_DODUMP),
+        ) => {
+            // Memory that is served keeps our own advice. `msync` only checks that the range is mapped.
+            let tell = || match fork::is_served() {
+                true => kernel(libc::SYS_msync, &[address, bytes, libc::MS_ASYNC as usize]),
+                false => kernel(call.number, &call.arguments),
+            };
+            in_turn(&|| tell().and(pages(address, bytes)).map(|range| withheld::advise(range, advice)).map(|()| 0))
+        }
         // A file's pages cannot be freed lazily.
         (libc::SYS_madvise, libc::MADV_FREE) => advise(libc::MADV_DONTNEED),
         (libc::SYS_madvise, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) => as_it_is(),
         (libc::SYS_madvise, advice) if is_unseen(advice) => Verdict::Return(Err(libc::EINVAL)),
         _ => Verdict::Proceed,
     }
+}
+
+fn remap_with_advice(call: &Call) -> Result<usize, c_int> {
+    let [address, bytes, new_bytes, ..] = call.arguments;
+    let old = pages(address, bytes)?;
+    let forget_unmapped = |&start: &usize| {
+        let new = start..start + new_bytes.next_multiple_of(farside_abi::PAGE_BYTES);
+        if start == address {
+            return withheld::forget(&(new.end..old.end));
+        }
+        withheld::forget(&new);
+        if call.int(3) & MREMAP_DONTUNMAP == 0 {
+            withheld::forget(&old);
+        }
+    };
+    withheld::remap(&old, new_bytes, || remap(call).inspect(forget_unmapped))
 }
 
 fn remap(call: &Call) -> Result<usize, c_int> {

@@ -12,6 +12,7 @@ use libc::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 use super::far::{cache, change, errno_of, heap, holds, open, open_and_change, pages, read, refuse};
 use crate::backing::is_far;
 use crate::thread::Thread;
+use crate::withheld;
 
 /// Flags that say nothing of what a mapping means.
 const INDIFFERENT_FLAGS: c_int = libc::MAP_NORESERVE | libc::MAP_POPULATE | libc::MAP_NONBLOCK;
@@ -44,6 +45,12 @@ pub(crate) fn map(tag: Tag, bytes: usize, protection: c_int) -> Result<usize, c_
             .inspect_err(|_| heap().unmap(start..start + bytes))?;
     }
     Ok(start)
+}
+
+/// Makes far memory local where it lies, until it is freed.
+pub(crate) fn keep_for_stack(stack: Range<usize>) -> Result<(), c_int> {
+    let start = stack.start - stack.start % PAGE_BYTES;
+    open_and_change(pages(start, stack.end - start)?, Change::Stack)
 }
 
 /// `MAP_FIXED` on far memory: how allocators commit and decommit, and how a file is put into reserved addresses.
@@ -84,12 +91,14 @@ fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
     }
     if protection != PROT_NONE {
         heap().backing().zero(range.clone());
+        withheld::forget(&range);
         return change(range, Change::Protect(protection, None));
     }
     change(range.clone(), Change::Protect(PROT_NONE, None))?;
     if heap().close(range.clone()).is_err() {
-        heap().backing().zero(range);
+        heap().backing().zero(range.clone());
     }
+    withheld::forget(&range);
     Ok(())
 }
 
@@ -100,7 +109,9 @@ fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
 unsafe fn overlay(range: Range<usize>, protection: c_int, placing: &Call) -> Result<(), c_int> {
     require_held(&range)?;
     // SAFETY: passed on to the caller; and the cache has ceded the lines when it calls this.
-    open_and_change(range, Change::Overlay(protection, &|| unsafe { bypass(placing) }.map(drop)))
+    open_and_change(range.clone(), Change::Overlay(protection, &|| unsafe { bypass(placing) }.map(drop)))?;
+    withheld::forget(&range);
+    Ok(())
 }
 
 fn require_held(range: &Range<usize>) -> Result<(), c_int> {
@@ -120,7 +131,8 @@ pub(super) fn remap(call: &Call) -> Verdict {
     let ([address, bytes, new_bytes, _, target, _], flags) = (call.arguments, call.int(3));
     let is_fixed = flags & MREMAP_FIXED != 0;
     if is_far(address) {
-        return Verdict::Return(pages(address, bytes).and_then(|old| remap_far(old, new_bytes, flags, target)));
+        let remap = |old| withheld::remap(&old, new_bytes, || remap_far(old.clone(), new_bytes, flags, target));
+        return Verdict::Return(pages(address, bytes).and_then(remap));
     }
     if !(is_fixed && is_far(target)) {
         return Verdict::Proceed;
@@ -155,13 +167,19 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
             error => errno_of(error, new_bytes),
         })
     };
-    let protection = match cache().restrictions.attributes(&old)[..] {
-        [(_, Attributes::PLAIN)] => READ_WRITE,
+    let mut kinds: Vec<_> = cache().restrictions.attributes(&old).into_iter().map(|(_, kind)| kind).collect();
+    // To the kernel a thread's stack is like the rest of its mapping.
+    let has_stack = kinds.iter_mut().fold(false, |any, kind| any | std::mem::take(&mut kind.is_stack));
+    kinds.dedup();
+    let protection = match kinds[..] {
+        [Attributes::PLAIN] if !has_stack => READ_WRITE,
         _ if new_bytes <= old.len() && !must_move => {
             heap().unmap(old.start + new_bytes..old.end);
             return Ok(old.start);
         }
-        [(_, only)] if !(only.is_overlaid || only.is_locked || only.is_guard || only.key != 0) => only.protection,
+        // A thread may still be running there, so it has to stay local throughout.
+        [_] if has_stack && !may_move => return Err(libc::ENOMEM),
+        [only] if !(only.is_overlaid || only.is_locked || only.is_guard || only.key != 0) => only.protection,
         [_] => {
             return Err(refuse("mremap", "it would move a file's, locked or keyed pages in far memory", libc::ENOMEM));
         }

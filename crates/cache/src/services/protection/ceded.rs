@@ -24,7 +24,7 @@ use crate::table::Home;
 const KEPT_DIVISOR: usize = 4;
 
 impl Protection {
-    /// Cedes every line that `range` touches, unless their bytes would take too much of the budget.
+    /// Cedes every line that `range` touches, unless their bytes would take too much of the budget. Stacks are never refused for that.
     pub(super) fn cede(&self, range: &Range<usize>, change: Change) -> Result<(), c_int> {
         self.lines.start_intercepting(&self.lines.lock_layout());
         let dead_lines = if matches!(change, Change::Overlay(..)) { lines_inside(range) } else { 0..0 };
@@ -35,7 +35,7 @@ impl Protection {
                 && self.lines.line_at(id.start()).is_some_and(|line| !line.is_ceded())
         };
         let room_bytes = self.budget.capacity_bytes().saturating_sub(self.budget.total_bytes() / KEPT_DIVISOR);
-        if lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
+        if !matches!(change, Change::Stack) && lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
             static ONCE: Once = Once::new();
             ONCE.call_once(|| {
                 sys::post(
@@ -46,7 +46,12 @@ impl Protection {
             });
             return Err(libc::ENOMEM);
         }
-        lines().try_for_each(|id| self.cede_line(id, dead_lines.contains(&id.index())))
+        lines().try_for_each(|id| self.cede_line(id, dead_lines.contains(&id.index())))?;
+        if matches!(change, Change::Stack) {
+            // Most of a stack is never touched.
+            lines().for_each(|id| self.lines.line(id).keep_small());
+        }
+        Ok(())
     }
 
     fn cede_line(&self, id: LineId, is_dead: bool) -> Result<(), c_int> {

@@ -1,0 +1,103 @@
+//! The far pages that the program keeps from forked children, by `MADV_DONTFORK`, or from core dumps, by `MADV_DONTDUMP`.
+//!
+//! The kernel cannot remember that advice, because the runtime gives and withdraws both kinds for the whole far range.
+
+use std::ffi::c_int;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use farside_gate::{Call, bypass};
+use rangemap::RangeSet;
+use rustix_futex_sync::{Mutex, MutexGuard};
+
+/// Each kind of advice, with the one that withdraws it.
+const KINDS: [(c_int, c_int); 2] = [(libc::MADV_DONTFORK, libc::MADV_DOFORK), (libc::MADV_DONTDUMP, libc::MADV_DODUMP)];
+const CHILDREN: usize = 0;
+const DUMPS: usize = 1;
+
+type Pages = [RangeSet<usize>; KINDS.len()];
+
+/// Its holder takes no other lock but the local heap's.
+static PAGES: Mutex<Pages> = Mutex::new([const { RangeSet::new() }; KINDS.len()]);
+/// Most programs give no such advice, and pay only for this test.
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+/// Follows an `madvise` that has succeeded. Other kinds of advice are ignored.
+pub(crate) fn advise(range: Range<usize>, advice: c_int) {
+    match KINDS.iter().position(|&(on, off)| advice == on || advice == off).filter(|_| !range.is_empty()) {
+        Some(kind) if advice == KINDS[kind].0 => {
+            IS_IN_USE.store(true, SeqCst);
+            PAGES.lock()[kind].insert(range);
+        }
+        Some(kind) => PAGES.lock()[kind].remove(range),
+        None => {}
+    }
+}
+
+/// The pieces of `range` that are withheld, each with its advice.
+pub(crate) fn within(range: &Range<usize>) -> Vec<(Range<usize>, c_int)> {
+    if !IS_IN_USE.load(SeqCst) || range.is_empty() {
+        return Vec::new();
+    }
+    let clip = |piece: &Range<usize>| piece.start.max(range.start)..piece.end.min(range.end);
+    let pages = PAGES.lock();
+    pages.iter().zip(KINDS).flat_map(|(set, (on, _))| set.overlapping(range).map(move |it| (clip(it), on))).collect()
+}
+
+/// The mapping that had the advice has gone.
+pub(crate) fn forget(range: &Range<usize>) {
+    if IS_IN_USE.load(SeqCst) {
+        KINDS.into_iter().for_each(|(_, off)| advise(range.clone(), off));
+    }
+}
+
+/// Makes an `mremap` of `old`, after which the mapping has the advice that it had, wherever it is. `remap` itself [forgets](forget) what it unmaps.
+pub(crate) fn remap(
+    old: &Range<usize>,
+    new_bytes: usize,
+    remap: impl FnOnce() -> Result<usize, c_int>,
+) -> Result<usize, c_int> {
+    let (pieces, start) = (within(old), remap()?);
+    let new = start..start + new_bytes.next_multiple_of(farside_abi::PAGE_BYTES);
+    for (piece, advice) in pieces {
+        let end = if piece.end == old.end { new.end } else { new.end.min(start + (piece.end - old.start)) };
+        let moved = start + (piece.start - old.start)..end;
+        if farside_abi::FAR_RANGE.contains(&start) {
+            advise(moved, advice);
+        } else {
+            let arguments = [moved.start, moved.len(), advice.cast_unsigned() as usize];
+            // SAFETY: the advice changes no byte.
+            unsafe { bypass(&Call::new(libc::SYS_madvise, &arguments)) }?;
+        }
+    }
+    Ok(start)
+}
+
+/// No advice changes while it lives.
+pub(crate) struct Withheld(MutexGuard<'static, Pages>);
+
+impl Withheld {
+    /// For a fork.
+    pub(crate) fn hold() -> Self {
+        Self(PAGES.lock())
+    }
+
+    /// For a crash, which may have interrupted a change.
+    pub(crate) fn try_hold() -> Option<Self> {
+        PAGES.try_lock().map(Self)
+    }
+
+    /// In a forked child that is served: unmaps what it was not to get. It allocates nothing.
+    pub(crate) fn unmap_in_child(&mut self) {
+        let unmapped = std::mem::ManuallyDrop::new(std::mem::take(&mut self.0[CHILDREN]));
+        for range in unmapped.iter() {
+            // SAFETY: the program has asked for that.
+            let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[range.start, range.len()])) };
+        }
+    }
+
+    /// The parts of `range` that a core dump may have, in order. It allocates nothing.
+    pub(crate) fn dumped<'a>(&'a self, range: &'a Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.0[DUMPS].gaps(range)
+    }
+}

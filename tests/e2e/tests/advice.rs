@@ -1,0 +1,63 @@
+//! What a program says of its memory holds for far memory too: that it is a thread's stack, is protected, or is not for children or core dumps.
+
+use std::process::Command;
+
+use farside_e2e::{Cluster, Program, Run, command, scratch, skip};
+
+const POSITIONS: [&str; 3] = ["first", "child", "worker"];
+
+/// The program as a job's first process, and as a script's step.
+fn jobs(cluster: &Cluster, program: &Program, arguments: &[&str]) -> [Command; 2] {
+    [r#"exec "$@""#, r#""$@"; exit $?"#].map(|script| {
+        let mut job = cluster.run(&["--local-memory=96MiB"], "sh");
+        job.args(["-c", script, "sh"]).arg(&program.stock).args(arguments);
+        job
+    })
+}
+
+fn check_everywhere(source: &str, arguments: &[&str]) {
+    let (program, cluster, folder) = (Program::compile(source, &[]), Cluster::start(4, "768MiB"), scratch());
+    for position in POSITIONS {
+        let mut local = command(&program.stock);
+        local.args(arguments);
+        for mut run in [local].into_iter().chain(jobs(&cluster, &program, arguments)) {
+            assert_eq!(run.env("POSITION", position).current_dir(&folder).success(), "done\n");
+        }
+    }
+}
+
+#[test]
+fn threads_run_on_the_stacks_that_they_are_given() {
+    check_everywhere("advice/given_stacks.c", &[]);
+}
+
+#[test]
+fn a_handler_may_end_in_a_jump_to_mprotect() {
+    let (program, cluster) = (Program::compile("advice/tail_calls.c", &[]), Cluster::start(4, "256MiB"));
+    let output = cluster.run(&["--local-memory=64MiB"], program.tune(&["16"])).arg("128").success();
+    assert_eq!(output, program.stock_output(&["128"]));
+}
+
+#[test]
+fn children_do_not_get_what_is_withheld_from_them() {
+    check_everywhere("advice/withheld.c", &["forks"]);
+}
+
+#[test]
+fn nor_do_core_dumps() {
+    let (program, cluster) = (Program::compile("advice/withheld.c", &[]), Cluster::start(4, "256MiB"));
+    let key = |first: u8| String::from_iter((0..20).map(|at| char::from(first + at * 7 % 26)));
+    for position in POSITIONS {
+        let (folder, mut job) = (scratch(), cluster.command("sh"));
+        job.args(["-c", r#"ulimit -c unlimited; exec farside run --local-memory=96MiB -- "$0" core"#]);
+        let outcome = job.arg(&program.stock).env("POSITION", position).current_dir(&folder).finish();
+        assert_eq!(outcome.status, 128 + libc::SIGABRT, "{outcome:#?}");
+        let Some(core) = std::fs::read_dir(&folder).unwrap().flatten().next() else {
+            return skip("core dumps do not go to the working folder");
+        };
+        let holds = |first| command("grep").args(["-qzF", &key(first)]).arg(core.path()).finish().status == 0;
+        assert!(!holds(b'a'), "{position}");
+        // A child's core has nothing that it has inherited.
+        assert!(holds(b'A') || position == "child", "{position}");
+    }
+}
