@@ -4,7 +4,6 @@
 //! dies with the job, and posts none. So it confirms the order first, and then the end of the grace is the end of the job,
 //! unless something still shows that it is there.
 
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -12,6 +11,7 @@ use farside_directory::{Cancellation, Directory, Error, JobRecord, LEASE_TIME, p
 use farside_wire::Secret;
 
 use crate::cluster::{self, ClusterOptions};
+use crate::roll_call::{self, Presence};
 use crate::{host, jobs, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -54,6 +54,21 @@ pub fn run(options: &Options) -> Result<()> {
     };
     if options.forget {
         ensure!(silent.contains(&job.id), "{wanted} is alive, as it holds its lease. Cancel it without --forget");
+        let look = || presence(job, &directory, &secret).map_err(cluster::with_cure);
+        // One that has just been killed may still be closing its connections.
+        if look()? == Some(Presence::Running) {
+            std::thread::sleep(KILLING_TIME);
+        }
+        match look()? {
+            None => bail!("no lender answers, so {wanted} may be alive. `farside doctor` shows why"),
+            Some(Presence::Running) => {
+                bail!("{wanted} is alive: it has lost only its lease. It is process {} on {}", job.pid, job.host)
+            }
+            Some(Presence::Stopped) if job.name == wanted => {
+                bail!("{wanted} is alive, but suspended. To take its memory all the same, give its id, {}", job.id)
+            }
+            Some(_) => {}
+        }
         directory.announce_exit(job.id).map_err(cluster::with_cure)?;
         eprintln!("The lenders are taking back the memory of {wanted}.");
         return Ok(());
@@ -85,7 +100,7 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
             killed_at.into_iter().chain(confirmed.map(|order| Instant::now() + order.grace + KILLING_TIME)).min();
         if killed_at.is_some_and(|at| Instant::now() >= at)
             && directory.jobs()?.leased.iter().all(|it| it.id != job.id)
-            && !is_there(job, directory, secret)?
+            && presence(job, directory, secret)? == Some(Presence::Unknown)
         {
             return directory.announce_exit(job.id).map(|()| true);
         } else if Instant::now() >= deadline {
@@ -95,10 +110,16 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
     }
 }
 
-/// Whether a job without a lease is connected to a lender, or has an agent, if only a stopped one.
-fn is_there(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
-    let reports = cluster::query_all(directory.members()?.iter(), secret);
-    let listens = |address| TcpStream::connect_timeout(&address, cluster::QUERY_TIMEOUT).is_ok();
-    Ok(reports.iter().flatten().flat_map(|report| &report.connected).any(|&it| it == job.id)
-        || job.agent_address.is_some_and(listens))
+/// What the lenders and its agent's port show of a job that has no lease. `None` if there are lenders, and nobody answers.
+fn presence(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<Option<Presence>, Error> {
+    // The lenders' leases may have lapsed with the job's.
+    let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
+    let (reports, agent) = (|| answers.iter().flatten(), job.agent_address.map_or(Presence::Unknown, roll_call::call));
+    Ok(if agent != Presence::Unknown {
+        Some(agent)
+    } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {
+        Some(Presence::Running)
+    } else {
+        (answers.is_empty() || reports().next().is_some()).then_some(Presence::Unknown)
+    })
 }

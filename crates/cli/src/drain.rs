@@ -70,6 +70,8 @@ pub fn run(options: &Options) -> Result<()> {
     } else if options.forget {
         let is_member = directory.members()?.iter().any(|each| each.id == member.id);
         ensure!(!is_member, "{address} still holds its lease. Drain it and stop it instead");
+        let answers = cluster::query(member, &secret, QUERY_TIMEOUT).is_ok();
+        ensure!(!answers, "{address} is alive: it has lost only its lease. Drain it and stop it instead");
         directory.forget_lender(member)?;
         eprintln!("{address} is forgotten.");
     } else {

@@ -1,7 +1,7 @@
 //! Facts about this machine and this process's share of it.
 
 pub use farside_launch::memory::{MEMINFO, available_bytes, memory_limit_bytes, spare_bytes};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
 /// More descriptors than this only slow down programs that close every possible one.
 const USEFUL_DESCRIPTORS: u64 = 65_536;
@@ -11,16 +11,24 @@ pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// The name of this process's user, or failing that the number.
+/// The name of this process's user id, or failing that the number.
+pub fn account() -> String {
+    let uid = getuid().as_raw();
+    accounts().into_iter().find(|it| it.1 == uid).map_or_else(|| uid.to_string(), |it| it.0)
+}
+
+/// What this process's user is called. The environment knows best in a container, but not if it names another account of this machine:
+/// supervisors that change the user leave their own name there.
 pub fn user() -> String {
-    let named = ["USER", "LOGNAME"].into_iter().find_map(|variable| std::env::var(variable).ok());
-    let uid = rustix::process::getuid().as_raw().to_string();
-    let listed = || {
-        let users = std::fs::read_to_string("/etc/passwd").ok()?;
-        let entry = users.lines().find(|line| line.split(':').nth(2) == Some(&uid))?;
-        entry.split(':').next().map(str::to_owned)
-    };
-    named.or_else(listed).unwrap_or(uid)
+    let is_anothers =
+        |name: &String| !getuid().is_root() && accounts().iter().any(|it| it.0 == *name && it.1 != getuid().as_raw());
+    let mut named = ["USER", "LOGNAME"].into_iter().filter_map(|variable| std::env::var(variable).ok());
+    named.find(|name| !name.trim().is_empty() && !is_anothers(name)).unwrap_or_else(account)
+}
+
+fn accounts() -> Vec<(String, u32)> {
+    let parse = |line: &str| Some((line.split(':').next()?.to_owned(), line.split(':').nth(2)?.parse().ok()?));
+    std::fs::read_to_string("/etc/passwd").unwrap_or_default().lines().filter_map(parse).collect()
 }
 
 /// The seconds since 1970.

@@ -6,9 +6,9 @@
 //! nonsense, to which it answers or hangs up.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use farside_wire::JobId;
@@ -34,6 +34,29 @@ pub fn listen(lender: SocketAddr) -> io::Result<SocketAddr> {
         listener.incoming().filter(Result::is_err).for_each(|_| std::thread::sleep(ACCEPT_PAUSE));
     })?;
     Ok(address)
+}
+
+/// What one call at an agent's port has found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Running,
+    Stopped,
+    /// It may be dead, or out of reach.
+    Unknown,
+}
+
+/// Calls an agent, and waits for the outcome.
+pub fn call(address: SocketAddr) -> Presence {
+    let answer = TcpStream::connect_timeout(&address, crate::cluster::QUERY_TIMEOUT).map(|mut stream| {
+        stream.set_read_timeout(Some(crate::cluster::QUERY_TIMEOUT))?;
+        stream.write_all(NONSENSE)?;
+        stream.read(&mut [0])
+    });
+    match answer {
+        Err(_) | Ok(Ok(1..)) => Presence::Unknown,
+        Ok(Err(error)) if error.kind() == ErrorKind::WouldBlock => Presence::Stopped,
+        Ok(_) => Presence::Running,
+    }
 }
 
 struct Call {

@@ -70,6 +70,8 @@ pub struct JobRecord {
     /// Its `--owner`.
     #[serde(deserialize_with = "text::deserialize")]
     pub owner: String,
+    /// Without an `--owner`, the name or number of its user id. Two users' environments may give one name.
+    pub account: Option<String>,
     /// The program's file name.
     #[serde(deserialize_with = "text::deserialize")]
     pub program: String,

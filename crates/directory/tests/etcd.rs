@@ -34,6 +34,7 @@ fn job(id: u64) -> JobRecord {
         activity: None,
         agent_address: None,
         replaces: None,
+        account: None,
     }
 }
 

@@ -75,6 +75,8 @@ pub struct Report {
     pub abandoned: Vec<Abandoned>,
     /// The jobs that have a connection to it.
     pub connected: Vec<JobId>,
+    /// The holders that have sent nothing lately. A dead machine's connections last for minutes.
+    pub silent: Vec<JobId>,
     /// How many heaps find it far slower than the other lenders.
     pub slowed_jobs: u64,
     /// Its copies that have all of their slab, as of some epoch.
@@ -291,6 +293,7 @@ mod tests {
             holders: Vec::new(),
             abandoned: Vec::new(),
             connected: Vec::new(),
+            silent: Vec::new(),
             slowed_jobs: 0,
             standbys: Vec::new(),
             promises: Vec::new(),

@@ -205,6 +205,7 @@ impl State {
             holders,
             abandoned: ledger.abandoned(),
             connected,
+            silent: ledger.silent_holders(),
             slowed_jobs: ledger.slowed_jobs(),
             copies,
             incomplete: incomplete.map(|(job, slab, copy)| (job, slab, copy.epoch())).collect(),

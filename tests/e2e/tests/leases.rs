@@ -281,11 +281,37 @@ fn a_job_without_a_lease_is_not_taken_for_cancelled() {
     signal(cluster.agents()[0], Signal::KILL);
     cluster.farside(&["cancel", "--grace=0", "quiet"]).finish().failure(1, &["not known to have ended"]);
     wait_until_silent(&cluster);
+    cluster.farside(&["cancel", "--forget", "quiet"]).finish().failure(1, &["is alive"]);
     ledger.run(&["check"]);
 
     drop(ledger);
     cluster.farside(&["cancel", "--forget", "quiet"]).success();
     wait_until_empty(&cluster);
+}
+
+#[test]
+fn a_suspended_job_is_forgotten_only_by_its_id() {
+    let cluster = Cluster::start(2, "128MiB");
+    let ledger = Ledger::filled(&cluster, &["--name=quiet"]);
+    let (agent, id) = (cluster.agents()[0], cluster.status().jobs.remove(0).id);
+    [agent, ledger.process.pid()].into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    wait_until_silent(&cluster);
+    let [by_name, by_id] = ["quiet", &id].map(|job| cluster.farside(&["cancel", "--forget", job]).finish());
+    signal(agent, Signal::CONT);
+    by_name.failure(1, &["suspended", &id]);
+    by_id.success();
+    wait_until_empty(&cluster);
+}
+
+#[test]
+fn a_lender_that_has_lost_only_its_lease_is_not_forgotten() {
+    let mut cluster = Cluster::start(2, "8MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let lender = cluster.add_lender_with(&["--capacity=8MiB", &through_proxy]);
+    proxy.set_cut(true);
+    let directory = cluster.directory();
+    wait_until("its lease to lapse", || directory.members().is_ok_and(|members| members.len() == 2));
+    cluster.farside(&["drain", "--forget", &cluster.address(lender).to_string()]).finish().failure(1, &["is alive"]);
 }
 
 #[test]

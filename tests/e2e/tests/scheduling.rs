@@ -165,12 +165,54 @@ fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wak
 
     let mut rerun = Ledger::filled(&cluster, &options);
     wait_until("the others to leave", || states(&cluster) == "nightly running, later waiting");
-    old.process.signal(Signal::CONT);
+    processes.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
     old.process.wait_for_output("replace");
-    signal(processes[0], Signal::CONT);
     wait_until("the old job's end", || !old.process.is_running());
-    rerun.run(&["check"]);
+    rerun.begin("churn");
+    rerun.run(&["check", "write", "check"]);
     rerun.finish().success();
+}
+
+#[test]
+fn a_job_that_is_replaced_while_it_is_stopped_leaves_the_reason() {
+    let cluster = Cluster::start(2, "160MiB");
+    let options = ["--name=nightly", "--replaces=nightly"];
+    let old = Ledger::filled(&cluster, &options);
+    old.process.signal(Signal::STOP);
+    Ledger::filled(&cluster, &options).finish().success();
+    assert!(old.finish().stderr.contains("--replaces"));
+}
+
+#[test]
+fn a_rerun_never_ends_another_users_job() {
+    if command("unshare").args(["--map-user=1", "true"]).finish().status != 0 {
+        return skip("this machine forbids `unshare --user`");
+    }
+    let cluster = Cluster::start(2, "64MiB");
+    let start = |uid: u32, user: &str, replaces: &str| {
+        let mut job = cluster.command("unshare");
+        job.args([
+            &format!("--map-user={uid}"),
+            "farside",
+            "run",
+            "--local-memory=48MiB",
+            "--name=nightly",
+            "--replaces",
+            replaces,
+        ]);
+        let job = job.args(["sh", "-c", "echo ready; exec cat"]).env("USER", user).env_remove("LOGNAME").start();
+        job.wait_for_output("ready");
+        job
+    };
+    for user in ["", "root", "pipeline"] {
+        let first = start(1, user, "nightly");
+        let id = cluster.status().jobs.remove(0).id;
+        for job in [start(2, user, "nightly"), start(3, user, &id), first] {
+            job.finish().success();
+        }
+        wait_until("all to leave", || cluster.status().jobs.is_empty());
+    }
+    assert_ne!(cluster.run(&["--local-memory=48MiB", "--owner="], "true").finish().status, 0);
 }
 
 #[test]

@@ -22,12 +22,13 @@ use serde::{Deserialize, Serialize};
 use super::admission::{self, Turn, Waiter};
 use super::cores::Cores;
 use super::detached::spawn_detached;
+use super::freeing::Freer;
 use super::listing::Listing;
 use super::mark::Mark;
 use super::processes::{handle_of, has_ended, resume_on_news};
 use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
-use super::{cancellation, freeing, replacing};
+use super::{cancellation, replacing};
 use crate::metrics::{self, JobMetrics};
 use crate::transient::{is_transient, transient};
 use crate::values::show_size;
@@ -127,7 +128,7 @@ pub fn serve() -> Result<()> {
     agent.report_exit();
     // Nobody could be told of a failure.
     let _ = agent.directory.remember(&agent.watch.outcome().ended_with(status).of(&agent.request.record, ended_at));
-    let _ = (mending.join(), printing.map(thread::JoinHandle::join));
+    let _ = (mending.join(), printing.map(|printing| printing.recv()));
     // The members are still being watched, so the directory must not be dropped.
     std::process::exit(0)
 }
@@ -138,6 +139,7 @@ struct Agent {
     listing: Listing,
     watch: Watch,
     audience: Audience,
+    freer: Freer,
     has_begun: Arc<AtomicBool>,
     stop_metrics: Option<mpsc::Sender<()>>,
 }
@@ -154,7 +156,8 @@ impl Agent {
         let watch = Watch::new(request.max_thrashing, keeps_lines, move |event| everyone.tell_all(event));
         let door = request.childrens_runtime.as_deref().map(Door::open).transpose();
         let door = door.context("cannot open a socket for the job's children. Try --children local")?;
-        let parts = (audience.clone(), Arc::clone(&locals), watch.clone());
+        let freer = Freer::new(request.settings.secret.clone());
+        let parts = (audience.clone(), Arc::clone(&locals), watch.clone(), freer.clone());
         let mut tree = Tree::new(request.settings.clone(), (pid, Arc::clone(&process)), door, parts)?;
         let (has_begun, mut stop_metrics) = (Arc::new(AtomicBool::new(false)), None);
         if let Some(address) = request.metrics {
@@ -191,10 +194,10 @@ impl Agent {
         // Only now, or the next in the queue would get the memory.
         replacing::fence(&replaced, &request.record, &directory).map_err(cluster::with_cure)?;
         for old in &replaced {
-            freeing::free_heap(old.id, &members, &request.settings.secret);
+            freer.free_heap(old.id, &members);
         }
         let cancelled = cancellation::obey(Arc::clone(&directory), request.record.id, audience.clone(), locals);
-        let mut agent = Self { request, directory, listing, watch, audience, has_begun, stop_metrics };
+        let mut agent = Self { request, directory, listing, watch, audience, freer, has_begun, stop_metrics };
         if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
             agent.stop_metrics = None;
             agent.listing.lock().end();
@@ -252,12 +255,7 @@ impl Agent {
     }
 
     fn report_exit(&self) {
-        freeing::report_exit(
-            self.request.record.id,
-            &self.directory,
-            &self.audience.members(),
-            &self.request.settings.secret,
-        );
+        self.freer.report_exit(self.request.record.id, &self.directory, &self.audience.members());
     }
 }
 

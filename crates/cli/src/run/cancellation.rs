@@ -36,8 +36,13 @@ pub fn obey(directory: Arc<Directory>, job: JobId, audience: Audience, locals: A
             confirm(&directory, job, &order);
             if kill_at.is_none() {
                 let line = format!("{} has cancelled this job", order.by);
-                audience.say(line.clone());
-                thread::sleep(NOTICE_TIME);
+                // The job may be stopped, and be killed before it runs again.
+                if let Some(printing) = audience.print(format!("farside: {line}\n")) {
+                    let _ = printing.recv_timeout(farside_shelter::PRINTING_TIME);
+                } else {
+                    audience.say(line.clone());
+                    thread::sleep(NOTICE_TIME);
+                }
                 audience.note_cancellation();
                 signal(Signal::TERM);
                 let _ = reason.set(line);

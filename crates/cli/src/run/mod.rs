@@ -83,7 +83,7 @@ pub struct Options {
     #[arg(long, value_name = "NAME")]
     replaces: Option<String>,
     /// Whose job it is, and so whose quota it counts towards [default: the user]
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     owner: Option<String>,
     #[command(flatten)]
     cluster: ClusterOptions,
@@ -193,6 +193,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let record = JobRecord {
         id: settings.job,
         name: options.name.unwrap_or_else(|| program_name.clone()),
+        account: options.owner.is_none().then(host::account),
         owner: options.owner.unwrap_or_else(host::user),
         program: program_name,
         host: host::name(),

@@ -36,12 +36,12 @@ pub fn add_rivals(old: &mut Vec<JobRecord>, new: &JobRecord, directory: &Directo
     Ok(())
 }
 
-/// Whether `new` names the `job` by its id, or by its name and has the same owner.
+/// Whether `new` names the `job`, by its id or its name, and has the same owner.
 fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
-    new.replaces.as_deref().is_some_and(|wanted| {
-        job.id.to_string() == wanted
-            || (printable(&job.name) == printable(wanted) && printable(&job.owner) == printable(&new.owner))
-    })
+    let is_named = |wanted: &str| job.id.to_string() == wanted || printable(&job.name) == printable(wanted);
+    new.replaces.as_deref().is_some_and(is_named)
+        && printable(&job.owner) == printable(&new.owner)
+        && job.account.as_ref().zip(new.account.as_ref()).is_none_or(|(old, new)| old == new)
 }
 
 fn canceller(new: &JobRecord) -> String {

@@ -22,7 +22,8 @@ impl<M> Ledger<M> {
         self.jobs_with(|account| account.has_slabs() || account.held_bytes > 0).into_iter()
     }
 
-    pub(super) fn silent_holders(&self) -> Vec<JobId> {
+    /// Those of them that have sent no command lately.
+    pub fn silent_holders(&self) -> Vec<JobId> {
         let heard = self.jobs_with(|account| !account.is_silent());
         self.holders().filter(|job| !heard.contains(job)).collect()
     }

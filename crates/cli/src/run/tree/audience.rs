@@ -1,12 +1,16 @@
 //! How the agent's threads reach the job's processes, with news and with signals.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use farside_launch::{Event, Link};
-use farside_wire::{LenderId, Member};
+use farside_wire::Member;
 use rustix::process::{Signal, pidfd_send_signal};
+
+use crate::run::freeing::Freer;
 
 #[derive(Clone, Default)]
 pub struct Audience(Arc<Mutex<State>>);
@@ -14,6 +18,8 @@ pub struct Audience(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     is_cancelled: bool,
+    /// That of the first process, while it lives.
+    standard_error: Option<Arc<File>>,
     members: Vec<Member>,
     /// Those that etcd no longer lists. They may only be cut off from it, and a running program goes on using them.
     unlisted: Vec<Member>,
@@ -21,6 +27,12 @@ struct State {
     listeners: BTreeMap<usize, mpsc::Sender<Event>>,
     /// All that have a seat, by process id.
     processes: BTreeMap<u32, Arc<OwnedFd>>,
+}
+
+impl State {
+    fn likely_members(&self, freer: &Freer) -> Vec<Member> {
+        self.members.iter().chain(self.unlisted.iter().filter(|it| !freer.is_refused_by(it.id))).cloned().collect()
+    }
 }
 
 impl Audience {
@@ -41,15 +53,16 @@ impl Audience {
         [&state.members[..], &state.unlisted].concat()
     }
 
-    pub(super) fn forget_lenders(&self, gone: &[LenderId]) {
-        self.state().unlisted.retain(|member| !gone.contains(&member.id));
+    /// The same for a new program, less those that are unlisted and refuse for now.
+    pub(super) fn likely_members(&self, freer: &Freer) -> Vec<Member> {
+        self.state().likely_members(freer)
     }
 
     /// A stopped program reads nothing, so each has a thread to write to it. It hears of the members unless they are as `known`.
-    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &[Member]) {
+    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &[Member], freer: &Freer) {
         let ((listener, events), mut state) = (mpsc::channel(), self.state());
         std::thread::spawn(move || events.iter().try_for_each(|event| link.send(&event)));
-        let members = [&state.members[..], &state.unlisted].concat();
+        let members = state.likely_members(freer);
         if members != known {
             let _ = listener.send(Event::Members(members));
         }
@@ -86,6 +99,17 @@ impl Audience {
     /// Has the foremost program write a line to its standard error.
     pub fn say(&self, line: String) {
         let _ = self.state().listeners.values().next().map(|listener| listener.send(Event::Notice(line)));
+    }
+
+    pub(super) fn set_standard_error(&self, file: Option<OwnedFd>) {
+        self.state().standard_error = file.map(|file| Arc::new(file.into()));
+    }
+
+    /// Writes to the first process's standard error, whatever that process is doing. The channel closes when that is done.
+    pub fn print(&self, text: String) -> Option<mpsc::Receiver<()>> {
+        let (mut file, (done, is_done)) = (self.state().standard_error.clone()?, mpsc::channel());
+        std::thread::spawn(move || drop((file.write_all(text.as_bytes()), done)));
+        Some(is_done)
     }
 
     /// It fails only for those that have ended already.

@@ -1,15 +1,15 @@
 //! The agent's part when Farside ends a job: no process is left, and none sees another one end.
 
-use std::fs::File;
-use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use farside_shelter::{Ending, PRINTING_TIME, Step, WINDING_UP_TIME};
 use rustix::process::{Signal, pidfd_send_signal};
 
+use super::audience::Audience;
 use super::locals::Locals;
 use crate::family;
 use crate::run::processes::has_ended;
@@ -19,8 +19,6 @@ const EXITING_TIME: Duration = Duration::from_secs(15);
 
 pub(super) struct Ender {
     ending: &'static Ending,
-    /// That of the first process, for a message that it could not print.
-    standard_error: Option<File>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -41,22 +39,16 @@ impl Ender {
             locals.stop_all_but(pid, &mut stopped);
             family::signal(&stopped, Signal::KILL);
         });
-        Self { ending, standard_error: None, thread: Some(thread) }
+        Self { ending, thread: Some(thread) }
     }
 
-    /// Call it with each program of the first process.
-    pub fn keep_standard_error(&mut self, file: Option<OwnedFd>) {
-        self.standard_error = file.map(File::from);
-    }
-
-    /// Call it when the first process has ended. Returns the thread that prints what that could not.
-    pub fn note_first_has_ended(&mut self) -> Option<JoinHandle<()>> {
-        let (ending, file) = (self.ending, self.standard_error.take());
-        if !ending.take_after(Step::FirstIsDone, Step::Decided) || ending.has(Step::Printed) {
+    /// Call it when the first process has ended. It begins to [print](Audience::print) what that could not.
+    pub fn note_first_has_ended(&self, audience: &Audience) -> Option<Receiver<()>> {
+        if !self.ending.take_after(Step::FirstIsDone, Step::Decided) || self.ending.has(Step::Printed) {
             return None;
         }
-        ending.take(Step::Offered);
-        file.map(|mut file| std::thread::spawn(move || _ = file.write_all(ending.message().as_bytes())))
+        self.ending.take(Step::Offered);
+        audience.print(self.ending.message().into())
     }
 
     /// Call it when the job has ended. Returns its status, if Farside has ended it.

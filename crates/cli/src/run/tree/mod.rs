@@ -11,6 +11,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::Receiver;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use farside_launch::{Commons, Door, Link, Seat, Settings};
 use farside_wire::{JobId, Member};
 use rustix::event::{PollFd, PollFlags};
 
-use super::freeing;
+use super::freeing::Freer;
 use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::watch::Watch;
 pub use audience::Audience;
@@ -77,6 +78,7 @@ pub struct Tree {
     locals: Arc<Locals>,
     watch: Watch,
     ender: Ender,
+    freer: Freer,
 }
 
 impl Tree {
@@ -84,7 +86,7 @@ impl Tree {
         mut settings: Settings,
         first: (u32, Arc<OwnedFd>),
         door: Option<Door>,
-        (audience, locals, watch): (Audience, Arc<Locals>, Watch),
+        (audience, locals, watch, freer): (Audience, Arc<Locals>, Watch, Freer),
     ) -> Result<Self> {
         let commons_file = Commons::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
         let commons = Commons::map(&commons_file)?;
@@ -108,6 +110,7 @@ impl Tree {
             locals,
             watch,
             ender,
+            freer,
         })
     }
 
@@ -117,8 +120,8 @@ impl Tree {
     }
 
     /// Serves the first process until it has ended. It calls on `socket` with each program, and `look` is told whether it just has.
-    /// Returns the thread that prints its last message, if it could not.
-    pub fn serve_first(&mut self, socket: &Link, mut look: impl FnMut(bool)) -> Option<JoinHandle<()>> {
+    /// Returns a channel that closes when its last message has been printed, if it could not do that itself.
+    pub fn serve_first(&mut self, socket: &Link, mut look: impl FnMut(bool)) -> Option<Receiver<()>> {
         let ((pid, process), mut is_open) = (self.first.clone(), true);
         // A child may hold the socket open after the process has ended, so both are waited for.
         while !has_ended(&process, Some(Duration::ZERO)) {
@@ -126,7 +129,7 @@ impl Tree {
             let has_call = call.clone().is_some_and(|call| await_any(&mut [call], Some(Duration::ZERO)));
             match has_call.then(|| farside_launch::accept(socket, pid)) {
                 Some(Ok(Some((link, standard_error)))) => {
-                    self.ender.keep_standard_error(standard_error);
+                    self.audience.set_standard_error(standard_error);
                     // The new program may need the old one's room at once.
                     self.retire(FIRST_SEAT);
                     self.freeing.drain(..).for_each(|thread| drop(thread.join()));
@@ -137,7 +140,9 @@ impl Tree {
             }
             look(has_call);
         }
-        self.ender.note_first_has_ended()
+        let printing = self.ender.note_first_has_ended(&self.audience);
+        self.audience.set_standard_error(None);
+        printing
     }
 
     /// Then serves those that it has left, until the job has ended. A cancellation keeps even small and local ones in it.
@@ -205,7 +210,7 @@ impl Tree {
             self.heaps += 1;
             self.settings.job.heap(self.heaps)
         });
-        let (seat, members) = (&self.commons.seats[index], self.audience.members());
+        let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
         seat.pid.store(pid, SeqCst);
         seat.is_far.store(index == FIRST_SEAT, SeqCst);
         let settings = Settings { job: heap, seat: index, members: members.clone(), ..self.settings.clone() };
@@ -223,7 +228,7 @@ impl Tree {
     fn follow_far_programs(&mut self) {
         for (&seat, program) in &mut self.programs {
             if let Some(members) = program.first_members.take_if(|_| program.seat.is_far.load(SeqCst)) {
-                self.audience.add_listener(seat, Arc::clone(&program.link), &members);
+                self.audience.add_listener(seat, Arc::clone(&program.link), &members, &self.freer);
                 self.watch.begin(seat, &program.link, program.pid);
             }
         }
@@ -242,9 +247,8 @@ impl Tree {
         if !seat.is_far.load(SeqCst) {
             self.unused_heaps.push(heap);
         } else if index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed() {
-            let (audience, secret) = (self.audience.clone(), self.settings.secret.clone());
-            let free = move || audience.forget_lenders(&freeing::free_heap(heap, &audience.members(), &secret));
-            self.freeing.push(std::thread::spawn(free));
+            let (members, freer) = (self.audience.members(), self.freer.clone());
+            self.freeing.push(std::thread::spawn(move || freer.free_heap(heap, &members)));
         }
         seat.clear(if stays { pid } else { 0 });
     }
