@@ -68,9 +68,10 @@ impl Connection {
         let challenge = Challenge::new(state.id, state.config.tls)?;
         let (inbox, mut outbox) = (Inbox::new(now), Outbox::new(state.config.latency));
         let mut socket = Stream::new(socket);
-        match challenge.tls_key(&state.config.secret) {
-            Some(key) => socket.demand_tls(challenge.as_bytes(), &key)?,
-            None => outbox.push(buffers.copy(challenge.as_bytes())),
+        if state.config.tls {
+            socket.demand_tls(&challenge, &state.config.secret)?;
+        } else {
+            outbox.push(buffers.copy(challenge.as_bytes()));
         }
         let phase = Phase::Greeting(challenge);
         Ok(Self {

@@ -5,6 +5,7 @@
 //! such a lock only on the runtime's stack, with signals postponed.
 //!
 //! A fork takes none of the locks. The child starts afresh in each shard that was locked, and never frees what that had given.
+//! One more shard has the keys of connections under TLS. A child finds zeros there, and starts afresh too.
 
 use std::alloc::Layout;
 use std::cell::{Cell, UnsafeCell};
@@ -18,7 +19,9 @@ use dlmalloc::Dlmalloc;
 use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, bypass};
 
-const MOST_SHARDS: usize = 32;
+const MOST_SHARDS: usize = 33;
+/// The last one.
+const KEYS_SHARD: usize = MOST_SHARDS - 1;
 const SHARD_BYTES: usize = 16 << 30;
 /// Each shard keeps some free memory, so a job has one for this much of its budget.
 const BUDGET_BYTES_A_SHARD: usize = 16 << 20;
@@ -71,6 +74,7 @@ pub(crate) fn start() -> Result<(), String> {
         let _ = system(libc::SYS_madvise, &[page, bytes, libc::MADV_NOHUGEPAGE as usize]);
         // A debugger would write all of it to a core file.
         system(libc::SYS_madvise, &[page, bytes, libc::MADV_DONTDUMP as usize])?;
+        system(libc::SYS_madvise, &[page + bytes - SHARD_BYTES, SHARD_BYTES, libc::MADV_WIPEONFORK as usize])?;
         system(libc::SYS_mprotect, &[page, PAGE_BYTES, READ_WRITE])?;
         system(libc::SYS_madvise, &[page, PAGE_BYTES, libc::MADV_WIPEONFORK as usize]).map(|_| page)
     };
@@ -84,7 +88,7 @@ pub(crate) fn start() -> Result<(), String> {
 
 /// Spreads the threads over as many shards as the budget allows.
 pub(crate) fn fit_to(budget_bytes: usize) {
-    SHARDS_IN_USE.store((budget_bytes / BUDGET_BYTES_A_SHARD).clamp(1, MOST_SHARDS), Relaxed);
+    SHARDS_IN_USE.store((budget_bytes / BUDGET_BYTES_A_SHARD).clamp(1, KEYS_SHARD), Relaxed);
 }
 
 /// True in a job and in its forked children.
@@ -107,7 +111,8 @@ pub(crate) fn allocate(layout: Layout) -> *mut u8 {
     farside_critical::run(|| {
         let number = NUMBER.get().unwrap_or_else(|| THREADS.fetch_add(1, Relaxed));
         NUMBER.set(Some(number));
-        let shards = SHARDS.iter().cycle().skip(number % SHARDS_IN_USE.load(Relaxed)).take(MOST_SHARDS);
+        let shards = if farside_transport::is_handling_keys() { &SHARDS[KEYS_SHARD..] } else { &SHARDS[..KEYS_SHARD] };
+        let shards = shards.iter().cycle().skip(number % SHARDS_IN_USE.load(Relaxed)).take(shards.len());
         // SAFETY: a layout's alignment is a power of two.
         let mut blocks = shards.map(|shard| shard.with(|heap| unsafe { heap.malloc(layout.size(), layout.align()) }));
         blocks.find(|block| !block.is_null()).unwrap_or(ptr::null_mut())
@@ -190,7 +195,7 @@ impl Shard {
             for (index, shard) in SHARDS.iter().enumerate() {
                 // SAFETY: every other thread of this process waits below. The old allocator is not dropped.
                 unsafe {
-                    if (*shard.allocator.get()).try_lock().is_err() {
+                    if index == KEYS_SHARD || (*shard.allocator.get()).try_lock().is_err() {
                         shard.floor.store(shard.end.load(Relaxed), Relaxed);
                         shard.allocator.get().write(Self::new(index).allocator.into_inner());
                     }

@@ -12,3 +12,4 @@ mod tls;
 
 pub use spin::Spinner;
 pub use stream::Stream;
+pub use tls::is_handling_keys;

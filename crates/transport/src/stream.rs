@@ -4,7 +4,7 @@ use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use farside_wire::handshake::{Caller, Next, TlsKey, Verdict};
+use farside_wire::handshake::{Caller, Challenge, Next, Verdict};
 use farside_wire::{LenderId, Secret};
 use socket2::Socket;
 use zerocopy::IntoBytes;
@@ -50,9 +50,9 @@ impl Stream {
     }
 
     /// The lender's side: says `challenge` in the clear, and everything after it under TLS.
-    pub fn demand_tls(&mut self, challenge: &[u8], key: &TlsKey) -> io::Result<()> {
-        tcp::send_opening(&self.socket, challenge)?;
-        self.tunnel = Some(Box::new(Tunnel::accept(key)?));
+    pub fn demand_tls(&mut self, challenge: &Challenge, secret: &Secret) -> io::Result<()> {
+        tcp::send_opening(&self.socket, challenge.as_bytes())?;
+        self.tunnel = Some(Box::new(Tunnel::accept(challenge, secret)?));
         Ok(())
     }
 

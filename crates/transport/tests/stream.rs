@@ -23,7 +23,7 @@ fn connection(buffer_bytes: usize) -> (Stream, Stream) {
         small
             .spawn_scoped(scope, || caller.shake(&mut Caller::new(LenderId(1), Role::Observer), &secret).unwrap())
             .unwrap();
-        lender.demand_tls(challenge.as_bytes(), &challenge.tls_key(&secret).unwrap()).unwrap();
+        lender.demand_tls(&challenge, &secret).unwrap();
         let mut hello = Hello::new_zeroed();
         lender.read_exact(hello.as_mut_bytes()).unwrap();
         lender.write_all(challenge.welcome(&secret, &hello, Verdict::Accepted).as_bytes()).unwrap();

@@ -9,6 +9,8 @@
 //!
 //! A challenge may ask for TLS, and then everything after it is encrypted. The proofs cover that request, so whoever
 //! strips it out on the way gets a failed handshake, and not a connection in the clear.
+//!
+//! A job's child has only [its own heap's key](Secret::for_heap). Its claim says so, and both proofs and the key for TLS then come from that.
 
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
@@ -24,6 +26,9 @@ const _: () = assert!(
     matches!((VERSION, env!("CARGO_PKG_VERSION_MINOR").as_bytes()), (15, b"3")),
     "raise the release's minor number with the protocol's, or package managers will not upgrade"
 );
+
+/// In a claim's role: the caller has only the key of the heap that it names.
+const BY_HEAPS_KEY: u64 = 1 << 32;
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,12 +98,17 @@ pub struct Challenge {
 }
 
 /// What both ends of one connection prove in TLS's handshake that they know.
-pub struct TlsKey([u8; 32]);
+pub struct TlsKey([u8; 32], Option<JobId>);
 
 impl TlsKey {
     /// It is as secret as the cluster's secret, for as long as the handshake lasts.
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
+    }
+
+    /// The heap whose key it comes from, which the caller has to name before TLS begins.
+    pub fn heap(&self) -> Option<JobId> {
+        self.1
     }
 }
 
@@ -122,6 +132,12 @@ struct Claim {
     nonce: [u8; 16],
 }
 
+impl Claim {
+    fn heap(&self) -> Option<JobId> {
+        (self.role & BY_HEAPS_KEY != 0).then_some(JobId(self.job))
+    }
+}
+
 /// The lender's verdict.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -139,7 +155,12 @@ impl Challenge {
 
     /// The key for this connection, if it is to be encrypted.
     pub fn tls_key(&self, secret: &Secret) -> Option<TlsKey> {
-        (self.asks_for_tls != 0).then(|| TlsKey(secret.prove(&[b"tls", self.as_bytes()]).into()))
+        (self.asks_for_tls != 0).then(|| self.tls_key_for(secret, secret.heap()))
+    }
+
+    /// The same for a caller that has only the key of that `heap`.
+    pub fn tls_key_for(&self, secret: &Secret, heap: Option<JobId>) -> TlsKey {
+        TlsKey(secret.prove(heap, &[b"tls", self.as_bytes()]).into(), heap)
     }
 
     /// The caller's answer.
@@ -162,9 +183,10 @@ impl Challenge {
             Role::Relay(job, tail, _) => (4, job.0, tail.0),
             Role::Pull(job) => (5, job.0, 0),
             Role::Relayed(job) => (6, job.0, 0),
-            Role::Misdirected => (7, 0, 0),
+            Role::Misdirected => (7, secret.heap().map_or(0, |heap| heap.0), 0),
             Role::Caretaker => (8, 0, 0),
         };
+        let role = role | secret.heap().map_or(0, |_| BY_HEAPS_KEY);
         let claim = Claim { role, job, detail, relay_ip: ip.octets(), relay_port: port.into(), nonce: random_bytes()? };
         Ok(Hello { claim, proof: self.hello_proof(secret, &claim).into() })
     }
@@ -175,7 +197,7 @@ impl Challenge {
             return Err(HandshakeError::WrongSecret);
         }
         let Claim { role, job, detail, relay_ip, relay_port, .. } = hello.claim;
-        match role {
+        let role = match role & !BY_HEAPS_KEY {
             1 => Class::from_code(detail).map(|class| Role::Data(JobId(job), class)).ok_or(HandshakeError::Stranger),
             2 => Ok(Role::Control(JobId(job), detail)),
             3 => Ok(Role::Observer),
@@ -188,7 +210,9 @@ impl Challenge {
             7 => Ok(Role::Misdirected),
             8 => Ok(Role::Caretaker),
             _ => Err(HandshakeError::Stranger),
-        }
+        }?;
+        let is_a_heaps = matches!(role, Role::Data(..) | Role::Relay(..) | Role::Control(..) | Role::Misdirected);
+        if is_a_heaps || hello.claim.heap().is_none() { Ok(role) } else { Err(HandshakeError::WrongSecret) }
     }
 
     /// The lender's reply to an answer that passed its check.
@@ -212,11 +236,11 @@ impl Challenge {
     }
 
     fn hello_proof(&self, secret: &Secret, claim: &Claim) -> blake3::Hash {
-        secret.prove(&[b"hello", self.as_bytes(), claim.as_bytes()])
+        secret.prove(claim.heap(), &[b"hello", self.as_bytes(), claim.as_bytes()])
     }
 
     fn welcome_proof(&self, secret: &Secret, hello: &Hello, verdict: u8) -> blake3::Hash {
-        secret.prove(&[b"welcome", self.as_bytes(), hello.as_bytes(), &[verdict]])
+        secret.prove(hello.claim.heap(), &[b"welcome", self.as_bytes(), hello.as_bytes(), &[verdict]])
     }
 }
 
@@ -288,6 +312,28 @@ mod tests {
     use super::*;
 
     const ROLE: Role = Role::Data(JobId(7), Class::Prefetch);
+
+    #[test]
+    fn a_heaps_key_opens_that_heap_and_nothing_else() {
+        let (secret, challenge) = (Secret::from_bytes(b"one"), Challenge::new(LenderId(1), false).unwrap());
+        let (own, other) = (JobId(7).heap(1), JobId(7).heap(2));
+        let key = secret.for_heap(own);
+        for role in [Role::Data(own, Class::Demand), Role::Control(own, 1), Role::Misdirected] {
+            let hello = challenge.answer(&key, role).unwrap();
+            assert_eq!(challenge.check(&secret, &hello), Ok(role));
+            assert!(challenge.verify(&key, &hello, &challenge.welcome(&secret, &hello, Verdict::Accepted)).is_ok());
+        }
+        let others = [Role::Data(other, Class::Demand), Role::Control(own.job(), 0)];
+        for role in others.into_iter().chain([Role::Pull(own), Role::Relayed(own), Role::Observer, Role::Caretaker]) {
+            for key in [&key, &key.for_heap(other)] {
+                assert_eq!(
+                    challenge.check(&secret, &challenge.answer(key, role).unwrap()),
+                    Err(HandshakeError::WrongSecret)
+                );
+            }
+        }
+        assert!(!secret.has_signed(b"name", b"value", &key.sign(b"name", b"value")));
+    }
 
     #[test]
     fn both_ends_prove_the_secret() {

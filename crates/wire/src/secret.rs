@@ -7,13 +7,20 @@ use std::{fmt, io};
 use rustix::io::retry_on_intr;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::rand::{GetRandomFlags, getrandom};
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A key derived from the contents of the cluster's secret file.
+use crate::JobId;
+
+/// A key derived from the contents of the cluster's secret file, or from that for [one heap](Self::for_heap).
 ///
 /// It is serialisable so that a launcher can hand it to a job over a private socket.
 #[derive(Clone)]
-pub struct Secret(Arc<KeyPage>);
+pub struct Secret {
+    page: Arc<KeyPage>,
+    /// The only heap that it opens, unless it is the cluster's own.
+    heap: Option<JobId>,
+}
 
 /// A page that holds a key, and that neither a forked child nor a core dump gets. The child may give up its rights.
 struct KeyPage(NonNull<[u8; 32]>);
@@ -68,20 +75,60 @@ fn without_traces<T>(work: impl FnOnce() -> T) -> T {
 
 impl Serialize for Secret {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.key().serialize(serializer)
+        serializer.collect_seq(self.page.key().iter().map(|&byte| u64::from(byte)).chain(self.heap.map(|heap| heap.0)))
     }
 }
 
 impl<'de> Deserialize<'de> for Secret {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        without_traces(|| Ok(Self(Arc::new(KeyPage::new(&Deserialize::deserialize(deserializer)?)))))
+        without_traces(|| deserializer.deserialize_seq(KeyAndHeap))
+    }
+}
+
+/// It leaves no copy in allocated memory.
+struct KeyAndHeap;
+
+impl<'de> Visitor<'de> for KeyAndHeap {
+    type Value = Secret;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("32 bytes, and perhaps a heap's id")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut numbers: A) -> Result<Secret, A::Error> {
+        let mut key = [0; 32];
+        for (index, byte) in key.iter_mut().enumerate() {
+            *byte = numbers.next_element()?.ok_or_else(|| A::Error::invalid_length(index, &self))?;
+        }
+        Ok(Secret::new(&key, numbers.next_element()?.map(JobId)))
     }
 }
 
 impl Secret {
+    fn new(key: &[u8; 32], heap: Option<JobId>) -> Self {
+        Self { page: Arc::new(KeyPage::new(key)), heap }
+    }
+
+    /// A key with which lenders admit a caller to this heap, and to nothing else.
+    #[must_use]
+    pub fn for_heap(&self, heap: JobId) -> Self {
+        without_traces(|| Self::new(&self.key_for(Some(heap)), Some(heap)))
+    }
+
+    pub(crate) fn heap(&self) -> Option<JobId> {
+        self.heap
+    }
+
+    fn key_for(&self, heap: Option<JobId>) -> [u8; 32] {
+        let derive = |heap: JobId| {
+            blake3::Hasher::new_keyed(self.page.key()).update(b"key of a heap").update(&heap.0.to_le_bytes()).finalize()
+        };
+        heap.filter(|_| heap != self.heap).map_or(*self.page.key(), |heap| derive(heap).into())
+    }
+
     /// Derives the key from a secret file's contents, ignoring white space around them.
     pub fn from_bytes(contents: &[u8]) -> Self {
-        Self(Arc::new(KeyPage::new(&blake3::derive_key("farside cluster secret, version 1", contents.trim_ascii()))))
+        Self::new(&blake3::derive_key("farside cluster secret, version 1", contents.trim_ascii()), None)
     }
 
     /// Fresh random contents for a secret file: 64 hexadecimal digits.
@@ -100,13 +147,13 @@ impl Secret {
     }
 
     fn signature(&self, name: &[u8], value: &[u8]) -> blake3::Hash {
-        self.prove(&[b"signature", &(name.len() as u64).to_le_bytes(), name, value])
+        self.prove(None, &[b"signature", &(name.len() as u64).to_le_bytes(), name, value])
     }
 
-    /// A proof that its author knows the secret, bound to `parts`. Proofs compare in constant time.
-    pub(crate) fn prove(&self, parts: &[&[u8]]) -> blake3::Hash {
+    /// A proof that its author knows the secret, or the key of that `heap`, bound to `parts`. Proofs compare in constant time.
+    pub(crate) fn prove(&self, heap: Option<JobId>, parts: &[&[u8]]) -> blake3::Hash {
         without_traces(|| {
-            let mut hasher = blake3::Hasher::new_keyed(self.0.key());
+            let mut hasher = blake3::Hasher::new_keyed(&self.key_for(heap));
             for part in parts {
                 hasher.update(part);
             }

@@ -12,8 +12,8 @@ mod stack;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 
-use farside_wire::FrameError;
-use farside_wire::handshake::{HandshakeError, TlsKey};
+use farside_wire::handshake::{Challenge, HandshakeError, TlsKey};
+use farside_wire::{FrameError, JobId, Secret};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
 use rustls::Connection;
@@ -21,6 +21,7 @@ use socket2::Socket;
 
 use crate::tcp;
 use identity::Identity;
+pub use stack::is_handling_keys;
 use stack::on_own_stack;
 
 /// The most plain text in one record.
@@ -29,14 +30,24 @@ const RECORD_BYTES: usize = 16 << 10;
 const BATCH_BYTES: usize = 64 << 10;
 /// Several times what our handshake needs, and all that a stranger can make us hold.
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
+/// A caller that has only a heap's key begins with this, which begins no record, and with that heap's id.
+const HEAP_MARK: u8 = b'h';
 
 pub(crate) struct Tunnel {
     tls: Connection,
+    /// At the lender's end, until it is known which key the caller has.
+    preface: Option<Box<Preface>>,
     handshake_bytes: usize,
     /// Received, and not yet given to `tls`.
     incoming: VecDeque<u8>,
     /// Encrypted, and not yet sent.
     outgoing: VecDeque<Record>,
+}
+
+struct Preface {
+    challenge: Challenge,
+    secret: Secret,
+    received: Vec<u8>,
 }
 
 struct Record {
@@ -50,19 +61,40 @@ impl Tunnel {
         on_own_stack(|| {
             let mut tunnel = Self::new(Identity::new(key).and_then(Identity::into_client).map_err(io::Error::other)?);
             tunnel.tls.writer().write_all(first_words)?;
-            tcp::send_opening(socket, &tunnel.take_output()?)?;
+            let preface = key.heap().into_iter().flat_map(|heap| [HEAP_MARK].into_iter().chain(heap.0.to_le_bytes()));
+            tcp::send_opening(socket, &Vec::from_iter(preface.chain(tunnel.take_output()?)))?;
             Ok(Box::new(tunnel))
         })?
     }
 
     /// The lender's end. It has to read before it writes.
-    pub fn accept(key: &TlsKey) -> io::Result<Self> {
+    pub fn accept(challenge: &Challenge, secret: &Secret) -> io::Result<Self> {
+        let preface = Some(Box::new(Preface { challenge: *challenge, secret: secret.clone(), received: Vec::new() }));
+        Ok(Self { preface, ..Self::server(&challenge.tls_key_for(secret, None))? })
+    }
+
+    fn hear_preface(&mut self) -> io::Result<()> {
+        while let (Some(preface), Some(&byte)) = (&mut self.preface, self.incoming.front()) {
+            if preface.received.is_empty() && byte != HEAP_MARK {
+                self.preface = None;
+                break;
+            }
+            preface.received.extend(self.incoming.pop_front());
+            if let Ok(heap) = preface.received[1..].try_into().map(u64::from_le_bytes) {
+                self.tls = Self::server(&preface.challenge.tls_key_for(&preface.secret, Some(JobId(heap))))?.tls;
+                self.preface = None;
+            }
+        }
+        Ok(())
+    }
+
+    fn server(key: &TlsKey) -> io::Result<Self> {
         Ok(Self::new(Identity::new(key).and_then(Identity::into_server).map_err(io::Error::other)?))
     }
 
     fn new(mut tls: Connection) -> Self {
         tls.set_buffer_limit(Some(RECORD_BYTES));
-        Self { tls, handshake_bytes: 0, incoming: VecDeque::new(), outgoing: VecDeque::new() }
+        Self { tls, preface: None, handshake_bytes: 0, incoming: VecDeque::new(), outgoing: VecDeque::new() }
     }
 
     /// Exact, because every read ends by decrypting until there is plain text or nothing is left.
@@ -106,6 +138,7 @@ impl Tunnel {
 
     /// Goes on until there is plain text, or nothing is left. It also answers the peer's part of the handshake.
     fn decrypt(&mut self, socket: &Socket) -> io::Result<()> {
+        self.hear_preface()?;
         while !self.has_input() && !self.incoming.is_empty() {
             let (was_handshaking, is_caller) = (self.tls.is_handshaking(), matches!(self.tls, Connection::Client(_)));
             let bytes = self.tls.read_tls(&mut self.incoming)?;

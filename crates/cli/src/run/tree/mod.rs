@@ -70,8 +70,6 @@ pub struct Tree {
     /// By seat.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
-    /// The heaps of programs that have ended without calling a lender.
-    unused_heaps: Vec<JobId>,
     /// The threads that are telling the lenders of a heap's end.
     freeing: Vec<JoinHandle<()>>,
     audience: Audience,
@@ -94,7 +92,7 @@ impl Tree {
         door.iter().for_each(|door| resume_on_news(&door.listener));
         Arc::clone(&locals).watch(commons, settings.local_memory_bytes);
         let ender = Ender::start(&commons.ending, first.clone(), Arc::clone(&locals));
-        let (callers, programs, heaps, unused_heaps, freeing) = Default::default();
+        let (callers, programs, heaps, freeing) = Default::default();
         Ok(Self {
             settings,
             first,
@@ -104,7 +102,6 @@ impl Tree {
             callers,
             programs,
             heaps,
-            unused_heaps,
             freeing,
             audience,
             locals,
@@ -206,14 +203,15 @@ impl Tree {
 
     /// Sends a program its settings.
     fn welcome(&mut self, index: usize, pid: u32, process: Arc<OwnedFd>, link: Link) {
-        let heap = self.unused_heaps.pop().unwrap_or_else(|| {
-            self.heaps += 1;
-            self.settings.job.heap(self.heaps)
-        });
+        // No number is used twice, as its key may have been kept.
+        self.heaps += 1;
+        let (heap, secret) = (self.settings.job.heap(self.heaps), &self.settings.secret);
+        // A child may give up its rights.
+        let secret = if index == FIRST_SEAT { secret.clone() } else { secret.for_heap(heap) };
         let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
         seat.pid.store(pid, SeqCst);
         seat.is_far.store(index == FIRST_SEAT, SeqCst);
-        let settings = Settings { job: heap, seat: index, members: members.clone(), ..self.settings.clone() };
+        let settings = Settings { job: heap, seat: index, secret, members: members.clone(), ..self.settings.clone() };
         // If this fails, the process is about to end.
         let _ = farside_launch::send_admission(&link, &settings, &self.commons_file);
         self.audience.add_process(pid, Arc::clone(&process));
@@ -244,9 +242,8 @@ impl Tree {
         let stays = index == FIRST_SEAT && !has_ended(&self.first.1, Some(Duration::ZERO));
         self.audience.remove(index, Some(pid).filter(|_| !stays));
         self.watch.end(index);
-        if !seat.is_far.load(SeqCst) {
-            self.unused_heaps.push(heap);
-        } else if index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed() {
+        let job_goes_on = index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed();
+        if seat.is_far.load(SeqCst) && job_goes_on {
             let (members, freer) = (self.audience.members(), self.freer.clone());
             self.freeing.push(std::thread::spawn(move || freer.free_heap(heap, &members)));
         }
