@@ -8,6 +8,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [With an empty `$USER`, `--replaces` ended another user's job](bugs/empty-user-replaces-anothers-job.md)
+- [Just after etcd's pause, `cancel --forget` took a living job's heap](bugs/forget-ends-living-job-after-etcd-pause.md)
+- [A replaced job could die without saying why](bugs/replaced-job-dies-without-its-message.md)
+- [A child that gave up its rights held the cluster's key](bugs/confined-child-is-given-the-secret.md)
 - [A handler's jump to `mprotect` was taken for the runtime's own call](bugs/handlers-jump-to-mprotect-goes-unseen.md)
 - [`MADV_DONTFORK` and `MADV_DONTDUMP` succeeded, and did nothing](bugs/dontfork-and-dontdump-are-ignored.md)
 - [A thread did not run on the stack that it was given](bugs/thread-does-not-run-on-its-stack.md)
