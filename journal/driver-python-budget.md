@@ -1,5 +1,7 @@
 # Python's packages choose by the budget
 
+Most stand-ins that this page describes [have since been deleted](driver-python-exactness.md). 1a2f8d8f has them.
+
 **The problem.** [Five ordinary jobs](../bench/python/nightly.py) were run with packages that had not been tuned on them, and many of their steps did not end. And where tables fitted in the budget,
 tuning did harm: on a quiet machine at 4 GiB, `pandas_orders` took 2.43x tuned and 1.62x stock, and `pandas_many_to_many` 3.8x and 2.65x.
 
@@ -20,18 +22,18 @@ which by itself stopped a merge that took 6.5 s alone. Each later run was made j
 
 | Step | Stock, all-local (s) | First run | After | By what |
 |---|---|---|---|---|
-| Merge | 2.3 | 6.5 | 3.4-5.2 | [Keys numbered by partitions](../crates/driver/recipes/pandas_keys.py) |
+| Merge | 2.3 | 6.5 | 3.4-5.2 | Keys numbered by partitions |
 | `drop_duplicates`; `nunique` of groups | 2.6; 3.2 | -; - | 7.9; 5.7 | The same |
 | `map`; `value_counts` | 1.4; 1.6 | 12.4 or -; 14.0 or - | 1.8; 3.1 | The same |
 | Groups' `diff`; a pivot; three reductions | 1.6; 4.3; 3.5 | 12.1; -; 10.0 | 4.2; 12.5; 9.8 | The same. The reductions are still gathers |
 | Groups' `count` by two keys | 6.9 | - | 10.3 | The same, and its loop is tuned |
-| `merge_asof` | 1.8 | - | 5.8 | [numpy gathers for pandas' `take`](../crates/driver/recipes/pandas_takes.py). The loop that fills missing rows had no plan |
-| Text: merge; group-by | 3.9; 2.3 | -\*; -\* | 12.8; 7.1 | [Stand-ins for pyarrow](../crates/driver/recipes/pandas_text.py) |
+| `merge_asof` | 1.8 | - | 5.8 | numpy gathers for pandas' `take`. The loop that fills missing rows had no plan |
+| Text: merge; group-by | 3.9; 2.3 | -\*; -\* | 12.8; 7.1 | Stand-ins for pyarrow |
 | Text: `sort_values` | 6.5 | -\* | 40.2 | The same; beside a compiler that also made the merge take 36 s |
 | `argpartition` | 0.1 | 13.1\* | 1.0 | The moves of [`argsort`](driver-python-chains.md) |
-| igraph: weak components; cores | 1.8; 1.8 | Not run; -\* | 1.2; 5.3 | [Sweeps, and a level at a time](../crates/driver/recipes/igraph_sweeps.h) |
+| igraph: weak components; cores | 1.8; 1.8 | Not run; -\* | 1.2; 5.3 | Sweeps, and a level at a time |
 | igraph: distances; strong components; `simplify` | 1.0; 2.5; 9.0 | Not run; not run; -\* | 2.4; 17.1; 41.3 | The same. `simplify` is unchanged |
-| scipy: strong components; `dijkstra` | 4.2; 2.7 | -\*; -\* | -; - | [Sweeps](../crates/driver/recipes/scipy_sweeps.hpp). See below |
+| scipy: strong components; `dijkstra` | 4.2; 2.7 | -\*; -\* | -; - | Sweeps. See below |
 
 These ended at first: `sort_values` by two columns 5.2 s (5.3 all-local), pandas' `isin` 3.6 (0.7), `cumcount` 8.3 (1.6), numpy's `isin` 12.1 (5.3), and scipy's breadth-first order 2.3 (0.6).
 
@@ -41,7 +43,7 @@ These ended at first: `sort_values` by two columns 5.2 s (5.3 all-local), pandas
 
 | Change | Before | After |
 |---|---|---|
-| `bincount` [by ranges of its table](../crates/driver/recipes/numpy_ranges.h): 45 million keys, 120 MiB local | 3.8 s | 1.5 s, or 33 ns each |
+| `bincount` by ranges of its table: 45 million keys, 120 MiB local | 3.8 s | 1.5 s, or 33 ns each |
 | `add.at` likewise | 3.8 s | **4.5 s**, with ranges of an eighth of the budget; 3.3 s with a quarter |
 | Ranges of a quarter, not an eighth, in a C program that logs values | 85, 87 ns; 7.7 GB read | 67, 67 ns; 4.4 GB. A sixteenth took 115 ns |
 | A library's one output goes by page faults: `pandas_many_to_many` at 2 GiB, where stock took 5.0 and 7.3 s | 8.2, 9.4 s | 7.5, 7.0 s. Its streams by faults too: 8.3, 6.1 s, which was not kept |

@@ -1,5 +1,7 @@
 # Chains in Python's libraries
 
+Most stand-ins that this page describes [have since been deleted](driver-python-exactness.md). 1a2f8d8f has them.
+
 **The problem.** With [tuned packages](driver-python-packages.md), `argsort`, `searchsorted` and igraph's PageRank still did not end. Twenty steps of ordinary nightly jobs were then written, and twelve
 were run on 12 million rows with 128 MiB local, with packages that had not been tuned on them. Five had not ended after 20 s: two sorts, a rank, a pivot and connected components.
 
@@ -20,14 +22,14 @@ One run each on a crowded machine: the job on two cores, four lenders on three. 
 
 | Operation | How | Stock, all-local | Tuned, far |
 |---|---|---|---|
-| `argsort` | [The same partitions](../crates/driver/recipes/numpy_argsort.cpp), on a copy of the keys too | 4.8 s | 5.5 s |
+| `argsort` | The same partitions, on a copy of the keys too | 4.8 s | 5.5 s |
 | Stable `argsort`, `lexsort`, times | numpy's own direct sorts, [on pairs](../crates/driver/recipes/numpy_orders.hpp) of key and index | 8.1 s | 10.9 s |
 | `searchsorted` | 65,536 keys halve their ranges together, first in a sample. A sweep first checks that the table is sorted | 25.3 s | 8.0 s |
 | `unique` of integers | Declines the set of linked nodes if the caller will sort anyway | 85 s | 2.5 s |
-| `permutation` of 12 million; `DataFrame.sample` | [The same draws](../crates/driver/recipes/numpy_shuffle.cpp), a block at a time, and then the swaps | 0.7; 0.9 s | 2.4; 3.7 s |
+| `permutation` of 12 million; `DataFrame.sample` | The same draws, a block at a time, and then the swaps | 0.7; 0.9 s | 2.4; 3.7 s |
 | scipy's undirected components, with the graph's construction | Sets are merged in one sweep, and numbered by their first vertices | 3.1 s | 3.4 s |
-| igraph's PageRank, at 2 GiB with 220 MiB local | [Tarjan's order](../crates/driver/recipes/strong_components.hpp), from three unseen neighbours of each vertex, which sweeps renew | 3.8 s at half the size | 27.7 s |
-| pandas' merge on integer keys, with 200 MiB local | [A key beside its value](../crates/driver/recipes/pandas_tables.py), and a rehash in blocks. Not measured apart | 4.4 s | 16.9 s before, and 12.8 s just after. Later runs took 6.8 to 23 s |
+| igraph's PageRank, at 2 GiB with 220 MiB local | Tarjan's order, from three unseen neighbours of each vertex, which sweeps renew | 3.8 s at half the size | 27.7 s |
+| pandas' merge on integer keys, with 200 MiB local | A key beside its value, and a rehash in blocks. Not measured apart | 4.4 s | 16.9 s before, and 12.8 s just after. Later runs took 6.8 to 23 s |
 | pandas' `rank` of 12 million | The values are gathered into order first, and the ranks scattered afterwards | 3.1 s | 5.0 s |
 
 What is left of PageRank is mostly its iterations, which stream 21 GB: 7 s at the 3 GB/s that these cores move.

@@ -1,5 +1,7 @@
 # Tuning published Python packages by one command
 
+Most stand-ins that this page describes [have since been deleted](driver-python-exactness.md). 1a2f8d8f has them.
+
 One random pass in a stock wheel costs a round trip for each element, and no pager can mend that. numpy, scipy, pandas and igraph build with
 our compilers, but that took a checkout, a whole build of each package (scipy's wants Fortran and a BLAS), and a training run that met every type.
 `farside tune --packages` is the answer. [Its steps](../crates/driver/src/packages/mod.rs) and [its recipes](../crates/driver/recipes) are short.

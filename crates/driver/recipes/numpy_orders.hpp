@@ -1,9 +1,11 @@
-// numpy's argsorts move indices and look each key up at random, and its searches take one key at a time: each step is a round trip.
-// These give the same answers by sweeps and gathers.
+// numpy's stable argsorts move indices and look each key up at random, and its searches take one key at a time: each step is a round trip.
+// A stable order, and a place in a sorted table, each have only one right answer. These find it by sweeps and gathers, with numpy's own
+// comparisons, and leave the call to numpy if they have no room.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdlib>
 #include <memory>
 #include <new>
 
@@ -11,6 +13,12 @@ namespace farside {
 
 // So many items stay in a processor's cache, and are left to numpy's own code.
 constexpr ptrdiff_t FEW = 1 << 16;
+
+// Whether even those are served here. It gains no speed, and so is off by default: tests turn it on, so that numpy's own suite
+// reaches this code. See journal/driver-python-exactness.md.
+static const bool SERVES_ALL = getenv("FARSIDE_NUMPY_ALL_SIZES");
+
+static inline bool are_few(ptrdiff_t count) { return count <= (SERVES_ALL ? 0 : FEW); }
 
 // Null if there is no room.
 template <class T> std::unique_ptr<T[]> room_for(size_t count) { return std::unique_ptr<T[]>(new (std::nothrow) T[count]); }
@@ -31,7 +39,7 @@ void pair_up(void *items, const void *keys, size_t bytes, const ptrdiff_t *indic
 template <class Tag, class Sort> bool sort_keyed(const void *table, ptrdiff_t *indices, ptrdiff_t count, Sort sort) {
     auto keys = static_cast<const typename Tag::type *>(table);
     if (sizeof *keys != sizeof(int) && sizeof *keys != sizeof(long)) return false;
-    if (count <= FEW || (std::is_sorted(indices, indices + count) && std::is_sorted(keys, keys + count, Tag::less))) return false;
+    if (are_few(count) || (std::is_sorted(indices, indices + count) && std::is_sorted(keys, keys + count, Tag::less))) return false;
     auto items = room_for<typename Keyed<Tag>::type>(count);
     if (!items) return false;
     pair_up(items.get(), keys, sizeof *keys, indices, count);
@@ -56,8 +64,8 @@ __attribute__((noinline)) void probe(Strided<T> table, ptrdiff_t step, Item *ite
 template <class Tag, auto precedes, class T = typename Tag::type>
 bool search_together(Strided<T> table, ptrdiff_t length, Strided<T> keys, Strided<ptrdiff_t> places, ptrdiff_t count) {
     constexpr ptrdiff_t SWEPT_PER_SEARCH = 512, MOST_SAMPLES = 16 * FEW;
-    if (length <= FEW || count < length / SWEPT_PER_SEARCH) return false;
-    const ptrdiff_t gap = length / MOST_SAMPLES + 8, samples = length / gap;
+    if (are_few(length) || count < length / SWEPT_PER_SEARCH) return false;
+    const ptrdiff_t gap = std::min(length / MOST_SAMPLES + 8, length), samples = length / gap;
     auto sample = room_for<T>(samples);
     auto batch = room_for<typename Keyed<Tag>::type>(FEW);
     if (!sample || !batch) return false;

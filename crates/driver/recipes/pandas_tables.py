@@ -1,15 +1,17 @@
-"""Edits pandas' hash tables for far memory. Source that does not take every edit is left as it is.
+"""Edits pandas' hash tables of numbers for far memory.
 
 A table grows in place, where each key that moves kicks out another: a chain of dependent loads, each a round trip. Here it grows
 into new arrays, as a sweep and a scatter. And a value lies beside its key if they are as wide, so that one fetch brings both.
+
+Only the keys' places change, and pandas never walks such a table. One of objects keeps pandas' code, as `__hash__` and `__eq__` would see that.
 """
 
 import re
-import sys
 from pathlib import Path
 
 MACROS = """
-#define kh_stride(h) (sizeof *(h)->keys == 8 && sizeof *(h)->vals == 8 ? (size_t)2 : (size_t)1)
+#define kh_has_numbers(h) _Generic(*(h)->keys, int32_t: 1, uint32_t: 1, int64_t: 1, uint64_t: 1, float: 1, double: 1, default: 0)
+#define kh_stride(h) (kh_has_numbers(h) && sizeof *(h)->keys == 8 && sizeof *(h)->vals == 8 ? (size_t)2 : (size_t)1)
 #define kh_value_at(h, x) (kh_stride(h) == 2 ? (__typeof__((h)->vals))(h)->keys + (size_t)(x) * 2 + 1 : (h)->vals + (x))
 #define kh_allocate(h, count, is_map) ((h)->keys = KHASH_MALLOC((count) * kh_stride(h) * sizeof *(h)->keys), \\
     (h)->vals = (is_map) && kh_stride(h) == 1 ? KHASH_MALLOC((count) * sizeof *(h)->vals) : NULL)
@@ -27,6 +29,10 @@ __attribute__((noinline)) SCOPE void kh_scatter_##name(kh_##name##_t to, kh_##na
   for (size_t at = count; kh_is_map && at--;) to.vals[places[at]] = from.vals[at];
 }
 __attribute__((noinline)) SCOPE void kh_resize_##name(kh_##name##_t *h, khuint_t buckets) {
+  if (!kh_has_numbers(h)) {
+    kh_resize_in_place_##name(h, buckets);
+    return;
+  }
   kroundup32(buckets);
   if (buckets < 4) buckets = 4;
   const khuint_t upper_bound = (khuint_t)(buckets * __ac_HASH_UPPER + 0.5), mask = buckets - 1;
@@ -69,12 +75,12 @@ cdef extern from *:
 LIBS = Path("pandas/_libs")
 header = next(LIBS.rglob("khash.h"))
 resize = r"SCOPE void kh_resize_##name\(.*?kick-out.*?(?=SCOPE khuint_t kh_put_##name)"
-text, resizes = re.subn(resize, lambda _: RESIZE.replace("\n", " \\\n"), header.read_text(), flags=re.DOTALL)
+macro = RESIZE.replace("\n", " \\\n")
+text, resizes = re.subn(resize, lambda own: own[0].replace("resize_", "resize_in_place_") + macro, header.read_text(), flags=re.DOTALL)
 ours = [path for name in ("hashtable", "join", "algos", "groupby") for kind in ("pyx", "in") for path in LIBS.glob(f"{name}*.{kind}")]
 # The modules that are not rebuilt must not look inside a HashTable. The parser has tables of its own.
 others = [path for path in LIBS.rglob("*.p[xy][xi]*") if path not in ours and path.stem != "parsers"]
-if resizes != 1 or any(re.search(r"\bkh_\w+\(|\.table\b", path.read_text()) for path in others if "khash" not in path.name):
-    sys.exit()
+assert resizes == 1 and not any(re.search(r"\bkh_\w+\(|\.table\b", path.read_text()) for path in others if "khash" not in path.name)
 
 text = re.sub(r"(h|\(h\))->vals\[(\w+)\]", r"*kh_value_at(h, \2)", text)
 header.write_text(MACROS + re.sub(r"->keys\[(\w+)\]", r"->keys[(\1) * kh_stride(h)]", text))

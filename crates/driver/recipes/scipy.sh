@@ -27,26 +27,6 @@ cdef inline int _leader(ITYPE_t *leaders, int v) noexcept:\
         v = leaders[v]\
     return v' scipy/sparse/csgraph/_traversal.pyx
 
-# Each edit is to the function that it names, if this version has that.
-sed -i '/^cdef int _connected_components_directed2/,/^def /s/^    lowlinks = labels$/\
-    label = strong_components(<int32_or_int64 *>indices.data, <int32_or_int64 *>indptr.data, N, <int *>labels.data)\
-    if label:\
-        return label\
-&/
-$a\
-cdef extern from "scipy_sweeps.hpp" namespace "farside":\
-    int strong_components(...)' scipy/sparse/csgraph/_traversal.pyx
-sed -i '/^cdef int _dijkstra($/,/^cdef /s/^    for i in range(Nind):$/\
-    if not return_pred and not return_sources and shortest_distances(\
-            source_indices, csr_weights, csr_indices, csr_indptr, csrT_weights, csrT_indices, csrT_indptr, dist_matrix, limit):\
-        return 0\
-&/
-$a\
-cdef extern from "scipy_sweeps.hpp" namespace "farside":\
-    bint shortest_distances(\
-        const int[:], const double[:], const int[:], const int[:], const double[:], const int[:], const int[:], double[:], double) noexcept nogil
-' scipy/sparse/csgraph/_shortest_path.pyx
-
 # A bare `wait` hides failures, and a library links although some of its objects are missing.
 start() { "$@" & started="$started $!"; }
 finish() { for job in $started; do wait "$job"; done; }
@@ -57,11 +37,10 @@ build() {
     mkdir -p "$OUT/${1%/*}"
     if [ "$module" = scipy/sparse/_sparsetools ]; then
         python scipy/sparse/_generate_sparsetools.py -o .
-        # Block matrices are half of the code. Without bitcode, they are not compiled again by each tuning.
-        start "$PLAIN_CXX" $flags -std=c++17 -c scipy/sparse/sparsetools/bsr.cxx
-        for file in scipy/sparse/sparsetools/[!b]*.cxx; do start "$CXX" $flags -std=c++17 -c "$file"; done
+        for file in scipy/sparse/sparsetools/cs[cr].cxx scipy/sparse/sparsetools/other.cxx; do start "$CXX" $flags -std=c++17 -c "$file"; done
+        start "$PLAIN_CXX" $flags -std=c++20 -c scipy_methods.cpp
         finish
-        "$CXX" -O3 -shared ./*.o -o "$OUT/$1"
+        python -c 'import graft, sys; graft.link(sys.argv[2:], "", sys.argv[1])' "$1" ./*.o
     else
         cython -3 --line-directives --cplus -I . "$module.pyx" -o "$module.cpp"
         "$CXX" $flags -shared "$module.cpp" -o "$OUT/$1"

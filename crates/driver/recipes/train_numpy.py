@@ -48,7 +48,7 @@ def updates(kind: str) -> None:
 
 def orders(kind: str) -> None:
     keys = at[: COUNT // 2].astype(kind)
-    show(f"argsort {kind}", np.argsort(keys))
+    show(f"argsort {kind}", np.argsort(keys, kind="stable"))
     show(f"lexsort {kind}", np.lexsort([keys, keys[::-1], keys[::-1]]))
     show(f"searchsorted {kind}", [np.sort(at.astype(kind)).searchsorted(keys, side) for side in ("left", "right")])
 
@@ -60,22 +60,17 @@ def ties(kind: str) -> None:
         keys = (at[: COUNT // 3] % distinct).astype(kind)
         for name, rare in ("none", keys[:1]), ("ends", ends), ("NaN", [np.nan] if "f" in kind else []):
             keys.put(at[:1000] // 3, np.array(rare, kind))
-            show(f"ties of {distinct} and {name} {kind}", [keys.argsort(), keys.argsort(kind="stable"), np.sort(keys).argsort()])
-            show(f"partitions of {distinct} and {name} {kind}", [keys.argpartition(place) for place in (0, 777, len(keys) // 2, -1)])
+            show(f"ties of {distinct} and {name} {kind}", [it.argsort(kind="stable") for it in (keys, np.sort(keys))])
             places = [table.searchsorted(keys, side) for table in (keys, np.sort(keys)[distinct % 7 :: 2]) for side in ("left", "right")]
             show(f"places among {distinct} and {name} {kind}", places)
-        show(f"unique of {distinct} {kind}", np.unique(keys))
 
 
-def by_ranges(kind: str) -> None:
-    """Updates that are logged and replayed."""
-    values = (at / 7).astype(kind)
-    for stride, indices, more in (1, at, values), (-2, at[::-1] - COUNT // 2, values[::-1]), (1, at[:-9] // 3, values[9]):
-        table = np.ones(COUNT, kind)[::stride]
-        for operation in np.add, np.subtract, np.minimum, np.maximum:
-            operation.at(table, indices, more)
-            show(f"{operation.__name__}.at by ranges {kind}", table)
-    show(f"bincount by ranges {kind}", [np.bincount(at, weights, COUNT + 9) for weights in (None, values.real)])
+def two_nans(kind: str) -> None:
+    """Too short to train anything. It shows which of two NaNs survives."""
+    nans = np.array([np.nan, -np.nan] * 32, kind)
+    for operation in np.add, np.subtract, np.multiply, np.minimum, np.maximum:
+        show(f"{operation.__name__}.at of two NaNs {kind}", updated(operation, nans, -nans))
+    show(f"bincount of two NaNs {kind}", np.bincount(np.arange(len(nans)) // 2, nans))
 
 
 def elementwise(kind: str) -> list[tuple[str, Any]]:
@@ -135,8 +130,6 @@ for kind in "i4", "i8", "f4", "f8":
     updates(kind)
     orders(kind)
 orders("i2")
-for source in rng, np.random.RandomState(1):
-    show("shuffles", [source.permutation(COUNT - 7), source.permutation(at[7:].astype("f4")), source.permutation(COUNT - 7)])
 show("bincount", [np.bincount(at), np.bincount(at, at / 7)])
 if "FARSIDE_PROFILE" not in os.environ:
     for kind in "i4", "u4", "i8", "u8", "f4", "f8", "M8[s]":
@@ -145,6 +138,5 @@ if "FARSIDE_PROFILE" not in os.environ:
         for kind in "f2", "f4", "f8", "c8", "c16":
             rounding(kind)
             corners(kind)
-    os.environ["FARSIDE_TRAINING_BUDGET"] = str(2 * COUNT - 8)
-    for kind in "i1", "u2", "i4", "i8", "f4", "f8", "c16":
-        by_ranges(kind)
+    for kind in "f4", "f8":
+        two_nans(kind)

@@ -2,8 +2,6 @@
 """Drives pandas' merges, groups and selections over the common types, and prints a digest of each answer."""
 
 import os
-import subprocess
-import sys
 import zlib
 from typing import Any
 
@@ -36,19 +34,17 @@ def groups() -> None:
         {"key": rng.choice(rng.integers(0, 1 << 31, COUNT // 2), COUNT), "amount": rng.random(COUNT), "number": np.arange(COUNT)}
     )
     grouped = frame.groupby("key")
-    for operation in "sum", "mean", "count", "size", "min", "max", "first", "last", "std", "median", "cumsum", "shift", "nunique":
+    for operation in "sum", "mean", "count", "size", "min", "max", "first", "last", "std", "median", "shift", "nunique":
         show(f"group {operation}", getattr(grouped, operation)())
-    for operation in "idxmax", "any", "prod", "cummax", "cumprod", "ffill", "quantile":
+    for operation in "idxmax", "any", "prod", "cummax", "ffill":
         show(f"group {operation}", getattr(grouped["amount"], operation)())
     show("asof", pd.merge_asof(frame, frame[::2], on="number", by="key"))
     show("groups of two keys", frame.groupby([frame["key"] % 509, frame["key"] % 521]).sum())
-    show("ranks", {"all": frame["amount"].rank(), "in groups": grouped["amount"].rank()})
     show("group transform", grouped.transform("sum"))
 
 
 def selections(kind: str) -> None:
-    """Trains nothing, as numpy gathers for these."""
-    order = rng.permutation(COUNT // 4)
+    order = rng.permutation(COUNT)
     frame = pd.DataFrame({"one": order.astype(kind), "two": order.astype(kind)})
     show(f"take {kind}", frame.take(order))
     show(f"take of one column {kind}", frame[["one"]].copy().take(order))
@@ -56,48 +52,20 @@ def selections(kind: str) -> None:
     show(f"filled rows {kind}", pd.DataFrame(frame.to_numpy().copy("C"), copy=False)[::-1].reindex(order + 9, fill_value=frame.iat[0, 0]))
 
 
-def many_keys(kind: str) -> None:
-    """Trains nothing. It shows whether the stand-ins for hash tables agree with those."""
-    rare: Any = {"f8": [0.0, -0.0], "M8[s]": ["NaT"]}.get(kind, [0])
-    keys = np.append(rng.integers(-1 << 62, 1 << 62, 20_000).astype(kind), np.array(rare * 9, kind))
-    left, right = (pd.DataFrame({"key": rng.choice(keys, 30_000), "number": rng.integers(0, 9, 30_000)}) for _ in "lr")
-    key, distinct = left["key"], right.drop_duplicates("key")
-    for how in "inner", "left", "outer":
-        show(f"{how} merges of many keys {kind}", pd.concat([left.merge(it, how, on="key") for it in (right, distinct, right[:99])]))
-    show(f"repeats of many keys {kind}", {keep: key.duplicated(keep) for keep in ("first", "last", False)})
-    show(f"lookups of many keys {kind}", {"isin": key.isin(right["key"]), "map": key.map(distinct.set_index("key")["number"])})
-    for answer in *key.factorize(), *key.factorize(use_na_sentinel=False), key.unique(), key.value_counts().reset_index():
-        show(f"numbers of many keys {kind}", answer)
-    show(f"groups of many keys {kind}", left.groupby(["key", "number"]).size().reset_index().assign(unique=pd.Index(key).is_unique))
+def corners(kind: str) -> None:
+    """Too short to train anything. It shows whether sums of NaNs and infinities have the installed package's bits."""
+    values = rng.choice([np.nan, -np.nan, np.inf, -np.inf, 0.0, -0.0, 0.1, 3e38], 4096).astype(kind)
+    grouped = pd.Series(values).groupby(np.arange(len(values)) // 4)
+    for operation in "sum", "mean", *(() if "c" in kind else ("prod", "var", "cumsum", "cumprod", "skew")):
+        for skipna in True, False:
+            show(f"corners of group {operation} {kind}", getattr(grouped, operation)(skipna=skipna))
 
 
-def texts(nulls: int) -> None:
-    """Trains nothing. It shows whether the stand-ins for pyarrow's functions agree with those."""
-    words = np.array([f"{number:é>{number % 47}}"[1:] for number in range(20_000)] + [None] * nulls)
-    left, right = (pd.DataFrame({"key": pd.array(rng.choice(words, 15_000), "string[pyarrow]")}).reset_index() for _ in "lr")
-    left = pd.concat([left[9:], right, left], ignore_index=True)
-    key = left["key"]
-    answers = [left.merge(right, how, on="key") for how in ("inner", "left", "outer")]
-    answers += [key.isin(right["key"]), key.unique(), key.reindex(rng.permutation(2 * len(key)))]
-    for flag in True, False:
-        answers += [key.value_counts(dropna=flag), left.groupby("key", dropna=flag).sum(), *key.factorize(use_na_sentinel=flag)]
-        answers += [key.sort_values(ascending=flag, na_position=place) for place in ("first", "last")]
-    for number, answer in enumerate(answers):
-        print(f"text {number} with {nulls} nulls", zlib.crc32(pd.DataFrame(answer).to_csv(na_rep="null").encode()))
-
-
-if "FARSIDE_TRAINING_BUDGET" not in os.environ:
-    for kind in "i8", "i4", "u8", "f8":
-        merges(kind)
-    groups()
-    # The stand-ins are put in place as pandas is imported, and would hide most of the tuned loops.
-    if "FARSIDE_PROFILE" not in os.environ:
-        sys.stdout.flush()
-        subprocess.run([sys.executable, *sys.orig_argv[1:]], env=os.environ | {"FARSIDE_TRAINING_BUDGET": str(1 << 18)}, check=True)
-else:
-    for kind in "i8", "i4", "u8", "f8", "M8[s]":
-        many_keys(kind)
-    for kind in "?", "i1", "i4", "i8", "f4", "f8", "c16", "M8[ns]":
-        selections(kind)
-    for nulls in (0, 99) if "pyarrow" in sys.modules else ():
-        texts(nulls)
+for kind in "i8", "i4", "u8", "f8":
+    merges(kind)
+groups()
+for kind in "?", "i1", "i4", "i8", "f4", "f8":
+    selections(kind)
+if "FARSIDE_PROFILE" not in os.environ:
+    for kind in "f4", "f8", "c16":
+        corners(kind)

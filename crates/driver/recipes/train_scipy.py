@@ -11,7 +11,6 @@ from scipy.sparse import csgraph
 
 VERTICES = 1 << 18
 rng = np.random.default_rng(1)
-os.environ["FARSIDE_TRAINING_BUDGET"] = "1"
 
 
 def show(name: str, *answers: Any) -> None:
@@ -29,17 +28,16 @@ show("products with a vector", rows @ vector, columns @ vector, edges @ vector)
 vectors = rng.random((VERTICES, 4))
 show("products with vectors", rows @ vectors, columns @ vectors)
 show("selections", rows[order], rows[:, order], rows[order, order[::-1]])
-show("sum", rows + columns.T)
 show("product", rows[: VERTICES // 8] @ rows)
 show("components", *(csgraph.connected_components(rows, connection=kind)[1] for kind in ("weak", "strong")))
 show("searches", *(csgraph.breadth_first_order(rows, 0, directed)[0] for directed in (True, False)))
-show("shortest paths", csgraph.dijkstra(rows, indices=0))
 show("spanning tree", csgraph.minimum_spanning_tree(rows))
 if "FARSIDE_PROFILE" not in os.environ:
     for size in range(1, 400, 3):
         ends = rng.integers(0, size, (2, size * (size % 7) // 2), np.int32)
         graph = sparse.csr_matrix((rng.random(ends.shape[1]), tuple(ends)), shape=(size, size))
-        # A path that leads downwards takes a sweep for each step.
-        for it in graph, sparse.eye(size, k=-1, format="csr"):
-            show("many components", *csgraph.connected_components(it, connection="strong"))
-            show("distances", csgraph.dijkstra(it, indices=[0, -1]), csgraph.dijkstra(it, False, [0, -1], limit=2, min_only=True))
+        show("many components", *csgraph.connected_components(graph))
+    for kind in "f4", "f8", "c16":
+        dense = rng.choice([np.nan, -np.nan, np.inf, -np.inf, 0.1, *[0] * 40], (40, 40)).astype(kind)
+        for matrix in sparse.csr_array(dense), sparse.csc_array(dense), sparse.coo_array(dense):
+            show(f"products of NaNs {kind}", matrix @ dense, (matrix @ matrix).tocsr(), *(matrix @ row for row in dense))

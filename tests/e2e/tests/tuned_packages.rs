@@ -5,16 +5,32 @@ use std::process::Command;
 use farside_e2e::{Cluster, Run, Signal, command, is_alive, root, scratch, wait_for, wait_until};
 
 const TUNE: &str = "farside tune --packages 'our packages' -- python3 source/job.py 2000000 20";
+const SMALL_RUN: &str = "python3 source/job.py 1000 1";
 const BIG_RUN: &str = "python3 source/job.py 12000000 1";
 
-/// `release N` publishes the source of that version in a local index, and installs a stock build of it.
+/// `release N` publishes the source of that version in a local index, and installs it as `$COMPILER` or farside-cc builds it.
+/// `pose N` has the installed package pass for the published wheel of that version of scipy, and publishes a source and tools for that.
 const PRELUDE: &str = r#"
     export PIP_NO_INDEX=1 PIP_FIND_LINKS=$PWD/index XDG_CACHE_HOME=$PWD/cache PATH=$PWD/environment/bin:$PATH
     release() {
         echo $1 > source/VERSION
         tar czf index/farside_test_lookup-$1.tar.gz source
-        pip install --quiet farside-test-lookup==$1
+        CC=${COMPILER-farside-cc} pip install --quiet farside-test-lookup==$1
     }
+    pose() (
+        tar czf index/scipy-$1.tar.gz source
+        for tool in cython numpy; do
+            mkdir -p $tool-1.dist-info; touch $tool-1.dist-info/RECORD
+            printf 'Metadata-Version: 2.1\nName: %s\nVersion: 1\n' $tool > $tool-1.dist-info/METADATA
+            echo 'Wheel-Version: 1.0' > $tool-1.dist-info/WHEEL
+            python3 -m zipfile -c index/$tool-1-py3-none-any.whl $tool-1.dist-info
+        done
+        cd environment/lib/*/site-packages
+        mv $(dirname $(grep -l lookup/ */RECORD)) scipy-$1.dist-info
+        echo 'Tag: py3-none-manylinux1_x86_64' > scipy-$1.dist-info/WHEEL
+        echo 'lookup/_sparsetools.so,,' > scipy-$1.dist-info/RECORD
+        [ -L lookup/busy.so ] || { mv lookup/busy.so lookup/_sparsetools.so; ln -s _sparsetools.so lookup/busy.so; }
+    )
 "#;
 
 /// A folder with a virtual environment, in which version 1 is installed.
@@ -51,7 +67,7 @@ fn the_busy_extension_is_tuned_and_used_until_its_package_changes() {
     assert_eq!(installed(), before);
     user.shell("farside explain our*/tuned/lookup/idle.so").finish().failure(1, &["is not tuned"]);
 
-    // The second tuning has only the cache, and is not misled by the first one's folder.
+    // The second tuning has no source, and is not misled by the first one's folder.
     user.shell(&format!("rm index/*; PYTHONPATH='our packages' {TUNE}")).success();
     let far = format!(
         "PYTHONPATH='our packages' farside run --local-memory=64MiB --without=governor --stats=stats.json -- {BIG_RUN}"
@@ -69,14 +85,79 @@ fn the_busy_extension_is_tuned_and_used_until_its_package_changes() {
 }
 
 #[test]
+fn a_package_whose_build_cannot_be_repeated_is_left_alone() {
+    let user = User::new();
+    // The installed build has a setting that its source does not know of.
+    let compiler = r#"printf '#!/bin/sh\nexec clang-22 "$@" -UVERSION -DVERSION=99' > cc; chmod +x cc"#;
+    let expected = user.shell(&format!("{compiler}; COMPILER=$PWD/cc release 2; {SMALL_RUN}")).success();
+    let tuning = user.shell(TUNE).finish();
+    assert_eq!(user.shell(&format!("PYTHONPATH='our packages' {SMALL_RUN}")).success(), expected);
+    assert!(tuning.stderr.contains("farside_test_lookup 2 is left as it is"), "{}", tuning.stderr);
+    assert!(tuning.success().contains("No package can be tuned"));
+
+    for change in ["pose 1.17.0", "pose 1.17.1; sed -i s/manylinux1/linux/ environment/lib/*/*/scipy*/WHEEL"] {
+        let tuning = user.shell(&format!("{change}; {TUNE}")).finish();
+        assert!(tuning.stderr.contains("checked only with the published wheels of"), "{}", tuning.stderr);
+        assert!(tuning.success().contains("No package can be tuned"));
+    }
+}
+
+#[test]
+fn a_job_keeps_its_tuning_and_an_extension_that_cannot_be_loaded_gives_way() {
+    let user = User::new();
+    user.shell(TUNE).success();
+    let first = user.shell("realpath our*/tuned/lookup/busy.so; mkfifo gate").success();
+    let late = "import os; print(os.getpid(), file=open('pid', 'w'), flush=True); open('gate').read(); \
+                import lookup; print(lookup.busy.__file__)";
+    let job = user.shell("PYTHONPATH='our packages' exec python3 -c \"$0\"").arg(late).start();
+    user.pid();
+    user.shell("farside tune --packages 'our packages' -- true; echo > gate").success();
+    assert_eq!(job.finish().success(), first);
+
+    // Of the two trees so far, only the one that was replaced long ago goes.
+    let age = "touch -d '8 days ago' our*/.farside-trees/*";
+    assert_eq!(user.shell(&format!("{age}; {TUNE} > log; ls our*/.farside-trees | wc -l")).success(), "2\n");
+
+    let expected = user.shell(SMALL_RUN).success();
+    let run =
+        user.shell(&format!("truncate -s0 our*/tuned/lookup/busy.so; PYTHONPATH='our packages' {SMALL_RUN}")).finish();
+    assert!(run.stderr.contains("the tuned lookup.busy cannot be loaded"), "{}", run.stderr);
+    assert_eq!(run.success(), expected);
+}
+
+#[test]
+fn the_folder_hides_none_of_a_scripts_own_modules() {
+    let user = User::new();
+    user.shell(&format!("{TUNE}; echo 'print(7)' > json.py; echo 'import json' > main.py")).success();
+    assert_eq!(user.shell("PYTHONPATH='our packages' python3 main.py").success(), "7\n");
+}
+
+#[test]
+fn a_command_that_is_costly_to_sample_is_sampled_less_often() {
+    let job = "import mmap, signal, time
+stops = []
+signal.signal(signal.SIGCONT, lambda *_: stops.append(0))
+maps = [mmap.mmap(-1, 1) for _ in range(40_000)]
+stops.clear()
+end = time.process_time() + 1
+while time.process_time() < end: pass
+print(len(stops), file=open('stops', 'w'), flush=True)";
+    let user = User(scratch());
+    let stops =
+        user.shell("farside tune --packages tuned -- python3 -c \"$0\" > log || true; cat stops").arg(job).success();
+    // With a sample after every 5 ms, there are nearly 200.
+    assert!(stops.trim().parse::<u32>().unwrap() < 150, "{stops}");
+}
+
+#[test]
 fn what_stands_in_the_way_is_named_and_nothing_is_written() {
     let user = User::new();
+    user.shell("COMPILER=clang-22 release 2; pose 1.17.1").success();
     let tune = |first: &str| user.shell(&format!("{first} {TUNE}")).finish();
     tune("PATH=$PWD/environment/bin:$(dirname $(command -v farside))").failure(1, &["apt-get install clang-22 lld-22"]);
-    tune("echo '#error broken' > source/lookup.c; tar czf index/*.gz source;")
-        .failure(1, &["its build failed", ".log"]);
-    user.shell("grep broken cache/farside/packages/*.log").success();
-    tune("rm index/*;").failure(1, &["farside_test_lookup 1 is left as it is", "no source distribution"]);
+    tune("").failure(1, &["its build failed", ".log"]);
+    user.shell("grep 'No module named .numpy' cache/farside/packages/*.log").success();
+    tune("rm index/*;").failure(1, &["scipy 1.17.1 is left as it is", "no source distribution"]);
     user.shell("farside tune --packages 'our packages' -- false").finish().failure(1, &["false failed"]);
     assert_eq!(user.shell("ls -A our*").success(), "");
     tune("echo pass > 'our packages/sitecustomize.py';").failure(1, &["a folder of its own"]);
@@ -89,7 +170,7 @@ fn what_stands_in_the_way_is_named_and_nothing_is_written() {
 fn a_tuning_that_is_ended_leaves_no_build_running() {
     let user = User::new();
     let endless = r#"echo "os.system('echo \$\$ > $PWD/pid; exec sleep 1000')" >> source/backend.py"#;
-    let mut tuning = user.shell(&format!("{endless}; tar czf index/*.gz source; exec {TUNE}")).start();
+    let mut tuning = user.shell(&format!("COMPILER=clang-22 release 2; {endless}; pose 1.17.1; exec {TUNE}")).start();
     let build = user.pid();
     tuning.signal(Signal::TERM);
     tuning.wait();
@@ -124,13 +205,13 @@ fn a_tuning_that_is_killed_leaves_no_process_stopped() {
 fn scipys_recipe_fails_if_any_compiler_does() {
     let (user, recipe) = (User(scratch()), root().join("crates/driver/recipes/scipy.sh"));
     let tools = r#"mkdir -p environment/bin scipy/sparse/sparsetools scipy/sparse/csgraph
-        touch scipy/sparse/sparsetools/csr.cxx scipy/sparse/csgraph/_traversal.pyx scipy/sparse/csgraph/_shortest_path.pyx
-        ln -s /bin/true environment/bin/python
+        touch scipy/sparse/sparsetools/csr.cxx scipy/sparse/csgraph/_traversal.pyx
+        ln -s $PWD/compiler environment/bin/python
         printf '#!/bin/sh\ncase "$*" in *$BROKEN*) exit 1; esac' > compiler; chmod +x compiler"#;
     user.shell(tools).success();
     let build = r#"CXX=./compiler PLAIN_CXX=./compiler CFLAGS= OUT=out sh -eu "$0" scipy/sparse/_sparsetools.so"#;
     user.shell(build).arg(&recipe).env("BROKEN", "nothing").success();
-    for broken in ["csr.cxx", "bsr.cxx", "-shared"] {
+    for broken in ["csr.cxx", "other.cxx", "scipy_methods.cpp", "graft.link"] {
         user.shell(build).arg(&recipe).env("BROKEN", broken).finish().failure(1, &[]);
     }
 }

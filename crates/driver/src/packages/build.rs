@@ -14,19 +14,19 @@ use super::survivor::Survivor;
 use crate::progress::Progress;
 use crate::toolchain;
 
-const COMMON_HEADERS: [(&str, &str); 2] = [("Python.h", "python3-dev"), ("vector", "g++")];
+const HEADERS: [(&str, &str); 2] = [("Python.h", "python3-dev"), ("vector", "g++")];
 
-pub struct Build {
-    pub package: Installed,
-    pub recipe: &'static Recipe,
+pub struct Build<'a> {
+    package: &'a Installed,
+    recipe: &'static Recipe,
     /// The stock libraries whose counterparts are to be tuned.
-    libraries: Vec<String>,
+    libraries: &'a [String],
     /// In the cache. It has what the recipe made, and exists only once that is complete.
     pub folder: PathBuf,
 }
 
-impl Build {
-    pub fn new(package: Installed, recipe: &'static Recipe, libraries: Vec<String>) -> Result<Self> {
+impl<'a> Build<'a> {
+    pub fn new(package: &'a Installed, recipe: &'static Recipe, libraries: &'a [String]) -> Result<Self> {
         let aids: String = recipe.aids.iter().map(|&(_, text)| text).collect();
         let inputs = [env!("CARGO_PKG_VERSION"), recipe.script, &aids, &package.records.concat(), &libraries.concat()];
         let key = twox_hash::XxHash3_64::oneshot(inputs.concat().as_bytes());
@@ -44,11 +44,10 @@ impl Build {
         let llvm = |name| format!("{name}-{}", farside_abi::LLVM_MAJOR);
         let mut missing =
             vec![(llvm("clang++"), llvm("clang")), (llvm("ld.lld"), llvm("lld")), (llvm("llvm-nm"), llvm("llvm"))];
-        missing.extend(self.recipe.programs.iter().map(|&name| (name.into(), name.into())));
         missing.retain(|(program, _)| which::which(program).is_err());
         if which::which(llvm("clang++")).is_ok() {
             let include = self.ask_python("sysconfig.get_path('include')")?;
-            for &(header, debian) in COMMON_HEADERS.iter().chain(self.recipe.headers) {
+            for (header, debian) in HEADERS {
                 let probe = tempfile::NamedTempFile::with_suffix(".cpp")?;
                 fs::write(&probe, format!("#if !__has_include(<{header}>)\n#error\n#endif\n"))?;
                 if !works(toolchain::llvm_tool("clang++").args(["-E", "-I", &include]).arg(probe.path())) {
@@ -65,19 +64,6 @@ impl Build {
     fn ask_python(&self, expression: &str) -> Result<String> {
         let program = format!("import sys, sysconfig; print({expression}, end='')");
         toolchain::capture(Command::new(&self.package.python).args(["-I", "-c", &program]))
-    }
-
-    /// The paths in `folder` of the libraries to tune, if the recipe has written there.
-    pub fn tunable_in(&self, folder: &Path) -> Vec<PathBuf> {
-        let files = WalkDir::new(folder).sort_by_file_name().into_iter().flatten();
-        let files = files.filter(|entry| entry.file_type().is_file());
-        let paths: Vec<_> =
-            files.filter_map(|it| Some(it.path().strip_prefix(folder).ok()?.to_str()?.to_owned())).collect();
-        let counterpart = |stock: &String| {
-            let namesake = || paths.iter().find(|path| path.contains(".so") && stem(path) == stem(stock));
-            paths.iter().find(|path| *path == stock).or_else(namesake)
-        };
-        self.libraries.iter().filter_map(counterpart).map(PathBuf::from).collect()
     }
 
     /// Fills [`Self::folder`].
@@ -105,7 +91,7 @@ impl Build {
 
 /// Where one build takes place, with a virtual environment for its tools.
 struct Workshop<'a> {
-    build: &'a Build,
+    build: &'a Build<'a>,
     folder: PathBuf,
     log: File,
     /// Ends the build's processes if we end first.
@@ -114,7 +100,7 @@ struct Workshop<'a> {
 
 impl Workshop<'_> {
     fn make(&self, progress: &Progress) -> Result<()> {
-        let Build { package, recipe, libraries, .. } = self.build;
+        let Build { package, recipe, libraries, .. } = *self.build;
         let out = self.folder.join("out");
         fs::create_dir_all(&out)?;
         fs::create_dir(self.folder.join("tmp"))?;
@@ -127,10 +113,7 @@ impl Workshop<'_> {
         let source = self.fetch()?;
         recipe.aids.iter().try_for_each(|(name, text)| fs::write(source.join(name), text))?;
         let tools = recipe.tools.iter().map(|&tool| if tool == "cython" { self.cython() } else { tool.into() });
-        ensure!(
-            recipe.tools.is_empty() || self.succeeds(self.pip("install")?.args(tools))?,
-            "pip cannot install the tools that build it"
-        );
+        ensure!(self.succeeds(self.pip("install")?.args(tools))?, "pip cannot install the tools that build it");
 
         progress
             .say(&format!("building {} of {package}", Vec::from_iter(libraries.iter().map(|it| stem(it))).join(", ")));
@@ -138,7 +121,7 @@ impl Workshop<'_> {
         script.args(["-euc", recipe.script, &package.name]).args(libraries).current_dir(source);
         ensure!(self.succeeds(script.env("SITE", &package.site).env("OUT", &out))?, "its build failed");
         ensure!(
-            self.build.tunable_in(&out).len() == libraries.len(),
+            libraries.iter().all(|path| out.join(path).exists()),
             "its build does not make {}",
             libraries.join(", ")
         );

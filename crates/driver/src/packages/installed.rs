@@ -55,9 +55,9 @@ impl Installed {
         self.records.iter().map(|line| path_in(line))
     }
 
-    /// Whether it came from a file, a folder or a repository. An index may then have something else of its name and version.
-    pub fn is_direct(&self) -> bool {
-        self.site.join(&self.info).join("direct_url.json").exists()
+    /// The published wheels are. What a user, a system or conda has built from source is not.
+    pub fn is_manylinux_wheel(&self) -> bool {
+        fs::read_to_string(self.site.join(&self.info).join("WHEEL")).is_ok_and(|tags| tags.contains("-manylinux"))
     }
 }
 

@@ -26,12 +26,27 @@ use crate::toolchain;
 use build::Build;
 use installed::Installed;
 pub use overlay::Overlay;
+use recipes::Recipe;
 pub use survey::survey;
+
+/// A package, and what is to be tuned of it.
+struct Choice {
+    package: Installed,
+    libraries: Vec<String>,
+    /// Without one, the installed libraries carry their bitcode.
+    recipe: Option<&'static Recipe>,
+}
+
+impl Choice {
+    fn build(&self) -> Result<Option<Build<'_>>> {
+        self.recipe.map(|recipe| Build::new(&self.package, recipe, &self.libraries)).transpose()
+    }
+}
 
 /// Packages that have been built with Farside's compilers, and lie in an overlay's draft.
 pub struct Packages<'a> {
     overlay: &'a Overlay,
-    builds: Vec<Build>,
+    choices: Vec<Choice>,
     /// The files to tune.
     pub libraries: Vec<PathBuf>,
 }
@@ -39,15 +54,16 @@ pub struct Packages<'a> {
 impl<'a> Packages<'a> {
     /// Builds the packages that matter among the `files` of a [`survey()`]. One that cannot be built is left as it is.
     pub fn build(files: &BTreeMap<PathBuf, survey::Use>, overlay: &'a Overlay, progress: &Progress) -> Result<Self> {
-        let mut builds = Vec::new();
+        let mut choices = Vec::new();
         for package in Installed::owning(files) {
             match recipes::choose(&package) {
-                Ok(Some((recipe, libraries))) => builds.push(Build::new(package, recipe, libraries)?),
-                Ok(None) => {}
+                Ok((libraries, _)) if libraries.is_empty() => {}
+                Ok((libraries, recipe)) => choices.push(Choice { package, libraries, recipe }),
                 Err(why) => leave(&package, &why),
             }
         }
-        let missing: BTreeMap<_, _> = side_by_side(&builds, Build::missing)?.into_iter().flatten().collect();
+        let missing_for = |choice: &Choice| choice.build()?.map_or(Ok(Vec::new()), |build| build.missing());
+        let missing: BTreeMap<_, _> = side_by_side(&choices, missing_for)?.into_iter().flatten().collect();
         let (things, debian): (Vec<_>, Vec<_>) = missing.into_iter().unzip();
         ensure!(
             things.is_empty(),
@@ -55,22 +71,27 @@ impl<'a> Packages<'a> {
             things.join(", "),
             debian.join(" ")
         );
-        let builds = keep_if(builds, |build| build.run(progress))?;
-        let libraries = builds.iter().map(|build| overlay.add(build)).collect::<Result<Vec<_>>>()?.concat();
-        overlay.redirect(&builds)?;
-        Ok(Self { overlay, builds, libraries })
+        let choices = keep_if(choices, |choice| choice.build()?.map_or(Ok(()), |build| build.run(progress)))?;
+        let mut libraries = Vec::new();
+        for choice in &choices {
+            let from = choice.build()?.map_or_else(|| choice.package.site.clone(), |build| build.folder);
+            let tree = overlay.add(&choice.package, &from)?;
+            libraries.extend(choice.libraries.iter().map(|path| tree.join(path)));
+        }
+        overlay.redirect(choices.iter().map(|choice| &choice.package))?;
+        Ok(Self { overlay, choices, libraries })
     }
 
     /// The recipes' training runs. Each package's comes before those of the packages that use it.
     pub fn trainings(&self) -> Vec<Training> {
-        self.builds.iter().filter_map(Training::of).collect()
+        self.choices.iter().filter_map(Training::of).collect()
     }
 
     /// Publishes the packages whose training has the same answers as with the stock ones, and returns their names.
     pub fn publish(self) -> Result<Vec<String>> {
         let paths = [self.overlay.stock_path()?, self.overlay.draft_path()?];
-        let builds = keep_if(self.builds, |build| {
-            let Some(training) = Training::of(build) else { return Ok(()) };
+        let choices = keep_if(self.choices, |choice| {
+            let Some(training) = Training::of(choice) else { return Ok(()) };
             let answers = side_by_side(&paths, |path| toolchain::capture(&mut training.command(path)))?;
             let other = answers[0].lines().zip(answers[1].lines()).filter(|(stock, tuned)| stock != tuned);
             let names: Vec<_> = other.filter_map(|(line, _)| Some(line.rsplit_once(' ')?.0)).collect();
@@ -81,9 +102,9 @@ impl<'a> Packages<'a> {
             );
             Ok(())
         })?;
-        self.overlay.redirect(&builds)?;
+        self.overlay.redirect(choices.iter().map(|choice| &choice.package))?;
         self.overlay.publish()?;
-        Ok(builds.iter().map(|build| build.package.to_string()).collect())
+        Ok(choices.iter().map(|choice| choice.package.to_string()).collect())
     }
 }
 
@@ -98,8 +119,8 @@ impl Training {
     /// The heap that a training stands for. Beside all that the interpreter holds, its tables would look small enough to stay local.
     pub const HEAP_BYTES: u64 = 8 << 20;
 
-    fn of(Build { package, recipe, .. }: &Build) -> Option<Self> {
-        Some(Self { python: package.python.clone(), site: package.site.clone(), script: recipe.training? })
+    fn of(Choice { package, recipe, .. }: &Choice) -> Option<Self> {
+        Some(Self { python: package.python.clone(), site: package.site.clone(), script: (*recipe)?.training })
     }
 
     /// The command that runs it, away from the user's own modules.
@@ -113,11 +134,12 @@ impl Training {
     }
 }
 
-/// The builds for which `step` succeeds. It is an error if there is none.
-fn keep_if(builds: Vec<Build>, step: impl Fn(&Build) -> Result<()> + Sync) -> Result<Vec<Build>> {
-    let try_one = |build: Build| Ok(step(&build).inspect_err(|why| leave(&build.package, why)).ok().map(|()| build));
-    let kept: Vec<_> = side_by_side(builds, try_one)?.into_iter().flatten().collect();
-    ensure!(!kept.is_empty(), "the command works in no installed extension that can be tuned, so run it as it is");
+/// The choices for which `step` succeeds. It is an error if that leaves none of them.
+fn keep_if(choices: Vec<Choice>, step: impl Fn(&Choice) -> Result<()> + Sync) -> Result<Vec<Choice>> {
+    let had_none = choices.is_empty();
+    let try_one = |it: Choice| Ok(step(&it).inspect_err(|why| leave(&it.package, why)).ok().map(|()| it));
+    let kept: Vec<_> = side_by_side(choices, try_one)?.into_iter().flatten().collect();
+    ensure!(had_none || !kept.is_empty(), "none of the command's packages could be tuned, so run it as it is");
     Ok(kept)
 }
 

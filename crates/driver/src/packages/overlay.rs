@@ -1,24 +1,33 @@
 //! The folder that a user puts on `PYTHONPATH`.
 //!
 //! ```text
-//! sitecustomize.py       Python runs it first. It redirects imports, if the installed package is still the same
+//! sitecustomize.py       Python runs it first, and it runs the finder
+//! tuned                  a link to the latest tuning's tree. A process keeps to the tree that it started with
+//! tuned/finder.py        redirects imports, if the installed package is still the same
 //! tuned/packages.json    what it redirects
 //! tuned/numpy/...        what the recipes made, laid out as in site-packages
+//! .farside-trees/        the trees
 //! ```
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use walkdir::WalkDir;
 
-use super::build::Build;
+use super::installed::Installed;
 
 const HOOK_NAME: &str = "sitecustomize.py";
 const HOOK: &str = include_str!("../../recipes/sitecustomize.py");
 const TUNED: &str = "tuned";
 const MANIFEST: &str = "tuned/packages.json";
+const TREES: &str = ".farside-trees";
+
+/// How long a tree stays once it has been replaced. Jobs on other machines may be using it, and nothing here shows that.
+const OLD_TREE_LIFE: Duration = Duration::from_hours(7 * 24);
 
 /// Such a folder, and a draft of its next contents. The folder stays as it was until the draft is [published](Self::publish).
 pub struct Overlay {
@@ -47,6 +56,7 @@ impl Overlay {
         let _ = fs::remove_dir_all(&draft);
         fs::create_dir_all(draft.join(TUNED)).with_context(|| format!("cannot write to {}", folder.display()))?;
         fs::write(draft.join(HOOK_NAME), HOOK)?;
+        fs::write(draft.join(TUNED).join("finder.py"), include_str!("../../recipes/finder.py"))?;
         Ok(Self { folder, draft, _lock: lock })
     }
 
@@ -67,25 +77,28 @@ impl Overlay {
         std::env::join_paths(first.into_iter().chain(others)).context("that folder cannot be on PYTHONPATH")
     }
 
-    /// Copies what was built into the draft, and returns the libraries there that are to be tuned.
-    pub fn add(&self, build: &Build) -> Result<Vec<PathBuf>> {
-        let tuned = self.draft.join(TUNED);
-        for entry in WalkDir::new(&build.folder).follow_links(true) {
+    /// Copies the folders that hold the package's libraries `from` a site or a build. Returns the draft's tree.
+    pub fn add(&self, package: &Installed, from: &Path) -> Result<PathBuf> {
+        let tree = self.draft.join(TUNED);
+        let tops: BTreeSet<_> =
+            package.libraries().filter_map(|path| Some(from.join(path.split('/').next()?))).collect();
+        let is_within = |top: &&PathBuf| top.exists() && top.parent() == Some(from) && !top.ends_with("..");
+        for entry in tops.iter().filter(is_within).flat_map(|top| WalkDir::new(top).follow_links(true)) {
             let entry = entry?;
-            let copy = tuned.join(entry.path().strip_prefix(&build.folder)?);
+            let copy = tree.join(entry.path().strip_prefix(from)?);
             if entry.file_type().is_dir() {
                 fs::create_dir_all(copy)?;
             } else {
                 fs::copy(entry.path(), copy)?;
             }
         }
-        Ok(build.tunable_in(&build.folder).iter().map(|path| tuned.join(path)).collect())
+        Ok(tree)
     }
 
     /// Has the draft stand in for just these packages.
-    pub fn redirect(&self, builds: &[Build]) -> Result<()> {
-        let entry = |Build { package, folder, .. }: &Build| {
-            let is_rebuilt = |path: &&str| folder.join(path).exists() && !path.contains(".libs/");
+    pub fn redirect<'a>(&self, packages: impl Iterator<Item = &'a Installed>) -> Result<()> {
+        let entry = |package: &Installed| {
+            let is_rebuilt = |path: &&str| self.draft.join(TUNED).join(path).exists() && !path.contains(".libs/");
             serde_json::json!({
                 "name": package.name,
                 "version": package.version,
@@ -94,14 +107,28 @@ impl Overlay {
                 "files": package.libraries().filter(is_rebuilt).collect::<Vec<_>>(),
             })
         };
-        let entries: Vec<_> = builds.iter().map(entry).collect();
+        let entries: Vec<_> = packages.map(entry).collect();
         Ok(fs::write(self.draft.join(MANIFEST), serde_json::to_vec_pretty(&entries)?)?)
     }
 
-    /// Files are renamed and never overwritten, so a running job keeps those that it has loaded.
+    /// No file that a running job may use is changed, and each step is one rename.
     pub fn publish(&self) -> Result<()> {
-        if self.folder.join(TUNED).exists() {
-            fs::rename(self.folder.join(TUNED), self.draft.join("old"))?;
+        let (link, trees, now) = (self.folder.join(TUNED), self.folder.join(TREES), SystemTime::now());
+        let tree = Path::new(TREES).join(now.duration_since(SystemTime::UNIX_EPOCH)?.as_nanos().to_string());
+        fs::create_dir_all(&trees)?;
+        // A new file has the tree's age count from now. Another user's tree may refuse that, and then its removal too.
+        let _ = File::create(link.join("replaced"));
+        for old in fs::read_dir(&trees)?.flatten() {
+            let is_replaced = link.canonicalize().ok() != Some(old.path());
+            if is_replaced && old.metadata()?.modified()? + OLD_TREE_LIFE < now {
+                let _ = fs::remove_dir_all(old.path());
+            }
+        }
+        fs::rename(self.draft.join(TUNED), self.folder.join(&tree))?;
+        std::os::unix::fs::symlink(&tree, self.draft.join(TUNED))?;
+        // As in a copy that followed the link.
+        if link.is_dir() && !link.is_symlink() {
+            fs::rename(&link, self.folder.join(tree.with_extension("old")))?;
         }
         [TUNED, HOOK_NAME]
             .into_iter()

@@ -1,13 +1,20 @@
-//! How to build and train each package that we know, and any other. The scripts are in `recipes/`, beside `src/`.
+//! Which packages are tuned, and how to build and train those that we know. The scripts are in `recipes/`, beside `src/`.
+//!
+//! Two builds of one source can give different results: by their flags, their compilers' order of operands, or the libraries that they found.
+//! So a package is rebuilt only if it is a wheel for which a recipe has been checked. Any other is tuned only from the bitcode that it carries.
+
+use std::fs;
 
 use anyhow::{Result, bail};
 
 use super::installed::Installed;
+use crate::link::Bundle;
+use crate::section;
 
-/// A library without a recipe is worth building from this share of the survey.
+/// A library without a recipe is worth tuning from this share of the survey.
 const LEAST_SHARE: f64 = 0.05;
 
-/// Packages that the general route would spend long on, for nothing.
+/// Packages that a user would spend long on building, for nothing.
 const HOPELESS: [(&str, &str); 3] = [
     ("duckdb", "its loops run over short batches, which page faults serve as well as tuning does"),
     ("polars", "its published source does not build with stable Rust"),
@@ -20,20 +27,18 @@ macro_rules! by_name {
 
 pub struct Recipe {
     name: &'static str,
+    /// Add one only once the script's edits have been read against its source, and `tests/numpy/check --tuned` passes with it.
+    versions: &'static [&'static str],
     /// The modules to build, of those that the run has loaded.
     modules: &'static [&'static str],
     /// What pip installs for the build.
     pub tools: &'static [&'static str],
-    /// The system's programs that it needs, which Debian's packages of the same names have.
-    pub programs: &'static [&'static str],
-    /// The system's headers that the build needs, each with the Debian package that has it.
-    pub headers: &'static [(&'static str, &'static str)],
     /// Files that the script finds in the unpacked source, by name.
     pub aids: &'static [(&'static str, &'static str)],
     /// Runs in the unpacked source, and leaves in `$OUT` the libraries that its arguments name. `$SITE` has the stock ones.
     pub script: &'static str,
     /// Drives the loops that matter, and prints digests of its answers.
-    pub training: Option<&'static str>,
+    pub training: &'static str,
 }
 
 macro_rules! recipe {
@@ -42,76 +47,70 @@ macro_rules! recipe {
             name: $name,
             $($field: &$value,)*
             script: include_str!(concat!("../../recipes/", $name, ".sh")),
-            training: Some(include_str!(concat!("../../recipes/train_", $name, ".py"))),
-            ..GENERAL
+            training: include_str!(concat!("../../recipes/train_", $name, ".py")),
         }
     };
 }
 
-const RECIPES: [Recipe; 4] = [
+const RECIPES: [Recipe; 3] = [
     recipe!(
         "numpy",
-        modules: ["_multiarray_umath", "_generator", "mtrand"],
+        versions: ["2.4.6"],
+        modules: ["_multiarray_umath"],
         tools: ["cython", "ninja"],
-        aids: by_name!(
-            "budget.hpp", "graft.py", "numpy_argsort.cpp", "numpy_orders.hpp", "numpy_ranges.cpp", "numpy_ranges.h",
-            "numpy_ranges.py", "numpy_shuffle.cpp"
-        )
+        aids: by_name!("graft.py", "numpy_orders.hpp")
     ),
     recipe!(
         "scipy",
-        modules: ["_sparsetools", "_traversal", "_shortest_path", "_min_spanning_tree"],
+        versions: ["1.17.1"],
+        modules: ["_sparsetools", "_traversal", "_min_spanning_tree"],
         tools: ["cython", "numpy"],
-        aids: by_name!("budget.hpp", "scipy_sweeps.hpp", "strong_components.hpp")
+        aids: by_name!("graft.py", "scipy_methods.cpp")
     ),
     recipe!(
         "pandas",
+        versions: ["3.1.2"],
         modules: ["algos", "groupby", "hashtable", "join"],
         tools: ["cython", "meson", "ninja", "numpy", "versioneer[toml]"],
-        aids: by_name!("pandas_keys.h", "pandas_keys.pxi", "pandas_keys.py", "pandas_takes.py", "pandas_tables.py", "pandas_text.py")
-    ),
-    recipe!(
-        "igraph",
-        modules: ["_igraph"],
-        programs: ["make"],
-        headers: [("libxml2/libxml/parser.h", "libxml2-dev"), ("omp.h", "libomp-22-dev")],
-        aids: by_name!("budget.hpp", "igraph_sweeps.cpp", "igraph_sweeps.h", "strong_components.hpp")
+        aids: by_name!("pandas_arithmetic.py", "pandas_tables.py")
     ),
 ];
 
-const GENERAL: Recipe = Recipe {
-    name: "",
-    modules: &[],
-    tools: &[],
-    programs: &[],
-    headers: &[],
-    aids: &[],
-    script: include_str!("../../recipes/general.sh"),
-    training: None,
-};
-
-/// The recipe for `package` and the libraries to tune, if there are any. An error says why a busy package is left as it is.
-pub fn choose(package: &Installed) -> Result<Option<(&'static Recipe, Vec<String>)>> {
-    let recipe = RECIPES.iter().find(|recipe| recipe.name == package.name);
-    let is_wanted = |(path, share): &(&String, &f64)| match recipe {
-        // However little it did on the small input.
-        Some(recipe) => recipe.modules.contains(&stem(path)),
-        None => **share >= LEAST_SHARE,
+/// The libraries of `package` to tune, and the recipe by which they must first be built, if any. An error says why a busy package is left as it is.
+pub fn choose(package: &Installed) -> Result<(Vec<String>, Option<&'static Recipe>)> {
+    let busy = Vec::from_iter(package.loaded.iter().filter(|(_, share)| **share >= LEAST_SHARE).map(|(path, _)| path));
+    let has_bitcode = |path: &&String| {
+        fs::read(package.site.join(path)).is_ok_and(|file| section::find(&file, Bundle::SECTION).is_some())
     };
-    let libraries: Vec<_> = package.loaded.iter().filter(is_wanted).map(|(path, _)| path.clone()).collect();
-    if libraries.is_empty() {
-        return Ok(None);
+    let own: Vec<_> = busy.iter().copied().filter(has_bitcode).cloned().collect();
+    if !own.is_empty() {
+        return Ok((own, None));
     }
-    if let Some((_, why)) = HOPELESS.iter().find(|(name, _)| package.name.split("_runtime").next() == Some(name)) {
-        bail!("{why}");
+    if let Some(recipe) = RECIPES.iter().find(|recipe| recipe.name == package.name) {
+        // However little they did on the small input.
+        let wanted: Vec<_> =
+            package.loaded.keys().filter(|path| recipe.modules.contains(&stem(path))).cloned().collect();
+        let is_checked = recipe.versions.contains(&&*package.version) && package.is_manylinux_wheel();
+        if !wanted.is_empty() && !is_checked {
+            bail!("its recipe has been checked only with the published wheels of {}", recipe.versions.join(", "));
+        }
+        return Ok((wanted, Some(recipe)));
     }
-    if recipe.is_none() && package.is_direct() {
-        bail!("it was not installed from an index; build it with farside-cc, and tune it with --library");
+    if busy.is_empty() {
+        return Ok((Vec::new(), None));
     }
-    Ok(Some((recipe.unwrap_or(&GENERAL), libraries)))
+    match HOPELESS.iter().find(|(name, _)| package.name.split("_runtime").next() == Some(name)) {
+        Some((_, why)) => bail!("{why}"),
+        None => bail!(
+            "another build of it could give other results. To tune it, first install it from source: \
+             CC=farside-cc CXX=farside-c++ pip install --force-reinstall --no-deps --no-cache-dir --no-binary {0} {0}=={1}",
+            package.name,
+            package.version
+        ),
+    }
 }
 
-/// A library's name without its folders, its suffixes, and the hash that a wheel's makers may have added.
+/// A library's name without its folders and its suffixes.
 pub fn stem(path: &str) -> &str {
-    path.rsplit('/').next().and_then(|name| name.split(['.', '-']).next()).unwrap_or_default()
+    path.rsplit('/').next().and_then(|name| name.split('.').next()).unwrap_or_default()
 }

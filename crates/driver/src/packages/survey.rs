@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use procfs::process::{ClearRefs, MMPermissions, MMapPath, Process, Task};
@@ -15,7 +15,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::survivor::Survivor;
 use crate::toolchain;
 
+/// The least time between samples.
 const PERIOD: Duration = Duration::from_millis(5);
+/// The most is this fraction of the run so far, so that one slow sample does not hide a short command.
+const LONGEST_PAUSE_DIVISOR: u32 = 8;
 
 /// A file of code that the run has loaded.
 #[derive(Default)]
@@ -34,9 +37,15 @@ pub fn survey(command: &mut Command, files: &mut BTreeMap<PathBuf, Use>) -> Resu
     let mut samples = Samples::default();
     let status = std::thread::scope(|scope| {
         let run = scope.spawn(|| toolchain::run(command));
+        let (mut stopped, mut ran) = (Duration::ZERO, Duration::ZERO);
         while !run.is_finished() {
-            std::thread::sleep(PERIOD);
+            // A sample takes longer with more memory and threads. The command then gets as long to run.
+            let pause = stopped.min(ran / LONGEST_PAUSE_DIVISOR).max(PERIOD);
+            std::thread::sleep(pause);
+            ran += pause;
+            let start = Instant::now();
             samples.take_below(&Process::myself()?, &waker);
+            stopped = start.elapsed();
         }
         run.join().expect("waiting does not panic")
     })?;

@@ -150,11 +150,19 @@ impl Tune {
 
         let libraries = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
         let workload = workload.with_packages(overlay.draft_path()?, packages.trainings());
-        self.tune(&Vec::from_iter(libraries.iter().map(|library| (library, &*library.path))), &workload, &progress)?;
+        if !libraries.is_empty() {
+            self.tune(&Vec::from_iter(libraries.iter().map(|it| (it, &*it.path))), &workload, &progress)?;
+        }
         progress.step("comparing their answers with the installed packages'");
-        let example = overlay.published(&packages.libraries[0]);
+        let example = packages.libraries.first().map(|library| overlay.published(library));
         let names = packages.publish()?.join(", ");
         progress.step("done");
+        let Some(example) = example else {
+            return Ok(format!(
+                "No package can be tuned, so with {} Python uses the installed ones\n",
+                folder.display()
+            ));
+        };
         let (folder, example, program) = (folder.display(), example.display(), self.program.display());
         Ok(format!(
             "Tuned {names} into {folder}\n\nNext:\n  farside explain {example}\n  \

@@ -1,0 +1,58 @@
+# Tuned packages give the installed packages' results
+
+## The problem
+
+Tests from outside found twelve bugs in `farside tune --packages` at 1a2f8d8f. Ten had one of two causes.
+Recipes put code of ours in a library's place, on any version, and [scripts could tell](bugs/python-stand-ins-can-be-told-from-their-libraries.md).
+And a second build of the same source [is not the same program](bugs/rebuilt-python-package-rounds-otherwise.md).
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Mend each stand-in | No. Nine bugs were in classes, chunks, cached flags, locks and pickling, and a library shows far more state than that |
+| Compare the script's output under both builds | No. The small input need not reach the corner, and scripts print times |
+| Refuse bitcode with `fast` or `contract` flags | No. The wheel's makers may have used flags that its source does not name |
+| Refuse a wheel whose machine code has floating-point instructions | No. It leaves the order in which arguments are evaluated, `#ifdef`s, and the libraries that the build found |
+| Use a rebuilt function only where it has one right answer, on a version whose source we have read | **Chosen** |
+
+## What remains, and why it is exact
+
+| Package | Rebuilt | Why the bits are the wheel's |
+|---|---|---|
+| numpy 2.4.6 | Indexing, `take`, `put` | They only move items |
+| | `ufunc.at`, `bincount` | One instruction for each item, written out with the wheel's order of operands |
+| | Stable `argsort`, `searchsorted`, by code of ours | A stable order and a place in a sorted table are unique. An unsorted table, or no room, goes to numpy's code |
+| scipy 1.17.1 | Conversions, selections, searches, spanning trees | They move and compare |
+| | Real products | IEEE 754 fixes all but which NaN survives. An output with a NaN is computed again by the wheel |
+| | Undirected components, by code of ours | They are numbered by their first vertices, which is unique |
+| pandas 3.1.2 | Hash tables, joins, takes, groups' indexers and extremes | They return no float that they have computed |
+| | The layout and growth of tables of numbers, by code of ours | Only the keys' places change, and pandas never walks such a table. Tables of objects now keep pandas' code, as their `__hash__` could see the order |
+| | Groups' sum, product, mean and variance | With `skipna` and no mask, no NaN of the input is an operand. Other floats, and complex numbers, go to the wheel |
+| Any that was built with `farside-cc` | Nothing | It is tuned from its own bitcode, like any library |
+
+## What went, and what that costs
+
+1a2f8d8f is the last commit that is known to have all of these. [Two](driver-python-chains.md) [pages](driver-python-budget.md) have the times with and without each; they were not measured again.
+"Thrashes" means a round trip for each item once the data exceeds the budget, as with the stock wheel.
+
+| Deleted | With it | Without it |
+|---|---|---|
+| pyarrow's functions on text | 3-4x | Thrashes |
+| pandas' tables by partitions, and its index's engine | 1.5-4x | A merge was 2.8x, `map` and `value_counts` 9x or more |
+| pandas' choice of the wheel's code for data that fits | As the stock wheel | `pandas_orders` was 2.4x against 1.6x, and `pandas_many_to_many` 3.8x against 2.7x |
+| pandas' `rank`, groups' `count`, and their rebuilt `cumsum`, `cumprod`, `quantile`, `skew` and `kurt` | 1-2x for the first two | Thrashes |
+| numpy's default `argsort`, `argpartition`, `unique` and shuffles; `matrix[index]` by `take` | 1-4x | Thrashes. `kind="stable"` and `take` are still tuned |
+| numpy's updates by ranges | `bincount` in 1.5 s | 3.8 s |
+| scipy's strong components and `dijkstra` by sweeps; its complex products | Over 7x for `dijkstra` | Thrashes |
+| All of igraph | `igraph_pagerank` at 1.5x | Thrashes |
+| Rebuilding any other package from its source | Never measured on a real package | The user builds it with `farside-cc` |
+
+**igraph is the largest loss.** Of 177 calls, its build by clang differed from the wheel in six, all with NaNs among the weights. It also brought a second OpenMP runtime.
+A graft as for numpy was looked into. The wheel is built with LTO, so PageRank's random pass over the edges lies inlined in one function with the calls of its OpenMP solver, and cannot be replaced alone.
+And its speed rested on an imitation of Tarjan's order, which tests supported but nothing made exact.
+
+## Versions
+
+Only one version of each is listed, as each edit names lines of that source. `tests/numpy/check --tuned` runs the packages' own tests on them,
+with `FARSIDE_NUMPY_ALL_SIZES` set, so that the only two thresholds are zero.
