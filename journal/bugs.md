@@ -6,6 +6,15 @@ A star marks one that is mended only in part. See also [what is open](../tests/b
 
 The work that followed 7f4d0a7 and failed its checks is in the history as f562073, without effect. Pages name it where they took a fix from it.
 
+## Tuned Python packages
+
+- [Scripts could tell tuned pandas, pyarrow and numpy from the installed ones](bugs/python-stand-ins-can-be-told-from-their-libraries.md)
+- [A rebuilt Python package computed other bits than its wheel](bugs/rebuilt-python-package-rounds-otherwise.md)
+- [A tuned extension that could not be loaded ended the job](bugs/tuned-igraph-needs-llvm-on-compute-nodes.md)
+- [Tuning a folder again broke a running job's later import](bugs/tuning-again-breaks-a-running-jobs-import.md)
+- [The tuned folder's hook failed under old Pythons, and hid a script's own `json`](bugs/tuned-folder-disturbs-pythons-start.md)
+- [The tuning's survey all but stopped its script](bugs/survey-starves-its-script.md)
+
 ## Lost data, silent wrong answers, and holes for strangers
 
 - [With an empty `$USER`, `--replaces` ended another user's job](bugs/empty-user-replaces-anothers-job.md)

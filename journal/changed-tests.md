@@ -265,3 +265,11 @@ Such a file is [no longer tuned](bugs/tuned-simd-sum-differs-from-stock.md), so 
 | Generated programs of other shapes get `-fopenmp-simd` on one seed in eight | The programs are the same, and their sums under the pragma are exact in any order. |
 | The test of LLVM's private method for fast-math flags is deleted | Nothing calls that method now. |
 | `tangles.c` prints a sum after each loop | Later loops hid up to 40% of what earlier ones wrote. |
+
+## Packages are rebuilt only by a recipe
+
+None of these tests had failed; [what they tested has changed](driver-python-exactness.md). In `tuned_packages.rs`, the test's package is now installed with `farside-cc`, as clang's build of it is left alone.
+The two tests of failed and ended builds have it pose as scipy, since only recipes build; the log must name the recipe's error where it named the compiler's.
+The test of scipy's recipe breaks the steps that it now has: `other.cxx`, `scipy_methods.cpp` and the graft's link, for `bsr.cxx` and `-shared`.
+`tests/numpy/check --tuned` lost igraph's tests with its recipe. It gained pandas' tests of indexing, `test_unchanged.py`, thresholds of zero, and a check that all three packages are tuned.
+The trainings lost their comparisons of the deleted stand-ins, and gained some of NaNs.
