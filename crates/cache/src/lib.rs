@@ -59,6 +59,7 @@ pub use farside_store::{Class, Gather, Holders, Op, Refused, Slab, Store, Unreac
 pub use address::{PAGE_BYTES, PageSet};
 pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
 pub use config::{Config, MIN_BUDGET_BYTES, Standing, StartError, check};
+pub use eviction::failures::SyncError;
 pub use eviction::room::{Loan, Room};
 pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use lines::Lines;
@@ -71,7 +72,7 @@ pub use restrictions::{Attributes, Restrictions};
 pub use services::buffers::{Buffer, Buffers};
 pub use services::forks::{Forks, set_inherited};
 pub use services::protection::{Change, Protection};
-pub use services::sync::{SyncError, copy_bytes};
+pub use services::sync::copy_bytes;
 pub use sharing::Sharing;
 pub use space::pool_room::{MAX_POOL_BYTES, PoolRoom};
 pub use space::{AddressSpace, AllocError};
@@ -162,7 +163,7 @@ impl Cache {
         far.leak();
         faults::start_handlers(leak(Faults::new(pager, space, cores)?))?;
         janitor::start(evictor)?;
-        keeper::start(config, lines, lanes, store.clone())?;
+        keeper::start(evictor, store.clone())?;
         sharing.start()?;
         Ok(leak(Cache {
             table,

@@ -155,3 +155,24 @@ fn the_sync_of_a_child_that_runs_locally_fails() {
     let outcome = script.finish();
     assert!(outcome.status == 1 && outcome.stderr.contains("Operation not supported"), "{outcome:#?}");
 }
+
+fn fails_in_an_outage_and_the_job_goes_on(obstacle: &str) {
+    let (cluster, program) = (Cluster::start(LENDERS, "256MiB"), Program::compile("syncs/outage.c", &[]).far);
+    let mut job = cluster.run(&["--local-memory=64MiB", "--unreachable-timeout=5s"], program).arg(obstacle).start();
+    assert_eq!(sync(&mut job).0, "saved");
+    (1..LENDERS).for_each(|lender| cluster.pause(lender));
+    assert_eq!(sync(&mut job).0, "EIO");
+    (1..LENDERS).for_each(|lender| cluster.resume(lender));
+    wait_until("a sync to succeed", || sync(&mut job).0 == "saved");
+    job.finish().success();
+}
+
+#[test]
+fn the_sync_of_a_line_that_cannot_move_fails_in_an_outage() {
+    fails_in_an_outage_and_the_job_goes_on("mutex");
+}
+
+#[test]
+fn a_sync_beside_a_forked_child_fails_in_an_outage() {
+    fails_in_an_outage_and_the_job_goes_on("child");
+}

@@ -1,8 +1,33 @@
 //! Failed write-backs. One ends the job, unless a sync is there to report it to the program.
 
-use farside_store::Unreachable;
+use farside_store::{Refused, Unreachable};
 
 use crate::sys::{self, Lock};
+
+/// Why a sync could not save the heap.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SyncError {
+    /// A write could not be made twice.
+    #[error(transparent)]
+    Unreachable(#[from] Unreachable),
+    /// A copy of local memory, or of a forked child's old bytes, has no room yet, and cannot get any.
+    #[error("fewer than two lenders on different hosts answer and take copies")]
+    TooFewLenders,
+    /// Likewise, and the lenders are full.
+    #[error(transparent)]
+    Refused(Refused),
+}
+
+impl From<Refused> for SyncError {
+    fn from(refused: Refused) -> Self {
+        if is_outage(&refused) { Self::TooFewLenders } else { Self::Refused(refused) }
+    }
+}
+
+/// Whether lenders are lacking, and not room.
+pub(crate) fn is_outage(refused: &Refused) -> bool {
+    refused.answering_hosts < 2 && refused.limit_bytes.is_none()
+}
 
 #[derive(Default)]
 pub(crate) struct Failures(Lock<Syncs>);
@@ -11,13 +36,13 @@ pub(crate) struct Failures(Lock<Syncs>);
 struct Syncs {
     running: usize,
     /// The latest failed write-back, and when it failed.
-    failure: Option<(Unreachable, u64)>,
+    failure: Option<(SyncError, u64)>,
     /// When a sync last returned an error.
     reported_ns: u64,
 }
 
 impl Syncs {
-    fn failure_since(&self, since_ns: u64) -> Option<Unreachable> {
+    fn failure_since(&self, since_ns: u64) -> Option<SyncError> {
         self.failure.as_ref().filter(|(_, failed_ns)| *failed_ns >= since_ns).map(|(error, _)| error.clone())
     }
 }
@@ -27,7 +52,7 @@ impl Failures {
         self.0.lock().running += 1;
     }
 
-    pub fn since(&self, since_ns: u64) -> Option<Unreachable> {
+    pub fn since(&self, since_ns: u64) -> Option<SyncError> {
         self.0.lock().failure_since(since_ns)
     }
 
@@ -36,7 +61,7 @@ impl Failures {
     }
 
     /// The result of a sync that began at `since_ns`.
-    pub fn end_sync(&self, since_ns: u64) -> Result<(), Unreachable> {
+    pub fn end_sync(&self, since_ns: u64) -> Result<(), SyncError> {
         let mut syncs = self.0.lock();
         syncs.running -= 1;
         let Some(error) = syncs.failure_since(since_ns) else { return Ok(()) };
@@ -46,9 +71,9 @@ impl Failures {
 
     /// Hands the failure of a write-back to the running syncs. Returns false if the program would not hear of it, as
     /// no sync is running and none has failed since the write was sent.
-    pub fn report(&self, error: &Unreachable, sent_ns: u64) -> bool {
+    pub fn report(&self, error: &(impl Clone + Into<SyncError>), sent_ns: u64) -> bool {
         let mut syncs = self.0.lock();
-        syncs.failure = Some((error.clone(), sys::now_ns()));
+        syncs.failure = Some((error.clone().into(), sys::now_ns()));
         syncs.running > 0 || sent_ns < syncs.reported_ns
     }
 }

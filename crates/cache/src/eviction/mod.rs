@@ -368,7 +368,7 @@ impl Evictor {
             return;
         }
         let Some(error) = line.failure.take() else { return line.must(Event::Written) };
-        if !self.failures.report(&error, sent_ns) {
+        if !self.failures.report(&*error, sent_ns) {
             self.config.end_job(&error);
         }
         line.must(Event::WriteFailed);

@@ -5,16 +5,18 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use farside_abi::{EXIT_REFUSED, LINE_BYTES};
+use farside_abi::{EXIT_REFUSED, EXIT_UNREACHABLE, LINE_BYTES};
 use farside_critical::SpinWait;
-use farside_store::{Class, Op, Placement, Refused, Slab, Store};
+use farside_store::{Class, Op, Placement, Refused, Slab, Store, Unreachable};
 
 use crate::address::{LineId, narrow};
 use crate::config::Config;
+use crate::eviction::Evictor;
+use crate::eviction::failures::{Failures, is_outage};
 use crate::lanes::{Lanes, Purpose};
 use crate::lines::Lines;
 use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf, Spot};
@@ -25,16 +27,12 @@ const PIECE_BYTES: usize = 512 << 10;
 /// A new shelf has room for a quarter as many versions as there are, up to this many.
 const MOST_SHELF_LINES: usize = 128;
 
-pub(crate) fn start(
-    config: &'static Config,
-    lines: &'static Lines,
-    lanes: &'static Lanes,
-    store: Arc<Store>,
-) -> io::Result<()> {
+pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>) -> io::Result<()> {
+    let (config, lines, lanes, failures) = (evictor.config, evictor.lines, evictor.lanes, &evictor.failures);
     sys::spawn("farside-keeper", move || {
         lines.errands.keeper.get_or_init(std::thread::current);
         let (placement, free, buffer) = (Placement::new(0), Vec::new(), Vec::new());
-        Keeper { config, lines, lanes, store, placement, free, buffer }.run()
+        Keeper { config, lines, lanes, failures, store, placement, free, buffer }.run()
     })
 }
 
@@ -42,6 +40,7 @@ struct Keeper {
     config: &'static Config,
     lines: &'static Lines,
     lanes: &'static Lanes,
+    failures: &'static Failures,
     store: Arc<Store>,
     placement: Placement,
     free: Vec<Spot>,
@@ -52,9 +51,9 @@ impl Keeper {
     fn run(mut self) -> ! {
         loop {
             self.sweep_if_due();
-            let next = self.lines.errands.to_copy.lock().pop_first();
+            let (since_ns, next) = (sys::now_ns(), self.lines.errands.to_copy.lock().pop_first());
             match next {
-                Some(id) => self.keep(id),
+                Some(id) => self.keep(id, since_ns),
                 None => {
                     if !self.lines.forks.has_snapshots() {
                         self.buffer = Vec::new();
@@ -80,7 +79,8 @@ impl Keeper {
         self.free.retain(|_| stay.next() == Some(true));
     }
 
-    fn keep(&mut self, id: LineId) {
+    /// If the lenders are out of reach and a sync hears of that, the line is left as it is.
+    fn keep(&mut self, id: LineId, since_ns: u64) {
         let (mut wait, mut refused_since) = (SpinWait::default(), None);
         loop {
             let line = self.lines.line(id);
@@ -95,11 +95,25 @@ impl Keeper {
             };
             match self.take_spot() {
                 Ok(spot) => {
-                    self.copy(place, &spot);
+                    if let Err(error) = self.copy(place, &spot) {
+                        if !self.failures.report(&error, since_ns) {
+                            self.config.end_job(&error);
+                        }
+                        return self.free.push(spot);
+                    }
                     let mut line = self.lines.line(id);
-                    return if line.machine().epoch == epoch { line.add_version(Some(spot)) } else { self.free.push(spot) };
+                    return if line.machine().epoch == epoch {
+                        line.add_version(Some(spot))
+                    } else {
+                        self.free.push(spot)
+                    };
                 }
+                Err(refused) if is_outage(&refused) && self.failures.report(&refused, since_ns) => return,
                 Err(refused) if refused_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE => {
+                    if is_outage(&refused) {
+                        self.config
+                            .end_with(EXIT_UNREACHABLE, format_args!("far memory cannot be written twice: {refused}"));
+                    }
                     self.config.end_with(
                         EXIT_REFUSED,
                         format_args!(
@@ -132,18 +146,32 @@ impl Keeper {
         Ok(())
     }
 
-    fn copy(&mut self, (slab, offset): (Slab, u32), to: &Spot) {
+    fn copy(&mut self, (slab, offset): (Slab, u32), to: &Spot) -> Result<(), Unreachable> {
         self.buffer.resize(PIECE_BYTES, 0);
-        let lane = self.lanes.own();
         for start in (0..LINE_BYTES).step_by(PIECE_BYTES).map(narrow) {
-            // SAFETY: the buffer is ours, and is left alone until each ticket is done.
+            let buffer = &raw mut self.buffer[..];
+            // SAFETY: the buffer is ours.
             unsafe {
-                let read = Op::Read { offset: offset + start, into: &raw mut self.buffer[..] };
-                lane.read(slab, Class::Demand, read).finish();
-                let write = Op::Write { offset: to.offset + start, from: &raw const self.buffer[..] };
-                let ticket = lane.lock().submit(to.shelf.slab, Class::WriteBack, write, Purpose::write(|| ()));
-                ticket.finish();
+                self.perform(slab, Op::Read { offset: offset + start, into: buffer })?;
+                self.perform(to.shelf.slab, Op::Write { offset: to.offset + start, from: buffer })?;
             }
         }
+        Ok(())
+    }
+
+    /// # Safety
+    /// The operation's memory is valid, and is left alone meanwhile.
+    unsafe fn perform(&self, slab: Slab, op: Op) -> Result<(), Unreachable> {
+        let failure = Arc::new(OnceLock::new());
+        let noted = Arc::clone(&failure);
+        let note = move |result: Result<(), Unreachable>| _ = result.map_err(|error| noted.set(error));
+        let (class, purpose) = match op {
+            Op::Read { .. } => (Class::Demand, Purpose::fallible_read(move |_, result| note(result))),
+            _ => (Class::WriteBack, Purpose::fallible_write(note)),
+        };
+        // SAFETY: passed on to the caller.
+        let ticket = unsafe { self.lanes.own().lock().submit(slab, class, op, purpose) };
+        ticket.finish();
+        failure.get().cloned().map_or(Ok(()), Err)
     }
 }

@@ -240,7 +240,10 @@ impl Sharing {
 
     /// For a caller that cannot go on without its recall. A sync that would report the failure may be waiting for that caller.
     fn end_if_failed(&self, since_ns: u64) {
-        self.evictor.failures.since(since_ns).inspect(|error| self.evictor.config.end_job(error));
+        self.evictor
+            .failures
+            .since(since_ns)
+            .inspect(|error| self.evictor.config.end_with(farside_abi::EXIT_UNREACHABLE, error));
     }
 
     /// Gives up, and returns false, if a sync is told of a failure after `since_ns`. Whoever next wants one of the lines then ends its recall.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
-use farside_store::{Class, Op, Refused, Store, Unreachable};
+use farside_store::{Class, Op, Refused, Store};
 
 use self::pieces::{PIECE_BYTES, send_changed};
 use self::pool_copy::PoolCopy;
@@ -24,6 +24,7 @@ use self::scattered_copy::ScatteredCopy;
 use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::{Budget, Frame};
 use crate::eviction::Evictor;
+use crate::eviction::failures::SyncError;
 use crate::lanes::{LaneGuard, Lanes, Purpose, Ticket};
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
@@ -32,26 +33,6 @@ use crate::sharing::Sharing;
 use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
 use crate::sys::{self, Lock};
-
-/// Why a sync could not save the heap.
-#[derive(Debug, thiserror::Error)]
-pub enum SyncError {
-    /// A write could not be made twice.
-    #[error(transparent)]
-    Unreachable(#[from] Unreachable),
-    /// The copy of some local memory has no room yet, and cannot get any.
-    #[error("fewer than two lenders on different hosts answer and take copies")]
-    TooFewLenders,
-    /// Likewise, and the lenders are full.
-    #[error(transparent)]
-    Refused(Refused),
-}
-
-impl From<Refused> for SyncError {
-    fn from(refused: Refused) -> Self {
-        if refused.answering_hosts < 2 { Self::TooFewLenders } else { Self::Refused(refused) }
-    }
-}
 
 /// The most that a sync's copy of these local ranges takes.
 pub fn copy_bytes(ranges: &[Range<usize>]) -> usize {
@@ -130,6 +111,10 @@ impl Saver {
         self.evictor.failures.begin_sync();
         let sent = send(since_ns);
         self.lanes.finish_writes();
+        if self.evictor.failures.any_since(since_ns) {
+            // Their failure would end the job. Whoever still needs one asks again.
+            self.lines.errands.to_copy.lock().clear();
+        }
         self.evictor.failures.end_sync(since_ns)?;
         Ok(sent?)
     }
@@ -227,16 +212,23 @@ impl Saver {
         let (dirty, place) = (line.pages().dirty, line.place());
         line.fill_holes(dirty);
         let (runs, frozen) = (dirty.runs().collect::<Vec<_>>(), self.lines.restrictions.frozen(id));
-        let send = |(index, pages): (usize, &Range<usize>)| {
+        let (lines, evictor, sent_ns) = (self.lines, self.evictor, sys::now_ns());
+        let send = |(pages, unfinished): (&Range<usize>, Arc<()>)| {
             let run = page_range(0, pages);
             let copy = (frame.start() + run.start) as *mut u8;
             let op = Op::Write {
                 offset: place.offset + narrow(run.start),
                 from: ptr::slice_from_raw_parts(copy, run.len()),
             };
-            // One channel's writes to a slab apply in order, so the last of them may end the snapshot.
-            let (lines, is_last) = (self.lines, index + 1 == runs.len());
-            let purpose = Purpose::write(move || _ = is_last.then(|| lines.line(id).must(Event::EndDrain)));
+            let purpose = Purpose::fallible_write(move |result| {
+                // The pages stay dirty, so a failure is only the sync's.
+                if let Err(error) = result {
+                    evictor.failures.report(&error, sent_ns);
+                }
+                if Arc::into_inner(unfinished).is_some() {
+                    lines.line(id).must(Event::EndDrain);
+                }
+            });
             // SAFETY: the pages stay mapped while the line is locked; a write that races with the copy came after the
             // sync began. The caller keeps the frame until the tickets are done.
             unsafe {
@@ -244,7 +236,7 @@ impl Saver {
                 lane.submit(place.slab, Class::WriteBack, op, purpose)
             }
         };
-        runs.iter().enumerate().map(send).collect()
+        runs.iter().zip(std::iter::repeat_n(Arc::new(()), runs.len())).map(send).collect()
     }
 
     /// Sends the snapshot of a ceded line. It stays dirty as a whole, so a failure is only the sync's.
