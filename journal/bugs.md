@@ -48,6 +48,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [During an exit, a thread outlived its fatal signal and went on to commit](bugs/thread-outlives-its-fatal-signal.md) \*
 - [A silent job lost its heap after an hour, although nobody needed the room](bugs/silent-job-loses-heap-that-nobody-needs.md)
 - [A child's sync returned 0 for heap that no lender held](bugs/childs-sync-saves-nothing.md)
+- [With many fork handlers, a forked child read zeros](bugs/child-reads-zeros-with-many-fork-handlers.md)
+- [A forked worker's io_uring sent other parts of its heap](bugs/workers-io-uring-sends-other-heap-bytes.md)
+- [A sync without two lenders ended the job, where it should have failed](bugs/sync-in-an-outage-ends-the-job.md)
+- [Refuted: a fault on a page that is on its way could sleep for ever](bugs/fault-on-an-incoming-page-is-woken.md)
 - [`farside_sync` returned 0 for writes that only one lender held](bugs/sync-returns-0-with-one-copy.md)
 - [Heap that the kernel had swapped out was taken for untouched, and read as zeros](bugs/swapped-out-heap-becomes-zeros.md)
 - [A forked child read what its parent wrote after the fork](bugs/forked-child-sees-parents-later-writes.md)

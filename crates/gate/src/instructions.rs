@@ -33,6 +33,19 @@ pub fn has_call_returning_to(code: &[u8], offset: usize) -> bool {
     (offset..=code.len()).step_by(PAGE_BYTES).any(|end| code[..end].ends_with(&SYSCALL))
 }
 
+/// How many bytes the instructions take that cover the first `least_bytes` of a function. `None` unless they would do the same elsewhere.
+pub fn movable_start(code: &[u8], least_bytes: usize) -> Option<usize> {
+    use Mnemonic::{Endbr64, Lea, Mov, Push, Sub, Xor};
+    let mut decoder = Decoder::new(64, code, DecoderOptions::NONE);
+    while decoder.position() < least_bytes {
+        let next = decoder.decode();
+        if next.is_ip_rel_memory_operand() || !matches!(next.mnemonic(), Endbr64 | Lea | Mov | Push | Sub | Xor) {
+            return None;
+        }
+    }
+    Some(decoder.position())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -45,6 +58,15 @@ mod tests {
             assert!(!after_nops(&[MOVE_TO_EAX, call[0], call[1], 0, 0]));
             assert!(!after_nops(&[0x06, 0x90, call[0], call[1]]), "the first byte is no instruction");
         }
+    }
+
+    #[test]
+    fn only_whole_instructions_that_do_not_depend_on_their_address_can_move() {
+        let (push, clear, load_relative) = ([0x55], [0x45, 0x31, 0xc0], [0x8b, 0x05, 0, 0, 0, 0]);
+        assert_eq!(movable_start(&[&push[..], &clear, &SYSCALL].concat(), 2), Some(4));
+        assert_eq!(movable_start(&[&push[..], &SYSCALL].concat(), 2), None);
+        assert_eq!(movable_start(&load_relative, 2), None);
+        assert_eq!(movable_start(&clear[..2], 2), None);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! `__libc_sigaction`. So its first bytes become a jump, in the job's own memory. The gate does stop the dynamic linker as it maps
 //! another copy, so that is changed before any of its code can run.
 //!
-//! The program's own copy also calls us to start a program.
+//! The program's own copy also calls us to start a program, and to fork.
 
 use std::ffi::{CStr, c_int};
 use std::ops::Range;
@@ -119,6 +119,25 @@ pub(crate) fn replace(name: &CStr, target: usize) {
         let start = code.start - code.start % PAGE_BYTES;
         overwrite(start..code.end, entry - start, &jump);
     }
+}
+
+/// Like [`replace`], and the function can still be called, as [`wrapped`]. There can be only one such.
+pub(crate) fn wrap(name: &CStr, target: usize) {
+    const JUMP_TO_NEXT_WORD: &[u8] = &[0xff, 0x25, 0, 0, 0, 0];
+    let (entry, room) = (symbols::in_glibc(name), (wrapped as *const ()).addr());
+    let overwritten_bytes = MOVE_TO_RAX.len() + size_of::<usize>() + JUMP_TO_RAX.len();
+    let Some(code) = first_bytes(entry) else { return };
+    let Some(bytes) = farside_gate::instructions::movable_start(&code, overwritten_bytes) else { return };
+    let moved = [&code[..bytes], JUMP_TO_NEXT_WORD, &(entry + bytes).to_ne_bytes()].concat();
+    if overwrite(room - room % PAGE_BYTES..room + moved.len(), room % PAGE_BYTES, &moved) {
+        replace(name, target);
+    }
+}
+
+/// Room for the first instructions of the function that is [wrapped](wrap), and for a jump to the rest.
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn wrapped() -> c_int {
+    std::arch::naked_asm!(".fill 48, 1, 0xcc")
 }
 
 /// Puts `jump` at the start of the function that lies at `offset` in these pages of code.

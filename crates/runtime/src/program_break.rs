@@ -11,9 +11,8 @@ use farside_gate::Call;
 
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::next;
-use crate::job::{self, JOB, Job, local_ranges};
+use crate::job::{self, JOB, local_ranges};
 use crate::mappings;
-use crate::mode::Mode;
 use crate::syscalls::{make, returned};
 use crate::thread::Thread;
 
@@ -36,13 +35,7 @@ export_with_caller!(__sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
 /// The far break, or `None` if this process uses the kernel's.
 fn far_break() -> Option<Result<usize, c_int>> {
     let (thread, is_reserved) = (Thread::current(), BREAK.load(Relaxed) != 0);
-    let wake = || {
-        if !thread.is_inside() {
-            job::become_worker();
-        }
-        Mode::get() == Mode::Far && thread.inside(|| JOB.get().is_some_and(Job::wake))
-    };
-    if !is_reserved && (IS_KERNELS.load(Relaxed) || !wake()) {
+    if !is_reserved && (IS_KERNELS.load(Relaxed) || !job::wake_for_far_memory()) {
         IS_KERNELS.store(JOB.get().is_some(), Relaxed);
         return None;
     }

@@ -30,13 +30,13 @@ use farside_shelter::PerProcess;
 use libc::pid_t;
 use rustix::net::SendFlags;
 
-use crate::descriptors;
 use crate::glibc::{self, __clone, Start, exit_now, say};
 use crate::job::{JOB, Job, local_ranges};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::wires::keep_writable;
 use crate::withheld::Withheld;
+use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use filters::expect_filter;
@@ -81,7 +81,36 @@ pub(crate) fn watch() -> io::Result<()> {
         in_child();
         crate::job::allow_worker();
     }
+    diversion::wrap(c"_Fork", (fork_and_serve as *const ()).addr());
     register(before, after, after_in_child)
+}
+
+/// Takes the place of the function in which the C library's `fork` makes its system call. So the child is served before any code
+/// can touch far memory there, as the library does on its way to the handlers. Those alone must do if its code cannot be changed.
+extern "C" fn fork_and_serve() -> pid_t {
+    // SAFETY: that is the function that was called.
+    let fork = || unsafe { diversion::wrapped() };
+    let Some(prepared) = FORKING.take() else { return around(0, fork) };
+    FORKING.set(Some(prepared));
+    let child = fork();
+    if child == 0 {
+        in_child();
+    }
+    child
+}
+
+/// glibc allocates its list of handlers once that is long.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __register_atfork(
+    before: Option<Handler>,
+    parent: Option<Handler>,
+    child: Option<Handler>,
+    library: *mut c_void,
+) -> c_int {
+    type Register = unsafe extern "C" fn(Option<Handler>, Option<Handler>, Option<Handler>, *mut c_void) -> c_int;
+    // SAFETY: that is its signature, and the caller's contract is passed on.
+    Thread::current()
+        .locally(|| unsafe { glibc::next!(c"__register_atfork" as Register)(before, parent, child, library) })
 }
 
 /// Keeps signals waiting during the forks of a profiling run. `fork` holds all of the allocator's locks, and the profiler
@@ -102,12 +131,9 @@ pub(crate) fn watch_while_profiling() -> io::Result<()> {
 type Handler = extern "C" fn();
 
 fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Result<()> {
-    unsafe extern "C" {
-        fn __register_atfork(before: Handler, parent: Handler, child: Handler, library: *mut c_void) -> c_int;
-    }
     // `pthread_atfork` would name this library, whose handlers `exit` then removes, even in the middle of a fork.
     // SAFETY: the handlers live as long as the process.
-    match unsafe { __register_atfork(before, in_parent, in_child, ptr::null_mut()) } {
+    match unsafe { __register_atfork(Some(before), Some(in_parent), Some(in_child), ptr::null_mut()) } {
         0 => Ok(()),
         error => Err(io::Error::from_raw_os_error(error)),
     }

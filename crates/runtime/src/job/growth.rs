@@ -4,9 +4,10 @@
 //! not called `exec`, it first has to start a runtime of its own, and is then a *worker*.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
-use super::{JOB, Job};
+use super::{JOB, Job, rings};
+use crate::glibc::say;
 use crate::mode::Mode;
 use crate::thread::Thread;
 
@@ -18,6 +19,8 @@ pub(crate) const MOST_GENERATIONS: usize = 4;
 static ALLOCATED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The id of the forked process that may become a worker.
 static CANDIDATE: AtomicU32 = AtomicU32::new(0);
+/// This worker allocates nothing far. It uses the lenders only for the copies that its syncs make.
+static STAYS_LOCAL: AtomicBool = AtomicBool::new(false);
 
 thread_local!(static IS_MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
 
@@ -41,21 +44,51 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
         let add = |before: usize| before.checked_add(bytes).filter(|&sum| sum <= SMALL_BYTES);
         ALLOCATED_BYTES.fetch_update(Relaxed, Relaxed, add).is_err()
     };
-    let wake = || Thread::current().inside(|| Mode::get() == Mode::Far && JOB.get().is_some_and(Job::wake));
     match Mode::get() {
-        Mode::Far => job.place.has_woken().unwrap_or_else(|| has_grown() && wake()),
-        Mode::Forked => has_grown() && become_worker() && wake(),
+        Mode::Far if STAYS_LOCAL.load(Relaxed) => false,
+        Mode::Far => job.place.has_woken().unwrap_or_else(|| has_grown() && wake_for_far_memory()),
+        Mode::Forked => has_grown() && wake_for_far_memory(),
         _ => false,
     }
 }
 
-/// Gives a forked child its one chance to start a runtime, and says whether it tried. Call it also before the program starts a thread.
+/// Lets this process have far memory, however small it is. False if it has to stay local.
+pub(crate) fn wake_for_far_memory() -> bool {
+    let thread = Thread::current();
+    if !thread.is_inside() {
+        become_worker();
+    }
+    Mode::get() == Mode::Far && !STAYS_LOCAL.load(Relaxed) && thread.inside(|| JOB.get().is_some_and(Job::wake))
+}
+
+/// Whether a forked child, or one of its own children, could yet have far memory.
+pub(crate) fn may_become_worker() -> bool {
+    CANDIDATE.load(Relaxed) != u32::MAX && JOB.get().is_some_and(|job| job.place.invitation.is_some())
+}
+
+/// Gives a forked child its one chance to start a runtime. Call it also before the program starts a thread.
 ///
 /// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
-pub(crate) fn become_worker() -> bool {
+pub(crate) fn become_worker() {
     let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
     let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MOST_GENERATIONS);
-    parent.map(|job| Thread::current().inside(|| (job.start_worker)(job))).is_some()
+    parent.into_iter().for_each(|parent| Thread::current().inside(|| start_worker(parent)));
+}
+
+fn start_worker(parent: &'static Job) {
+    (parent.start_worker)(parent);
+    let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return };
+    // One is the gate's.
+    let is_unconfined = job.place.commons.filters.load(Relaxed) <= 1;
+    let is_safe = rings::tell(job.cache, is_unconfined) == Ok(true);
+    STAYS_LOCAL.store(!is_safe, Relaxed);
+    if !is_safe {
+        say(format_args!(
+            "a forked child of {} stays in local memory, as it has made an io_uring by a bare instruction. Have it call \
+             `farside_sync`, or allocate 8 MiB, before that",
+            job.program
+        ));
+    }
 }
 
 /// Notes that the program has freed one of the C library's blocks.

@@ -4,6 +4,7 @@ mod growth;
 pub(crate) mod local_ranges;
 mod place;
 mod reporting;
+pub(crate) mod rings;
 mod stats;
 
 use std::error::Error;
@@ -27,7 +28,8 @@ use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
 pub(crate) use growth::{
-    MOST_GENERATIONS, allow_worker, become_worker, forbid_workers, is_for_far_memory, note_local_free,
+    MOST_GENERATIONS, allow_worker, become_worker, forbid_workers, is_for_far_memory, may_become_worker,
+    note_local_free, wake_for_far_memory,
 };
 use place::Place;
 use reporting::Reporter;

@@ -9,6 +9,7 @@ use std::ffi::c_int;
 use farside_gate::{Call, Verdict, bypass};
 
 use super::far::read;
+use crate::job::rings::{self, REGISTER_RESTRICTIONS};
 
 // From <linux/io_uring.h>.
 const OP_MADVISE: u8 = 25;
@@ -18,7 +19,6 @@ const SETUP_SINGLE_ISSUER: u32 = 1 << 12;
 const SETUP_DEFER_TASKRUN: u32 = 1 << 13;
 const SETUP_REGISTERED_FD_ONLY: u32 = 1 << 15;
 const REGISTER_PROBE: usize = 8;
-const REGISTER_RESTRICTIONS: usize = 11;
 const REGISTER_ENABLE_RINGS: usize = 12;
 const ALLOW_REGISTRATION: u16 = 0;
 const ALLOW_OPERATION: u16 = 1;
@@ -67,8 +67,8 @@ fn restrict(ring: usize) -> Result<(), c_int> {
     allowed.extend((0..=last_operation()?).filter(|&code| code != OP_MADVISE).map(|code| allow(ALLOW_OPERATION, code)));
     // The kernel does not say how many registrations it knows, and rejects a list with any that it does not.
     let operations = allowed.len();
-    allowed.extend((0..64).map(|code| allow(ALLOW_REGISTRATION, code)));
-    let attempt = |count| register(ring, REGISTER_RESTRICTIONS, allowed.as_ptr().expose_provenance(), count);
+    allowed.extend((0..64).filter(|&code| code != REGISTER_RESTRICTIONS).map(|code| allow(ALLOW_REGISTRATION, code)));
+    let attempt = |count| register(ring, REGISTER_RESTRICTIONS.into(), allowed.as_ptr().expose_provenance(), count);
     (operations..=allowed.len()).rev().map(attempt).find(Result::is_ok).unwrap_or(Err(libc::ENOSYS))
 }
 
@@ -88,7 +88,7 @@ fn set_up_in_kernel(entries: usize, parameters: &mut Parameters) -> Result<usize
 
 fn register(ring: usize, what: usize, argument: usize, count: usize) -> Result<(), c_int> {
     // SAFETY: each caller passes the argument that its request expects.
-    unsafe { bypass(&Call::new(libc::SYS_io_uring_register, &[ring, what, argument, count])) }.map(drop)
+    unsafe { rings::register(ring, what, argument, count) }
 }
 
 fn close(ring: usize) {

@@ -28,7 +28,7 @@ pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{MAX_CHUNK_BYTES, keep_for_stack, map, may_be_a_reservation, may_be_far};
 use crate::backing::is_far;
-use crate::job::local_ranges;
+use crate::job::{self, local_ranges};
 use crate::mode::Mode;
 
 /// Decides a call, and keeps track of the [local ranges](local_ranges) that it unmaps or moves.
@@ -72,6 +72,10 @@ fn decide(call: &Call) -> Verdict {
         libc::SYS_mlockall => done(Err(refuse("mlockall", "a job cannot keep all of its memory local", libc::ENOMEM))),
         // Its address is only a suggestion.
         libc::SYS_mmap if call.int(3) & libc::MAP_FIXED == 0 => Verdict::Proceed,
+        libc::SYS_io_uring_setup if Mode::get() == Mode::Far || job::may_become_worker() => io_uring::set_up(call),
+        libc::SYS_ioctl if Mode::get() == Mode::Far || crate::fork::is_served() => {
+            placement::unregister_userfaults(call)
+        }
         _ if Mode::get() == Mode::Forked => forked::serve(call),
         _ if let Some(is_mixed) = forked::concerns_inherited_memory(call) => match is_mixed {
             true => done(Err(refuse(
@@ -81,14 +85,12 @@ fn decide(call: &Call) -> Verdict {
             ))),
             false => forked::serve(call),
         },
-        libc::SYS_io_uring_setup => io_uring::set_up(call),
         libc::SYS_process_madvise => advice::advise_process(call),
         libc::SYS_mremap => {
             note_local(call);
             placement::remap(call)
         }
         libc::SYS_shmat => placement::attach(call),
-        libc::SYS_ioctl => placement::unregister_userfaults(call),
         libc::SYS_munlockall => {
             let _ = change(FAR_RANGE, Change::Unlock);
             Verdict::Proceed
