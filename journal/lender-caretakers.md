@@ -26,7 +26,7 @@ So freezing *one* copy closes its epoch for good, and its clones hold all that h
 which any number of lenders can enter without agreeing on anything. The job takes the next whole step when it wakes.
 
 Caretakers act only if *no* lender in reach has had a command from the job for two seconds, so they do not work against a job that some lender hears.
-Safety does not rest on that.
+Safety does not rest on that. Later they came to [decide for each slab](bugs/job-that-reaches-one-lender-gets-no-repair.md).
 
 What the argument needed beyond that, in the order in which it turned up:
 
@@ -55,7 +55,6 @@ So in a cluster of 120 a crash is noticed within 12 s, or when its lease lapses;
 - Lenders must reach each other. A job can carry a copy between two that do not, and a caretaker cannot.
 - A caretaker does not rearrange other slabs to make room, nor take an abandoned job's memory. A repair goes to its standby, and a drain to free room.
   So in a full cluster [some standbys may be missing](bugs/suspended-job-keeps-promises-without-room.md) until the job wakes, and a lender that was sent SIGTERM may wait half of its `--stop-timeout`.
-- A job that still reaches one lender is not silent, and can repair nothing either.
 - The grace of a dead job starts anew on a lender that gets a clone. Once any lender has taken the job's memory, its slabs are only moved, and no longer repaired.
 - Only the newest copies count. A job that was suspended between the two fences of a change leaves one copy an epoch behind, which is replaced, or [refreshed](bugs/stale-copy-is-never-refreshed.md) if no lender has room.
 - A job that wakes with no agent, and finds no lender at any address that it knew, cannot find its data.

@@ -197,6 +197,13 @@ impl Lender {
         self.state.ledger.write().members = members;
     }
 
+    /// The size of its copies of which it finds no other on those `members` that stay. It asks them, which may take seconds.
+    ///
+    /// Before it stops on the strength of that, [resize](Self::resize) it to nothing, so that no other counts on it.
+    pub fn last_copy_bytes(&self, members: &[Member]) -> u64 {
+        rounds::last_copy_bytes(&self.state, members)
+    }
+
     /// The jobs that hold slabs here, or did, and have not been reclaimed.
     pub fn jobs(&self) -> Vec<JobId> {
         self.state.ledger.read().jobs().collect()

@@ -1,5 +1,6 @@
 //! The [caretaker](crate::caretaker)'s thread, which takes its questions and errands to the other lenders.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,9 +8,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use farside_wire::handshake::Role;
-use farside_wire::{Member, control};
+use farside_wire::{JobId, Member, control};
 
-use crate::caretaker::{Caretaker, Errand, PATIENCE, Stock, Task};
+use crate::caretaker::{self, Caretaker, Errand, PATIENCE, Stock, Task};
 use crate::dial::dial;
 use crate::pull;
 use crate::report::receive;
@@ -48,9 +49,7 @@ fn run(state: &Arc<State>) {
         caretaker.handle_members(&ledger.members);
         drop(ledger);
         if let Some(members) = caretaker.begin_round(&jobs, is_leaving, started_at.elapsed()) {
-            let questions: Vec<_> = jobs.iter().map(|&job| Errand { job, task: Task::TakeStock }).collect();
-            let mut stocks = go_round(state, members.iter().map(|member| (member, &questions[..])));
-            stocks.retain(|(_, stocks)| stocks.len() == jobs.len());
+            let stocks = take_stock(state, &members, &jobs);
             let errands = caretaker.end_round(&stocks, started_at.elapsed());
             go_round(state, members.iter().filter_map(|member| Some((member, &errands.get(&member.id)?[..]))));
             // An idle worker zeroes what was freed.
@@ -58,6 +57,25 @@ fn run(state: &Arc<State>) {
         }
         std::thread::park_timeout(if jobs.is_empty() { IDLE_TICK } else { WATCHFUL_TICK });
     }
+}
+
+/// The size of the copies here that may be the last of their slabs, for all that the `members` in reach can tell.
+pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
+    let jobs = Vec::from_iter(BTreeSet::from_iter(state.ledger.read().complete_copies().map(|(job, ..)| job)));
+    let stocks = take_stock(state, members, &jobs);
+    let of_job = |(index, &job): (usize, &JobId)| {
+        let others = stocks.iter().filter(|(member, _)| member.id != state.id).map(|(_, stocks)| &stocks[index]);
+        let own = state.ledger.read().stock(job);
+        caretaker::last_copy_bytes(&own, &Vec::from_iter(others))
+    };
+    jobs.iter().enumerate().map(of_job).sum()
+}
+
+fn take_stock(state: &Arc<State>, members: &[Member], jobs: &[JobId]) -> Vec<(Member, Vec<Stock>)> {
+    let questions: Vec<_> = jobs.iter().map(|&job| Errand { job, task: Task::TakeStock }).collect();
+    let mut stocks = go_round(state, members.iter().map(|member| (member, &questions[..])));
+    stocks.retain(|(_, stocks)| stocks.len() == jobs.len());
+    stocks
 }
 
 /// Visits all at once, and returns the answers of those that had all their errands.

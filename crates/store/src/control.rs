@@ -349,6 +349,9 @@ impl Driver {
 
     /// Tells the coordinator of the lenders that have a socket. The others are tried again at every turn.
     fn admit(&mut self, members: Vec<Member>) {
+        let needed: BTreeSet<_> =
+            members.iter().map(|it| it.address).chain(self.coordinator.addresses_in_use()).collect();
+        self.shared.pool().retain_lenders(|address| needed.contains(&address));
         let admitted = self.shared.admit(members.clone());
         let (count, count_before) = (admitted.len(), self.waiting.take().map(|(_, count)| count));
         if count_before != Some(count) {

@@ -107,6 +107,11 @@ impl Pool {
         });
     }
 
+    /// The sockets that were set aside for all other lenders may serve new ones, or channels.
+    pub fn retain_lenders(&mut self, is_needed: impl Fn(SocketAddr) -> bool) {
+        self.lenders.retain(|&address| is_needed(address));
+    }
+
     /// Sets a socket aside for each channel.
     pub fn expect_channels(&mut self, channels: usize) -> Result<(), TooFewDescriptors> {
         self.channels = channels;

@@ -133,6 +133,16 @@ pub enum Command {
         /// A copy in an earlier epoch than this may have missed writes, and counts as missing.
         floor: Epoch,
     },
+    /// A fence, after which the copy is frozen, and left to the lenders' caretakers until the next. The job reaches no lender that could
+    /// take a second copy, but they may.
+    Entrust {
+        /// The slab.
+        slab: SlabId,
+        /// Its latest epoch.
+        epoch: Epoch,
+        /// As for a fence.
+        floor: Epoch,
+    },
     /// Makes a copy from another lender's. One that is here already is taken over if it is good, and otherwise replaced.
     Pull(Pull),
     /// Drops a copy, complete or not, if there is one.
@@ -195,6 +205,8 @@ pub enum Command {
     CatchUp(u64),
     /// Whether the job finds this lender far slower than the others, for operators to see. It is answered as a ping.
     FindSlow(bool),
+    /// The slabs with these [serial numbers](SlabId::serial) are gone for good, wherever they were. It is answered as a ping.
+    Release(Vec<Range<u64>>),
 }
 
 /// What a lender has of a slab on which it has acted without the job.

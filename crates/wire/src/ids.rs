@@ -36,6 +36,16 @@ pub struct LenderId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SlabId(pub u64);
 
+impl SlabId {
+    /// So many of its low bits are the job's handle for the slab.
+    pub const HANDLE_BITS: u32 = 24;
+
+    /// Counts the ids that the job has used. It never uses a number again.
+    pub fn serial(self) -> u64 {
+        self.0 >> Self::HANDLE_BITS
+    }
+}
+
 /// Counts the changes to a slab's set of copies. A lender refuses writes from any epoch but its copy's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u32);

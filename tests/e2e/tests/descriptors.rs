@@ -68,6 +68,26 @@ fn lenders_that_join_while_the_program_holds_every_descriptor_are_used_later() {
 }
 
 #[test]
+fn lenders_that_have_left_give_their_sockets_to_those_that_join() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let mut ledger = Ledger::start(&cluster, &["--unreachable-timeout=30s"]);
+    ledger.run(&["allocate 16", "write"]);
+    let pid = ledger.process.pid();
+    // The job can open hardly any further socket.
+    command("prlimit").arg(format!("--pid={pid}")).arg("--nofile=16").success();
+    let sockets = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    for _ in 0..sockets + 16 {
+        let lender = cluster.add_lender_with(&["--capacity=4MiB", "--stop-timeout=0"]);
+        cluster.stop(lender);
+    }
+    cluster.add_lender();
+    cluster.wait_for_repair();
+    cluster.kill(0);
+    ledger.run(&["write", "check"]);
+    cluster.wait_for_repair();
+}
+
+#[test]
 fn serving_children_takes_none_of_the_programs_numbers() {
     let (program, cluster) = (Program::compile("process/numbers.c", &[]), Cluster::start(3, "256MiB"));
     let outcome = cluster.run(&["--local-memory", "48MiB"], &program.stock).arg("children").finish();

@@ -90,6 +90,22 @@ fn a_lender_that_has_nowhere_to_move_its_copies_exits_with_an_error_and_status_c
 }
 
 #[test]
+fn a_lender_stays_past_its_timeout_with_a_last_copy_and_leaves_once_another_has_one() {
+    let mut cluster = Cluster::with_options(2, &["--capacity=160MiB", "--stop-timeout=1s"], false);
+    let ledger = Ledger::filled(&cluster, &[]);
+    signal_job(&cluster, &ledger, Signal::STOP);
+    assert_eq!(cluster.stop(0), 1);
+    cluster.process(1).signal(Signal::TERM);
+    cluster.process(1).wait_for_output("staying past --stop-timeout");
+    cluster.restart(0);
+    wait_until("it to leave", || !cluster.process(1).is_running());
+    cluster.restart(1);
+    cluster.wait_for_repair();
+    signal_job(&cluster, &ledger, Signal::CONT);
+    check_and_finish(&cluster, ledger);
+}
+
+#[test]
 fn a_suspended_job_is_repaired_after_each_crash_although_another_job_takes_all_the_room_that_it_can() {
     let mut cluster = Cluster::start(4, "96MiB");
     let mut ledger = Ledger::start(&cluster, &[]);

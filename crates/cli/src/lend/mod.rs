@@ -43,6 +43,9 @@ const KEEP_FREE_DIVISOR: u64 = 32;
 /// The smallest slab, and the slack to repair another.
 const MIN_CAPACITY_BYTES: u64 = 2 * SLAB_UNIT_BYTES;
 
+const STAYING: &str = "staying past --stop-timeout: it may have the last copy of a job's data, as no lender that it reaches will keep another. \
+                       Add a lender or end the job. SIGINT or a second SIGTERM stops it regardless";
+
 const EXAMPLES: &str = "\
 Example:
   export FARSIDE_SECRET_FILE=/etc/farside/secret
@@ -63,7 +66,7 @@ pub struct Options {
     /// For tests: read this instead of the kernel's file
     #[arg(long, hide = true, default_value = host::MEMINFO)]
     meminfo: PathBuf,
-    /// How long to wait after SIGTERM for its copies to move to other lenders
+    /// How long to wait after SIGTERM for its copies to move to other lenders. It stays on while it may have a last copy
     #[arg(long, value_name = "TIME", default_value = "80s", value_parser = values::time)]
     stop_timeout: Duration,
     /// Where to listen; port 0 takes a free one
@@ -253,6 +256,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
     let mut calls = Calls::new(options.job_grace);
     let (mut turn, mut goodbyes) = (0, Vec::new());
+    let (mut last_listed, mut is_staying) = (Vec::new(), false);
     loop {
         for signal in signals.pending() {
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
@@ -288,6 +292,9 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
         if let Some(members) = members.news() {
             turn = members.iter().filter(|member| member.id < lender.id()).count();
             lender.set_members(members.to_vec());
+            if !members.is_empty() {
+                last_listed = members.to_vec();
+            }
         }
         let counters = lender.counters();
         let stage = match deadline {
@@ -298,7 +305,10 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
         };
         let is_empty = sizing.adjust(lender, stage).capacity_bytes == 0;
         if deadline.is_some_and(|deadline| is_empty || Instant::now() >= deadline) {
-            return;
+            let bytes @ 1.. = lender.last_copy_bytes(if is_empty { &[] } else { &last_listed }) else { return };
+            if !std::mem::replace(&mut is_staying, true) {
+                tracing::error!(bytes, "{STAYING}");
+            }
         }
         watch.wait(SWEEP_INTERVAL);
     }

@@ -1,12 +1,14 @@
 //! What caretakers ask of each other's lenders, and of their own.
 
+use std::ops::Range;
+
 use farside_wire::control::{Pull, Room};
 use farside_wire::{Epoch, JobId, LenderId, SlabId};
 use serde::{Deserialize, Serialize};
 
 use crate::slack::Promise;
 
-/// A question or an order about one job. A lender that hears from that job carries out no order.
+/// A question or an order about one job. A lender that hears from that job touches only frozen copies, and makes no promise.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Errand {
     /// The job.
@@ -34,12 +36,14 @@ pub enum Task {
     StandBy(SlabId, Promise),
     /// Ends the promise against this lender's loss.
     StandDown(SlabId, LenderId),
+    /// Passes on the start and the end of a run of [`Stock::released`].
+    Release(u64, u64),
 }
 
 /// What a lender has of one job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stock {
-    /// It has lately had a command from the job. The lists are then left empty.
+    /// It has lately had a command from the job.
     pub is_heard: bool,
     /// It has taken the job's memory back.
     pub was_reclaimed: bool,
@@ -49,10 +53,17 @@ pub struct Stock {
     pub room: Room,
     /// Its copies, complete or not.
     pub copies: Vec<Held>,
-    /// The last slabs that the job has released here. Their other lenders may not have heard of that.
-    pub released: Vec<SlabId>,
+    /// The [serial numbers](SlabId::serial) of the slabs that it knows to be gone for good. Their lenders may not have heard of that.
+    pub released: Vec<Range<u64>>,
     /// Its promises.
     pub promises: Vec<(SlabId, Promise)>,
+}
+
+impl Stock {
+    /// Whether the lender is left as if it had crashed, and may stop at any moment.
+    pub fn is_out_of_time(&self) -> bool {
+        self.room.shrinks_to_bytes == Some(0)
+    }
 }
 
 /// One copy in a [`Stock`].

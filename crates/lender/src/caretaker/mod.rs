@@ -1,7 +1,8 @@
 //! Repairs and drains for a job that is silent: suspended, cut off, or dead.
 //!
 //! Each lender has a caretaker. While it keeps anything for a job that sends it no commands, it goes round all lenders and asks
-//! what they have of that job. If none of them hears from the job, it [plans](slab) its own part, and hands out errands.
+//! what they have of that job. It then [plans](slab) its own part, and hands out errands.
+//! A job may reach only some lenders. A slab is left to it if one of those has a copy that is not frozen; it freezes what it cannot repair.
 //! It has no sockets and no clock, so that the simulator runs it.
 //!
 //! Caretakers need no agreement, with each other or with a job that may wake at any moment:
@@ -12,10 +13,12 @@
 //! 2. **So the epoch alone tells the job which copies are good:** those that are no older than its *floor*, the latest epoch in
 //!    which it has let writes go. Each lender keeps a list of what its caretaker has changed, for the job to catch up on.
 //!    Only the job thaws a copy, by a fence into a later epoch.
-//! 3. **A copy is dropped only when two others, on two hosts, are frozen and no older.** Its caretaker first *marks* it, and counts
+//! 3. **A copy is dropped only when two others, on two hosts, are frozen and no older,** or newer and in the job's hands.
+//!    Its caretaker first *marks* it, and counts
 //!    the others in a later round, leaving out the marked ones of its own epoch. Of any caretakers that race, the last to mark
 //!    therefore counts two copies that remain. The job, for its part, drops a complete copy only if it is below the floor.
 //! 4. **An older copy is refreshed where it lies,** if no lender has room for a clone. It stays complete in its own epoch until that is done.
+//! 5. **A slab that any lender knows to be released is dropped,** and not repaired. Its id is never used again.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -27,6 +30,7 @@ use std::time::Duration;
 
 pub use errands::{Condition, Errand, Held, Stock, Task};
 use farside_wire::{JobId, LenderId, Member, SlabId, partners};
+use rangemap::RangeSet;
 use slab::{Planner, Sighting, Site};
 
 /// A job that has sent a lender no command for this long is silent there. A running job sends each one every second.
@@ -90,10 +94,19 @@ impl Caretaker {
                 .map(|(member, stocks)| Site::new(member, &stocks[index], partners.contains(&member.id)))
                 .collect();
             let Some(own) = sites.iter().position(|site| site.member.id == self.id) else { continue };
-            if sites.iter().any(|site| site.stock.is_heard) {
+            if sites.iter().all(|site| site.stock.is_heard) {
                 continue;
             }
-            let sightings = Sighting::of_slabs_at(own, &sites);
+            let released = released(sites.iter().map(|site| site.stock));
+            let mut sightings = Sighting::of_slabs_at(own, &sites);
+            let mut unheeded = released.clone();
+            sites[own].stock.released.iter().for_each(|known| unheeded.remove(known.clone()));
+            // A clone that was ordered before the release may have come after it.
+            let remains = sightings.extract_if(.., |seen| released.contains(&seen.slab.serial()));
+            unheeded.extend(remains.map(|seen| seen.slab.serial()..seen.slab.serial() + 1));
+            for run in unheeded {
+                errands.entry(self.id).or_default().push(Errand { job, task: Task::Release(run.start, run.end) });
+            }
             let mut planner = Planner::new(job, own, sites, owed_bytes, &mut self.tried, &mut self.rng);
             sightings.iter().for_each(|sighting| planner.plan(sighting));
             (is_busy, owed_bytes) = (is_busy || planner.is_busy, planner.owed_bytes);
@@ -109,4 +122,26 @@ impl Caretaker {
         self.due_at = if is_busy { self.soonest_at } else { now + IDLE_REST * lenders };
         errands
     }
+}
+
+/// The size of the copies in a lender's `own` stock that may be the last of their slabs, by the stocks of the `others` that answered.
+///
+/// Lenders that are out of time do not count. So two that stop at once, each out of time before it asks, never rely on each other.
+pub fn last_copy_bytes(own: &Stock, others: &[&Stock]) -> u64 {
+    let released = released(others.iter().copied().chain([own]));
+    let mut newest = BTreeMap::new();
+    for copy in others.iter().filter(|stock| !stock.is_out_of_time()).flat_map(|stock| &stock.copies) {
+        let epoch = newest.entry(copy.slab).or_insert(None);
+        *epoch = (copy.condition.is_complete() && !copy.is_doomed).then_some(copy.epoch).max(*epoch);
+    }
+    let is_last = |copy: &&Held| {
+        copy.condition.is_complete()
+            && !released.contains(&copy.slab.serial())
+            && newest.get(&copy.slab).copied().flatten() < Some(copy.epoch)
+    };
+    own.copies.iter().filter(is_last).map(|copy| copy.bytes).sum()
+}
+
+fn released<'a>(stocks: impl Iterator<Item = &'a Stock>) -> RangeSet<u64> {
+    stocks.flat_map(|stock| &stock.released).filter(|run| !run.is_empty()).cloned().collect()
 }

@@ -41,11 +41,6 @@ impl<'a> Site<'a> {
     fn keeps_promises(&self) -> bool {
         !self.is_leaving() && !self.room.is_overpromised
     }
-
-    /// Whether it is left as if it had crashed.
-    fn is_out_of_time(&self) -> bool {
-        self.room.shrinks_to_bytes == Some(0)
-    }
 }
 
 /// A copy, and the index of its site.
@@ -53,7 +48,7 @@ type Holder = (usize, Held);
 
 /// All that was seen of one slab.
 pub(super) struct Sighting {
-    slab: SlabId,
+    pub slab: SlabId,
     copies: Vec<Holder>,
     promises: Vec<(usize, Promise)>,
 }
@@ -122,6 +117,9 @@ impl<'a> Planner<'a> {
     }
 
     pub fn plan(&mut self, seen: &Sighting) {
+        if seen.copies.iter().any(|holder| self.is_tended_by_job(holder)) {
+            return self.tidy_up(seen);
+        }
         self.is_busy |= seen.copies.iter().any(|(_, copy)| copy.condition == Condition::Cloning);
         if let Some(copy) = seen.copy_at(self.own)
             && self.tend_own_copy(copy, seen)
@@ -143,10 +141,32 @@ impl<'a> Planner<'a> {
                 self.tend_standby(pair, led.is_some() && !is_forfeit, seen);
             }),
             // The promises are about to be called on, unless there is nothing to copy from.
-            _ if self.site().is_out_of_time() || (self.site().is_leaving() && leader.is_none()) => {
+            _ if self.site().stock.is_out_of_time() || (self.site().is_leaving() && leader.is_none()) => {
                 self.stand_down(seen, |_| true);
             }
             _ => {}
+        }
+    }
+
+    fn is_tended_by_job(&self, &(site, copy): &Holder) -> bool {
+        self.sites[site].stock.is_heard && matches!(copy.condition, Condition::Open | Condition::Filling)
+    }
+
+    fn is_outdated(&self, copy: Held, seen: &Sighting) -> bool {
+        self.hosts(seen.complete().filter(|(_, it)| it.epoch > copy.epoch)).len() >= 2
+    }
+
+    /// The job sees to the slab. If it does not reach this lender, it cannot take back what it has left here.
+    fn tidy_up(&mut self, seen: &Sighting) {
+        if self.site().stock.is_heard {
+            return;
+        }
+        let is_left = |&copy: &Held| copy.condition != Condition::Open || self.is_outdated(copy, seen);
+        if let Some(copy) = seen.copy_at(self.own).filter(is_left) {
+            self.tend_own_copy(copy, seen);
+        }
+        if self.site().is_leaving() {
+            self.stand_down(seen, |_| true);
         }
     }
 
@@ -162,11 +182,14 @@ impl<'a> Planner<'a> {
         let may_replace = |&(site, it): &Holder| {
             site != self.own && (it.epoch > epoch || (it.epoch == epoch && it.condition != Condition::Marked))
         };
-        let (open, frozen): (Vec<Holder>, Vec<Holder>) =
-            seen.complete().filter(may_replace).partition(|(_, it)| it.condition == Condition::Open);
+        let must_freeze = |holder @ (_, it): &Holder| {
+            it.condition == Condition::Open && !(it.epoch > epoch && self.is_tended_by_job(holder))
+        };
+        let (mut open, frozen): (Vec<Holder>, Vec<Holder>) = seen.complete().filter(may_replace).partition(must_freeze);
+        open.retain(|holder| !self.is_tended_by_job(holder));
         let keepers = self.keepers(seen.complete().filter(|(_, it)| it.epoch >= epoch));
-        let is_surplus = (keepers.len() == 2 && keepers.iter().all(|&(site, _)| site != self.own))
-            || self.hosts(seen.complete().filter(|(_, it)| it.epoch > epoch)).len() >= 2;
+        let is_surplus =
+            (keepers.len() == 2 && keepers.iter().all(|&(site, _)| site != self.own)) || self.is_outdated(own, seen);
         let is_unwanted = is_surplus || self.owed_bytes > 0;
         if is_unwanted {
             self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
@@ -223,7 +246,7 @@ impl<'a> Planner<'a> {
     ) -> Option<(usize, Claim)> {
         let is_staying = |lender| {
             let stays =
-                |(site, copy): Holder| copy.condition != Condition::Marked || !self.sites[site].is_out_of_time();
+                |(site, copy): Holder| copy.condition != Condition::Marked || !self.sites[site].stock.is_out_of_time();
             seen.newest().any(|holder| self.id(holder.0) == lender && stays(holder))
         };
         let called_on = seen.promises.iter().filter(|(_, promise)| !is_staying(promise.against));
@@ -233,7 +256,7 @@ impl<'a> Planner<'a> {
                 Some((0, Claim::Repair(promise.against)))
             } else if self.sites[site].room.bytes >= bytes {
                 Some((1, Claim::Unpromised))
-            } else if is_repair || self.site().is_out_of_time() {
+            } else if is_repair || self.site().stock.is_out_of_time() {
                 Some((2, Claim::Repair(lost)))
             } else {
                 // Its promise to this slab is not in the way.
@@ -270,7 +293,7 @@ impl<'a> Planner<'a> {
         let successor = if lasting.is_none() && (leads || must_hand_over) {
             let candidates =
                 self.candidates(bytes, seen).filter(|&site| is_fit(site) && self.sites[site].keeps_promises());
-            let candidates: Vec<usize> = candidates.collect();
+            let candidates: Vec<usize> = candidates.filter(|&site| !self.sites[site].stock.is_heard).collect();
             candidates.into_iter().min_by_key(|&site| (self.sites[site].room.bytes < bytes, self.rng.u32(..)))
         } else {
             None
@@ -308,7 +331,9 @@ impl<'a> Planner<'a> {
     /// The two of these copies that should stay, or fewer if the unmarked ones are not on two hosts.
     fn keepers(&self, copies: impl Iterator<Item = Holder>) -> Vec<Holder> {
         let mut copies: Vec<Holder> = copies.filter(|(_, copy)| copy.condition != Condition::Marked).collect();
-        copies.sort_by_key(|&(site, copy)| (Reverse(copy.epoch), self.sites[site].is_leaving(), self.id(site)));
+        copies.sort_by_key(|&(site, copy)| {
+            (Reverse(copy.epoch), self.sites[site].is_leaving(), !self.sites[site].stock.is_heard, self.id(site))
+        });
         let mut hosts = BTreeSet::new();
         copies.into_iter().filter(|&(site, _)| hosts.insert(self.host(site))).take(2).collect()
     }

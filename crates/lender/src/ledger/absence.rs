@@ -2,12 +2,14 @@
 //! when it is back.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use farside_wire::control::{MAX_NEWS, News, Pull};
 use farside_wire::{JobId, SlabId};
+use rangemap::RangeSet;
 
 use super::{Account, Ledger, Replica};
 use crate::caretaker::{Condition, Errand, Held, Stock, Task};
@@ -15,8 +17,8 @@ use crate::caretaker::{Condition, Errand, Held, Stock, Task};
 /// One job's part.
 #[derive(Debug, Default)]
 pub(super) struct Absence {
-    /// See [`Stock::released`]. The oldest comes first.
-    released: Vec<SlabId>,
+    /// See [`Stock::released`].
+    released: RangeSet<u64>,
     /// Its count of commands when that was last seen to change, and when that was.
     heard: Option<(u64, Duration)>,
     /// The count at which it has fallen silent.
@@ -27,11 +29,10 @@ pub(super) struct Absence {
 }
 
 impl Absence {
-    pub fn note_release(&mut self, slab: SlabId) {
-        /// They travel with every stock. One that is forgotten can only hold up a drain.
-        const MOST_RELEASED: usize = 64;
-        self.released.push(slab);
-        self.released.drain(..self.released.len().saturating_sub(MOST_RELEASED));
+    pub fn note_release(&mut self, serials: Range<u64>) {
+        if !serials.is_empty() {
+            self.released.insert(serials);
+        }
     }
 
     pub fn has_news(&self) -> bool {
@@ -108,6 +109,7 @@ impl<M> Account<M> {
 
 impl<M> Ledger<M> {
     /// Tells the time, and returns the jobs that have copies or promises here and have sent no command for the time `silence`.
+    /// One that leaves a copy frozen is silent about that slab, and counts too.
     pub fn silent_jobs(&mut self, now: Duration, silence: Duration) -> Vec<JobId> {
         for Account { absence, commands, .. } in self.accounts.values_mut() {
             absence.heard.take_if(|(count, _)| count != commands);
@@ -115,7 +117,21 @@ impl<M> Ledger<M> {
                 absence.silent_at = Some(*commands);
             }
         }
-        self.accounts.iter().filter(|(_, it)| it.is_silent() && it.has_slabs()).map(|(&job, _)| job).collect()
+        let needs_care =
+            |it: &Account<M>| (it.is_silent() && it.has_slabs()) || it.copies.values().any(|copy| copy.is_frozen());
+        self.accounts.iter().filter(|(_, it)| needs_care(it)).map(|(&job, _)| job).collect()
+    }
+
+    /// Notes that slabs are gone for good, and drops what is left of any such.
+    pub(super) fn release(&mut self, job: JobId, runs: impl IntoIterator<Item = Range<u64>>) {
+        let Some(Account { absence, copies, promises, .. }) = self.accounts.get_mut(&job) else { return };
+        runs.into_iter().for_each(|serials| absence.note_release(serials));
+        let is_released = |slab: &SlabId| absence.released.contains(&slab.serial());
+        let copies = Vec::from_iter(copies.keys().copied().filter(is_released));
+        let promises = Vec::from_iter(promises.keys().copied().filter(|(slab, _)| is_released(slab)));
+        copies.into_iter().for_each(|slab| self.discard(job, slab));
+        promises.into_iter().for_each(|(slab, against)| self.end_promise(job, slab, against));
+        self.recount_hold(job);
     }
 
     /// How much it has to be rid of, if it drains or shrinks.
@@ -126,8 +142,7 @@ impl<M> Ledger<M> {
     /// The answer to [`Task::TakeStock`].
     pub fn stock(&self, job: JobId) -> Stock {
         let account = self.accounts.get(&job);
-        let silent = account.into_iter().filter(|account| account.is_silent());
-        let copies = silent.clone().flat_map(|account| &account.copies);
+        let copies = account.into_iter().flat_map(|account| &account.copies);
         let held = |(&slab, copy): (_, &Arc<Replica<M>>)| {
             let (condition, is_doomed) = (copy.condition(), copy.is_doomed());
             Held { slab, bytes: copy.bytes, epoch: copy.epoch(), condition, is_doomed }
@@ -138,12 +153,16 @@ impl<M> Ledger<M> {
             owed_bytes: self.owed_bytes(),
             room: self.room(job),
             copies: copies.map(held).collect(),
-            released: silent.clone().flat_map(|it| &it.absence.released).copied().collect(),
-            promises: silent.flat_map(|it| &it.promises).map(|(&(slab, _), &promise)| (slab, promise)).collect(),
+            released: account.into_iter().flat_map(|it| it.absence.released.iter().cloned()).collect(),
+            promises: account
+                .into_iter()
+                .flat_map(|it| &it.promises)
+                .map(|(&(slab, _), &promise)| (slab, promise))
+                .collect(),
         }
     }
 
-    /// Carries out an order, unless its job is heard from. Fill a clone that it returns, then call [`Ledger::finish_pull`].
+    /// Carries out an order, unless that would cross a job which is heard from. Fill a clone that it returns, then call [`Ledger::finish_pull`].
     pub fn run_errand(
         &mut self,
         Errand { job, task }: Errand,
@@ -153,8 +172,9 @@ impl<M> Ledger<M> {
             self.open_session(job, 0);
             self.accounts.get_mut(&job)?.absence.silent_at = Some(0);
         }
-        let account = self.accounts.get(&job).filter(|account| account.is_silent())?;
-        let copy_in = |slab, epoch| account.copies.get(&slab).filter(|copy| copy.epoch() == epoch);
+        let account = self.accounts.get(&job)?;
+        let may_touch = |copy: &&Arc<Replica<M>>| account.is_silent() || copy.is_frozen();
+        let copy_in = |slab, epoch| account.copies.get(&slab).filter(may_touch).filter(|copy| copy.epoch() == epoch);
         let changed = match task {
             Task::TakeStock => return None,
             Task::Freeze(slab, epoch) | Task::Mark(slab, epoch, _) => {
@@ -175,6 +195,12 @@ impl<M> Ledger<M> {
                 self.discard(job, slab);
                 slab
             }
+            Task::Release(start, end) => {
+                self.release(job, std::iter::once(start..end));
+                return None;
+            }
+            Task::Clone(pull) if !account.copies.get(&pull.slab).iter().all(may_touch) => return None,
+            Task::StandBy(..) if !account.is_silent() => return None,
             Task::Clone(pull) => return Some((pull, self.begin_clone(job, pull, allocate)?)),
             Task::StandBy(slab, promise) => self.promise(job, slab, promise).map(|()| slab)?,
             Task::StandDown(slab, against) => {

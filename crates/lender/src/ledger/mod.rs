@@ -381,18 +381,23 @@ impl<M> Ledger<M> {
                     None => Outcome::Refused(slab),
                 }
             }
-            Command::Fence { slab, epoch, floor } => match self.copy(job, slab) {
-                Ok(copy) if copy.is_good(floor) => {
-                    if copy.epoch.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0 {
-                        copy.thaw();
+            Command::Fence { slab, epoch, floor } | Command::Entrust { slab, epoch, floor } => {
+                match self.copy(job, slab) {
+                    Ok(copy) if copy.is_good(floor) => {
+                        if copy.epoch.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0 {
+                            copy.thaw();
+                        }
+                        if matches!(command, Command::Entrust { .. }) {
+                            copy.freeze();
+                        }
+                        if copy.writers.load(Ordering::Acquire) > 0 {
+                            return Step::Retry;
+                        }
+                        Outcome::Fenced(slab, epoch)
                     }
-                    if copy.writers.load(Ordering::Acquire) > 0 {
-                        return Step::Retry;
-                    }
-                    Outcome::Fenced(slab, epoch)
+                    _ => Outcome::Missing(slab, epoch),
                 }
-                _ => Outcome::Missing(slab, epoch),
-            },
+            }
             Command::Pull(pull) => return self.begin_pull(job, pull, allocate),
             Command::Fetch(place, floor) => {
                 let copy = self.admit_pull(job, place.slab, floor).ok();
@@ -409,12 +414,16 @@ impl<M> Ledger<M> {
                     Some((copy, floor)) if copy.is_good(floor) => account.absence.note(slab),
                     _ => {
                         if floor.is_none() {
-                            account.absence.note_release(slab);
+                            account.absence.note_release(slab.serial()..slab.serial() + 1);
                         }
                         self.discard(job, slab);
                     }
                 }
                 Outcome::Freed(slab)
+            }
+            Command::Release(runs) => {
+                self.release(job, runs);
+                Outcome::Pong
             }
             Command::CatchUp(noted) => Outcome::News(account.catch_up(noted)),
             Command::StandBy { slab, bytes, against, partner, ticket } => {

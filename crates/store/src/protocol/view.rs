@@ -23,13 +23,18 @@ impl Slab {
     }
 
     /// The id that this handle has from the job's `serial`-th reservation of a slab until its release.
-    pub(crate) fn id(self, serial: u32) -> SlabId {
-        SlabId(u64::from(serial) << 32 | u64::from(self.0))
+    pub(crate) fn id(self, serial: u64) -> SlabId {
+        let id = SlabId(serial << SlabId::HANDLE_BITS | u64::from(self.0));
+        assert!(
+            id.serial() == serial && Self::of(id) == self,
+            "even the smallest slabs make 32 TiB, and 2 EiB over time"
+        );
+        id
     }
 
-    #[expect(clippy::cast_possible_truncation, reason = "the handle is the id's low half")]
+    #[expect(clippy::cast_possible_truncation, reason = "the handle is in the id's low half")]
     pub(crate) fn of(id: SlabId) -> Self {
-        Self(id.0 as u32)
+        Self(id.0 as u32 % (1 << SlabId::HANDLE_BITS))
     }
 }
 

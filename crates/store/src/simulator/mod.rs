@@ -21,11 +21,14 @@ mod model;
 mod network;
 mod world;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::{RefUnwindSafe, catch_unwind};
 
 use world::World;
+
+/// A thread plays no further seed after so many have failed.
+const MOST_FAILURES: usize = 3;
 
 /// How often each kind of event happened.
 type Tally = BTreeMap<&'static str, u64>;
@@ -48,18 +51,24 @@ fn run_in_clusters(seeds: Range<u64>, play: fn(u64)) {
 fn run_each(seeds: Range<u64>, play: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |thread| {
-        let mut tally = Tally::new();
+        let (mut tally, mut failed) = (Tally::new(), Vec::new());
         for seed in seeds.clone().skip(thread).step_by(threads) {
-            add(&mut tally, catch_unwind(|| play(seed)).map_err(|_| seed)?);
+            catch_unwind(|| play(seed)).map_or_else(|_| failed.push(seed), |part| add(&mut tally, part));
+            if failed.len() == MOST_FAILURES {
+                break;
+            }
         }
-        Ok::<_, u64>(tally)
+        (tally, failed)
     };
-    let mut tally = Tally::new();
+    let (mut tally, mut failed) = (Tally::new(), BTreeSet::new());
     std::thread::scope(|scope| {
         for thread in (0..threads).map(|thread| scope.spawn(move || share(thread))).collect::<Vec<_>>() {
-            add(&mut tally, thread.join().unwrap().unwrap_or_else(|seed| panic!("seed {seed} failed")));
+            let (part, seeds) = thread.join().unwrap();
+            add(&mut tally, part);
+            failed.extend(seeds);
         }
     });
+    assert!(failed.is_empty(), "seed {} failed, of {failed:?}", failed.first().unwrap());
     tally
 }
 
@@ -145,6 +154,25 @@ fn a_job_that_is_suspended_at_any_moment_outlives_any_number_of_restarts() {
     for event in rare_events {
         assert!(tally.contains_key(event), "the seeds never got to \"{event}\": {tally:#?}");
     }
+}
+
+#[test]
+fn a_job_that_reaches_only_a_few_lenders_outlives_a_restart_of_all() {
+    let tally = run_each(0..150, |seed| World::new(seed).run_partly_cut_off());
+    assert!(tally.contains_key("clone ordered") && tally.contains_key("copy dropped by its lender"), "{tally:#?}");
+}
+
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "waited in vain for a repair"]
+fn a_crash_is_repaired_while_the_job_is_suspended_and_the_lenders_are_apart() {
+    World::new(1).run_suspended_and_apart();
+}
+
+#[test]
+fn slabs_that_were_freed_while_their_lender_was_away_do_not_come_back() {
+    let tally = run_each(0..50, |seed| World::new(seed).run_suspended_after_frees());
+    assert!(tally.contains_key("release missed"), "{tally:#?}");
 }
 
 #[test]
@@ -292,6 +320,9 @@ fn many_seeds_lose_nothing() {
         ("data: rounds", |seed| World::new(seed).run_with_rounds()),
         ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
         ("data: suspended", |seed| World::new(seed).run_suspended()),
+        ("data: without successors", |seed| World::new(seed).run_suspended_without_successors()),
+        ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),
+        ("data: suspended after frees", |seed| World::new(seed).run_suspended_after_frees()),
         ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
         ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
         ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),

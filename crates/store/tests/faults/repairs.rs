@@ -121,6 +121,31 @@ fn lenders_refresh_an_older_copy_if_the_repairs_target_has_died_while_the_job_is
 }
 
 #[test]
+fn lenders_repair_for_a_job_that_reaches_only_one_of_them() {
+    for reached in [1, 2] {
+        let mut cluster = LocalCluster::start(3, 8 << 20);
+        let (store, mischief) = crate::proxied(&cluster, cluster.config());
+        let mut heap = Heap::new(&store, 1).with_noise();
+        eventually(|| store.sync().is_ok() && cluster.used_bytes() == 2 * SLAB_UNIT_BYTES);
+        let mut lenders = [0, 1, 2];
+        lenders.sort_by_key(|&index| cluster.lender(index).counters().used_bytes == 0);
+        let spare = cluster.members()[lenders[2]].clone();
+        for index in lenders {
+            cluster.lender(index).set_members(cluster.members());
+            mischief[index].is_frozen.store(index != lenders[reached], Ordering::Relaxed);
+        }
+        cluster.kill(lenders[0]);
+        eventually(|| {
+            let report = farside_lender::query(spare.id, spare.address, &cluster.secret(), Duration::from_secs(60));
+            !report.unwrap().copies.is_empty()
+        });
+        cluster.kill(lenders[1]);
+        mischief.iter().for_each(|proxy| proxy.is_frozen.store(false, Ordering::Relaxed));
+        check_every_byte(&mut heap);
+    }
+}
+
+#[test]
 fn a_new_copy_never_answers_for_bytes_that_it_lacks() {
     let (mut cluster, _store, mut heap, [lost, source]) = heap_in_repair(1);
     cluster.kill(1);

@@ -13,6 +13,7 @@ mod peers;
 mod placement;
 mod rearranging;
 mod relays;
+mod releases;
 mod replicas;
 mod reservation;
 mod shortfall;
@@ -21,6 +22,7 @@ mod survey;
 mod syncs;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +38,7 @@ pub use placement::Placement;
 pub(crate) use placement::slab_limits;
 use rearranging::Rearranging;
 use relays::Relays;
+use releases::Releases;
 use replicas::{Replicas, find};
 use reservation::{Progress, Reservation};
 use shortfall::Shortfall;
@@ -69,6 +72,10 @@ pub(crate) struct Coordinator {
     /// By [`Slab`]. `None` for handles that are free, or still being reserved.
     slabs: Vec<Option<Replicas>>,
     free_handles: Vec<Slab>,
+    /// As the lenders were last told.
+    releases: Releases,
+    /// A slab has been released whose lender is away, so the others are told before the next review.
+    is_release_unheard: bool,
     /// The slabs that may not be settled are in one of these, or in both.
     unsettled: BTreeSet<Slab>,
     backlog: Backlog,
@@ -105,6 +112,8 @@ impl Coordinator {
             granted_bytes: 0,
             slabs: Vec::new(),
             free_handles: Vec::new(),
+            releases: Releases::new(),
+            is_release_unheard: false,
             unsettled: BTreeSet::new(),
             backlog: Backlog::default(),
             reservations: Vec::new(),
@@ -181,6 +190,7 @@ impl Coordinator {
     pub fn handle_release(&mut self, slab: Slab) {
         if let Some(replicas) = self.slabs.get_mut(slab.index()).and_then(Option::take) {
             self.granted_bytes -= replicas.bytes;
+            self.is_release_unheard |= replicas.lacks_a_copy(&self.peers);
             replicas.release(&mut self.peers);
             self.backlog.remove(slab);
             self.publish(slab);
@@ -357,6 +367,9 @@ impl Coordinator {
         if self.peers.now >= self.review_at {
             self.review();
         }
+        if std::mem::take(&mut self.is_release_unheard) {
+            self.tell_releases();
+        }
         let single_bytes = self.mend();
         self.pursue_syncs(single_bytes);
         for reservation in std::mem::take(&mut self.reservations) {
@@ -379,6 +392,11 @@ impl Coordinator {
             && self.syncs.is_empty()
             && self.unsettled.is_empty()
             && self.backlog.is_empty()
+    }
+
+    /// Those of the lenders that need a session whether or not they are listed.
+    pub fn addresses_in_use(&self) -> impl Iterator<Item = SocketAddr> {
+        self.peers.iter().filter(|(_, it)| it.has_session || it.has_copies()).map(|(_, it)| it.member.address)
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -446,6 +464,7 @@ impl Coordinator {
                 self.unsettled.insert(Slab::of(replicas.id));
             }
         }
+        self.tell_releases();
         self.rearranging.handle_review(are_slabs_waiting, self.peers.now);
         if self.peers.now >= self.members_at + LENDERS_LAG {
             let up: Vec<Peer> = self.peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();

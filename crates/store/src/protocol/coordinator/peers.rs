@@ -73,6 +73,8 @@ pub(super) struct Lender {
     pub is_given_up_again: bool,
     /// Whether it has been told so in this session.
     was_let_go: bool,
+    /// Likewise, of the [releases](super::releases) so far.
+    pub knows_releases: bool,
     /// It is listed as draining, but takes copies for want of a lost lender. See [`super::shortfall`].
     is_recalled: bool,
     /// When it last took copies, or had fewer than before.
@@ -136,6 +138,7 @@ impl Lender {
             is_given_up_again: false,
             is_recalled: false,
             was_let_go: false,
+            knows_releases: false,
             emptied_at: now,
             health: Health::Up,
             served_bytes: None,
@@ -246,7 +249,8 @@ pub(super) struct Peers {
     actions: VecDeque<Action>,
     session: u64,
     ticket: u64,
-    serial: u32,
+    /// That of the latest slab.
+    pub serial: u64,
     roll_call: u64,
     /// The roll call that began with the job's goodbye.
     goodbye: Option<u64>,
@@ -531,8 +535,7 @@ impl Peers {
 
     /// An id for this handle that no lender knows.
     pub fn new_id(&mut self, slab: Slab) -> SlabId {
-        // No two slabs have one handle at a time, and nothing is in flight for as long as 2^32 reservations take.
-        self.serial = self.serial.wrapping_add(1);
+        self.serial += 1;
         slab.id(self.serial)
     }
 
@@ -598,7 +601,7 @@ impl Peers {
         let was_up = lender.is_up();
         let is_displaced = matches!(loss, Loss::Displaced(_));
         (lender.has_session, lender.was_refused) = (false, loss == Loss::Refused || is_displaced);
-        (lender.was_let_go, lender.is_catching_up) = (false, false);
+        (lender.was_let_go, lender.knows_releases, lender.is_catching_up) = Default::default();
         lender.awaited.clear();
         lender.strikes = lender.strikes.saturating_add(1);
         if loss == Loss::Gone || (is_displaced && !lender.is_listed && lender.copies == 0) {
@@ -645,7 +648,8 @@ impl Peers {
             }
             let lender = &self[peer];
             let quiet = now - lender.quiet_since;
-            let is_wanted = lender.is_listed || lender.copies > 0 || !lender.frees.is_empty();
+            // Frees wait until it is listed again. Calling all that have ever left would use up the sockets.
+            let is_wanted = lender.is_listed || lender.copies > 0;
             if !lender.awaited.is_empty() {
                 if quiet >= patience * (lender.strikes + 1).min(MAX_SUSPECT_FACTOR) {
                     silent.push(peer);
@@ -695,7 +699,7 @@ mod tests {
     #[test]
     fn a_job_may_reserve_slabs_for_ever() {
         let mut peers = Peers::new(Arc::default(), &Config::new(JobId(1), Secret::from_bytes(b"")));
-        peers.serial = u32::MAX - 1;
+        peers.serial = u64::from(u32::MAX) - 1;
         let [before, after] = [(); 2].map(|()| peers.new_id(Slab(0)));
         assert!(before != after && Slab::of(before) == Slab::of(after));
     }

@@ -33,7 +33,16 @@ pub struct Absence {
 }
 
 impl World {
-    pub fn run_suspended(mut self) -> Tally {
+    pub fn run_suspended(self) -> Tally {
+        self.play_suspended(true)
+    }
+
+    /// Lenders that have crashed recklessly stay away, so a job without an agent may know no address that answers.
+    pub fn run_suspended_without_successors(self) -> Tally {
+        self.play_suspended(false)
+    }
+
+    fn play_suspended(mut self, restarts_the_dead: bool) -> Tally {
         self.absence = Some(Absence { rounds: Vec::new(), has_agent: !self.network.one_in(4), awaits_repair: false });
         self.may_crash = self.is_reckless;
         let pull_time = Duration::from_millis(self.network.rng.choice([0, 100, 600]).unwrap());
@@ -56,11 +65,10 @@ impl World {
             }
             self.step(true);
         }
-        if self.is_reckless {
-            // A job without an agent can find only lenders at addresses that it knows.
-            (0..self.network.outages.len()).for_each(|machine| self.fill_vacancy(machine));
-        } else {
+        if !self.is_reckless {
             self.restart_all_in_its_absence();
+        } else if restarts_the_dead {
+            (0..self.network.outages.len()).for_each(|machine| self.fill_vacancy(machine));
         }
         self.settle();
         self.wait_until("the job to have given back the promises that it does not need", |world| {
@@ -72,12 +80,7 @@ impl World {
 
     /// A crash uses up the room for repair of a full cluster. It must return with the capacity, although the job sleeps on.
     pub fn run_suspended_and_full(mut self) -> Tally {
-        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
-        (self.is_reckless, self.may_crash) = (false, false);
-        while self.network.now < FILLING_TIME {
-            self.allocate();
-            self.step(true);
-        }
+        self.fill();
         self.suspend(Duration::MAX);
         let (index, _) = self.begin_to_stop();
         (self.lenders[index].is_alive, self.absence().awaits_repair) = (false, true);
@@ -99,14 +102,8 @@ impl World {
 
     /// The job is suspended while it carries a copy between lenders that cannot reach each other. Then they can again.
     pub fn run_suspended_while_carrying(mut self) -> Tally {
-        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
-        (self.is_reckless, self.may_crash) = (false, false);
-        while self.network.now < FILLING_TIME {
-            self.allocate();
-            self.step(true);
-        }
-        let machines = 0..self.network.outages.len();
-        self.network.severed = machines.flat_map(|one| (0..one).map(move |other| [one, other])).collect();
+        self.fill();
+        self.sever_all_lenders();
         self.begin_to_stop();
         let is_filling =
             |it: &Lender| it.ledger.used_bytes() > it.ledger.complete_copies().map(|(.., copy)| copy.bytes()).sum();
@@ -168,12 +165,101 @@ impl World {
         });
         self.lenders.iter_mut().for_each(|lender| lender.paused_until = Duration::ZERO);
         self.suspend(self.network.now);
-        let until = self.network.now + FILLING_TIME;
+        self.work_for(FILLING_TIME);
+        self.settle();
+        self.network.tally
+    }
+
+    /// The job runs on, but reaches only a few machines, while every lender is restarted.
+    pub fn run_partly_cut_off(mut self) -> Tally {
+        self.wait_for_ever();
+        self.fill();
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
+        self.announce();
+        let pull_time = Duration::from_millis(self.network.rng.choice([0, 100, 600]).unwrap());
+        for (turn, index) in self.living().into_iter().enumerate() {
+            if turn == 0 || self.network.one_in(6) {
+                let count = self.network.rng.choice([1, 1, 2, 3]).unwrap();
+                let reached = Vec::from_iter((0..count).map(|_| self.network.rng.usize(..self.network.outages.len())));
+                self.let_job_reach(|machine| reached.contains(&machine));
+            }
+            self.lenders.iter_mut().for_each(|lender| lender.pull_time = pull_time);
+            let time = self.network.later() - self.network.now;
+            self.work_for(time);
+            self.wait_until("a repair", Self::seems_repaired);
+            let deadline = if self.network.rng.bool() { Duration::ZERO } else { self.network.now + STOP_TIMEOUT };
+            self.lenders[index].member.draining = true;
+            self.announce();
+            self.wait_until("a drain", |world| world.stop(index, deadline));
+        }
+        self.wait_until("a repair", Self::seems_repaired);
+        self.let_job_reach(|_| true);
+        self.recover()
+    }
+
+    /// The job frees its slabs while a lender is paused, and is suspended before that returns.
+    pub fn run_suspended_after_frees(mut self) -> Tally {
+        self.wait_for_ever();
+        self.fill();
+        let paused = self.network.rng.usize(..self.lenders.len());
+        self.lenders[paused].paused_until = Duration::MAX;
+        let freed = Vec::from_iter(self.view.read().routes.iter().flatten().map(|route| route.id));
+        self.live_models().into_iter().for_each(|model| self.release(model));
+        self.allocate();
+        self.work_for(FILLING_TIME);
+        if freed.iter().any(|&slab| self.lenders[paused].ledger.holds(JOB, slab)) {
+            self.network.count("release missed");
+        }
+        self.suspend(Duration::MAX);
+        // Nothing that the job has sent is still on its way.
+        self.network.connections.values_mut().for_each(|connection| connection.stalled_until = Duration::MAX);
+        self.lenders[paused].paused_until = Duration::ZERO;
+        self.wait_until("the freed slabs to go", |world| {
+            !world.lenders.iter().any(|lender| freed.iter().any(|&slab| lender.ledger.holds(JOB, slab)))
+        });
+        self.network.connections.values_mut().for_each(|connection| connection.stalled_until = Duration::ZERO);
+        self.restart_all_in_its_absence();
+        self.recover()
+    }
+
+    /// A lender crashes while the job is suspended, and no lender reaches another.
+    pub fn run_suspended_and_apart(mut self) {
+        self.fill();
+        self.suspend(Duration::MAX);
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
+        self.sever_all_lenders();
+        let holder = self.newest_copies().into_values().flatten().next().unwrap();
+        self.stop(holder, Duration::ZERO);
+        self.wait_until("a repair", Self::seems_repaired);
+    }
+
+    fn sever_all_lenders(&mut self) {
+        let machines = 0..self.network.outages.len();
+        self.network.severed = machines.flat_map(|one| (0..one).map(move |other| [one, other])).collect();
+    }
+
+    /// The job has an agent, and works for a while without any fault.
+    fn fill(&mut self) {
+        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
+        (self.is_reckless, self.may_crash) = (false, false);
+        while self.network.now < FILLING_TIME {
+            self.allocate();
+            self.step(true);
+        }
+    }
+
+    fn work_for(&mut self, time: Duration) {
+        let until = self.network.now + time;
         while self.network.now < until {
             self.step(true);
         }
-        self.settle();
-        self.network.tally
+    }
+
+    fn let_job_reach(&mut self, is_reached: impl Fn(usize) -> bool) {
+        for (machine, outage) in self.network.outages.iter_mut().enumerate() {
+            let until = if is_reached(machine) { Duration::ZERO } else { Duration::MAX };
+            (outage.from_job, outage.to_job) = (until, until);
+        }
     }
 
     fn restart_all_in_its_absence(&mut self) {

@@ -277,10 +277,15 @@ impl World {
             self.control.coordinator.handle_reserve(0, &sizes, self.placement.clone());
             self.reserving += 1;
         } else if !self.is_skewed && !live.is_empty() && self.network.one_in(200) {
-            let model = &mut self.models[self.network.rng.choice(live).unwrap()];
-            (model.is_released, model.is_checked) = (true, false);
-            self.control.coordinator.handle_release(model.slab);
+            let model = self.network.rng.choice(live).unwrap();
+            self.release(model);
         }
+    }
+
+    fn release(&mut self, model: usize) {
+        let model = &mut self.models[model];
+        (model.is_released, model.is_checked) = (true, false);
+        self.control.coordinator.handle_release(model.slab);
     }
 
     fn take_grants(&mut self) {

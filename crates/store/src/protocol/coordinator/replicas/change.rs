@@ -102,6 +102,7 @@ impl Replicas {
     /// The session with a lender has ended, so what it was asked will not be answered.
     pub fn handle_loss(&mut self, peer: Peer, peers: &mut Peers) {
         self.standbys.handle_loss(peer, peers);
+        self.entrusted.retain(|it| *it != peer);
         let involves = |new: NewCopy| [new.source, new.target].contains(&peer);
         let takes_part = |change: &Change| change.kept.contains(&peer) || change.new.is_some_and(involves);
         let is_carried_by = |new: &NewCopy| new.is_carried && involves(*new);
@@ -128,7 +129,6 @@ impl Replicas {
             return peers.send_surely(peer, Command::Free { slab: self.id, floor: Some(self.floor) });
         }
         self.abort(peers);
-        self.epoch = self.epoch.next();
         if !self.copies.contains(&peer) {
             if self.copies.is_full() {
                 let Some(place) = self.copies.iter().position(|&it| !peers[it].is_up()) else {
@@ -139,8 +139,18 @@ impl Replicas {
             peers.charge(peer, 0);
             self.copies.push(peer);
         }
-        // So that it can be read, even if no change can begin. No write goes in this epoch.
-        self.fence(peer, peers);
+        // So that it can be read, even if no change can begin. A new epoch would outdate the clones that the job cannot reach.
+        if epoch < self.epoch {
+            self.entrusted.retain(|it| *it != peer);
+            self.fence(peer, peers);
+        }
+    }
+
+    pub(super) fn entrust(&mut self, copies: Copies, peers: &mut Peers) {
+        for &peer in copies.iter().filter(|peer| !self.entrusted.contains(peer)) {
+            peers.send(peer, Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor });
+        }
+        (self.entrusted, self.needs_fence) = (copies, true);
     }
 
     pub fn release(mut self, peers: &mut Peers) {
@@ -196,6 +206,7 @@ impl Replicas {
         let route = kept.iter().copied().chain(new.map(|new| new.target));
         assert!(peers.one_per_host(route).len() >= 2, "a route has copies on two hosts");
         (self.epoch, self.needs_fence) = (self.epoch.next(), false);
+        self.entrusted.clear();
         kept.iter().for_each(|&peer| self.fence(peer, peers));
         if let Some(new) = new {
             new.begin(peers);

@@ -14,6 +14,8 @@
 //!
 //! Where [pulls fail](super::detours), the job carries the pieces from the source to the target. Nothing else differs: it fetches them only
 //! after the source's fence.
+//!
+//! If no lender in the job's reach can take a repair, the copy that is left is *entrusted* to the lenders' caretakers, who may reach one.
 
 mod change;
 mod search;
@@ -95,6 +97,8 @@ pub(super) struct Replicas {
     /// The latest search for a target found none with room, or found all of them busy.
     lacks_room: bool,
     is_queued: bool,
+    /// The copies that have been left to the caretakers in this epoch.
+    entrusted: Copies,
     /// The lenders that have had no room for it since the last review.
     refusals: Vec<Peer>,
     failed_pulls: u32,
@@ -123,6 +127,7 @@ impl Replicas {
             standbys,
             lacks_room: false,
             is_queued: false,
+            entrusted: Copies::new(),
             refusals: Vec::new(),
             failed_pulls: 0,
             rests_until: Duration::ZERO,
@@ -340,6 +345,8 @@ impl Replicas {
         } else if counted.len() >= 2 && (self.needs_fence || reachable != self.copies) {
             // Two copies are enough to let writes go on meanwhile.
             self.start(reachable, None, peers);
+        } else if counted.len() < 2 && self.lacks_room {
+            self.entrust(reachable, peers);
         }
     }
 
