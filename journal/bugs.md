@@ -44,6 +44,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A tuned `std::stable_sort` took a comparator's write for a move](bugs/stable-sort-takes-a-write-for-a-move.md)
 - [A rejected lender had all the synced data, and the job ended all the same](bugs/rejected-lenders-copy-is-useless-after-a-broken-repair.md)
 - [A copy that the job had once carried could not be refreshed](bugs/carried-copy-blocks-a-suspended-jobs-repair.md)
+- [Lenders repaired slabs that a suspended job had freed](bugs/freed-slabs-come-back-and-block-a-suspended-jobs-repair.md)
+- [A job that reached one lender got no repair](bugs/job-that-reaches-one-lender-gets-no-repair.md)
+- [Lenders stopped with the last copies of a job's data](bugs/restarts-lose-a-suspended-job-while-lenders-are-apart.md) \*
+- [Lenders that had left used up a job's sockets](bugs/departed-lenders-use-up-a-jobs-sockets.md)
 - [A suspended job lost synced data in an orderly rolling restart](bugs/suspended-job-dies-in-a-rolling-restart.md)
 - [During an exit, a thread outlived its fatal signal and went on to commit](bugs/thread-outlives-its-fatal-signal.md) \*
 - [A silent job lost its heap after an hour, although nobody needed the room](bugs/silent-job-loses-heap-that-nobody-needs.md)
