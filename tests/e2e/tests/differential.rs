@@ -9,7 +9,7 @@ fn campaign(family: &str, first: u64, count: u64) {
     let cluster = Cluster::start(4, &format!("{}MiB", 192 * workers + 64));
     let mut fuzzer = cluster.command("farside-differential");
     fuzzer.args([format!("--first={first}"), format!("--count={count}"), format!("--workers={workers}")]);
-    fuzzer.args(["--sanitize-every=7", "--family", family]);
+    fuzzer.args(["--sanitize-every=7", "--expect-slow-lenders", "--family", family]);
     fuzzer.arg("--folder").arg(root().join(format!("target/differential/{family}-from-{first}")));
     // The fuzzer has its own limit on each step, and a long campaign outlasts that of `Run`.
     assert!(fuzzer.stdin(Stdio::null()).status().unwrap().success());
