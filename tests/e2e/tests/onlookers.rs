@@ -85,6 +85,11 @@ fn fprintf_reads_its_text_under_the_streams_lock() {
 }
 
 #[test]
+fn a_locked_mutex_names_its_owner() {
+    check_tuned(&compile("mutex_owner.c"), &["600000"], &["--local-memory=64MiB"], &["1400000"]);
+}
+
+#[test]
 fn a_threads_first_loop_keeps_errno() {
     let tuned = compile("errno.c").tune(&["100000", "1", "0"]);
     let output = job(&["--local-memory=48MiB"], &tuned, &["20000000", "6", "0"]);

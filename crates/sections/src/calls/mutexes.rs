@@ -56,13 +56,13 @@ impl Mutex {
         unsafe { self.cache.shared.exchange(self.address + STATE, &old, &new) }
     }
 
-    /// Clears its owner, and adds to its users. The caller holds it.
-    fn count_users(&self, more: u64) {
+    /// Sets its owner, and adds to its users. The caller holds it.
+    fn set_owner(&self, owner: u32, more_users: u64) {
         let mut bytes = [0; 8];
         // SAFETY: the program has handed us this mutex, and only its holder writes these fields.
         unsafe {
             self.cache.shared.load(self.address + OWNER_AND_USERS, &mut bytes);
-            let users = (u64::from_ne_bytes(bytes) & !(ONE_USER - 1)).wrapping_add(more);
+            let users = (u64::from_ne_bytes(bytes) & !(ONE_USER - 1)).wrapping_add(more_users) | u64::from(owner);
             self.cache.shared.store(self.address + OWNER_AND_USERS, &users.to_ne_bytes());
         }
     }
@@ -81,21 +81,25 @@ impl Mutex {
                 Some(_) => return None,
             }
         }
-        self.count_users(ONE_USER);
+        self.set_owner(this_thread(), ONE_USER);
         Some(())
     }
 
     /// `None` leaves it to the library.
     fn unlock(&self) -> Option<()> {
-        self.count_users(ONE_USER.wrapping_neg());
+        self.set_owner(0, ONE_USER.wrapping_neg());
         while self.load(STATE) == Some(LOCKED) {
             if self.change_state(LOCKED, FREE) {
                 return Some(());
             }
         }
-        self.count_users(ONE_USER);
+        self.set_owner(this_thread(), ONE_USER);
         None
     }
+}
+
+fn this_thread() -> u32 {
+    rustix::thread::gettid().as_raw_pid().cast_unsigned()
 }
 
 fn through_sectors(mutex: *mut pthread_mutex_t, operation: impl FnOnce(&Mutex) -> Option<()>) -> bool {
