@@ -39,6 +39,17 @@ fn a_handler_may_end_in_a_jump_to_mprotect() {
 }
 
 #[test]
+fn advice_applies_on_both_sides_of_a_hole() {
+    check_everywhere("advice/holes.c", &[]);
+}
+
+#[test]
+fn small_reservations_take_no_more_than_their_size() {
+    let (program, cluster) = (Program::compile("advice/small_reservations.c", &[]), Cluster::start(4, "192MiB"));
+    assert_eq!(cluster.run(&["--local-memory=96MiB"], &program.stock).success(), "128\n");
+}
+
+#[test]
 fn children_do_not_get_what_is_withheld_from_them() {
     check_everywhere("advice/withheld.c", &["forks"]);
 }

@@ -1,6 +1,6 @@
 //! Anonymous mappings in far memory, for programs that bring their own allocator.
 //!
-//! A small mapping is a run of an arena. A large one, or a mere reservation, is an object, whose lines are committed
+//! A small mapping is a run of an arena. A large one is an object. If that is a mere reservation, its lines are committed
 //! as they are opened. Either may be unmapped in part, which cuts it into *pieces*.
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ const MOST_ALIGN_BYTES: usize = 1 << 30;
 pub enum Access {
     /// Reading and writing, so lenders must have memory for all of it.
     Open,
-    /// Addresses only, until [`Heap::open`].
+    /// It needs no memory until [`Heap::open`].
     Reserved,
 }
 
@@ -87,7 +87,8 @@ impl<B: Backing> Heap<B> {
     /// Makes a mapping that reads as zeros.
     pub fn map(&self, tag: Tag, bytes: usize, access: Access) -> Result<usize, Exhausted> {
         self.check_size(bytes)?;
-        let committed = access == Access::Open;
+        // An object takes whole lines, so a small reservation would take several times its size once it is opened.
+        let committed = access == Access::Open || bytes < LINE_BYTES;
         let (start, owner) = if committed && !self.is_object(tag, bytes) {
             // Allocators that want their chunks aligned ask again for more if they are not, and trim that.
             let align_bytes = if bytes.is_multiple_of(LINE_BYTES) { LINE_BYTES } else { PAGE_BYTES };
@@ -144,6 +145,11 @@ impl<B: Backing> Heap<B> {
             }
         };
         std::iter::successors(Some(range.start), |&address| end_of_block(address)).any(|end| end >= range.end)
+    }
+
+    /// The parts of `range` that are in mappings, in order.
+    pub fn mapped_parts(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        self.mappings.lock().touched(range).into_iter().map(|(.., part)| part).collect()
     }
 
     /// Gives lenders' memory to a mapped range, which keeps its contents.

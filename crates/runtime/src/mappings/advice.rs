@@ -16,7 +16,14 @@ pub(super) fn advise(address: usize, bytes: usize, advice: c_int) -> Result<(), 
     let range = pages(address, bytes)?;
     // The kernel says whether it knows the advice.
     in_kernel(&(address..address), advice)?;
-    holds(&range).then_some(()).ok_or(libc::ENOMEM)?;
+    if holds(&range) {
+        return advise_held(range, advice);
+    }
+    // As on Linux, holes are reported once the rest has been advised.
+    heap().mapped_parts(&range).into_iter().try_for_each(|part| advise_held(part, advice)).and(Err(libc::ENOMEM))
+}
+
+fn advise_held(range: Range<usize>, advice: c_int) -> Result<(), c_int> {
     crate::withheld::advise(range.clone(), advice);
     cache()
         .restrictions
