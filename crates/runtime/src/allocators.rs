@@ -83,7 +83,8 @@ family! {
         calloc c"calloc", __libc_calloc c"__libc_calloc";
     memalign(align_bytes: usize, bytes: usize) -> Block, "rdx", |caller| is_for_local_heap(caller),
         memalign c"memalign", __libc_memalign c"__libc_memalign", aligned_alloc c"aligned_alloc";
-    posix_memalign(out: *mut Block, align_bytes: usize, bytes: usize) -> c_int, "rcx", |caller| is_for_local_heap(caller),
+    posix_memalign(out: *mut Block, align_bytes: usize, bytes: usize) -> c_int, "rcx",
+        |caller| is_for_local_heap(caller.never_the_linker()),
         posix_memalign c"posix_memalign";
     valloc(bytes: usize) -> Block, "rsi", |caller| is_for_local_heap(caller), valloc c"valloc", __libc_valloc c"__libc_valloc";
     pvalloc(bytes: usize) -> Block, "rsi", |caller| is_for_local_heap(caller),

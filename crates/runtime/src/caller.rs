@@ -47,6 +47,11 @@ impl Caller {
     pub(crate) fn is_program(self) -> bool {
         !self.is_runtime() && !DYNAMIC_LINKER.holds(self.0)
     }
+
+    /// For a function that the dynamic linker does not call. If it returns there, a constructor has jumped to it.
+    pub(crate) fn never_the_linker(self) -> Self {
+        if DYNAMIC_LINKER.holds(self.0) { Self(0) } else { self }
+    }
 }
 
 /// The bytes of [`call_program`]'s first two instructions.

@@ -71,7 +71,7 @@ pub(crate) unsafe extern "C" fn posix_memalign(
     if !align_bytes.is_power_of_two() || align_bytes < size_of::<Block>() {
         return libc::EINVAL;
     }
-    let block = memalign(align_bytes, bytes, caller);
+    let block = memalign(align_bytes, bytes, caller.never_the_linker());
     if block.is_null() {
         return libc::ENOMEM;
     }

@@ -125,7 +125,7 @@ pub(crate) unsafe extern "C" fn mmap_for(
 ) -> c_long {
     let call = Call::new(libc::SYS_mmap, &[address, bytes, word(protection), word(flags), word(descriptor), offset]);
     let (is_heap, thread) = (maps_heap(&call) && caller.is_program(), Thread::current());
-    if is_heap && !thread.is_inside() && is_for_far_memory(bytes) {
+    if is_heap && thread.maps_for_program() && is_for_far_memory(bytes) {
         return returned(thread.inside(|| map_far(&call)));
     }
     // SAFETY: the caller's contract is passed on.
@@ -156,7 +156,7 @@ pub(crate) unsafe extern "C" fn mremap_for(
     caller: Caller,
 ) -> c_long {
     let is_heap = grows_heap(address, new_bytes, flags) && caller.is_program();
-    if is_heap && !Thread::current().is_inside() && is_for_far_memory(new_bytes) {
+    if is_heap && Thread::current().maps_for_program() && is_for_far_memory(new_bytes) {
         let (thread, _signals) = (Thread::current(), SignalMask::block());
         // SAFETY: the caller's contract is passed on.
         let grow = || unsafe { mappings::grow_into_far_memory(thread.tag.get(), address, bytes, new_bytes) };

@@ -41,7 +41,7 @@ fn far_break() -> Option<Result<usize, c_int>> {
     }
     let job = JOB.get()?;
     // What the runtime has made an allocator ask for must be local, and so will its `mmap` be.
-    if thread.is_inside() {
+    if !thread.maps_for_program() {
         return Some(Err(libc::ENOMEM));
     }
     if !is_reserved {

@@ -116,6 +116,14 @@ impl Thread {
         }
     }
 
+    /// Whether the heap that an allocator maps now is for the program. It is so during [`locally`](Self::locally), which ends here:
+    /// that is meant for one small block, and not for a whole arena.
+    pub(crate) fn maps_for_program(&self) -> bool {
+        let _section = Critical::begin();
+        self.end_locally();
+        !self.is_inside()
+    }
+
     /// Runs `work` inside the runtime: on the runtime's stack, with signals postponed. What libc allocates for it is
     /// local, and it leaves `errno` and the floating-point flags alone.
     pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
