@@ -17,6 +17,15 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Once both copies of a line of the local pool are lost, every sync fails](bugs/lost-copy-of-the-pool-fails-every-sync.md)
+- [`/proc/self/pagemap` shows evicted pages as never touched](bugs/pagemap-calls-evicted-pages-untouched.md)
+- [An unmapped far page still passes for mapped](bugs/unmapped-far-pages-keep-their-bytes.md)
+- [`MADV_DONTNEED` across an unmapped page discarded nothing](bugs/advice-across-a-hole-does-nothing.md)
+- [Each 256 KiB page of Node's heap took 2 MiB](bugs/small-reservations-take-whole-lines.md)
+- [A mutex that a tuned loop had locked named no owner](bugs/tuned-lock-leaves-a-mutex-without-its-owner.md)
+- [A block that a constructor allocated as its last step was local, and no sync saved it](bugs/constructors-last-allocation-is-never-saved.md)
+- [`fopen` failed with `ENOMEM` if the program's allocator had to move the break](bugs/fopen-fails-with-an-allocator-on-sbrk.md)
+- [An arena that the program's allocator mapped during `fopen` stayed local, and no sync saved it](bugs/arena-mapped-during-fopen-stays-local.md)
 - [With an empty `$USER`, `--replaces` ended another user's job](bugs/empty-user-replaces-anothers-job.md)
 - [Just after etcd's pause, `cancel --forget` took a living job's heap](bugs/forget-ends-living-job-after-etcd-pause.md)
 - [A replaced job could die without saying why](bugs/replaced-job-dies-without-its-message.md)
