@@ -17,6 +17,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A generated program had a data race, and the fuzzer blamed Farside](bugs/generated-program-has-a-data-race.md)
 - [Once both copies of a line of the local pool are lost, every sync fails](bugs/lost-copy-of-the-pool-fails-every-sync.md)
 - [`/proc/self/pagemap` shows evicted pages as never touched](bugs/pagemap-calls-evicted-pages-untouched.md)
 - [An unmapped far page still passes for mapped](bugs/unmapped-far-pages-keep-their-bytes.md)
