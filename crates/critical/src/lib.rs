@@ -19,7 +19,7 @@ mod stack;
 mod state;
 
 pub use section::{Critical, FAULTS, Suspension, forget_suspension, is_critical, is_suspended, postpone_signal};
-pub use section::{harmless_signals, is_signal_waiting, note_handled, note_unhandled};
+pub use section::{depth_address, harmless_signals, is_signal_waiting, note_handled, note_unhandled};
 pub use spin_wait::SpinWait;
 pub use stack::{is_thread_ending, on_own_stack, own_stack, shield_thread_ends, stay_on_this_stack, way_back};
 

@@ -127,6 +127,11 @@ pub fn is_critical() -> bool {
     State::is_deep()
 }
 
+/// Where this thread counts its open sections, for a tracer to see.
+pub fn depth_address() -> usize {
+    State::current().depth.as_ptr().addr()
+}
+
 /// Whether a signal is waiting for the end of this thread's section.
 #[inline]
 pub fn is_signal_waiting() -> bool {

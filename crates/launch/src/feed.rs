@@ -40,6 +40,19 @@ pub struct Report {
     pub samples: Samples,
     /// Its status, if the job is exiting.
     pub exit_status: Option<u8>,
+    /// If this is there, the rest means nothing.
+    pub hold: Option<Hold>,
+}
+
+/// Asks the agent to hold the program's other threads still, as one of them has exited.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The id of that one.
+    pub exiting_thread: i32,
+    /// Where each thread has a `u32` that is 0 unless it is inside the runtime, counted from its thread register.
+    pub depth_offsets: [usize; 2],
+    /// That of a `u32` which changes for as long as the exit gets on.
+    pub ticks_address: usize,
 }
 
 /// The stream of [`Event`]s from the agent.

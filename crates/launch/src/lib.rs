@@ -23,7 +23,7 @@ mod sums;
 
 pub use commons::{Commons, Seat};
 pub use farside_wire::Member;
-pub use feed::{Event, Feed, Report};
+pub use feed::{Event, Feed, Hold, Report};
 pub use handover::{
     Admission, CHILDREN_VARIABLE, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, accept,
     send_admission,

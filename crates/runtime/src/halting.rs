@@ -7,6 +7,9 @@
 //! Whichever takes it sends it again and keeps it blocked. In the end it stays pending, for any thread that starts later or leaves
 //! the runtime.
 //!
+//! Where a stack may have no room for the signal, or a filter forbids it, the job's agent holds the threads as their tracer. It may lack the
+//! right to, so those do not count as halted.
+//!
 //! A thread halts only where the program's own handlers may run, and so holds no lock of ours. But it may hold any of the C library's or
 //! the program's, as that of `malloc`, so an exit avoids those. It cannot always: starting a thread allocates, and a program may replace
 //! any function. So if the exit stalls, the threads go on. One whose call would then fail with `EINTR` stays halted, and a second stall
@@ -119,6 +122,8 @@ pub(crate) fn halt_the_program(listen: fn() -> bool) -> bool {
     if has_other_threads() && is_allowed && !small_stacks::may_exist() && !small_stacks::is_any_full() && listen() {
         EXITING.store(std::process::id(), SeqCst);
         (0..SIGNALS).for_each(|_| send(std::process::id()));
+    } else if has_other_threads() {
+        ask_agent_to_hold();
     }
     let is_halted = is_halted();
     if is_halted {
@@ -126,6 +131,17 @@ pub(crate) fn halt_the_program(listen: fn() -> bool) -> bool {
         silence_timers();
     }
     is_halted
+}
+
+fn ask_agent_to_hold() {
+    // SAFETY: it cannot fail. The C library's handle is the value of the thread register.
+    let base = usize::try_from(unsafe { libc::pthread_self() }).unwrap_or(0);
+    let hold = farside_launch::Hold {
+        exiting_thread: rustix::thread::gettid().as_raw_pid(),
+        depth_offsets: [farside_critical::depth_address(), SignalMask::depth_address()].map(|it| it.wrapping_sub(base)),
+        ticks_address: TICKS.as_ptr().addr(),
+    };
+    crate::job::JOB.get().into_iter().for_each(|job| job.ask_to_hold(hold.clone()));
 }
 
 /// A timer may send any signal, so also one of those that an operator needs. Other threads could tell that it had been disarmed, so

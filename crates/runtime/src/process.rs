@@ -225,7 +225,7 @@ fn leave(status: c_int) {
         job::refuse_hidden_stores();
         let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
         farside_shelter::yield_to_ending();
-        job::finish(status);
+        job::finish(status, || _ = halt_the_program());
         job::say_goodbye(|| _ = halt_the_program());
         farside_shelter::yield_to_ending();
         exit_now(status)

@@ -45,6 +45,11 @@ impl SignalMask {
         mask
     }
 
+    /// Where this thread counts those that it has, for a tracer to see.
+    pub fn depth_address() -> usize {
+        MASKS.with(Cell::as_ptr).addr() + std::mem::offset_of!((u32, u64), 0)
+    }
+
     /// Whether this thread has one.
     pub fn is_held() -> bool {
         MASKS.get().0 > 0

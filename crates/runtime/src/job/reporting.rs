@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Report, Stats};
+use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Hold, Report, Stats};
 use rustix_futex_sync::{Condvar, Mutex};
 
 use super::{JOB, Job};
@@ -17,6 +17,8 @@ use crate::glibc::{exit_now, post, say};
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 /// How long an exit waits for the agent to find the lines of the last samples.
 const FINDINGS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A longer wait is slow.
+const USUAL_FINDINGS_TIME: Duration = Duration::from_millis(50);
 
 pub(super) struct Reporter {
     feed: Feed,
@@ -94,7 +96,12 @@ impl Job {
                 stats: stats(),
                 samples: farside_sampler::take_samples(),
                 exit_status,
+                hold: None,
             })
+    }
+
+    pub(crate) fn ask_to_hold(&self, hold: Hold) {
+        self.reporter.feed.report(&Report { hold: Some(hold), ..Report::default() });
     }
 
     /// With those of the job's other processes.
@@ -123,13 +130,13 @@ impl Job {
 }
 
 /// Tells the agent the status, and writes the final statistics if they were asked for. Nothing is written back: the heap dies with the job.
-pub(crate) fn finish(status: i32) {
-    write_last_stats(status, false);
+pub(crate) fn finish(status: i32, if_slow: fn()) {
+    write_last_stats(status, false, if_slow);
 }
 
 /// Likewise for a job that the runtime has to end.
 pub(crate) fn abandon(status: i32) {
-    write_last_stats(status, true);
+    write_last_stats(status, true, || ());
     say_goodbye(|| ());
 }
 
@@ -141,7 +148,7 @@ pub(crate) fn say_goodbye(if_slow: fn()) {
     }
 }
 
-fn write_last_stats(status: i32, cut_short: bool) {
+fn write_last_stats(status: i32, cut_short: bool, if_slow: fn()) {
     let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return };
     let reporter = &job.reporter;
     if reporter.has_finished.swap(true, Relaxed) {
@@ -151,7 +158,11 @@ fn write_last_stats(status: i32, cut_short: bool) {
     let Some(path) = &reporter.stats_path else { return };
     if is_heard {
         let is_awaited = |findings: &mut Findings| !findings.are_final;
-        drop(reporter.new_findings.wait_timeout_while(reporter.findings.lock(), FINDINGS_TIMEOUT, is_awaited));
+        let come_within = |time| reporter.new_findings.wait_timeout_while(reporter.findings.lock(), time, is_awaited).0.are_final;
+        if !come_within(USUAL_FINDINGS_TIME) {
+            if_slow();
+            come_within(FINDINGS_TIMEOUT);
+        }
     }
     if !job.place.is_first() {
         return;

@@ -3,6 +3,7 @@
 //! This is done here, and not in the job, because line tables are large and the job's memory is bounded.
 
 mod children;
+mod holding;
 mod image;
 mod outcome;
 mod python;
@@ -106,8 +107,11 @@ impl Watch {
         let patience_seconds = self.max_thrashing.map(|most| most.as_secs_f64() - earlier_seconds);
         let ((messages, inbox), [reader, writer, link]) = (mpsc::channel(), [link; 3].map(Arc::clone));
         let (sender, watch) = (messages.clone(), self.clone());
+        let (holds, hold) = mpsc::channel();
+        thread::spawn(move || hold.recv().map(|hold| holding::hold(pid, &hold)));
         let reader = thread::spawn(move || {
             let reports = std::iter::from_fn(|| reader.receive::<Box<Report>>().ok());
+            let reports = reports.filter(|report| report.hold.clone().map(|hold| holds.send(hold)).is_none());
             let reports = reports.inspect(|report| _ = sender.send(Message::Report(Box::clone(report))));
             // An answer to a question can follow the report of the exit.
             reports.max_by_key(|report| report.exit_status.is_some()).unwrap_or_default()
@@ -211,7 +215,7 @@ impl Analyst {
         )
     }
 
-    fn study(&mut self, Report { stats, samples, exit_status }: &Report) {
+    fn study(&mut self, Report { stats, samples, exit_status, .. }: &Report) {
         let seconds = |ns| Duration::from_nanos(ns).as_secs_f64();
         let mut period = Period {
             wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
