@@ -38,6 +38,13 @@ fn signals_reach_the_job() {
 }
 
 #[test]
+fn the_job_inherits_an_ignored_sigpipe_and_closed_standard_files() {
+    let cluster = Cluster::start(2, "64MiB");
+    let job = "farside run --local-memory=48MiB sh -c 'kill -PIPE $$; cd /proc/$$/fd; ! [ -e 0 -o -e 1 -o -e 2 ]'";
+    cluster.command("sh").args(["-c", &format!("trap '' PIPE; {job} <&- >&- 2>&-")]).success();
+}
+
+#[test]
 fn the_stats_file_has_the_promised_keys() {
     let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
     cluster.run(&["--local-memory=48MiB", "--stats=run.json"], citizen()).current_dir(&folder).success();

@@ -11,6 +11,7 @@ mod cores;
 mod detached;
 mod freeing;
 pub mod gate;
+mod inherited;
 mod listing;
 mod mark;
 mod processes;
@@ -226,7 +227,10 @@ pub fn run(options: Options) -> Result<Infallible> {
     let handover = Handover::new(socket, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
     handover.raise_stack_limit();
-    let error = Command::new(&program).arg0(name).args(arguments).envs(variables).exec();
+    // SAFETY: there is no fork, so the hook may do anything.
+    let error = unsafe {
+        Command::new(&program).arg0(name).args(arguments).envs(variables).pre_exec(inherited::restore).exec()
+    };
     Err(error).with_context(|| format!("cannot run {}", program.display()))
 }
 
