@@ -1,7 +1,8 @@
-"""usage: endings.py alone|print|fork|spawn|captured. Fills 150 MiB, waits for the file `go`, and reads it all."""
+"""usage: endings.py alone|print|fork|spawn|captured|orphan. Fills 150 MiB, waits for the file `go`, and reads it all."""
 
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -12,13 +13,19 @@ def work(_):
     open("ready", "w").close()
     while not os.path.exists("go"):
         time.sleep(0.02)
+    parent = os.getpid()
+    if sys.argv[1] == "orphan":
+        if os.fork():
+            os.kill(parent, signal.SIGKILL)
+        while os.getppid() == parent:
+            time.sleep(0.02)
     if sys.argv[1] == "print":
         os.write(1, data)
     return data.count(data[:64])
 
 
 if __name__ == "__main__":
-    if sys.argv[1] in ("alone", "print"):
+    if sys.argv[1] in ("alone", "print", "orphan"):
         print(work(0))
     elif sys.argv[1] == "captured":
         print("total", subprocess.run([sys.executable, __file__, "alone"], capture_output=True, check=False).stdout)

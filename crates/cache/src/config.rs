@@ -74,11 +74,6 @@ impl Config {
     pub(crate) fn end_with(&self, status: i32, error: impl std::fmt::Display) -> ! {
         farside_shelter::end_job_after(status, error, self.before_exit)
     }
-
-    /// For a reason that has been given already.
-    pub(crate) fn end_silently(&self, status: i32) -> ! {
-        self.end_with(status, "the whole job ends here")
-    }
 }
 
 /// Why the cache could not start. Each message names the cure.

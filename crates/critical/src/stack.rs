@@ -19,7 +19,7 @@ const GUARD_BYTES: usize = 16 << 10;
 /// In [`State::stack`]: the thread is the runtime's own, and needs no second stack.
 const NOT_NEEDED: usize = usize::MAX;
 /// `EX_CONFIG`, with which a job ends whenever it cannot go on.
-const EXIT_REFUSED: usize = 78;
+const EXIT_REFUSED: i32 = 78;
 /// `PTHREAD_DESTRUCTOR_ITERATIONS`.
 const DESTRUCTOR_ROUNDS: u8 = 4;
 
@@ -114,7 +114,7 @@ unsafe extern "C" fn call_on(argument: *mut c_void, function: unsafe extern "C" 
 
 /// Returns the top of a new stack. These are system calls, as the C library's `mmap` would give far memory in a job.
 fn map() -> usize {
-    const COMPLAINT: &str = "farside: cannot map a stack for the runtime; raise vm.max_map_count or `ulimit -v`\n";
+    const COMPLAINT: &str = "cannot map a stack for the runtime; raise vm.max_map_count or `ulimit -v`";
     let (flags, access) = (
         libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_STACK,
         libc::PROT_READ | libc::PROT_WRITE,
@@ -130,10 +130,7 @@ fn map() -> usize {
             (last_word as *mut usize).write(!last_word);
             return top;
         }
-        farside_shelter::say(COMPLAINT);
-        loop {
-            libc::syscall(libc::SYS_exit_group, EXIT_REFUSED);
-        }
+        farside_shelter::end_job(EXIT_REFUSED, COMPLAINT)
     }
 }
 

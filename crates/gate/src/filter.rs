@@ -164,6 +164,15 @@ fn steps(when: When, c_library: &CLibrary) -> Vec<Step> {
             Step::Require(BPF_JGE, high(EXECUTABLES.start) - 1, true),
         ],
         When::InJobsCode => in_jobs_code(),
+        When::InLowMappings => {
+            let caller = offset_of!(seccomp_data, instruction_pointer);
+            vec![
+                load_word(caller + 4),
+                Step::Require(BPF_JEQ, 0, true),
+                load_word(caller),
+                Step::Require(BPF_JGE, 1 << 30, true),
+            ]
+        }
         When::OnMainStack => {
             let (caller, start) = (offset_of!(seccomp_data, instruction_pointer), main_stacks().start);
             vec![

@@ -17,6 +17,7 @@ mod bypass;
 mod c_library;
 mod calls;
 mod children;
+mod ending;
 mod filter;
 mod foreign;
 pub mod gatekeeper;

@@ -31,6 +31,8 @@ pub enum When {
     /// It comes from [where](crate::addresses) no descendant has its C library, and no static program lies: from a job's libraries, its
     /// generated code, or a position-independent executable. The job's own C library is there too, and the job lets its calls proceed.
     InJobsCode,
+    /// It comes from where the kernel puts what is mapped with `MAP_32BIT`. Static programs lie below.
+    InLowMappings,
     /// It comes from code on a [main stack](crate::main_stacks).
     OnMainStack,
     /// The `address` is one at which ordinary programs have their libraries.
@@ -156,6 +158,7 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_execveat, When::Bare),
     // The job's forked children would lose their snapshots.
     (libc::SYS_exit_group, When::InJobsCode),
+    (libc::SYS_exit_group, When::InLowMappings),
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::Bare),
     (libc::SYS_rt_sigaction, When::InJobsCode),
@@ -218,7 +221,7 @@ impl When {
     fn holds(self, call: &Call, is_bare: bool) -> bool {
         match self {
             Self::Always | Self::InExecutable | Self::Unwrapped | Self::MapsCLibrary => true,
-            Self::Bare | Self::InJobsCode | Self::OnMainStack => is_bare,
+            Self::Bare | Self::InJobsCode | Self::InLowMappings | Self::OnMainStack => is_bare,
             Self::IsUsual { address } => USUAL_LIBRARIES.iter().any(|usual| usual.contains(&call.arguments[address])),
             Self::Far { address, bytes } => {
                 let (start, bytes) = (call.arguments[address], bytes.map_or(0, |bytes| call.arguments[bytes]));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_shelter::Ending;
-use rustix::fs::MemfdFlags;
+use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -24,7 +24,7 @@ const CLOSED: u32 = u32::MAX;
 /// All zeros is its first value.
 #[repr(C)]
 pub struct Commons {
-    /// How the job ends, if Farside ends it.
+    /// How the job ends, if Farside ends it. It comes first, where the gatekeeper looks for it.
     pub ending: Ending,
     /// [`OPEN`], [`CLOSED`], or the id of a process that is finding out whether it may close.
     door: AtomicU32,
@@ -73,8 +73,9 @@ pub struct Seat {
 impl Commons {
     /// Makes the file for a new job.
     pub fn create() -> io::Result<OwnedFd> {
-        let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC)?;
+        let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         rustix::fs::ftruncate(&file, size_of::<Self>() as u64)?;
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
         Ok(file)
     }
 
@@ -83,6 +84,16 @@ impl Commons {
         let (access, bytes) = (ProtFlags::READ | ProtFlags::WRITE, size_of::<Self>());
         // SAFETY: the mapping replaces nothing, and all who share it use it as these atomics.
         Ok(unsafe { &*rustix::mm::mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0)?.cast() })
+    }
+
+    /// Gives this process zeros of its own in place of what it has shared.
+    pub fn let_go(&'static self) -> io::Result<()> {
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED);
+        // SAFETY: it is a mapping of its own, and all of it is atomics that others may change at any time.
+        unsafe {
+            rustix::mm::mmap_anonymous(std::ptr::from_ref(self).cast_mut().cast(), size_of::<Self>(), access, flags)
+        }?;
+        Ok(())
     }
 
     /// Lets a process use the lenders. False if the job has ended, so that they would take its memory away.

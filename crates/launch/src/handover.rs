@@ -27,7 +27,7 @@ pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 7;
+const HANDOVER_VERSION: u32 = 8;
 
 /// What the agent gives each program.
 pub struct Admission {
@@ -35,6 +35,7 @@ pub struct Admission {
     pub settings: Settings,
     /// What it shares with the job's other processes.
     pub commons: &'static Commons,
+    commons_file: OwnedFd,
     link: Link,
 }
 
@@ -47,13 +48,15 @@ impl Admission {
             return Err(io::Error::other(why));
         }
         let settings = link.receive().map_err(silence)?;
-        let commons = Commons::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
-        Ok(Self { settings, commons, link })
+        let commons_file = passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?;
+        Ok(Self { settings, commons: Commons::map(&commons_file)?, commons_file, link })
     }
 
-    /// Call it once the shelter is open.
-    pub fn into_feed(self) -> io::Result<(Settings, Feed)> {
-        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?))
+    /// Call it once the shelter is open. The file is that of the commons.
+    pub fn into_feed(self) -> io::Result<(Settings, Feed, OwnedFd)> {
+        // It must not pass for a standard file that the program has started without.
+        let commons_file = rustix::io::fcntl_dupfd_cloexec(self.commons_file, libc::STDERR_FILENO + 1)?;
+        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?, commons_file))
     }
 }
 

@@ -108,19 +108,8 @@ fn identity(Stat { st_dev, st_ino, .. }: Stat) -> (u64, u64) {
 }
 
 fn own_users_process(socket: &UnixStream) -> Option<u32> {
-    // A peer in an outer namespace has the process id 0.
-    let (mut peer, mut bytes) = (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>().try_into().ok()?);
-    // SAFETY: the kernel fills in that many bytes.
-    unsafe {
-        libc::getsockopt(
-            socket.as_raw_fd(),
-            libc::SOL_SOCKET,
-            libc::SO_PEERCRED,
-            (&raw mut peer).cast(),
-            &raw mut bytes,
-        )
-    };
-    (peer.pid > 0 && peer.uid == rustix::process::geteuid().as_raw()).then_some(peer.pid.cast_unsigned())
+    let peer = farside_shelter::passing::peer(socket)?;
+    (peer.uid == rustix::process::geteuid().as_raw()).then_some(peer.pid.cast_unsigned())
 }
 
 #[cfg(test)]

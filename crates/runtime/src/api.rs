@@ -99,6 +99,7 @@ extern "C" fn farside_check_rounding() -> ! {
 /// What loops call that were tuned for an earlier [layout](farside_abi#versions).
 #[unsafe(no_mangle)]
 extern "C" fn farside_enter() -> ! {
-    say("this program, or a library of it, was tuned by an earlier release of Farside. Build and tune it again");
-    crate::fork::end_job()
+    crate::glibc::end_job(
+        "this program, or a library of it, was tuned by an earlier release of Farside. Build and tune it again",
+    )
 }

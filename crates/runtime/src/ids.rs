@@ -11,6 +11,7 @@ use std::sync::{Mutex, PoisonError};
 use farside_cache::SignalMask;
 use farside_shelter::PerProcess;
 use libc::{gid_t, siginfo_t, uid_t};
+use rustix::process::{geteuid, getuid};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 
 use crate::glibc::{errno, next};
@@ -72,6 +73,19 @@ fn announced(call: impl FnOnce() -> c_int) -> c_int {
     result
 }
 
+/// Makes a call that may set the user.
+fn watched(call: impl FnOnce() -> c_int) -> c_int {
+    if Mode::get() != Mode::Forked {
+        return announced(call);
+    }
+    let (before, result) = (getuid(), call());
+    // Otherwise it could signal the job in any case.
+    if getuid() != before && geteuid() != before {
+        farside_critical::run(crate::fork::estrange);
+    }
+    result
+}
+
 /// No call here changes `errno`.
 fn follow_caller() -> rustix::io::Result<()> {
     let own = thread::capabilities(None)?;
@@ -126,7 +140,7 @@ macro_rules! announced {
             // SAFETY: that is its signature, and the caller's contract is passed on.
             unsafe {
                 let real = next!($symbol as unsafe extern "C" fn($($type),*) -> c_int);
-                announced(|| real($($argument),*))
+                watched(|| real($($argument),*))
             }
         }
     )*};

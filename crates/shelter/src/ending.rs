@@ -31,7 +31,7 @@ pub enum Step {
     OthersAreStopped = 32,
 }
 
-/// All zeros is its first value.
+/// All zeros is its first value, and any bytes are a valid one.
 #[repr(C)]
 pub struct Ending {
     steps: AtomicU32,

@@ -66,6 +66,11 @@ pub fn share_ending(ending: &'static Ending, is_first: bool) {
     is_first.then(|| FIRST.take());
 }
 
+/// From now on this process, which has no threads of ours, ends alone.
+pub fn unshare_ending() {
+    share_ending(&ALONE, false);
+}
+
 /// Starts the thread that ends this process when its job ends. It calls `wind_up` with the status.
 pub fn follow_ending(wind_up: fn(i32)) -> io::Result<()> {
     let follow = move || {

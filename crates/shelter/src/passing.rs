@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
@@ -15,6 +15,15 @@ pub fn send(socket: impl AsFd, file: impl AsFd) -> io::Result<()> {
     rights.push(SendAncillaryMessage::ScmRights(&files));
     rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
     Ok(())
+}
+
+/// Who is at the other end, or has made the pair. `None` if that is unknown, or in an outer namespace.
+pub fn peer(socket: impl AsFd) -> Option<libc::ucred> {
+    let (mut peer, mut bytes) = (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>().try_into().ok()?);
+    let socket = socket.as_fd().as_raw_fd();
+    // SAFETY: the kernel fills in that many bytes.
+    unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &raw mut bytes) };
+    (peer.pid > 0).then_some(peer)
 }
 
 /// Waits for a descriptor. Returns `None` if the socket was closed instead.

@@ -1,6 +1,6 @@
 //! A child may give up its rights, so it holds nothing that opens more than its own memory.
 
-use farside_e2e::{Cluster, Program};
+use farside_e2e::{Cluster, Program, Run, skip};
 use farside_wire::Secret;
 
 /// The memory of the last process that these steps of `confined.c` lead to.
@@ -42,4 +42,16 @@ fn a_forked_child_has_no_key_of_its_parents_connections() {
     };
     assert!(has_key("grow"));
     assert!(!has_key("grow fork"));
+}
+
+#[test]
+fn a_forked_child_that_has_become_another_user_cannot_end_the_job() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("only root can become another user");
+    }
+    let cluster = Cluster::start(3, "256MiB");
+    for steps in ["overwrite", "complain", "fork complain"] {
+        let mut job = cluster.run(&["--local-memory=64MiB"], Program::compile("confined.c", &[]).stock);
+        job.args(["grow", "fork", "nobody"]).args(steps.split(' ')).success();
+    }
 }

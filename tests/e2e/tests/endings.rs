@@ -1,6 +1,6 @@
 //! A job ends as a whole, whichever of its processes Farside has to end.
 
-use farside_e2e::{Cluster, Outcome, Run, Running, Signal, processes_with, root, scratch, signal, wait_until};
+use farside_e2e::{Cluster, Outcome, Program, Run, Running, Signal, processes_with, root, scratch, signal, wait_until};
 
 const LOST: &str = "unreachable";
 const SUM: &str = r#"awk '{ sum += $1 } END { print "total", sum + 0 }'"#;
@@ -23,6 +23,10 @@ impl Night {
 
     fn lose_data(&self, job: Running) -> Outcome {
         (0..2).for_each(|lender| self.cluster.kill(lender));
+        self.let_go(job)
+    }
+
+    fn let_go(&self, job: Running) -> Outcome {
         std::fs::write(self.folder.path().join("go"), "").unwrap();
         wait_until("every process to end", || self.processes().is_empty());
         job.finish()
@@ -82,6 +86,27 @@ fn a_job_that_loses_its_data_while_it_prints_ends_and_says_why() {
     for script in ["exec $JOB print >&2", "$JOB print >&2; echo next"] {
         ends_as_a_whole(script);
     }
+}
+
+#[test]
+fn nor_does_a_pipeline_go_on_without_a_killed_steps_forked_child() {
+    let (night, job) = Night::start(&format!("$JOB orphan | {SUM}; echo next"));
+    let outcome = night.let_go(job);
+    outcome.failure(78, &["after its parent had crashed or been killed"]);
+    assert!(outcome.stdout.is_empty(), "{outcome:#?}");
+}
+
+#[test]
+fn an_exit_by_code_in_a_low_mapping_leaves_a_child_its_snapshot() {
+    let program = Program::compile("../bugs/generated-exit-leaves-a-child/p.c", &[]);
+    let cluster = Cluster::start(3, "256MiB");
+    assert_eq!(cluster.run(&["--local-memory=64MiB"], program.stock).output().unwrap().stdout, b"131072\n");
+}
+
+#[test]
+fn no_thread_runs_on_during_an_exit_beside_a_small_stack() {
+    let (program, cluster) = (Program::compile("exits/small_stack.c", &[]), Cluster::start(3, "256MiB"));
+    assert_eq!(cluster.run(&["--local-memory=48MiB"], program.stock).success(), "");
 }
 
 #[test]

@@ -112,11 +112,8 @@ impl Forks {
     }
 
     /// Ends the job with status 78.
-    pub fn end_job(&self, why: Option<&str>) -> ! {
-        match why {
-            Some(why) => self.config.end_with(farside_abi::EXIT_REFUSED, why),
-            None => self.config.end_silently(farside_abi::EXIT_REFUSED),
-        }
+    pub fn end_job(&self, why: &str) -> ! {
+        self.config.end_with(farside_abi::EXIT_REFUSED, why)
     }
 
     /// In the child: visits the runs of lines of which it has inherited nothing that its snapshot lacks, in order. It takes

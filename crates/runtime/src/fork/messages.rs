@@ -47,6 +47,8 @@ pub(super) enum Message {
     Failed(c_int),
     /// The child has asked for this signal at its parent's end. Zero is none.
     DeathSignal(c_int),
+    /// The child has become another user. Whatever it or its descendants do from now on ends only themselves.
+    Estranged,
     /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been.
     Sync,
     /// The server's answer. To `DeviceWanted` it comes with the device, and to `Ready` with the lifeline.
@@ -60,12 +62,10 @@ pub(super) enum Message {
 #[derive(Clone, Copy)]
 pub(super) enum Alarm {
     CannotFork,
-    /// The runtime has to end the child, and has said why.
-    Ended,
 }
 
 impl Alarm {
-    pub const ALL: [Self; 2] = [Self::CannotFork, Self::Ended];
+    pub const ALL: [Self; 1] = [Self::CannotFork];
 
     /// In the heap whose addresses begin at `start`.
     pub fn page(self, start: usize) -> usize {
@@ -98,6 +98,7 @@ impl Message {
             Self::Done => [9, 0, 0],
             Self::KeepUserfault => [10, 0, 0],
             Self::Sync => [12, 0, 0],
+            Self::Estranged => [20, 0, 0],
             Self::DeathSignal(signal) => [11, signal.unsigned_abs().into(), 0],
         };
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -142,6 +143,7 @@ impl Message {
             10 => Self::KeepUserfault,
             11 => Self::DeathSignal(first.try_into().unwrap_or(0)),
             12 => Self::Sync,
+            20 => Self::Estranged,
             _ => return Err(Errno::PIPE),
         };
         Ok((message, file))

@@ -21,6 +21,7 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use farside_abi::{EXIT_REFUSED, PAGE_BYTES};
@@ -45,6 +46,8 @@ use server::Parting;
 use spares::Room;
 
 static SERVER: PerProcess<server::Handle> = PerProcess::empty();
+/// The id of this process, if it is a forked child.
+static FORKED: AtomicU32 = AtomicU32::new(0);
 /// Held during a fork.
 static TURN: Mutex<()> = Mutex::new(());
 
@@ -197,10 +200,10 @@ pub(crate) fn part_from_children(halt_for_good: Option<fn() -> bool>, while_wait
         parting = server.await_descendants(true, while_waiting);
     }
     if matches!(parting, Parting::NoRoom(_)) {
-        job.cache.forks.end_job(Some(
+        job.cache.forks.end_job(
             "the child of a `fork` would outlive the job, and this machine has no room for its far memory. The whole job \
              ends here rather than lose the child's work. Have the program wait for its children, or end them",
-        ));
+        );
     }
     Some(parting)
 }
@@ -217,11 +220,16 @@ pub(crate) fn kill_children() {
     server().into_iter().for_each(server::Handle::kill_descendants);
 }
 
-/// Ends the whole job with status 78, from whichever of its processes. The caller has said why.
-pub(crate) fn end_job() -> ! {
-    condemn_children();
-    connection::servers().for_each(|(job, _)| raise(Alarm::Ended, job));
-    exit_now(EXIT_REFUSED)
+/// Call it in a forked child that has just become another user. It gives up all that lets it change or end the job.
+pub(crate) fn estrange() {
+    // The child of a `vfork` would do that to its parent.
+    if FORKED.load(Relaxed) == std::process::id() {
+        farside_shelter::unshare_ending();
+        connection::lineage().for_each(|job| _ = job.place.commons.let_go());
+        connection::servers()
+            .filter_map(|(_, it)| it.socket())
+            .for_each(|socket| _ = Message::Estranged.send(socket, None));
+    }
 }
 
 /// It returns only if this process no longer depends on that `ancestor`.
@@ -287,7 +295,7 @@ fn prepare() {
         }
         if let (Mode::Far, Some(job), Some(server)) = (Mode::get(), JOB.get(), SERVER.get()) {
             job.cache.forks.lighten(job.bytes_for_forks());
-            job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), std::sync::atomic::Ordering::Relaxed);
+            job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
             let (pair, fork) =
                 (crate::usual_addresses::check_exits().and_then(|()| pair()), job.cache.forks.begin_fork());
             let announced = pair.and_then(|pair| announce(fork, pair, server.births.as_fd()));
@@ -329,7 +337,7 @@ fn in_parent() {
         if Mode::get() == Mode::Far {
             job.cache.forks.end_fork();
             if let (Some(error), false) = (&forking.failure, job.cache.forks.is_wholly_inherited()) {
-                job.cache.forks.end_job(Some(&format!("cannot give the child of a `fork` its far memory: {error}")));
+                job.cache.forks.end_job(&format!("cannot give the child of a `fork` its far memory: {error}"));
             }
         } else if is_served() {
             farside_cache::set_inherited(false);
@@ -352,6 +360,7 @@ fn in_child() {
         else {
             return;
         };
+        FORKED.store(std::process::id(), Relaxed);
         // The wires are the parent's.
         std::mem::forget((stack, failure));
         let is_jobs_child = Mode::get() == Mode::Far;

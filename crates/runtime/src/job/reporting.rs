@@ -158,7 +158,8 @@ fn write_last_stats(status: i32, cut_short: bool, if_slow: fn()) {
     let Some(path) = &reporter.stats_path else { return };
     if is_heard {
         let is_awaited = |findings: &mut Findings| !findings.are_final;
-        let come_within = |time| reporter.new_findings.wait_timeout_while(reporter.findings.lock(), time, is_awaited).0.are_final;
+        let come_within =
+            |time| reporter.new_findings.wait_timeout_while(reporter.findings.lock(), time, is_awaited).0.are_final;
         if !come_within(USUAL_FINDINGS_TIME) {
             if_slow();
             come_within(FINDINGS_TIMEOUT);

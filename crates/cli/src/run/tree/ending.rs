@@ -2,6 +2,7 @@
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -20,12 +21,19 @@ const EXITING_TIME: Duration = Duration::from_secs(15);
 pub(super) struct Ender {
     ending: &'static Ending,
     thread: Option<JoinHandle<()>>,
+    /// Set by the thread as it begins, or by the job's end. An agent that exits must leave no process stopped.
+    is_settled: Arc<AtomicBool>,
 }
 
 impl Ender {
     pub fn start(ending: &'static Ending, (pid, first): (u32, Arc<OwnedFd>), locals: Arc<Locals>) -> Self {
+        let is_settled = Arc::new(AtomicBool::new(false));
+        let is_too_late = Arc::clone(&is_settled);
         let thread = std::thread::spawn(move || {
             ending.await_decision();
+            if is_too_late.swap(true, SeqCst) {
+                return;
+            }
             let _ = pidfd_send_signal(&first, Signal::CONT);
             ending.wait_for(Step::FirstIsDone, WINDING_UP_TIME);
             ending.wait_for(Step::Offered, PRINTING_TIME);
@@ -39,7 +47,7 @@ impl Ender {
             locals.stop_all_but(pid, &mut stopped);
             family::signal(&stopped, Signal::KILL);
         });
-        Self { ending, thread: Some(thread) }
+        Self { ending, thread: Some(thread), is_settled }
     }
 
     /// Call it when the first process has ended. It begins to [print](Audience::print) what that could not.
@@ -53,9 +61,9 @@ impl Ender {
 
     /// Call it when the job has ended. Returns its status, if Farside has ended it.
     pub fn finish(&mut self) -> Option<i32> {
-        let status = self.ending.status();
-        let _ = self.thread.take().filter(|_| status.is_some()).map(JoinHandle::join);
+        let is_ending = self.ending.has(Step::Decided) || self.is_settled.swap(true, SeqCst);
+        let _ = self.thread.take().filter(|_| is_ending).map(JoinHandle::join);
         self.ending.take(Step::OthersAreStopped);
-        status
+        self.ending.status()
     }
 }

@@ -35,7 +35,11 @@ pub fn hold(pid: u32, hold: &Hold) {
         may_be_more = traced.values().any(|&thread| thread == Thread::Running);
         traced.retain(|&id, thread| follow(id, thread, hold));
 
-        let held = || traced.iter().filter_map(|(&id, thread)| if let Thread::Held(signal) = *thread { Some((id, signal)) } else { None });
+        let held = || {
+            traced
+                .iter()
+                .filter_map(|(&id, thread)| if let Thread::Held(signal) = *thread { Some((id, signal)) } else { None })
+        };
         let now = held().next().map(|(id, _)| counter(id, hold.ticks_address));
         if now.is_none() || now != ticks {
             (ticks, ticked_at) = (now, Instant::now());
@@ -50,7 +54,8 @@ pub fn hold(pid: u32, hold: &Hold) {
 /// Those that have not been `seen` yet.
 fn program_threads(pid: u32, seen: &mut BTreeSet<c_int>) -> Vec<c_int> {
     let all = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let is_programs = |id| std::fs::read(format!("/proc/{pid}/task/{id}/comm")).is_ok_and(|it| !it.starts_with(b"farside-"));
+    let is_programs =
+        |id| std::fs::read(format!("/proc/{pid}/task/{id}/comm")).is_ok_and(|it| !it.starts_with(b"farside-"));
     // Another namespace's /proc would list strangers.
     // SAFETY: signal 0 is not sent.
     let is_its = |id: c_int| unsafe { libc::syscall(libc::SYS_tgkill, pid, id, 0) } == 0;

@@ -14,14 +14,12 @@ use crate::fork::messages::{Alarm, Mapping};
 const CHUNK_BYTES: usize = 8 * PAGE_BYTES;
 pub(super) const MOST_READ_BYTES: usize = 8 * CHUNK_BYTES;
 
-/// Why the job has to end, unless the child has said so itself.
-pub(super) struct Ending(pub Option<String>);
+/// Why a child cannot go on.
+pub(super) struct Ending(pub String);
 
 impl Ending {
     pub fn because(what_it_did: impl std::fmt::Display) -> Self {
-        Self(Some(format!(
-            "the child of a `fork` {what_it_did}. The whole job ends here rather than give a wrong result"
-        )))
+        Self(format!("the child of a `fork` {what_it_did}"))
     }
 
     pub fn unserved(errno: i32) -> Self {
@@ -120,7 +118,6 @@ impl Memory {
         let start = page / CHUNK_BYTES * CHUNK_BYTES;
         let chunk = start..start + CHUNK_BYTES;
         match Alarm::ALL.into_iter().find(|alarm| alarm.page(self.start) == page) {
-            Some(Alarm::Ended) => return Err(Ending(None)),
             Some(Alarm::CannotFork) => {
                 return Err(Ending::because(
                     "cannot fork: it has closed the runtime's descriptors, or has set a seccomp filter that forbids what a fork needs",

@@ -78,6 +78,7 @@ enum Notice {
 enum Errand {
     Read { number: u64, time: u64, range: Range<usize> },
     Sync,
+    Say(String),
     End(Ending),
 }
 
@@ -86,6 +87,8 @@ struct Descendant {
     socket: Option<Kept>,
     userfault: Option<Userfault>,
     is_served: bool,
+    /// It has become another user, or descends from one that has.
+    is_estranged: bool,
     process_id: Option<i32>,
     death_signal: Option<i32>,
     memory: Memory,
@@ -98,6 +101,11 @@ struct Descendant {
 }
 
 impl Descendant {
+    fn kill(&self) {
+        let id = self.process_id.filter(|_| self.userfault.as_ref().is_some_and(Userfault::has_memory));
+        let _ = id.and_then(Pid::from_raw).map(|id| rustix::process::kill_process(id, Signal::KILL));
+    }
+
     /// Others have its userfaultfd open too, so closing that would not do.
     fn stop_polling(self, poller: &Poller) {
         self.userfault.into_iter().for_each(|userfault| poller.remove(&userfault.0));
@@ -173,7 +181,10 @@ fn run_errands(job: &Job, to_do: &Mutex<Receiver<Errand>>, inbox: &Inbox) {
     let next = || to_do.lock().unwrap_or_else(PoisonError::into_inner).recv().ok();
     while let Some(errand) = next() {
         match errand {
-            Errand::End(Ending(why)) => job.cache.forks.end_job(why.as_deref()),
+            Errand::Say(line) => crate::glibc::post(line),
+            Errand::End(Ending(why)) => {
+                job.cache.forks.end_job(&format!("{why}. The whole job ends here rather than give a wrong result"))
+            }
             Errand::Sync => {
                 inbox.post(Notice::Synced(job.cache.sync_snapshots().is_ok() && !job.has_left.load(SeqCst)))
             }
@@ -248,8 +259,8 @@ impl Server {
                         notices.try_iter().try_for_each(|notice| self.notice(notice, births))
                     }
                     BIRTHS => self.hear_births(births),
-                    _ if key % 2 == 0 => self.hear_messages(key),
-                    _ => self.hear_events(key - 1),
+                    _ if key % 2 == 0 => self.hear_messages(key).or_else(|why| self.blame(key, why)),
+                    _ => self.hear_events(key - 1).or_else(|why| self.blame(key - 1, why)),
                 };
                 if let Err(ending) = result {
                     self.is_ending = true;
@@ -264,6 +275,15 @@ impl Server {
                 self.tick();
             }
         }
+    }
+
+    /// A descendant cannot go on. Another user's has no power over the job, so it alone ends, as if it had crashed.
+    fn blame(&mut self, number: u64, why: Ending) -> Result<(), Ending> {
+        let Some(one) = self.descendants.get_mut(&number).filter(|one| one.is_estranged) else { return Err(why) };
+        one.kill();
+        one.socket.take().inspect(|socket| self.poller.remove(socket));
+        let _ = self.errands.send(Errand::Say(format!("{}. It is killed", why.0)));
+        Ok(())
     }
 
     fn tick(&mut self) {
@@ -294,11 +314,7 @@ impl Server {
             }
             Notice::Forsaken(_sender) => {
                 self.is_ending = true;
-                let living =
-                    self.descendants.values().filter(|one| one.userfault.as_ref().is_some_and(Userfault::has_memory));
-                living
-                    .filter_map(|one| Pid::from_raw(one.process_id?))
-                    .for_each(|id| _ = rustix::process::kill_process(id, Signal::KILL));
+                self.descendants.values().for_each(Descendant::kill);
                 Ok(())
             }
             Notice::Read { number, range, bytes } => {
@@ -344,6 +360,7 @@ impl Server {
                 socket,
                 userfault,
                 is_served,
+                is_estranged: false,
                 process_id,
                 death_signal,
                 memory,
@@ -373,13 +390,15 @@ impl Server {
                 }
                 Ok((Message::Birth(_), socket)) if one.is_served => {
                     let (memory, snapshot) = (one.memory.clone(), Rc::clone(&one.snapshot));
-                    let child = self.admit(socket, memory, snapshot)?;
+                    let (is_estranged, child) = (one.is_estranged, self.admit(socket, memory, snapshot)?);
+                    self.descendants.entry(child).and_modify(|child| child.is_estranged = is_estranged);
                     self.descendants[&child]
                         .socket
                         .iter()
                         .try_for_each(|socket| answer(socket, &Message::Done, None))?;
                 }
                 Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
+                Ok((Message::Estranged, _)) => one.is_estranged = true,
                 Ok((Message::DeathSignal(signal), _)) => one.death_signal = Some(signal),
                 Ok((Message::Sync, socket)) => keep(socket).into_iter().for_each(|socket| self.syncs.ask(socket)),
                 Ok(_) if one.is_served => {}
