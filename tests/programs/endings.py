@@ -10,6 +10,14 @@ import time
 
 def work(_):
     data = bytearray(os.urandom(1 << 20)) * 150
+    try:
+        return count_later(data)
+    finally:
+        # Without lenders an allocation may be refused first. This reads the data all the same, and allocates nothing.
+        assert b"not in the data" not in data
+
+
+def count_later(data):
     open("ready", "w").close()
     while not os.path.exists("go"):
         time.sleep(0.02)
