@@ -1,6 +1,6 @@
 # After one thread had exited, the others ran on, and could change the job's status
 
-**Status:** mended.
+**Status:** mended in part.
 
 - **How it showed:** a watchdog called `_exit(3)` while a forked child lived. The main thread went on to commit its result, and the job could end with 0.
 - **Found by:** an attack on [an earlier fix](rehearse-passes-a-killed-child.md).
@@ -9,7 +9,7 @@
   each once it is outside the runtime, and ends the process itself.
 - **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child` and `…_for_a_lender`; seen to fail without the fix.
 - **Cost:** each thread takes a signal at such an exit, and needs room for it on its stack.
-- **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow. So is an exit under a seccomp filter that forbids `kill`, with [small stacks](exit-overflows-another-threads-stack.md), or that waits only for its statistics.
+- **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow.
 - **Attempts to break it:** a tester's notes: about 200 exits while other threads were in pthread_create, dlopen, malloc, stdio, setegid, fork, system, exec, mmap and
   more, with and without a child and --stats, and 20 of a tuned program, held; so did libraries' exit handlers. Broken four ways: a hang on a halted thread's allocator
   lock (static jemalloc too), SIGSEGV on a nearly full stack, SIGSYS under a filter on `kill`'s arguments (these three are new), and an `alarm` that kills a job which has
@@ -18,3 +18,12 @@
   value or status. But with a lender paused, threads run on for some tenths of a second, which has since been mended.
   A tester's notes: a watchdog's exit beside a child still halted Rust's and Python's threads (with numpy, ssl and ctypes), and those under jemalloc and tcmalloc; under
   mimalloc they run on, as before.
+
+## Where no signal can be sent
+
+- **How it showed:** beside one thread with a stack of 64 KiB, the main thread committed its result after the watchdog's exit. The reproducer had been deleted and the bug called a limit. It is put back.
+- **Fix:** the job's agent [holds the threads as their tracer](../../crates/cli/src/run/watch/holding.rs), which takes no room on their stacks and no call of the job's. An exit that waits over 50 ms for its statistics now halts them too.
+- **Rejected by reasoning:** a stack for signals in each thread would move the program's `SA_ONSTACK` handlers. Opening guard pages for the signal's frame would open a collector's barriers too.
+- **Test:** `no_thread_runs_on_during_an_exit_beside_a_small_stack` in `tests/e2e/tests/endings.rs`, with the reproducer's program; seen to fail without the fix.
+- **Cost:** one more sleeping thread in the agent for each far process.
+- **What is left:** they run on if the agent is stopped or gone, or may not trace the process: under a debugger, after `PR_SET_DUMPABLE`, and in a child under Yama. `tests/bugs/threads-run-on-beside-small-stacks` shows that.

@@ -5,6 +5,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -24,14 +25,18 @@ static void visit_memory(int overwrites) {
     }
 }
 
-// Says on every socket what a child says if it cannot be served.
-static void complain(void) {
-    for (int socket = 3; socket < 1 << 16; socket++)
-        if (write(socket, (long[]){8, 1, 0}, 3 * sizeof(long)) > 0) sleep(600);
+// Says to the job what a child says if it cannot be served.
+static void complain(pid_t job) {
+    for (int socket = 3; socket < 1 << 16; socket++) {
+        struct ucred peer;
+        if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer})) continue;
+        if ((peer.pid == job || peer.pid == getppid()) && write(socket, (long[]){8, 1, 0}, 3 * sizeof(long)) > 0) pause();
+    }
 }
 
 int main(int count, char **steps) {
     char *volatile heap = NULL;
+    pid_t job = getpid();
     while (*++steps) {
         pthread_t thread;
         int status;
@@ -42,7 +47,7 @@ int main(int count, char **steps) {
         if (!strcmp(*steps, "exec")) return execv("/proc/self/exe", steps);
         if (!strcmp(*steps, "print")) visit_memory(0);
         if (!strcmp(*steps, "overwrite")) visit_memory(1);
-        if (!strcmp(*steps, "complain")) complain();
+        if (!strcmp(*steps, "complain")) complain(job);
         if (!strcmp(*steps, "fork") && fork()) return wait(&status), fprintf(stderr, "child: %d\n", status), 0;
     }
 }

@@ -1,5 +1,5 @@
 // A forked child becomes another user. It announces a fork of its own to the job, and asks for what that child would need.
-#include <fcntl.h>
+#define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -12,8 +12,9 @@ enum { BIRTH = 3, DEVICE_WANTED = 4, NOBODY = 65534 };
 int main(void) {
     char *volatile heap = memset(malloc(96 << 20), 1, 96 << 20);
     if (fork()) return wait(NULL) < 0;
-    int ends[2], type = 0, job = 3;
-    while (job < 1 << 16 && (getsockopt(job, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type}) || type != SOCK_SEQPACKET)) job++;
+    int ends[2], job = 3;
+    for (struct ucred peer; getsockopt(job, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) || peer.pid != getppid();)
+        if (++job == 1 << 16) return 2;
     if (setuid(NOBODY) || socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends)) return 2;
     long words[3] = {BIRTH};
     struct { struct cmsghdr head; int file; } rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, ends[1]};
