@@ -17,6 +17,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Farside killed an orphaned forked child, and the job went on](bugs/killed-child-does-not-end-the-job.md) \*
+- [A forked child that had become another user could end the job](bugs/another-users-child-ends-the-job.md) \*
+- [A job did not inherit an ignored `SIGPIPE`, or a closed standard file](bugs/ignored-sigpipe-kills-a-job.md)
 - [A generated program had a data race, and the fuzzer blamed Farside](bugs/generated-program-has-a-data-race.md)
 - [Once both copies of a line of the local pool are lost, every sync fails](bugs/lost-copy-of-the-pool-fails-every-sync.md)
 - [`/proc/self/pagemap` shows evicted pages as never touched](bugs/pagemap-calls-evicted-pages-untouched.md)

@@ -266,6 +266,12 @@ Such a file is [no longer tuned](bugs/tuned-simd-sum-differs-from-stock.md), so 
 | The test of LLVM's private method for fast-math flags is deleted | Nothing calls that method now. |
 | `tangles.c` prints a sum after each loop | Later loops hid up to 40% of what earlier ones wrote. |
 
+## Exits and reruns
+
+- `threads-run-on-beside-small-stacks` and `generated-exit-leaves-a-child` pass now, and are tests in `endings.rs`, with their programs. Their folders show what is left of each bug.
+- `a_rerun_takes_the_memory…` again wakes the job and its agent together. Its rerun churns again, and writes too.
+- `a_pipeline_prints_no_total…` failed once by chance. With the lenders dead, an allocation of its step's was rightly refused, so that ended by itself before it read its lost data. `endings.py` now reads the data after any exception too. No assertion has changed.
+
 ## Packages are rebuilt only by a recipe
 
 None of these tests had failed; [what they tested has changed](driver-python-exactness.md). In `tuned_packages.rs`, the test's package is now installed with `farside-cc`, as clang's build of it is left alone.
