@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use farside_directory::{Directory, LEASE_TIME, LenderRecord, new_job_id};
 use farside_lender::Report;
-use farside_wire::{Member, Secret, are_two_hosts, most_heap_bytes};
+use farside_wire::{JobId, Member, Secret, are_two_hosts, can_place_copies, most_heap_bytes};
 
 use crate::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
 use crate::jobs;
@@ -121,12 +121,14 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
         twice.extend(slabs.insert((copy.job, copy.slab), copy.bytes).map(|bytes| ((copy.job, copy.slab), bytes)));
     }
     let heap_bytes: u64 = slabs.values().sum();
-    let staying =
-        others.iter().filter(|(other, _)| !other.draining).map(|(other, report)| (&other.host, &report.counters));
-    let sizes: Vec<_> =
-        staying.map(|(host, it)| (host.as_str(), it.capacity_bytes.saturating_sub(it.held_bytes))).collect();
-    // A silent third lender may be back in a moment, and then there must be room for repair.
-    let sizes = std::cmp::min_by_key([&sizes[..], &silent].concat(), sizes, |sizes| most_heap_bytes(sizes));
+    let sizes_without = |gone: &[JobId]| {
+        let staying = others.iter().filter(|(other, _)| !other.draining);
+        let staying = staying.map(|(other, report)| (other.host.as_str(), report.without(gone).counters));
+        let sizes: Vec<_> = staying.map(|(host, it)| (host, it.capacity_bytes.saturating_sub(it.held_bytes))).collect();
+        // A silent third lender may be back in a moment, and then there must be room for repair.
+        std::cmp::min_by_key([&sizes[..], &silent].concat(), sizes, |sizes| most_heap_bytes(sizes))
+    };
+    let sizes = sizes_without(&[]);
     // Jobs rely on it even if it holds nothing: if it is the standby of their slabs, or another drain is under way.
     let is_empty = |report: &Report| report.counters.used_bytes + report.counters.slack_bytes == 0;
     let is_counted_on = !member.draining && others.iter().any(|(other, report)| other.draining && !is_empty(report));
@@ -135,15 +137,13 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     } else if may_wait && twice.values().sum::<u64>() <= most_heap_bytes(&sizes) {
         return Ok(false);
     }
-    let living = slabs.iter().filter(|((heap, _), _)| abandoned.iter().all(|it| it.job != heap.job()));
-    let capacities: Vec<_> = others
-        .iter()
-        .filter(|(other, _)| !other.draining)
-        .map(|(other, report)| (other.host.as_str(), report.without(&abandoned).counters))
-        .map(|(host, it)| (host, it.capacity_bytes.saturating_sub(it.held_bytes)))
-        .collect();
-    if !abandoned.is_empty() && living.map(|(_, bytes)| bytes).sum::<u64>() <= most_heap_bytes(&capacities) {
-        jobs::forfeit(&abandoned, new_job_id()?, others.iter().map(|(other, _)| *other).chain([member]), secret);
+    let would_end = |gone: &[JobId]| {
+        let living = slabs.iter().filter(|((heap, _), _)| !gone.contains(&heap.job()));
+        living.map(|(_, bytes)| bytes).sum::<u64>() <= most_heap_bytes(&sizes_without(gone))
+            && can_move(&own, &others, gone)
+    };
+    let answering = others.iter().map(|(other, _)| *other).chain([member]);
+    if jobs::forfeit(abandoned, would_end, new_job_id()?, answering, secret) {
         return Ok(false);
     }
     ensure!(
@@ -166,6 +166,29 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
         },
         show_size(most_heap_bytes(&sizes)),
     )
+}
+
+/// Whether each copy in the report `own` would have a place on the `others` as things lie, with some jobs `gone`.
+fn can_move(own: &Report, others: &[(&Member, Report)], gone: &[JobId]) -> bool {
+    let own = own.without(gone);
+    let staying = others.iter().filter(|(other, _)| !other.draining);
+    let staying: Vec<_> = staying.map(|(other, report)| (other.host.as_str(), report.without(gone))).collect();
+    let mut hosts = BTreeMap::new();
+    for (host, report) in &staying {
+        hosts.extend(report.copies.iter().map(|copy| ((copy.job, copy.slab), *host)));
+    }
+    let copies = own.copies.iter().map(|it| (hosts.get(&(it.job, it.slab)).copied().unwrap_or_default(), it.bytes));
+    // A running job takes its promises out of the way. A silent job's stay, unless they are for the very copies that move.
+    let moving: BTreeSet<_> = own.copies.iter().map(|copy| (copy.job, copy.slab)).collect();
+    let room_bytes = |Report { counters, promises, silent, .. }: &Report| {
+        let mut kept = BTreeMap::<_, u64>::new();
+        let fixed =
+            promises.iter().filter(|&&(job, slab, _)| silent.contains(&job.job()) && !moving.contains(&(job, slab)));
+        fixed.for_each(|(.., promise)| *kept.entry(promise.against).or_default() += promise.bytes);
+        let kept_bytes = kept.into_values().max().unwrap_or(0);
+        counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.held_bytes + kept_bytes)
+    };
+    can_place_copies(&Vec::from_iter(copies), staying.iter().map(|(host, report)| (*host, room_bytes(report))))
 }
 
 fn wait_until_empty(directory: &Directory, member: &Member, secret: &Secret, patience: Duration) -> Result<Report> {

@@ -26,17 +26,25 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     Ok(jobs)
 }
 
-/// What the `reports` show of the jobs whose memory could be had.
-pub fn abandoned<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<Abandoned> {
+/// The jobs whose memory could be had, by these `reports`.
+pub fn abandoned<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<JobId> {
     Abandoned::agreed(reports.into_iter().map(|report| (&report.abandoned[..], &report.holders[..])))
 }
 
-/// Has the lenders take the memory of the first of those, on behalf of `job`.
-pub fn forfeit<'a>(abandoned: &[Abandoned], job: JobId, lenders: impl Iterator<Item = &'a Member>, secret: &Secret) {
-    if let Some(silent) = Abandoned::first(abandoned) {
+/// Has the lenders take the memory of the fewest of those without which a request of `job` `is_granted`. False if none is taken.
+pub fn forfeit<'a>(
+    abandoned: Vec<JobId>,
+    is_granted: impl Fn(&[JobId]) -> bool,
+    job: JobId,
+    lenders: impl Iterator<Item = &'a Member> + Clone,
+    secret: &Secret,
+) -> bool {
+    let (taken, ()) = Abandoned::fewest(abandoned, |gone| is_granted(gone).then_some(())).unwrap_or_default();
+    for &silent in &taken {
         // A lender that misses this still lists the job at the next try.
-        cluster::ask_all(lenders, |member| farside_lender::forfeit(member, secret, job, silent, QUERY_TIMEOUT));
+        cluster::ask_all(lenders.clone(), |member| farside_lender::forfeit(member, secret, job, silent, QUERY_TIMEOUT));
     }
+    !taken.is_empty()
 }
 
 /// The leased jobs in the order of their arrival, and then the others.

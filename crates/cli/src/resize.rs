@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use farside_wire::SLAB_UNIT_BYTES;
+use farside_lender::Report;
+use farside_wire::{SLAB_UNIT_BYTES, SilentJobs};
 
 use crate::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
 use crate::values::{self, show_size};
@@ -44,7 +45,7 @@ pub fn run(options: &Options) -> Result<()> {
     let (mut last_bytes, mut changed) = (u64::MAX, Instant::now());
     loop {
         let report = cluster::query(&record.member, &secret, QUERY_TIMEOUT);
-        let counters = report.with_context(|| format!("cannot ask {address}"))?.counters;
+        let Report { counters, silent, .. } = report.with_context(|| format!("cannot ask {address}"))?;
         if counters.capacity_bytes == wanted_bytes && counters.committed_bytes <= wanted_bytes {
             eprintln!("{address} lends {wanted}.");
             return Ok(());
@@ -52,8 +53,11 @@ pub fn run(options: &Options) -> Result<()> {
         if std::mem::replace(&mut last_bytes, counters.committed_bytes) != last_bytes {
             changed = Instant::now();
         }
+        let silent = SilentJobs(silent.iter().map(ToString::to_string).collect());
         let cause = match counters.capacity_bytes > wanted_bytes {
-            true => "It keeps data for which no other lender in reach has room. Add a lender or end a job",
+            true => {
+                &format!("It keeps data for which no other lender in reach has room. Add a lender or end a job{silent}")
+            }
             false => "Its machine cannot spare more",
         };
         let lent = show_size(counters.capacity_bytes);

@@ -55,7 +55,6 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use farside_transport::tcp;
-use farside_wire::control::Abandoned;
 use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -227,12 +226,6 @@ impl Lender {
     /// Names the jobs whose memory may be taken when its room is needed, in place of those named before.
     pub fn set_abandoned(&self, jobs: BTreeSet<JobId>) {
         self.state.ledger.write().set_abandoned(jobs);
-    }
-
-    /// Takes the memory of one of those, since the machine needs it. False if there is none.
-    pub fn forfeit_one(&self) -> bool {
-        let mut ledger = self.state.ledger.write();
-        Abandoned::first(&ledger.abandoned()).map(|job| ledger.forfeit(job)).is_some()
     }
 
     /// Frees all of a job's slabs, and returns their size in bytes. If it had any, the job is refused from then on.

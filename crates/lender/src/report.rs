@@ -171,13 +171,13 @@ pub(crate) fn receive<T: DeserializeOwned>(stream: &mut impl Read, received: &mu
 impl Report {
     /// The room, copies and promises that it would show if those of its jobs that are among the `gone` had been forfeited.
     #[must_use]
-    pub fn without(&self, gone: &[Abandoned]) -> Self {
+    pub fn without(&self, gone: &[JobId]) -> Self {
         let slack_bytes = |counts: &dyn Fn(JobId) -> bool| {
             let mut slack = Slack::default();
             self.promises.iter().filter(|it| counts(it.0)).for_each(|(.., promise)| slack.add(promise));
             slack.bytes()
         };
-        let stays = |heap: JobId| gone.iter().all(|it| it.job != heap.job());
+        let stays = |heap: JobId| !gone.contains(&heap.job());
         let mut report = self.clone();
         let counters = &mut report.counters;
         for it in self.abandoned.iter().filter(|it| !stays(it.job)) {

@@ -35,6 +35,23 @@ pub fn can_repair_any_loss<'a>(hosts: impl IntoIterator<Item = &'a str>) -> bool
     lenders.len() == 2 && lenders.values().all(|&count| count >= 2)
 }
 
+/// Whether there is room for all these copies as things lie, with nothing else moved. Each is the host that it must avoid, and a size.
+/// Each lender is its host, and its room. A very tight fit may be missed.
+pub fn can_place_copies<'a>(copies: &[(&str, u64)], lenders: impl IntoIterator<Item = (&'a str, u64)>) -> bool {
+    let (mut copies, mut lenders) = (copies.to_vec(), Vec::from_iter(lenders));
+    copies.sort_by_key(|&(_, bytes)| bytes);
+    // For each host, its room and the copies that cannot use it. Where that sum is largest, room is likeliest to go to waste.
+    let mut waste = BTreeMap::<&str, u64>::new();
+    copies.iter().chain(&lenders).for_each(|&(host, bytes)| *waste.entry(host).or_default() += bytes);
+    copies.into_iter().rev().all(|(avoided, bytes)| {
+        let fitting = lenders.iter_mut().filter(|(host, room_bytes)| *host != avoided && *room_bytes >= bytes);
+        let Some((host, room_bytes)) = fitting.max_by_key(|it| waste[it.0]) else { return false };
+        *room_bytes -= bytes;
+        [*host, avoided].into_iter().for_each(|host| *waste.entry(host).or_default() -= bytes);
+        true
+    })
+}
+
 /// The most heap that these lenders, each a host and a size, could hold on two hosts: now, and again after the loss of any
 /// one lender that leaves two hosts. Whole slabs may fit less.
 pub fn most_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
@@ -60,6 +77,12 @@ pub fn most_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_need_whole_room_on_another_host() {
+        assert!(!can_place_copies(&[("a", 4)], [("a", 9), ("b", 3), ("c", 3)]));
+        assert!(can_place_copies(&[("a", 2), ("a", 2), ("c", 2)], [("a", 2), ("b", 4)]));
+    }
 
     #[test]
     fn two_copies_and_their_repair_need_two_hosts() {

@@ -273,7 +273,7 @@ pub struct Books {
 }
 
 /// What a lender keeps for a job that has been silent for its whole grace. The job has it until it is [forfeited](Command::Forfeit).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abandoned {
     /// The job.
     pub job: JobId,
@@ -281,27 +281,37 @@ pub struct Abandoned {
     pub used_bytes: u64,
     /// What is held for it, and not taken by its copies.
     pub held_bytes: u64,
+    /// Its part of [`Books::kept`].
+    pub kept: BTreeMap<LenderId, u64>,
 }
 
 impl Abandoned {
-    /// Those of the lenders' entries whose jobs may be forfeited. Each lender comes with all the jobs that it keeps anything for.
+    /// The jobs that may be forfeited, the smallest first. Each lender comes with its entries, and all the jobs that it keeps anything for.
     ///
     /// A job must be abandoned wherever it holds memory. If only some lenders let go of it, it would be ruined, and still in the way.
-    pub fn agreed<'a>(lenders: impl IntoIterator<Item = (&'a [Self], &'a [JobId])>) -> Vec<Self> {
-        let (mut all, mut spared) = (Vec::new(), BTreeSet::<JobId>::new());
+    pub fn agreed<'a>(lenders: impl IntoIterator<Item = (&'a [Self], &'a [JobId])>) -> Vec<JobId> {
+        let (mut bytes, mut spared) = (BTreeMap::<JobId, u64>::new(), BTreeSet::<JobId>::new());
         for (abandoned, holders) in lenders {
-            all.extend_from_slice(abandoned);
+            abandoned.iter().for_each(|it| *bytes.entry(it.job).or_default() += it.used_bytes + it.held_bytes);
             spared.extend(holders.iter().filter(|&&job| abandoned.iter().all(|it| it.job != job)));
         }
-        all.retain(|it| !spared.contains(&it.job));
-        all
+        let mut jobs = Vec::from_iter(bytes.keys().copied().filter(|job| !spared.contains(job)));
+        jobs.sort_by_key(|job| bytes[job]);
+        jobs
     }
 
-    /// The job to forfeit first, given all lenders' entries: the largest, so that few are lost. Jobs that race choose the same.
-    pub fn first<'a>(entries: impl IntoIterator<Item = &'a Self>) -> Option<JobId> {
-        let mut bytes = BTreeMap::<JobId, u64>::new();
-        entries.into_iter().for_each(|it| *bytes.entry(it.job).or_default() += it.used_bytes + it.held_bytes);
-        bytes.into_iter().max_by_key(|&(_, bytes)| bytes).map(|(job, _)| job)
+    /// Those of the `jobs` that a request needs gone, with what `place` makes of it then. `None` if there are none, or all are not enough.
+    ///
+    /// Each is spared in its turn if the rest will do. So few are lost, and requests that race tend to choose the same.
+    pub fn fewest<T>(mut jobs: Vec<JobId>, mut place: impl FnMut(&[JobId]) -> Option<T>) -> Option<(Vec<JobId>, T)> {
+        let mut placed = jobs.first().and_then(|_| place(&jobs))?;
+        for spared in jobs.clone() {
+            let rest = Vec::from_iter(jobs.iter().copied().filter(|&job| job != spared));
+            if let Some(better) = place(&rest) {
+                (jobs, placed) = (rest, better);
+            }
+        }
+        Some((jobs, placed))
     }
 }
 

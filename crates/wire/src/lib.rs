@@ -21,7 +21,7 @@ mod partners;
 mod risks;
 mod secret;
 
-pub use capacity::{SilentJobs, are_two_hosts, can_repair_any_loss, most_heap_bytes};
+pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, most_heap_bytes};
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Member, SlabId};

@@ -227,11 +227,51 @@ fn an_abandoned_job_makes_way_for_a_repair() {
     ledger.finish().success();
 }
 
+/// Two lenders are full of an abandoned job and of a neighbour, and two more are empty. Returns the cluster and those two jobs.
+fn lopsided_cluster() -> (Cluster, Ledger, Ledger) {
+    let mut cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=1s"], true);
+    let abandoned = abandoned_job(&cluster, 2, &[]);
+    let mut neighbour = Ledger::start(&cluster, &[]);
+    neighbour.run(&["allocate 148"]);
+    (0..2).for_each(|_| _ = cluster.add_lender());
+    (cluster, abandoned, neighbour)
+}
+
+/// The allocation fits only if the abandoned job goes, and the neighbour moves its copies too.
 #[test]
-fn an_abandoned_job_makes_way_for_a_lender_that_must_shrink() {
+fn an_abandoned_job_makes_way_for_an_allocation_only_once_that_has_a_place() {
+    for is_stopped in [true, false] {
+        let (cluster, abandoned, mut neighbour) = lopsided_cluster();
+        neighbour.process.signal(if is_stopped { Signal::STOP } else { Signal::CONT });
+        let answer = Ledger::start(&cluster, &[]).ask("allocate 216");
+        neighbour.process.signal(Signal::CONT);
+        assert_eq!(answer != "ok", is_stopped);
+        neighbour.run(&["check"]);
+        if is_stopped {
+            assert_is_whole(&cluster, abandoned);
+        }
+    }
+}
+
+#[test]
+fn an_abandoned_job_loses_nothing_to_its_owners_quota_if_the_next_job_would_lack_room() {
+    let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=1s"], true);
+    cluster.farside(&["quota", "alice", "200MiB"]).success();
+    let ledger = abandoned_job(&cluster, 2, &["--owner=alice", "--reserve=112MiB"]);
+    let _living = Ledger::filled(&cluster, &[]);
+    let options = ["--owner=alice", "--reserve=160MiB", "--reserve-timeout=3s"];
+    Ledger::start(&cluster, &options).finish().failure(75, &["--reserve-timeout"]);
+    assert_is_whole(&cluster, ledger);
+}
+
+#[test]
+fn a_lender_that_must_shrink_keeps_an_abandoned_jobs_copies() {
     let cluster = Cluster::with_options(2, &["--capacity=128MiB", "--job-grace=1s"], true);
-    let _abandoned = abandoned_job(&cluster, 2, &[]);
-    cluster.farside(&["resize", &cluster.status().lenders[0].address.to_string(), "16MiB"]).success();
+    let (ledger, address) = (abandoned_job(&cluster, 2, &[]), cluster.status().lenders[0].address.to_string());
+    let outcome = cluster.farside(&["resize", "--patience=7s", &address, "16MiB"]).finish();
+    assert_is_whole(&cluster, ledger);
+    outcome.failure(1, &["Silent jobs", "cancel --forget"]);
+    cluster.farside(&["resize", &address, "16MiB"]).success();
 }
 
 /// That is how every job ends in a container whose first process it is. The lenders' grace is an hour here.

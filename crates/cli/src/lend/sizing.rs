@@ -1,7 +1,7 @@
 //! Keeps a lender at the size that its operator wants and its machine can afford.
 //!
 //! Free memory is given back at once. If that is not enough, the lender lists itself as draining until it fits, and jobs
-//! move their copies away as in any drain. The lender drops no copy but an abandoned job's, so there are two throughout.
+//! move their copies away as in any drain. The lender drops no copy, not even an abandoned job's, so there are two throughout.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -93,10 +93,6 @@ impl Sizing {
             self.list(target_bytes, &counters, wanted_bytes <= affordable_bytes);
         } else if counters.used_bytes + counters.slack_bytes > 0 {
             self.list(0, &counters, true);
-        }
-        // A lender that only drains can wait. One that owes its machine memory, and has nowhere to put the copies, cannot.
-        if self.is_stuck(&counters, now) && !is_draining && lender.forfeit_one() {
-            self.progress = None;
         }
         let warnings = [
             self.alert(&counters, now),

@@ -149,7 +149,7 @@ impl<M> Ledger<M> {
         };
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),
-            was_reclaimed: self.reclaimed.contains(&job),
+            was_reclaimed: self.was_reclaimed(job),
             owed_bytes: self.owed_bytes(),
             room: self.room(job),
             copies: copies.map(held).collect(),

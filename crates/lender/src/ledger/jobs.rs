@@ -36,8 +36,18 @@ impl<M> Ledger<M> {
     /// What is kept for those.
     pub fn abandoned(&self) -> Vec<Abandoned> {
         let known = self.abandoned.iter().filter(|&&job| self.heaps_of(job).next().is_some());
-        let held_bytes = |job| self.unfilled_bytes_of(job).unwrap_or(0);
-        known.map(|&job| Abandoned { job, used_bytes: self.used_bytes_of(job), held_bytes: held_bytes(job) }).collect()
+        let entry = |&job| {
+            let (held_bytes, mut promised) = (self.unfilled_bytes_of(job).unwrap_or(0), Slack::default());
+            self.heaps_of(job).flat_map(|(_, it)| it.open_promises()).for_each(|promise| promised.add(promise));
+            let kept = promised.iter().map(|(against, bytes)| (against, bytes.saturating_sub(held_bytes))).collect();
+            Abandoned { job, used_bytes: self.used_bytes_of(job), held_bytes, kept }
+        };
+        known.map(entry).collect()
+    }
+
+    /// Whether a heap has lost its memory, by itself or with its whole job.
+    pub(super) fn was_reclaimed(&self, heap: JobId) -> bool {
+        self.reclaimed.contains(&heap) || self.reclaimed.contains(&heap.job())
     }
 
     /// Whether the job has said that it is about to end.

@@ -298,7 +298,7 @@ impl<M> Ledger<M> {
 
     /// Fences the job's earlier sessions. False if the job was reclaimed.
     pub fn open_session(&mut self, job: JobId, session: u64) -> bool {
-        if self.reclaimed.contains(&job) || self.reclaimed.contains(&job.job()) {
+        if self.was_reclaimed(job) {
             return false;
         }
         self.abandoned.remove(&job.job());
@@ -687,6 +687,13 @@ mod tests {
     }
 
     #[test]
+    fn caretakers_learn_that_a_heap_has_gone_with_its_job() {
+        let mut ledger = ledger_with_slab(1);
+        ledger.reclaim(JOB);
+        assert!(ledger.stock(JOB.heap(1)).was_reclaimed);
+    }
+
+    #[test]
     fn only_a_job_that_is_still_abandoned_can_be_forfeited() {
         let (mut ledger, other) = (ledger_with_slab(9), JobId(2));
         assert!(ledger.open_session(other, 1));
@@ -701,7 +708,12 @@ mod tests {
         ledger.set_abandoned([JOB].into());
         assert_eq!(
             ledger.abandoned(),
-            [farside_wire::control::Abandoned { job: JOB, used_bytes: 9 * SLAB_UNIT_BYTES, held_bytes: 0 }]
+            [farside_wire::control::Abandoned {
+                job: JOB,
+                used_bytes: 9 * SLAB_UNIT_BYTES,
+                held_bytes: 0,
+                kept: BTreeMap::new()
+            }]
         );
         assert!(forfeit(&mut ledger) && !ledger.open_session(JOB, 3));
     }

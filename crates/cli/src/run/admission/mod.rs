@@ -167,7 +167,7 @@ impl Waiter {
         let jobs = jobs::all(jobs);
         if let Some(reason) = queue::obstacle(job.id, &jobs, &quotas) {
             if has_silent_sibling {
-                free_quota(&job, jobs, &quotas, members.iter().chain(&draining), secret);
+                free_quota(&job, &jobs, &quotas, &[members, draining].concat(), secret);
             }
             return Ok(Turn::Wait(reason));
         }
@@ -203,20 +203,48 @@ impl Waiter {
     }
 }
 
-/// Takes the memory of one of the owner's abandoned jobs, if only their part of the quota is in the job's way.
-fn free_quota<'a>(
+/// Takes the memory of the owner's abandoned jobs, if only their part of the quota is in the job's way.
+fn free_quota(
     job: &JobRecord,
-    mut jobs: Vec<JobRecord>,
+    jobs: &[JobRecord],
     quotas: &BTreeMap<String, u64>,
-    lenders: impl Iterator<Item = &'a Member> + Clone,
+    members: &[Member],
     secret: &Secret,
 ) {
-    let mut abandoned = jobs::abandoned(cluster::query_all(lenders.clone(), secret).iter().flatten());
-    abandoned.retain(|entry| jobs.iter().any(|it| it.id == entry.job && it.owner == job.owner));
-    jobs.retain(|it| abandoned.iter().all(|entry| entry.job != it.id));
-    if queue::obstacle(job.id, &jobs, quotas).is_none() {
-        jobs::forfeit(&abandoned, job.id, lenders, secret);
-    }
+    let reports = cluster::query_all(members.iter(), secret);
+    let lenders: Vec<_> = members.iter().zip(reports.iter().map(|report| report.as_ref().ok())).collect();
+    let is_next = |gone: &[JobId]| {
+        let others: Vec<_> = jobs.iter().filter(|it| !gone.contains(&it.id)).cloned().collect();
+        queue::obstacle(job.id, &others, quotas).is_none()
+    };
+    forfeit_for(job.id, job.reserved_bytes, is_next, &lenders, secret);
+}
+
+/// Takes abandoned jobs' memory, if without them the job `is_next` and has room.
+fn forfeit_for(
+    job: JobId,
+    bytes: u64,
+    is_next: impl Fn(&[JobId]) -> bool,
+    lenders: &[(&Member, Option<&Report>)],
+    secret: &Secret,
+) {
+    let is_granted = |gone: &[JobId]| {
+        let cleared: Vec<_> = lenders.iter().map(|(_, report)| report.map(|it| it.without(gone))).collect();
+        let cleared = lenders.iter().zip(&cleared).map(|(&(it, _), report)| (it, report.as_ref()));
+        is_next(gone) && divide(bytes, &cleared.collect::<Vec<_>>()).is_some()
+    };
+    let answering = lenders.iter().filter_map(|&(it, report)| report.and(Some(it)));
+    jobs::forfeit(jobs::abandoned(lenders.iter().filter_map(|it| it.1)), is_granted, job, answering, secret);
+}
+
+/// The shares of those lenders that do not drain, if they have room.
+fn divide(bytes: u64, lenders: &[(&Member, Option<&Report>)]) -> Option<Vec<u64>> {
+    let room_bytes = |Report { counters, .. }: &Report| {
+        counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes)
+    };
+    let serving = lenders.iter().filter(|(it, _)| !it.draining);
+    let rooms = serving.map(|(it, report)| (it.host.as_str(), report.map_or(0, room_bytes)));
+    shares::divide(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
 }
 
 /// Asks none of the `silent`, and adds to them those that do not answer.
@@ -240,22 +268,8 @@ fn take_holds(
         members.iter().chain(draining).zip(&reports).map(|(it, report)| (it, report.as_ref())).collect();
     let serving = &lenders[..members.len()];
     *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
-    let room_bytes = |Report { counters, .. }: &Report| {
-        counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes)
-    };
-    let divide = |lenders: &[(&Member, Option<&Report>)]| {
-        let rooms =
-            lenders[..members.len()].iter().map(|(it, report)| (it.host.as_str(), report.map_or(0, room_bytes)));
-        shares::divide(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
-    };
-    let Some(shares) = divide(&lenders) else {
-        let abandoned = jobs::abandoned(reports.iter().flatten());
-        let cleared: Vec<_> = reports.iter().map(|report| report.as_ref().map(|it| it.without(&abandoned))).collect();
-        let cleared = lenders.iter().zip(&cleared).map(|(&(it, _), report)| (it, report.as_ref()));
-        if divide(&cleared.collect::<Vec<_>>()).is_some() {
-            let answering = lenders.iter().filter_map(|&(it, report)| report.and(Some(it)));
-            jobs::forfeit(&abandoned, job, answering, secret);
-        }
+    let Some(shares) = divide(bytes, &lenders) else {
+        forfeit_for(job, bytes, |_| true, &lenders, secret);
         return None;
     };
     let holds = Holds(members.iter().cloned().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());

@@ -5,6 +5,7 @@ mod backlog;
 mod catching_up;
 mod detours;
 mod events;
+mod forfeiting;
 mod heat;
 mod layout;
 mod load;

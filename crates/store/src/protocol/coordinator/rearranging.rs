@@ -10,7 +10,7 @@
 //! One that must give its memory back is left as its crash would be: into the room that was promised for that, and without new standbys.
 //! So is one that is stopping, if its copies still have no room.
 //! Last, after a loss, an allocation may do [without standbys](super::shortfall). What would still be refused, be it an
-//! allocation or a copy, takes the memory of an abandoned job, if that could help.
+//! allocation or a copy, may [take the memory of abandoned jobs](super::forfeiting).
 
 use std::collections::BTreeMap;
 use std::convert::identity;
@@ -24,7 +24,7 @@ use super::layout::{Layout, Round, Rule, Spot};
 use super::peers::Lender;
 use super::replicas::Replicas;
 use super::reservation::Reservation;
-use super::shortfall::Shortfall;
+use super::shortfall::{Allowance, Shortfall};
 use super::survey::Survey;
 use crate::protocol::view::{Peer, Slab};
 
@@ -201,7 +201,7 @@ impl Coordinator {
         if let Some(index) = waiting.filter(|&index| Some(self.reservations[index].ticket) == survey.ticket) {
             let mut reservation = self.reservations.remove(index);
             if self.make_room_for(&mut reservation, survey, may_begin_round)
-                || (!reservation.is_spare && self.forfeit_for(reservation.bytes(), survey))
+                || (!reservation.is_spare && self.forfeit_for(&mut reservation, survey))
             {
                 self.reservations.insert(index, reservation);
             } else {
@@ -251,19 +251,12 @@ impl Coordinator {
     /// False if it must be refused.
     fn make_room_for(&mut self, reservation: &mut Reservation, survey: &Survey, may_begin_round: bool) -> bool {
         let (now, rule, bytes, peers) = (self.peers.now, self.rule(), reservation.bytes(), &self.peers);
-        let sizes: Vec<u64> = reservation.parts.iter().map(|part| part.bytes).collect();
+        let sizes = reservation.sizes();
         let heap_bytes = survey.heap_bytes(peers) + bytes;
         let request = Request { rule, heap_bytes, slab_bytes: sizes.iter().copied().max().unwrap_or(0) };
-        let is_held = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
-        let due_bytes = self.shortfall.due_bytes(survey, peers);
-        let is_due = is_held || heap_bytes <= due_bytes;
-        let may_waive =
-            (is_due && self.shortfall.applies(peers)) || (is_held && Shortfall::is_held_by_two_lenders(peers));
+        let allowance = self.shortfall.allowance(bytes, survey, peers);
+        let Allowance { is_held, is_due, is_repairable, may_waive, repairable_bytes, .. } = allowance;
         let is_waived = peers.are_standbys_waived;
-        let has_last_standby = peers.iter().any(|(_, lender)| lender.is_last_standby());
-        let drained_bytes = if has_last_standby { due_bytes.min(survey.most_heap_bytes(peers)) } else { 0 };
-        let repairable_bytes = Shortfall::present_bytes(peers).max(drained_bytes);
-        let is_repairable = is_held || heap_bytes <= repairable_bytes;
         let has_two_lenders = !can_repair_any_loss(peers.hosts(Lender::takes_promises));
         let moving = peers.iter().filter(|(_, it)| it.is_last_standby() && now < it.emptied_at + DRAIN_STANDSTILL);
         let moving_bytes: u64 = moving.map(|(_, lender)| lender.room.used_bytes).sum();
@@ -292,9 +285,8 @@ impl Coordinator {
                 .stripe(&sizes, &mut reservation.placement, &mut self.rng)
                 .or_else(|| layout.place(&sizes, &mut self.rng))
         {
-            let lost = if let Rule::CopiesOnly(lost) = rule { lost } else { None };
-            reservation.take(&spots, lost, &mut self.peers);
-            reservation.most_heap_bytes = (!is_held).then_some(if is_waived { due_bytes } else { repairable_bytes });
+            reservation.take(&spots, rule.lost(), &mut self.peers);
+            reservation.most_heap_bytes = allowance.most_heap_bytes(is_waived);
             self.rearranging.effort = None;
             return true;
         }
@@ -359,8 +351,11 @@ impl Coordinator {
             }
             None => (self.rule(), survey.might_fit(survey.heap_bytes(peers), peers)),
         };
-        let has_failed = !self.strive(None, survey, rule, &[], could_fit);
-        if has_failed && !(least_bytes.is_some() && self.forfeit_for(0, survey)) {
+        // Every other effort is for the room that there would be without the abandoned jobs.
+        let looks_further = least_bytes.is_some() && self.rearranging.failures_for_slabs % 2 == 1;
+        let further = self.prospect(0, survey).filter(|_| looks_further).map(|it| survey.with_prospect(it));
+        let has_failed = !self.strive(None, further.as_ref().unwrap_or(survey), rule, &[], could_fit);
+        if has_failed && !(least_bytes.is_some() && self.forfeit_for_copies(survey)) {
             let this = &mut self.rearranging;
             this.rests_until = self.peers.now + Duration::from_secs(1 << this.failures_for_slabs.min(MAX_REST_LOG_S));
             (this.are_slabs_waiting, this.failures_for_slabs) = (false, this.failures_for_slabs + 1);
@@ -414,23 +409,6 @@ impl Coordinator {
         }
     }
 
-    /// Takes one abandoned job's memory, and begins the effort anew. False if there is none, or if the heaps would not have
-    /// two copies with `bytes` more even so: a program that asks for a petabyte, to see what it gets, must cost nobody a heap.
-    fn forfeit_for(&mut self, bytes: u64, survey: &Survey) -> bool {
-        let Some((job, cleared)) = survey.without_abandoned() else { return false };
-        let heap_bytes = cleared.heap_bytes(&self.peers) + bytes;
-        let free_bytes: u64 = cleared.usable(&self.peers).map(|(_, books)| books.free_bytes).sum();
-        let repairable_bytes = cleared.most_heap_bytes(&self.peers).min(Shortfall::present_bytes(&self.peers));
-        let most_bytes = repairable_bytes.max(self.shortfall.due_bytes(&cleared, &self.peers));
-        let could_help = !self.peers.is_cut_off() && 2 * bytes <= free_bytes && heap_bytes <= most_bytes;
-        if could_help {
-            survey.books.keys().for_each(|&peer| self.peers.send(peer, Command::Forfeit(job)));
-            self.rearranging.start_afresh();
-            self.rearranging.begin(self.peers.now);
-        }
-        could_help
-    }
-
     /// One that only shrinks is in no hurry, so it keeps what the cluster could not repair without it.
     fn give_up_on_draining_lenders(&mut self, survey: &Survey) {
         // The room for repair serves one loss at a time, and a real one comes first.
@@ -466,7 +444,7 @@ impl Coordinator {
     }
 
     /// `is_meant` is also told whether the lender has shrunk. False if the job had given up on them all before.
-    fn give_up_on(&mut self, is_meant: impl Fn(&Lender, bool) -> bool) -> bool {
+    pub(super) fn give_up_on(&mut self, is_meant: impl Fn(&Lender, bool) -> bool) -> bool {
         let is_new = |&(peer, lender): &(Peer, &Lender)| {
             lender.is_up() && !lender.is_given_up && is_meant(lender, self.shortfall.has_shrunk(peer, &self.peers))
         };
@@ -482,7 +460,14 @@ impl Coordinator {
     }
 
     /// Begins the next round of an effort, in which copies move only if that `may_help`. False if the effort is over.
-    fn strive(&mut self, ticket: Option<u64>, survey: &Survey, rule: Rule, sizes: &[u64], may_help: bool) -> bool {
+    pub(super) fn strive(
+        &mut self,
+        ticket: Option<u64>,
+        survey: &Survey,
+        rule: Rule,
+        sizes: &[u64],
+        may_help: bool,
+    ) -> bool {
         let now = self.peers.now;
         self.rearranging.round_ends = now + LONGEST_ROUND;
         if self.drop_extra_copies() {
@@ -520,7 +505,8 @@ impl Coordinator {
 
     fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64], manner: fn(Layout) -> Layout) -> Round {
         let (handles, slabs) = self.movable();
-        let layout = manner(Layout::new(&survey.books, rule, |_| false, &self.peers));
+        let lay_out = |books| Layout::new(books, rule, |_| false, &self.peers);
+        let layout = manner(lay_out(&survey.books)).with_prospect(survey.prospect.as_ref().map(lay_out));
         let others_bytes = |peer: Peer| match self.peers[peer].room.appeal {
             Some(Help::Rearrange { bytes, .. }) => bytes,
             Some(Help::DropSpares) | None => 0,

@@ -109,6 +109,10 @@ impl Reservation {
         self.parts.iter().map(|part| part.bytes).sum()
     }
 
+    pub fn sizes(&self) -> Vec<u64> {
+        self.parts.iter().map(|part| part.bytes).collect()
+    }
+
     pub fn is_barred(&self, peer: Peer) -> bool {
         self.surprises.get(&peer) >= Some(&MOST_SURPRISES)
     }

@@ -48,6 +48,27 @@ struct Offer {
     came_at: Duration,
 }
 
+/// What the sum of all heaps says of an allocation.
+pub(super) struct Allowance {
+    /// The job's reservation covers it, so no sum bounds it.
+    pub is_held: bool,
+    /// The whole cluster would have granted it.
+    pub is_due: bool,
+    /// It may be granted with standbys.
+    pub is_repairable: bool,
+    /// It may be granted without.
+    pub may_waive: bool,
+    pub repairable_bytes: u64,
+    due_bytes: u64,
+}
+
+impl Allowance {
+    /// The bound on all heaps, with it.
+    pub fn most_heap_bytes(&self, is_waived: bool) -> Option<u64> {
+        (!self.is_held).then_some(if is_waived { self.due_bytes } else { self.repairable_bytes })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Shortfall {
     /// The most heap that the cluster could ever hold with room for repair, less what has shrunk since. Zero if it never had three lenders.
@@ -120,6 +141,18 @@ impl Shortfall {
             (peers[*peer].member.host.as_str(), bytes)
         };
         self.whole_bytes().min(most_heap_bytes(&self.whole.iter().map(left).collect::<Vec<_>>()))
+    }
+
+    pub fn allowance(&self, bytes: u64, survey: &Survey, peers: &Peers) -> Allowance {
+        let (heap_bytes, due_bytes) = (survey.heap_bytes(peers) + bytes, self.due_bytes(survey, peers));
+        let is_held = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
+        let is_due = is_held || heap_bytes <= due_bytes;
+        let may_waive = (is_due && self.applies(peers)) || (is_held && Self::is_held_by_two_lenders(peers));
+        let has_last_standby = peers.iter().any(|(_, lender)| lender.is_last_standby());
+        let drained_bytes = if has_last_standby { due_bytes.min(survey.most_heap_bytes(peers)) } else { 0 };
+        let repairable_bytes = Self::present_bytes(peers).max(drained_bytes);
+        let is_repairable = is_held || heap_bytes <= repairable_bytes;
+        Allowance { is_held, is_due, is_repairable, may_waive, repairable_bytes, due_bytes }
     }
 
     /// Then its reservation includes no room for repair.

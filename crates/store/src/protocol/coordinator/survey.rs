@@ -8,9 +8,12 @@ use farside_wire::{JobId, SilentJobs, most_heap_bytes};
 use super::peers::Peers;
 use crate::protocol::view::Peer;
 
+#[derive(Default)]
 pub(super) struct Survey {
     awaited: BTreeSet<Peer>,
     pub books: BTreeMap<Peer, Books>,
+    /// The books without the abandoned jobs, if room need be made only there.
+    pub prospect: Option<BTreeMap<Peer, Books>>,
     /// The reservation that was waiting for room when it began. The books show nothing of what that had given back.
     pub ticket: Option<u64>,
     /// The reservations that had all their slabs by then, and were waiting to hear that all heaps are still within bounds.
@@ -22,7 +25,7 @@ impl Survey {
     pub fn begin(ticket: Option<u64>, recounts: Vec<u64>, peers: &mut Peers) -> Self {
         let awaited: BTreeSet<Peer> = peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
         awaited.iter().for_each(|&peer| peers.send(peer, Command::Survey));
-        Self { awaited, books: BTreeMap::new(), ticket, recounts }
+        Self { awaited, ticket, recounts, ..Self::default() }
     }
 
     pub fn handle_books(&mut self, peer: Peer, books: &Books) {
@@ -80,21 +83,38 @@ impl Survey {
         most_heap_bytes(&lenders.map(size).collect::<Vec<_>>())
     }
 
-    /// The abandoned job to take first, and the books as they would be with all such jobs gone.
-    pub fn without_abandoned(&self) -> Option<(JobId, Self)> {
-        let agreed = Abandoned::agreed(self.books.values().map(|books| (&books.abandoned[..], &books.holders[..])));
-        let first = Abandoned::first(&agreed)?;
+    /// The books as they would be with all abandoned jobs gone, if there are any.
+    pub fn without_abandoned(&self) -> Option<Self> {
+        let jobs = self.abandoned();
+        (!jobs.is_empty()).then(|| self.without(&jobs))
+    }
+
+    /// See [`Abandoned::fewest`].
+    pub fn fewest_to_forfeit<T>(&self, mut place: impl FnMut(&Self) -> Option<T>) -> Option<(Vec<JobId>, T)> {
+        Abandoned::fewest(self.abandoned(), |jobs| place(&self.without(jobs)))
+    }
+
+    pub fn with_prospect(&self, prospect: Self) -> Self {
+        Self { books: self.books.clone(), prospect: Some(prospect.books), ..Self::default() }
+    }
+
+    fn abandoned(&self) -> Vec<JobId> {
+        Abandoned::agreed(self.books.values().map(|books| (&books.abandoned[..], &books.holders[..])))
+    }
+
+    fn without(&self, jobs: &[JobId]) -> Self {
         let mut all = self.books.clone();
         for books in all.values_mut() {
-            for Abandoned { used_bytes, held_bytes, .. } in
-                books.abandoned.iter().copied().filter(|it| agreed.contains(it))
-            {
-                books.used_bytes = books.used_bytes.saturating_sub(used_bytes);
-                books.others_held_bytes = books.others_held_bytes.saturating_sub(held_bytes);
-                books.free_bytes += used_bytes + held_bytes;
+            for gone in books.abandoned.extract_if(.., |it| jobs.contains(&it.job)) {
+                books.used_bytes = books.used_bytes.saturating_sub(gone.used_bytes);
+                books.others_held_bytes = books.others_held_bytes.saturating_sub(gone.held_bytes);
+                books.free_bytes += gone.used_bytes + gone.held_bytes;
+                for (against, bytes) in &mut books.kept {
+                    *bytes = bytes.saturating_sub(gone.kept.get(against).copied().unwrap_or(0));
+                }
             }
         }
-        Some((first, Self { awaited: BTreeSet::new(), books: all, ticket: None, recounts: Vec::new() }))
+        Self { books: all, ..Self::default() }
     }
 
     /// The jobs that hold memory, and are silent wherever they do.

@@ -70,6 +70,13 @@ pub(super) enum Rule {
     CopiesOnly(Option<Peer>),
 }
 
+impl Rule {
+    /// The lender for want of which copies may take slack.
+    pub fn lost(self) -> Option<Peer> {
+        if let Self::CopiesOnly(lost) = self { lost } else { None }
+    }
+}
+
 /// A slab of the job's, by its place in the caller's list.
 #[derive(Clone, Copy)]
 struct Item {
@@ -82,6 +89,8 @@ struct Item {
 pub(super) struct Layout {
     /// The last stands for all lenders that gave no books.
     shelves: Vec<Shelf>,
+    /// See [`Self::with_prospect`].
+    prospect: Option<Vec<Shelf>>,
     needs_standbys: bool,
     /// See [`Self::out_of_a_dead_end`].
     wishes_for_free_memory: bool,
@@ -159,6 +168,7 @@ impl Layout {
         let needs_standbys = rule == Rule::Standbys;
         Self {
             shelves,
+            prospect: None,
             needs_standbys,
             wishes_for_free_memory: false,
             levels: false,
@@ -171,6 +181,11 @@ impl Layout {
     /// So now a wish goes where only promises are in its way, which need no free memory to move. And any two lenders may pair.
     pub fn out_of_a_dead_end(self) -> Self {
         Self { wishes_for_free_memory: true, ..self }
+    }
+
+    /// A round's wishes need fit only there, on the same lenders with more room. Its steps still have to fit here.
+    pub fn with_prospect(self, prospect: Option<Self>) -> Self {
+        Self { prospect: prospect.map(|it| it.shelves), ..self }
     }
 
     /// Takes every step that sheds weight, although nothing overflows.
@@ -213,6 +228,10 @@ impl Layout {
     ) -> Round {
         let mut real = self.weighed(rng.choice(STEEPNESSES).expect("there are some"));
         let (before, mut wished) = (real.clone(), real.clone());
+        if let Some(shelves) = wished.prospect.take() {
+            wished.shelves = shelves;
+            (0..self.shelves.len()).for_each(|lender| wished.weigh(lender));
+        }
         let item = |(index, &(bytes, at)): (usize, &(u64, Spot))| {
             let at = Spot { standbys: at.standbys.map(|it| it.filter(|_| self.needs_standbys)), ..at };
             Item { index, bytes: signed(bytes), at: at.map(|peer| self.shelf_of(peer)) }
