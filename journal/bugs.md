@@ -17,6 +17,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A request that was refused all the same took a suspended job's heap](bugs/refused-request-takes-a-suspended-jobs-heap.md)
 - [Farside killed an orphaned forked child, and the job went on](bugs/killed-child-does-not-end-the-job.md) \*
 - [A forked child that had become another user could end the job](bugs/another-users-child-ends-the-job.md) \*
 - [A job did not inherit an ignored `SIGPIPE`, or a closed standard file](bugs/ignored-sigpipe-kills-a-job.md)

@@ -279,3 +279,8 @@ The two tests of failed and ended builds have it pose as scipy, since only recip
 The test of scipy's recipe breaks the steps that it now has: `other.cxx`, `scipy_methods.cpp` and the graft's link, for `bsr.cxx` and `-shared`.
 `tests/numpy/check --tuned` lost igraph's tests with its recipe. It gained pandas' tests of indexing, `test_unchanged.py`, thresholds of zero, and a check that all three packages are tuned.
 The trainings lost their comparisons of the deleted stand-ins, and gained some of NaNs.
+
+## A shrinking lender takes no heap
+
+`an_abandoned_job_makes_way_for_a_lender_that_must_shrink` demanded [the bug](bugs/refused-request-takes-a-suspended-jobs-heap.md). `a_lender_that_must_shrink_keeps_an_abandoned_jobs_copies` has the same cluster and order.
+It demands that the job wakes whole, that `farside resize` names the cure, and that it succeeds once the job has gone.

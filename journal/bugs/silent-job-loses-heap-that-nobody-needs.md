@@ -26,4 +26,4 @@
 
   These held: spare slabs, a routine drain, a resize with room elsewhere, SIGTERM in a full cluster, and a refused drain of the last other host took nothing. Two or four racing jobs took one heap of three.
   A job that woke at 24 moments around the forfeit either kept all its data, or ended with status 69 while the other got the room.
-  Not mended: hope is judged by sums, so a request that fails only for the sizes of whole slabs can still take a heap. A shrinking lender still decides alone.
+  Hope was still judged by sums, and a shrinking lender decided alone: [that was mended later](refused-request-takes-a-suspended-jobs-heap.md).
