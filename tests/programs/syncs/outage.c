@@ -1,4 +1,4 @@
-// Changes one byte of a far heap and syncs, at each line of its input.
+// Syncs, and then changes one byte of a far heap, at each line of its input.
 // Argument: `mutex` holds a robust mutex in that byte's line, which can then not move. `child` keeps a forked child, which needs the old byte.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -26,9 +26,11 @@ int main(int argc, char **argv) {
     _exit(read(ends[0], line, 1) || heap[100] != 1);
   }
   setvbuf(stdout, NULL, _IONBF, 0);
-  for (int round = 0; fgets(line, sizeof line, stdin); round++) {
-    if (round) heap[100] = ++value;
-    puts(sync() ? strerrorname_np(errno) : "saved");
+  while (fgets(line, sizeof line, stdin)) {
+    int error = sync() ? errno : 0;
+    // This may fetch the page, so it must come before the outage.
+    if (!error) heap[100] = ++value;
+    puts(error ? strerrorname_np(error) : "saved");
   }
   close(ends[1]), wait(&status);
   return status || heap[100] != value;

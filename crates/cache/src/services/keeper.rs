@@ -26,6 +26,8 @@ use crate::sys;
 const PIECE_BYTES: usize = 512 << 10;
 /// A new shelf has room for a quarter as many versions as there are, up to this many.
 const MOST_SHELF_LINES: usize = 128;
+/// Lenders that have long been silent are not waited for. Those that have just come back get this long to be noticed.
+const OUTAGE_NS: u64 = 3_000_000_000;
 
 pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>) -> io::Result<()> {
     let (config, lines, lanes, failures) = (evictor.config, evictor.lines, evictor.lanes, &evictor.failures);
@@ -108,7 +110,13 @@ impl Keeper {
                         self.free.push(spot)
                     };
                 }
-                Err(refused) if is_outage(&refused) && self.failures.report(&refused, since_ns) => return,
+                Err(refused)
+                    if is_outage(&refused)
+                        && sys::now_ns() - since_ns >= OUTAGE_NS
+                        && self.failures.report(&refused, since_ns) =>
+                {
+                    return;
+                }
                 Err(refused) if refused_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE => {
                     if is_outage(&refused) {
                         self.config
