@@ -66,3 +66,10 @@ fn many_seeds() {
         survives_a_lenders_loss(&programs[dice.usize(..programs.len())], case);
     }
 }
+
+/// Its forked workers move inherited mappings onto their own.
+#[test]
+fn seed_7002() {
+    let case = Case { seed: 7002, threads: 4, steps: 1500, budget_mib: 96, families: ALL_FAMILIES };
+    survives_a_lenders_loss(&compile().stock, case);
+}

@@ -40,10 +40,19 @@ as_in_the_stock_build! {
 
 #[test]
 fn forked_descendants_change_their_mappings_as_in_the_stock_build() {
+    descendants_are_as_stock(&OPTIONS);
+}
+
+#[test]
+fn so_do_forked_descendants_that_are_kept_local() {
+    descendants_are_as_stock(&LOCAL_CHILDREN);
+}
+
+fn descendants_are_as_stock(options: &[&str]) {
     let (program, cluster) = calls();
     for case in ["moving", "every_advice", "locking", "protection_outlasts_eviction", "files_at_fixed_addresses"] {
         for (route, generations) in [("wrapper", "1"), ("syscall", "2")] {
-            let [stock, far] = [command(&program.stock), cluster.run(&LOCAL_CHILDREN, &program.far)]
+            let [stock, far] = [command(&program.stock), cluster.run(options, &program.far)]
                 .map(|mut run| run.args([case, route]).env("GENERATIONS", generations).success());
             assert_eq!(far, stock, "{case} by {route}");
         }

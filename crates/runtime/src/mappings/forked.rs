@@ -8,11 +8,13 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 
+use farside_cache::Change;
 use farside_gate::{Call, UNSEEN_ADVICE, Verdict, bypass};
 use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_READ, PROT_WRITE};
 
-use super::far::pages;
-use super::growth::{copy_pages, protection_of};
+use super::far::{change, pages};
+use super::growth::{copy_pages, protection_if_plain, protection_of};
+use super::placement;
 use crate::backing::is_far;
 use crate::fork;
 use crate::glibc::addresses_of;
@@ -90,6 +92,33 @@ fn remap_with_advice(call: &Call) -> Result<usize, c_int> {
     withheld::remap(&old, new_bytes, || remap(call).inspect(forget_unmapped))
 }
 
+/// An `mremap` of a child's inherited or local heap to a fixed address in its own far memory. The bytes are copied, so that they
+/// can be evicted. `None` if far memory cannot stand in for that mapping.
+pub(super) fn copy_into_own(call: &Call) -> Option<Result<usize, c_int>> {
+    let ([address, bytes, new_bytes, _, target, _], flags) = (call.arguments, call.int(3));
+    let old = address..address.checked_add(bytes.checked_next_multiple_of(farside_abi::PAGE_BYTES)?)?;
+    let new = pages(target, placement::check_remap(&old, new_bytes, flags, target).ok()?).ok()?;
+    let moving = address..address + old.len().min(new.len());
+    let protection = match is_far(address) {
+        true => fork::between_forks(|| protection_if_anonymous(&moving)).ok()??,
+        false => protection_if_plain(&moving)?.cast_unsigned() as usize,
+    };
+    let on = |range: &Range<usize>, number, last| kernel(number, &[range.start, range.len(), last]);
+    Some(withheld::remap(&old, new_bytes, || {
+        placement::renew(new.clone(), PROT_READ | PROT_WRITE)?;
+        on(&moving, libc::SYS_mprotect, protection | PROT_READ as usize)?;
+        // SAFETY: the old pages are readable, and the new ones are zeros.
+        unsafe { copy_pages(&moving, target) };
+        on(&moving, libc::SYS_mprotect, protection)?;
+        change(new, Change::Protect(c_int::try_from(protection).or(Err(libc::EINVAL))?, None))?;
+        fork::between_forks(|| match flags & MREMAP_DONTUNMAP {
+            0 => on(&old, libc::SYS_munmap, 0).inspect(|_| withheld::forget(&old)),
+            _ => on(&old, libc::SYS_madvise, libc::MADV_DONTNEED_LOCKED as usize),
+        })?;
+        Ok(target)
+    }))
+}
+
 fn remap(call: &Call) -> Result<usize, c_int> {
     let ([address, bytes, new_bytes, ..], flags) = (call.arguments, call.int(3));
     let (old, new) = (pages(address, bytes)?, pages(address, new_bytes).map_err(|_| libc::EINVAL)?);
@@ -100,8 +129,7 @@ fn remap(call: &Call) -> Result<usize, c_int> {
     // The kernel can shrink any mapping. It also deals with the program's own files, and with all errors.
     if is_valid
         && (must_move || new.end > old.end)
-        && let Some(protection) =
-            uniform_protection(&staying).or_else(|_| fork::with_spare_descriptors(|| uniform_protection(&staying)))?
+        && let Some(protection) = protection_if_anonymous(&staying)?
     {
         let growth =
             [old.end, new.len().saturating_sub(old.len()), protection, ANONYMOUS | libc::MAP_FIXED_NOREPLACE as usize];
@@ -116,7 +144,11 @@ fn remap(call: &Call) -> Result<usize, c_int> {
     kernel(call.number, &call.arguments)
 }
 
-/// The protection of `range`, if the program would see it as one private anonymous mapping.
+/// The protection of `range`, if the program would see it as one private anonymous mapping. Call it between forks.
+fn protection_if_anonymous(range: &Range<usize>) -> Result<Option<usize>, c_int> {
+    uniform_protection(range).or_else(|_| fork::with_spare_descriptors(|| uniform_protection(range)))
+}
+
 fn uniform_protection(range: &Range<usize>) -> Result<Option<usize>, c_int> {
     let list = BufReader::new(File::open("/proc/thread-self/maps").map_err(|_| libc::ENOMEM)?);
     let (mut covered_end, mut protection) = (range.start, None);

@@ -31,10 +31,7 @@ pub(crate) unsafe fn grow_into_far_memory(
     if !address.is_multiple_of(PAGE_BYTES) || old.is_empty() || new_bytes <= old.len() || heap().contains(address) {
         return None;
     }
-    // The second list is slow, as the kernel counts pages for it. The first spares a growing file that.
-    let protection = farside_shelter::privately(|| {
-        plain_protection("/proc/thread-self/maps", &old).and_then(|_| plain_protection("/proc/thread-self/smaps", &old))
-    })?;
+    let protection = protection_if_plain(&old)?;
     // SAFETY: the program is giving the old addresses up.
     let on_old = |number, last: c_int| unsafe {
         bypass(&Call::new(number, &[address, old.len(), last.cast_unsigned() as usize]))
@@ -57,6 +54,15 @@ pub(crate) unsafe fn grow_into_far_memory(
             heap().unmap(new.clone());
         })
     }))
+}
+
+/// The protection of a local range, if far memory could stand in for it.
+pub(super) fn protection_if_plain(range: &Range<usize>) -> Option<c_int> {
+    // The second list is slow, as the kernel counts pages for it. The first spares a growing file that.
+    farside_shelter::privately(|| {
+        plain_protection("/proc/thread-self/maps", range)
+            .and_then(|_| plain_protection("/proc/thread-self/smaps", range))
+    })
 }
 
 /// The protection of `range`, if the kernel's list shows it within one private anonymous mapping with nothing unusual.

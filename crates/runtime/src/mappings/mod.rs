@@ -29,7 +29,7 @@ pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{MAX_CHUNK_BYTES, keep_for_stack, map, may_be_a_reservation, may_be_far};
 use crate::backing::is_far;
 use crate::job::{self, local_ranges};
-use crate::mode::Mode;
+use crate::mode::{Mode, is_own};
 
 /// Decides a call, and keeps track of the [local ranges](local_ranges) that it unmaps or moves.
 pub(crate) fn serve(call: &Call) -> Verdict {
@@ -43,15 +43,21 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         }
         libc::SYS_mremap if is_heap() || bytes < MIN_FAR_BYTES && new_bytes >= MIN_FAR_BYTES => {
             let old = local_ranges::remove(address, bytes);
-            let result = match decide(call) {
+            let target = Some(call.arguments[4]).filter(|_| call.int(3) & libc::MREMAP_FIXED != 0);
+            let may_copy = (!old.is_empty() || forked::is_inherited(address)) && !is_own(address);
+            let copied = target.filter(|&target| may_copy && is_far(target) && is_own(target)).and_then(|_| {
+                note_local(call);
+                forked::copy_into_own(call)
+            });
+            let result = copied.unwrap_or_else(|| match decide(call) {
                 // SAFETY: the program has asked for it.
                 Verdict::Proceed => unsafe { bypass(call) },
                 Verdict::Return(result) => result,
-            };
+            });
             if result.is_err() || call.int(3) & libc::MREMAP_DONTUNMAP != 0 {
                 old.into_iter().for_each(|range| local_ranges::add(range.start, range.len()));
             }
-            if let Some(start) = result.ok().filter(|&start| !(is_far(address) && is_far(start))) {
+            if let Some(start) = result.ok().filter(|&start| copied.is_none() && !(is_far(address) && is_far(start))) {
                 local_ranges::add(start, new_bytes);
             }
             Verdict::Return(result)
@@ -78,6 +84,10 @@ fn decide(call: &Call) -> Verdict {
         }
         _ if Mode::get() == Mode::Forked => forked::serve(call),
         _ if let Some(is_mixed) = forked::concerns_inherited_memory(call) => match is_mixed {
+            true if call.number == libc::SYS_mremap && forked::is_inherited(address) => {
+                Verdict::Return(placement::move_over(call))
+            }
+            true if call.number == libc::SYS_mremap => placement::remap(call),
             true => done(Err(refuse(
                 "a call on both inherited and new far memory",
                 "a forked child has two heaps",

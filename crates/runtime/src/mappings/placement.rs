@@ -11,6 +11,7 @@ use libc::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 
 use super::far::{cache, change, errno_of, heap, holds, open, open_and_change, pages, read, refuse};
 use crate::backing::is_far;
+use crate::mode::is_own;
 use crate::thread::Thread;
 use crate::withheld;
 
@@ -78,7 +79,7 @@ pub(super) fn map_fixed(call: &Call) -> Result<(), c_int> {
 }
 
 /// Makes a range that the program holds read as zeros, with this protection and no other attribute.
-fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
+pub(super) fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
     require_held(&range)?;
     if protection != PROT_NONE {
         open(&range)?;
@@ -137,14 +138,21 @@ pub(super) fn remap(call: &Call) -> Verdict {
     if !(is_fixed && is_far(target)) {
         return Verdict::Proceed;
     }
+    Verdict::Return(move_over(call))
+}
+
+/// Has the kernel move a mapping that the cache does not serve, to addresses that it does.
+pub(super) fn move_over(call: &Call) -> Result<usize, c_int> {
+    let [_, _, new_bytes, _, target, _] = call.arguments;
     // The mapping keeps its protection, which we do not know. No change to it must seem needless.
     const UNKNOWN_PROTECTION: c_int = -1;
     // SAFETY: the call moves a local mapping to that range.
     let placed = pages(target, new_bytes).and_then(|range| unsafe { overlay(range, UNKNOWN_PROTECTION, call) });
-    Verdict::Return(placed.map(|()| target))
+    placed.map(|()| target)
 }
 
-fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -> Result<usize, c_int> {
+/// Rejects the arguments that the kernel would. Returns the new size in whole pages.
+pub(super) fn check_remap(old: &Range<usize>, new_bytes: usize, flags: c_int, target: usize) -> Result<usize, c_int> {
     let new_bytes = new_bytes.checked_next_multiple_of(PAGE_BYTES).ok_or(libc::EINVAL)?;
     let (may_move, must_move) = (flags & MREMAP_MAYMOVE != 0, flags & (MREMAP_FIXED | MREMAP_DONTUNMAP) != 0);
     if flags & !(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP) != 0
@@ -156,6 +164,12 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
     {
         return Err(libc::EINVAL);
     }
+    Ok(new_bytes)
+}
+
+fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -> Result<usize, c_int> {
+    let new_bytes = check_remap(&old, new_bytes, flags, target)?;
+    let (may_move, must_move) = (flags & MREMAP_MAYMOVE != 0, flags & (MREMAP_FIXED | MREMAP_DONTUNMAP) != 0);
     if !holds(&old) {
         return Err(libc::EFAULT);
     }
@@ -192,7 +206,7 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
         change(old, Change::Protect(protection, None))?;
     }
     let start = moved?;
-    if is_far(start) {
+    if is_far(start) && is_own(start) {
         change(start..start + new_bytes, Change::Protect(protection, None))?;
     } else {
         farside_sections::avoid(start..start + new_bytes);
@@ -206,13 +220,15 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
 fn move_by_copy(old: &Range<usize>, new_bytes: usize, flags: c_int, target: usize) -> Result<usize, c_int> {
     let start = if flags & MREMAP_FIXED == 0 {
         map(Thread::current().tag.get(), new_bytes, READ_WRITE)?
-    } else if is_far(target) {
+    } else if is_far(target) && is_own(target) {
         renew(pages(target, new_bytes)?, READ_WRITE).map(|()| target)?
     } else {
         let local =
             [target, new_bytes, READ_WRITE as usize, (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED) as usize, usize::MAX];
         // SAFETY: the program has asked for those addresses to be replaced.
-        unsafe { bypass(&Call::new(libc::SYS_mmap, &local)) }?
+        crate::fork::between_forks(|| unsafe { bypass(&Call::new(libc::SYS_mmap, &local)) })?;
+        withheld::forget(&(target..target + new_bytes));
+        target
     };
     heap().backing().copy(old.start..old.start + old.len().min(new_bytes), start);
     if flags & MREMAP_DONTUNMAP == 0 {
