@@ -13,7 +13,7 @@
   - *Inherited pages.* Every anonymous page at an ancestor's addresses is copied likewise. The page tables tell those from the window's, so no write can be missed.
   - *The snapshot.* Each ancestor sends its parked lines, copies the pages that it keeps locally for children, and awaits its repairs and a roll call.
 
-  A child that cannot be far fails with `ENOTSUP`. One without a runtime learns from the gatekeeper that it is in a job.
+  Under `--children local` a forked child joins the job only for its syncs. A child that cannot join fails with `ENOTSUP`. One without a runtime learns from the gatekeeper that it is in a job.
 - **What was weighed:** a whole sync in each ancestor is less code, but would evict the parent's dirty lines at every worker's sync, and still miss the pages that a child inherited and the parent has changed since.
   Copying all private memory needs no list, but would send stacks, and the runtime's keys. A child's first blocks cannot come from the pool, as a small forked child has no heap.
   Returning 0 in a child that was *told* to be local would break no script, but is the same false answer.

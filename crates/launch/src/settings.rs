@@ -13,7 +13,9 @@ pub struct Settings {
     pub job: JobId,
     /// Its place in the [`Commons`](crate::Commons).
     pub seat: usize,
-    /// `None` if children are to be local.
+    /// Otherwise they allocate locally, and only a forked one that syncs joins the job.
+    pub has_far_children: bool,
+    /// `None` if no child can join.
     pub invitation: Option<crate::Invitation>,
     /// The cluster's secret.
     pub secret: Secret,

@@ -15,8 +15,7 @@ use crate::thread::Thread;
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync() -> c_int {
     let is_in_job = match Mode::get() {
-        Mode::Far => true,
-        Mode::Forked => JOB.get().is_some_and(|job| job.place.invitation.is_some()),
+        Mode::Far | Mode::Forked => true,
         Mode::Plain => farside_gate::is_behind_gate(),
         Mode::Profiling => false,
     };

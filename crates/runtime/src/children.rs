@@ -52,7 +52,9 @@ pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnc
         (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
             .then(|| with_invitation(given, invitation))?
     };
-    let Some(list) = job.place.invitation.as_ref().and_then(extend) else { return exec(given) };
+    let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
+        return exec(given);
+    };
     if job.is_this_process() && !crate::pthread::is_only_thread() {
         return exec(list);
     }

@@ -4,25 +4,17 @@ use std::ffi::{c_int, c_long, c_uint};
 use std::os::fd::RawFd;
 
 use farside_gate::{Call, Verdict, bypass};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::{next, set_errno};
+pub(crate) use crate::job::open_shelter;
 use crate::job::{JOB, Job};
 use crate::mode::Mode;
 
 unsafe extern "C" {
     fn __close(descriptor: c_int) -> c_int;
     fn __dup2(from: c_int, onto: c_int) -> c_int;
-}
-
-/// Makes room for the job's sockets, above the program's own descriptors.
-pub(crate) fn open_shelter() {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64).max(current.unwrap_or(0));
-    // Raising it up to the hard limit cannot fail. If it did, descriptors would merely stay where they are.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum });
-    farside_shelter::open(farside_shelter::floor_under(raised));
 }
 
 /// Whether the hard limit leaves room for a connection to each of many lenders. False without `/proc`.

@@ -62,7 +62,7 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: that is its signature.
     let create = unsafe { next!(c"pthread_create" as Create) };
     if !Caller(routine as usize).is_runtime() {
-        crate::job::become_worker();
+        crate::job::expect_growth();
         // SAFETY: the caller's contract is passed on.
         return unsafe {
             let mut stack_bytes = 0;

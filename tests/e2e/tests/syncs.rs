@@ -103,6 +103,14 @@ fn a_child_whose_parent_has_exited_saves_what_it_was_left() {
 }
 
 #[test]
+fn a_forked_child_that_is_kept_local_saves_its_heap_too() {
+    let cluster = Cluster::start(LENDERS, "256MiB");
+    let mut job = family_with(&cluster, &["--children=local"], FIRST_PROCESS, "80 sg").start();
+    (0..2).for_each(|_| assert_sync_saves_all(&mut job, &cluster, 0..LENDERS, "local"));
+    job.finish().success();
+}
+
+#[test]
 fn children_save_the_blocks_of_other_allocators() {
     for library in ["libjemalloc.so.2", "libtcmalloc_minimal.so.4"] {
         saves_all(&format!("LD_PRELOAD={library}"), &["0 s", "80 ss"], &[]);

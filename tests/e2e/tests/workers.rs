@@ -40,3 +40,24 @@ fn an_inherited_ring_gives_right_bytes() {
 fn a_ring_from_a_bare_instruction_gives_right_bytes() {
     ring_gives_right_bytes("bare");
 }
+
+#[test]
+fn a_worker_moves_mappings_between_its_own_heap_and_the_inherited_one() {
+    let (cluster, program) = (Cluster::start(3, "384MiB"), Program::compile("workers/moves.c", &[]));
+    for budget in ["--local-memory=64MiB", "--local-memory=400MiB"] {
+        assert_eq!(cluster.run(&[budget], &program.stock).success(), program.stock_output(&[]), "{budget}");
+    }
+}
+
+#[test]
+fn a_step_that_lowers_its_limit_on_open_files_still_gets_far_memory() {
+    let cluster = Cluster::start(3, "384MiB");
+    for hard in ["hard", "soft"] {
+        let script = format!(
+            "from resource import *; hard = getrlimit(RLIMIT_NOFILE)[1]; soft = min(hard // 2, 4096)\n\
+             setrlimit(RLIMIT_NOFILE, (soft, {hard})); print(len(b'x' * (100 << 20)) >> 20)"
+        );
+        let mut job = cluster.run(&["--local-memory=96MiB"], "sh");
+        assert_eq!(job.args(["-c", "/usr/bin/python3 -c \"$0\"; exit", &script]).success(), "100\n", "{hard}");
+    }
+}

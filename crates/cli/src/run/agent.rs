@@ -48,8 +48,8 @@ pub struct Request {
     pub metrics: Option<SocketAddr>,
     pub reserve_timeout: Option<Duration>,
     pub max_thrashing: Option<Duration>,
-    /// The library to load into the job's children, unless they are to be local.
-    pub childrens_runtime: Option<PathBuf>,
+    /// The library to load into the job's children.
+    pub childrens_runtime: PathBuf,
 }
 
 /// The agent's answers.
@@ -154,7 +154,9 @@ impl Agent {
         let (everyone, locals) = (audience.clone(), Locals::new(audience.clone(), Mark::of(request.record.id)));
         let keeps_lines = request.settings.stats_path.is_some();
         let watch = Watch::new(request.max_thrashing, keeps_lines, move |event| everyone.tell_all(event));
-        let door = request.childrens_runtime.as_deref().map(Door::open).transpose();
+        let door = Some(Door::open(&request.childrens_runtime))
+            .filter(|it| it.is_ok() || request.settings.has_far_children)
+            .transpose();
         let door = door.context("cannot open a socket for the job's children. Try --children local")?;
         let freer = Freer::new(request.settings.secret.clone());
         let parts = (audience.clone(), Arc::clone(&locals), watch.clone(), freer.clone());

@@ -164,6 +164,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let settings = Settings {
         job: farside_directory::new_job_id()?,
         seat: 0,
+        has_far_children: options.children == Children::Far,
         invitation: None,
         secret: cluster::secret()?,
         far_limit_bytes: None,
@@ -213,7 +214,6 @@ pub fn run(options: Options) -> Result<Infallible> {
     mark::Mark::of(record.id).wear();
 
     let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
-    let childrens_runtime = (options.children == Children::Far).then_some(runtime_path);
     let socket = agent::start(&agent::Request {
         cluster,
         settings,
@@ -221,7 +221,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         metrics,
         reserve_timeout,
         max_thrashing,
-        childrens_runtime,
+        childrens_runtime: runtime_path,
     })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);

@@ -56,17 +56,24 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
 pub(crate) fn wake_for_far_memory() -> bool {
     let thread = Thread::current();
     if !thread.is_inside() {
-        become_worker();
+        expect_growth();
     }
     Mode::get() == Mode::Far && !STAYS_LOCAL.load(Relaxed) && thread.inside(|| JOB.get().is_some_and(Job::wake))
 }
 
 /// Whether a forked child, or one of its own children, could yet have far memory.
 pub(crate) fn may_become_worker() -> bool {
-    CANDIDATE.load(Relaxed) != u32::MAX && JOB.get().is_some_and(|job| job.place.invitation.is_some())
+    CANDIDATE.load(Relaxed) != u32::MAX && JOB.get().is_some_and(|job| job.place.has_far_children)
 }
 
-/// Gives a forked child its one chance to start a runtime. Call it also before the program starts a thread.
+/// Call it before the program starts a thread, after which a forked child could not [become a worker](become_worker).
+pub(crate) fn expect_growth() {
+    if may_become_worker() {
+        become_worker();
+    }
+}
+
+/// Gives a forked child its one chance to start a runtime.
 ///
 /// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
 pub(crate) fn become_worker() {
@@ -81,8 +88,8 @@ fn start_worker(parent: &'static Job) {
     // One is the gate's.
     let is_unconfined = job.place.commons.filters.load(Relaxed) <= 1;
     let is_safe = rings::tell(job.cache, is_unconfined) == Ok(true);
-    STAYS_LOCAL.store(!is_safe, Relaxed);
-    if !is_safe {
+    STAYS_LOCAL.store(!is_safe || !job.place.has_far_children, Relaxed);
+    if !is_safe && job.place.has_far_children {
         say(format_args!(
             "a forked child of {} stays in local memory, as it has made an io_uring by a bare instruction. Have it call \
              `farside_sync`, or allocate 8 MiB, before that",

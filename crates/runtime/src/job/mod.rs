@@ -28,10 +28,11 @@ use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
 pub(crate) use growth::{
-    MOST_GENERATIONS, allow_worker, become_worker, forbid_workers, is_for_far_memory, may_become_worker,
+    MOST_GENERATIONS, allow_worker, become_worker, expect_growth, forbid_workers, is_for_far_memory, may_become_worker,
     note_local_free, wake_for_far_memory,
 };
 use place::Place;
+pub(crate) use place::open_shelter;
 use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, say_goodbye};
 use stats::Timeline;
@@ -83,7 +84,7 @@ impl Job {
     /// How much of this heap its forked children may keep local by inheriting it, and as much by reading it. Workers need the rest for theirs.
     pub(crate) fn bytes_for_forks(&self) -> usize {
         let may_have_workers = self.place.commons.has_had_workers.load(Relaxed)
-            || self.place.invitation.is_some() && !self.has_forked.load(Relaxed);
+            || self.place.has_far_children && !self.has_forked.load(Relaxed);
         self.budget_bytes / if may_have_workers { FORKS_DIVISOR } else { 1 }
     }
 
@@ -112,6 +113,7 @@ pub(crate) fn start(
     let Settings {
         job,
         seat,
+        has_far_children,
         invitation,
         secret,
         local_memory_bytes,
@@ -144,7 +146,7 @@ pub(crate) fn start(
         log: |line| post(line),
         ..farside_store::Config::new(job, secret)
     })?;
-    let place = Place::new(commons, seat, invitation, members.clone());
+    let place = Place::new(commons, seat, has_far_children, invitation, members.clone());
     if place.is_first() {
         store.set_members(members);
     }

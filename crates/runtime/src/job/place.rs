@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
 use farside_launch::{Commons, Invitation, Member, Seat};
-use rustix::process::{WaitId, WaitIdOptions};
+use rustix::process::{Resource, Rlimit, WaitId, WaitIdOptions, getrlimit, setrlimit};
 use rustix_futex_sync::Mutex;
 
 use super::{JOB, Job, local_ranges};
@@ -19,7 +19,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(1);
 pub(crate) struct Place {
     pub(crate) commons: &'static Commons,
     pub(crate) seat: &'static Seat,
-    /// `None` if children are to be local.
+    pub(crate) has_far_children: bool,
+    /// `None` if no child can join.
     pub(crate) invitation: Option<Invitation>,
     /// What a worker had in local memory when it became one. Its parent shares that.
     pub(super) inherited_bytes: usize,
@@ -33,6 +34,7 @@ impl Place {
     pub(super) fn new(
         commons: &'static Commons,
         seat: usize,
+        has_far_children: bool,
         invitation: Option<Invitation>,
         members: Vec<Member>,
     ) -> Self {
@@ -42,7 +44,7 @@ impl Place {
         let (inherited_bytes, members) =
             (resident.and_then(|it| it.try_into().ok()).unwrap_or(0), Mutex::new(Some(members)));
         let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
-        Self { commons, seat: &commons.seats[seat], invitation, inherited_bytes, members, is_far }
+        Self { commons, seat: &commons.seats[seat], has_far_children, invitation, inherited_bytes, members, is_far }
     }
 
     /// Whether this is the process that `farside run` became.
@@ -64,7 +66,7 @@ impl Place {
     pub(super) fn end_job(&self) -> bool {
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let is_last = match self.is_first() {
-            true if self.invitation.is_some() && self.commons.has_young() => {
+            true if self.has_far_children && self.commons.has_young() => {
                 rustix::process::waitid(WaitId::All, only_look).is_err() && self.commons.close(|_| true)
             }
             true => self.commons.close(|seat| seat.is_far.load(SeqCst)),
@@ -84,6 +86,8 @@ impl Job {
                 return false;
             }
             commons.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
+            // The program may have lowered its limit on open files since its start.
+            open_shelter();
             members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
             self.cache.space.pool_room.expect_further(farside_cache::copy_bytes(&local_ranges::all()));
             let start = Instant::now();
@@ -103,9 +107,22 @@ impl Job {
     }
 }
 
+/// Makes room for the job's sockets, above the program's own descriptors.
+pub(crate) fn open_shelter() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64).max(current.unwrap_or(0));
+    // Raising it up to the hard limit cannot fail. If it did, descriptors would merely stay where they are.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum });
+    farside_shelter::open(farside_shelter::floor_under(raised));
+}
+
 /// Tells the agent how the cache stands, and returns the share that it may use.
 pub(super) fn exchange(standing: Standing) -> Option<usize> {
-    let Job { place: Place { seat, inherited_bytes, .. }, cache, store, .. } = JOB.get()?;
+    let Job { place: Place { seat, inherited_bytes, has_far_children, .. }, cache, store, older, .. } = JOB.get()?;
+    // Such a worker is outside the budget.
+    if older.is_some() && !has_far_children {
+        return None;
+    }
     let Standing { local_bytes, fixed_bytes, cached_bytes, heap_bytes } = standing;
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
     seat.activity.store(activity, SeqCst);

@@ -64,7 +64,7 @@ pub struct Tree {
     first: (u32, Arc<OwnedFd>),
     commons: &'static Commons,
     commons_file: OwnedFd,
-    /// `None` if children are to be local.
+    /// `None` if no child can join.
     door: Option<Door>,
     callers: Vec<UnixStream>,
     /// By seat.
@@ -150,7 +150,7 @@ impl Tree {
         loop {
             let has_others = self.programs.values().any(|program| !program.has_ended());
             lasts |= self.programs.values().any(|program| is_far(program.seat) && !program.has_ended());
-            let expects_more = self.door.is_some() && self.commons.has_young() && !self.commons.is_closed();
+            let expects_more = self.settings.has_far_children && self.commons.has_young() && !self.commons.is_closed();
             let is_held = lasts && has_others || expects_more || self.audience.is_cancelled() && self.locals.are_left();
             if !is_held && self.commons.close(|seat| has_others && is_far(seat)) {
                 break;
@@ -251,7 +251,7 @@ impl Tree {
     }
 
     fn divide_budget(&mut self) {
-        let mut others_bytes = if self.door.is_some() { self.locals.bytes() } else { 0 };
+        let mut others_bytes = if self.settings.has_far_children { self.locals.bytes() } else { 0 };
         let (mut local_bytes, mut far, mut claims) = (others_bytes, Vec::new(), Vec::new());
         for Program { seat, activity, first_members, .. } in self.programs.values_mut() {
             let Seat { share_bytes, fixed_bytes, cached_bytes, heap_bytes, activity: count, local_bytes: size, .. } =
