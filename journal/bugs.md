@@ -70,6 +70,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A forked worker's io_uring sent other parts of its heap](bugs/workers-io-uring-sends-other-heap-bytes.md)
 - [A sync without two lenders ended the job, where it should have failed](bugs/sync-in-an-outage-ends-the-job.md)
 - [Refuted: a fault on a page that is on its way could sleep for ever](bugs/fault-on-an-incoming-page-is-woken.md)
+- [A forked worker could not move an inherited mapping onto one of its own](bugs/worker-cannot-move-an-inherited-mapping.md)
+- [A step that set its limit on open files to 4,096 could allocate nothing](bugs/limit-on-files-cuts-a-step-off.md) \*
 - [`farside_sync` returned 0 for writes that only one lender held](bugs/sync-returns-0-with-one-copy.md)
 - [Heap that the kernel had swapped out was taken for untouched, and read as zeros](bugs/swapped-out-heap-becomes-zeros.md)
 - [A forked child read what its parent wrote after the fork](bugs/forked-child-sees-parents-later-writes.md)
