@@ -8,8 +8,10 @@ mod image;
 mod outcome;
 mod python;
 mod stacks;
+mod stopping;
 mod thrashing;
 mod threads;
+mod tracing;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -17,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use farside_launch::{Event, Findings, LineStats, Link, Report, Stats};
+use farside_launch::{Event, Findings, Hold, LineStats, Link, Report, Stats};
 
 use children::Children;
 use outcome::Outcome;
@@ -26,6 +28,7 @@ use thrashing::{Detector, Period};
 use threads::Threads;
 
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
+const STOP_PERIOD: Duration = Duration::from_millis(200);
 /// How long a scrape waits for the job's figures.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const MOST_WAITING_SCRAPES: usize = 8;
@@ -108,7 +111,7 @@ impl Watch {
         let ((messages, inbox), [reader, writer, link]) = (mpsc::channel(), [link; 3].map(Arc::clone));
         let (sender, watch) = (messages.clone(), self.clone());
         let (holds, hold) = mpsc::channel();
-        thread::spawn(move || hold.recv().map(|hold| holding::hold(pid, &hold)));
+        thread::spawn(move || trace_when_needed(pid, &hold));
         let reader = thread::spawn(move || {
             let reports = std::iter::from_fn(|| reader.receive::<Box<Report>>().ok());
             let reports = reports.filter(|report| report.hold.clone().map(|hold| holds.send(hold)).is_none());
@@ -130,6 +133,18 @@ impl Watch {
         let _ = rustix::net::shutdown(&link, rustix::net::Shutdown::Both);
         let last = reader.join().unwrap_or_default();
         self.state().outcome.add(&last, seat == 0);
+    }
+}
+
+/// Helps a process to stop, until it has exited.
+fn trace_when_needed(pid: u32, hold: &Receiver<Hold>) {
+    let mut stops = stopping::Stops::new(pid);
+    loop {
+        match hold.recv_timeout(STOP_PERIOD) {
+            Ok(hold) => return holding::hold(pid, &hold),
+            Err(RecvTimeoutError::Timeout) => stops.look(),
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
     }
 }
 
