@@ -22,6 +22,7 @@ const KILLING_TIME: Duration = Duration::from_secs(5);
 #[command(after_help = "Examples:\n  farside cancel nightly-join\n  farside cancel --grace 0 5f1c03a97be24d10")]
 pub struct Options {
     /// The job's name or id, as `farside status` shows it
+    #[arg(value_parser = farside_directory::whole_name)]
     job: String,
     /// How long the job has after SIGTERM, before it is killed
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = values::time)]

@@ -15,6 +15,11 @@ pub fn size(text: &str) -> Result<u64, String> {
     }
 }
 
+/// Parses the name of a job's owner.
+pub fn owner(text: &str) -> Result<String, String> {
+    if text.trim().is_empty() { Err("an owner needs a name".into()) } else { farside_directory::whole_name(text) }
+}
+
 /// Parses a number of things, of which there must be one at least.
 pub fn count(text: &str) -> Result<NonZeroUsize, String> {
     text.parse().map_err(|_| "write a whole number, 1 or more".into())

@@ -37,7 +37,7 @@ pub use mirror::{JobState, JobWatch};
 pub use orders::{OrderWatch, Orders};
 pub use records::{Activity, Cancellation, JobRecord, Jobs, LenderRecord};
 use records::{Entries, Lenders, MARK};
-pub use text::printable;
+pub use text::{printable, whole_name};
 
 /// How long the notice of a job's exit stays, for lenders that were cut off when it was posted.
 const EXIT_NOTICE_TIME: Duration = Duration::from_secs(3600);

@@ -7,6 +7,18 @@ const MAX_CHARACTERS: usize = 256;
 /// `text` with all that could steer a terminal written as escapes, and cut to a length that a table can hold.
 /// Doing that twice changes nothing more, so names that have been through it can be compared.
 pub fn printable(text: &str) -> String {
+    escaped(text).chars().take(MAX_CHARACTERS).collect()
+}
+
+/// Parses a name. One that would be cut could be taken for another.
+pub fn whole_name(text: &str) -> Result<String, String> {
+    match escaped(text).chars().count() {
+        ..=MAX_CHARACTERS => Ok(text.into()),
+        _ => Err(format!("a name has at most {MAX_CHARACTERS} characters")),
+    }
+}
+
+fn escaped(text: &str) -> String {
     let mut shown = String::new();
     for character in text.chars() {
         // Line separators, and the marks that reverse the direction of text.
@@ -17,7 +29,7 @@ pub fn printable(text: &str) -> String {
             shown.push(character)
         }
     }
-    shown.chars().take(MAX_CHARACTERS).collect()
+    shown
 }
 
 /// For the text fields of records.

@@ -45,6 +45,16 @@ fn the_job_inherits_an_ignored_sigpipe_and_closed_standard_files() {
 }
 
 #[test]
+fn a_name_that_would_be_cut_is_refused() {
+    for option in ["--name", "--owner", "--replaces"] {
+        let mut job = command("farside");
+        job.args(["run", "--local-memory=48MiB", option, &"x".repeat(257), "true"])
+            .finish()
+            .failure(2, &["256 characters"]);
+    }
+}
+
+#[test]
 fn the_stats_file_has_the_promised_keys() {
     let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
     cluster.run(&["--local-memory=48MiB", "--stats=run.json"], citizen()).current_dir(&folder).success();

@@ -29,7 +29,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farside_directory::JobRecord;
+use farside_directory::{JobRecord, whole_name};
 use farside_launch::{Governing, Handover, PRELOAD_VARIABLE, Settings, Stats, Without};
 
 use self::budget::Budget;
@@ -78,13 +78,13 @@ pub struct Options {
     #[arg(long, value_name = "TIME", value_parser = values::time)]
     max_thrashing: Option<Duration>,
     /// What `farside status` and `farside cancel` call the job [default: the program's name]
-    #[arg(long)]
+    #[arg(long, value_parser = whole_name)]
     name: Option<String>,
     /// End your job of this name or id, dead or alive, and take its memory and its place in the queue. There need be none
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = whole_name)]
     replaces: Option<String>,
     /// Whose job it is, and so whose quota it counts towards [default: the user]
-    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", value_parser = values::owner)]
     owner: Option<String>,
     #[command(flatten)]
     cluster: ClusterOptions,
