@@ -17,6 +17,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [`--replaces` ended a job whose name only began alike](bugs/long-name-replaces-another-job.md)
 - [A request that was refused all the same took a suspended job's heap](bugs/refused-request-takes-a-suspended-jobs-heap.md)
 - [Farside killed an orphaned forked child, and the job went on](bugs/killed-child-does-not-end-the-job.md) \*
 - [A forked child that had become another user could end the job](bugs/another-users-child-ends-the-job.md) \*
@@ -377,6 +378,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md)
 - [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
 - [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)
+- [`SIGSTOP` did not stop a job whose thread did I/O on far memory](bugs/job-does-not-stop-while-a-thread-writes-a-file.md) \*
 - [`SIGSTOP` does not stop a thread in a bare `mremap`](bugs/sigstop-waits-for-a-bare-mremap.md) \*
 - [A job that waited for its lenders in a sync or in `malloc` ignored `SIGTERM`](bugs/waiting-sync-or-malloc-ignores-sigterm.md)
 - [After a failed sync, an atomic update in a tuned job spun for ever](bugs/atomics-spin-after-a-failed-sync.md)
