@@ -1,10 +1,10 @@
-# Once both copies of a line of the local pool are lost, every sync fails
+# Once both lenders of the pool's copy had died, every sync failed
 
-**Status:** open.
+**Status:** mended.
 
-- **Found by:** a test of the store from outside, at 1a2f8d8f.
-- **How it showed:** two lenders died within one repair. The job lived on with all its data, but each sync waited for its timeout and failed, with two empty lenders in reach.
-- **Cause:** nothing gives up a lost slab of the pool's copy and reserves another.
-- **Fix:** none yet, and none tried.
-- **Test:** [an expected failure](../../tests/bugs/lost-copy-of-the-pool-fails-every-sync/run).
-- **Cost:** none.
+- **Found by:** a test from outside, at 1a2f8d8f.
+- **How it showed:** the job had all its data locally, and two empty lenders in reach. Each sync waited its whole timeout, and failed.
+- **Cause:** the copy of local memory kept its slabs for good, and a sync waits for every slab of the job's.
+- **Fix:** a sync moves such a copy to a new slab if none of its lenders answers and others have room. The old slab goes back only once the new one is filled, as its lenders may return.
+- **Test:** `a_copy_of_local_memory_is_made_again…` in `tests/e2e/tests/syncs.rs`; seen to fail without the fix.
+- **What is left:** the sync during which the loss is noticed still fails. A lost slab of far lines fails every sync, even if all of those lines are local.

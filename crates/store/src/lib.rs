@@ -162,6 +162,13 @@ impl Store {
         Holders(FxBuildHasher.hash_one(copies))
     }
 
+    /// Whether no lender that holds the slab answered when it was last asked.
+    pub fn is_out_of_reach(&self, slab: Slab) -> bool {
+        let tables = self.control.shared.view.read();
+        let route = tables.routes.get(slab.index()).and_then(Option::as_ref);
+        route.is_some_and(|route| !route.copies.iter().any(|copy| tables.contacts[copy.index()].is_up))
+    }
+
     /// A new channel. It connects to a lender when it first needs to.
     pub fn channel(&self) -> Channel {
         Channel::new(Arc::clone(&self.control))

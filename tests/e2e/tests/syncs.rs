@@ -184,3 +184,21 @@ fn the_sync_of_a_line_that_cannot_move_fails_in_an_outage() {
 fn a_sync_beside_a_forked_child_fails_in_an_outage() {
     fails_in_an_outage_and_the_job_goes_on("child");
 }
+
+#[test]
+fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
+    for prefix in [FIRST_PROCESS, STEP] {
+        let mut cluster = Cluster::start(2, "64MiB");
+        let mut job = family_with(&cluster, &["--unreachable-timeout=5s"], prefix, "0 s")
+            .env("ONE_BLOCK", "1")
+            .env("ONLY_SYNC", "1")
+            .start();
+        assert_sync_saves_all(&mut job, &cluster, 0..2, "before the loss");
+        (0..2).for_each(|_| _ = cluster.add_lender());
+        (0..2).for_each(|lender| cluster.process(lender).signal(Signal::KILL));
+        wait_until("both losses", || job.stderr().matches("lost lender").count() >= 2);
+        wait_until("a sync to succeed", || sync(&mut job).0 == "saved");
+        assert_sync_saves_all(&mut job, &cluster, 2..4, "after the loss");
+        job.finish().success();
+    }
+}

@@ -51,6 +51,7 @@ static void move(size_t region) {
 
 static void write_every_kind(void) {
   mark(malloc(8 * KIB), 8 * KIB);
+  if (getenv("ONE_BLOCK")) return;
   mark(calloc(1, 512 * KIB), 512 * KIB);
   mark(realloc(malloc(200 * KIB), 600 * KIB), 600 * KIB);
   mark(aligned_alloc(PAGE, 16 * KIB), 16 * KIB);
@@ -63,7 +64,8 @@ static void write_every_kind(void) {
 int main(int argc, char **argv) {
   int (*sync)(void) = dlsym(RTLD_DEFAULT, "farside_sync");
   size_t table_bytes = atol(argv[1]) * MIB, mapping = 0;
-  setvbuf(stdout, NULL, _IOLBF, 0);
+  static char output[BUFSIZ];
+  setvbuf(stdout, output, _IOLBF, sizeof output);
   for (const char *role = argv[2]; *role; role++) {
     if (mapping) move(mapping), overwrite_some(role - argv[2]);
     write_every_kind();

@@ -144,9 +144,17 @@ impl PoolRoom {
     }
 
     /// Lends the room of each of the pool's lines, and the further room, to `copy`. A room is new only the first time.
-    pub(crate) fn lend(&self, copy: impl FnOnce(&[Option<Room>], &[Option<Room>])) {
+    /// Before that, `replace` may give another slab for each of the pool's.
+    pub(crate) fn lend(
+        &self,
+        mut replace: impl FnMut(Slab) -> Option<Slab>,
+        copy: impl FnOnce(&[Option<Room>], &[Option<Room>]),
+    ) {
         let _copying = self.copying.lock();
         let mut slabs = self.slabs.lock();
+        for room in slabs.rooms[..POOL_LINES].iter_mut().flatten() {
+            *room = replace(room.slab).map_or(*room, |slab| Room { slab, is_new: true });
+        }
         let rooms = slabs.rooms.to_vec();
         slabs.rooms.iter_mut().flatten().for_each(|room| room.is_new = false);
         drop(slabs);

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
-use farside_store::{Class, Op, Refused, Store};
+use farside_store::{Class, Op, Placement, Refused, Slab, Store};
 
 use self::pieces::{PIECE_BYTES, send_changed};
 use self::pool_copy::PoolCopy;
@@ -63,6 +63,9 @@ pub(crate) struct Saver {
     local_copy: Lock<ScatteredCopy<usize>>,
     /// By line, by the end of the absence, and by the offset in its bytes.
     absent_copy: Lock<ScatteredCopy<(LineId, u64, usize)>>,
+    /// Slabs of the copies that were out of reach. They go back once a sync has filled their successors.
+    replaced: Lock<Vec<Slab>>,
+    store: Arc<Store>,
 }
 
 impl Saver {
@@ -71,22 +74,50 @@ impl Saver {
         let pool_copy = PoolCopy::new(evictor);
         let local_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
         let absent_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
-        Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy, local_copy, absent_copy }
+        let (replaced, store) = (Lock::default(), Arc::clone(store));
+        Self {
+            counters,
+            budget,
+            lanes,
+            lines,
+            evictor,
+            sharing,
+            pool_room,
+            pool_copy,
+            local_copy,
+            absent_copy,
+            replaced,
+            store,
+        }
     }
 
     pub fn sync(&self, local: impl FnOnce() -> Vec<Range<usize>>) -> Result<(), SyncError> {
         let _stall = self.counters.stall();
         // Only a job that has had no far memory can be refused.
         let pool = self.pool_room.keep()?;
-        self.await_writes(|since_ns| {
+        let mut replaced = std::mem::take(&mut *self.replaced.lock());
+        let saved = self.await_writes(|since_ns| {
+            let mut replace = |slab| self.successor_if_out_of_reach(slab).inspect(|_| replaced.push(slab));
             self.sharing.try_recall_all(since_ns);
             self.send_dirty_lines(since_ns);
-            self.pool_room.lend(|rooms, further| {
+            self.pool_room.lend(&mut replace, |rooms, further| {
                 self.pool_copy.update(&pool, rooms, since_ns);
                 further.iter().flatten().filter(|it| it.is_new).for_each(|it| self.local_copy.lock().add_room(it.slab));
             });
+            self.local_copy.lock().replace_slabs(replace);
             self.copy_local(local, since_ns)
-        })
+        });
+        if saved.is_ok() && !replaced.is_empty() {
+            self.store.release(&std::mem::take(&mut replaced));
+        }
+        self.replaced.lock().extend(replaced);
+        saved
+    }
+
+    /// A copy of local memory can be made again, so a sync need not wait for lenders that may never return.
+    fn successor_if_out_of_reach(&self, slab: Slab) -> Option<Slab> {
+        let reserve = || self.store.reserve_spare(&[LINE_BYTES as u64], &mut Placement::new(0)).ok()?.pop();
+        self.store.is_out_of_reach(slab).then(reserve)?
     }
 
     /// Saves what forked children may read and have not inherited. That had left the cache at their fork. So it is on the lenders,

@@ -37,6 +37,19 @@ impl<Key: Ord + Copy> ScatteredCopy<Key> {
         self.free.extend(places_in(slab));
     }
 
+    /// Moves to the slabs that `replace` gives for some of its own. Their pieces are then sent again.
+    pub fn replace_slabs(&mut self, mut replace: impl FnMut(Slab) -> Option<Slab>) {
+        let mut answers = BTreeMap::new();
+        let mut successor = |slab| *answers.entry(slab).or_insert_with(|| replace(slab));
+        for ((slab, _), fingerprint) in self.pieces.values_mut() {
+            if let Some(new) = successor(*slab) {
+                (*slab, *fingerprint) = (new, None);
+            }
+        }
+        self.free = self.free.iter().map(|&(slab, offset)| (successor(slab).unwrap_or(slab), offset)).collect();
+        self.reserved = self.reserved.iter().map(|&slab| successor(slab).unwrap_or(slab)).collect();
+    }
+
     /// Finds a place for each of the `sources`, and forgets all other pieces.
     pub fn arrange<Source>(
         &mut self,
