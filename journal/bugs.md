@@ -73,6 +73,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Refuted: a fault on a page that is on its way could sleep for ever](bugs/fault-on-an-incoming-page-is-woken.md)
 - [A forked worker could not move an inherited mapping onto one of its own](bugs/worker-cannot-move-an-inherited-mapping.md)
 - [A step that set its limit on open files to 4,096 could allocate nothing](bugs/limit-on-files-cuts-a-step-off.md) \*
+- [A child vanished without a word if its parent died at the fork](bugs/child-vanishes-at-the-fork.md) \*
+- [`unshare -p` ended a step, and hung a child that had its ancestor's id](bugs/children-in-a-namespace-of-processes.md)
+- [Once both lenders of the pool's copy had died, every sync failed](bugs/lost-copy-of-the-pool-fails-every-sync.md)
 - [`farside_sync` returned 0 for writes that only one lender held](bugs/sync-returns-0-with-one-copy.md)
 - [Heap that the kernel had swapped out was taken for untouched, and read as zeros](bugs/swapped-out-heap-becomes-zeros.md)
 - [A forked child read what its parent wrote after the fork](bugs/forked-child-sees-parents-later-writes.md)

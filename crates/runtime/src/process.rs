@@ -80,9 +80,15 @@ fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
         }
         Arrival::Child(link) => {
             let has_addresses = job::check_addresses().is_ok();
-            Ok(link.ok().filter(|_| has_addresses).and_then(admit_child))
+            Ok(link.ok().filter(|_| has_addresses && can_have_threads()).and_then(admit_child))
         }
     }
+}
+
+/// Not once its children are to be in another namespace of processes.
+fn can_have_threads() -> bool {
+    let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
+    namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children")
 }
 
 fn admit_child(link: Link) -> Option<Admission> {
@@ -123,9 +129,7 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
 fn start_worker(parent: &'static Job) {
     let (addresses, _signals) = (parent.cache.space.untouched(), farside_cache::SignalMask::block());
     let has_room = children::has_addresses() && addresses.len() >= farside_abi::FAR_RANGE.len() / 8;
-    let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
-    let can_have_threads = namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children");
-    let may_start = has_room && can_have_threads && pthread::all_threads() == Some(1);
+    let may_start = has_room && can_have_threads() && pthread::all_threads() == Some(1);
     fork::without_forks(|| {
         let invitation = parent.place.invitation.as_ref().filter(|_| may_start);
         let Some(admission) = invitation.and_then(|it| it.call().ok()).and_then(admit_child) else { return };

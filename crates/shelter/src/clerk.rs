@@ -29,7 +29,7 @@ type Errand = Box<dyn FnOnce() + Send>;
 
 struct Clerk {
     /// A forked child has no clerk.
-    process_id: u32,
+    process: u32,
     thread: Pid,
     errands: SyncSender<Errand>,
     /// It carries one file at a time.
@@ -57,7 +57,7 @@ pub fn appoint_clerk(courier: &'static dyn Courier) -> io::Result<()> {
         to_do.into_iter().for_each(|errand| errand());
     })?;
     let thread = has_started.recv().map_err(io::Error::other)??;
-    CLERK.get_or_init(|| Clerk { process_id: std::process::id(), thread, errands, courier: Mutex::new(courier) });
+    CLERK.get_or_init(|| Clerk { process: crate::process_mark(), thread, errands, courier: Mutex::new(courier) });
     Ok(())
 }
 
@@ -87,7 +87,7 @@ pub unsafe fn use_private_descriptors(kept: &[RawFd]) -> io::Result<()> {
 /// Calls `work` with the clerk, if this process has one and the caller is another thread.
 fn with_clerk<T>(work: impl FnOnce(Option<&Clerk>) -> T) -> T {
     let _not_appointed_meanwhile = CLERK.get().is_none().then(|| SHARED.read());
-    work(CLERK.get().filter(|clerk| clerk.process_id == std::process::id() && clerk.thread != rustix::thread::gettid()))
+    work(CLERK.get().filter(|clerk| clerk.process == crate::process_mark() && clerk.thread != rustix::thread::gettid()))
 }
 
 /// Runs `work`, which opens files and closes them again, without touching the program's descriptors.

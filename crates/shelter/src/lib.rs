@@ -29,7 +29,7 @@ pub use last_acts::{
 };
 pub use notices::{keep_standard_error, say};
 pub use peeking::{peek, stop_peeking};
-pub use per_process::{Latest, PerProcess, begin_anew};
+pub use per_process::{Latest, PerProcess, begin_anew, note_fork, process_mark};
 pub use posting::{post, start_posting};
 
 /// Descriptors from this number on cannot be sheltered.

@@ -8,6 +8,19 @@ use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering::SeqCst};
 
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 
+static FORKS: AtomicU32 = AtomicU32::new(0);
+
+/// Call it in each forked child.
+pub fn note_fork() {
+    FORKS.fetch_add(1, SeqCst);
+}
+
+/// Tells a process from those whose memory it has inherited or shares, even if a namespace has given it the same id. It is never 0.
+pub fn process_mark() -> u32 {
+    const ID_BITS: u32 = 22;
+    FORKS.load(SeqCst) << ID_BITS | std::process::id()
+}
+
 /// Empties every [`PerProcess`].
 pub fn begin_anew() {
     GENERATION.fetch_add(1, SeqCst);

@@ -32,13 +32,13 @@ static WRITER: AtomicU32 = AtomicU32::new(0);
 /// Starts the writing thread.
 pub fn start_posting() -> io::Result<()> {
     std::thread::Builder::new().name("farside-notices".into()).stack_size(STACK_BYTES).spawn(write_for_ever)?;
-    WRITER.store(std::process::id(), Relaxed);
+    WRITER.store(crate::process_mark(), Relaxed);
     Ok(())
 }
 
 /// Like [`say`], but it never waits for long. It locks, so it is not for a signal's handler.
 pub fn post(text: String) {
-    if WRITER.load(Relaxed) != std::process::id() {
+    if WRITER.load(Relaxed) != crate::process_mark() {
         return say(&text);
     }
     post_within(text, PATIENCE);

@@ -61,3 +61,31 @@ fn a_step_that_lowers_its_limit_on_open_files_still_gets_far_memory() {
         assert_eq!(job.args(["-c", "/usr/bin/python3 -c \"$0\"; exit", &script]).success(), "100\n", "{hard}");
     }
 }
+
+#[test]
+fn children_can_be_given_a_namespace_of_processes() {
+    if farside_e2e::command("unshare").args(["-pf", "--mount-proc", "true"]).finish().status != 0 {
+        return skip("it needs a namespace of processes");
+    }
+    let cluster = Cluster::start(3, "64MiB");
+    // This step can have no threads.
+    assert_eq!(
+        cluster.run(&["--local-memory=64MiB"], "sh").args(["-c", "unshare -p echo hello; exit"]).success(),
+        "hello\n"
+    );
+    // This job and its child both have the id 1.
+    let job =
+        "-s KILL 60 unshare -p --kill-child --mount-proc farside run --local-memory=64MiB -- unshare -pf echo hello";
+    assert_eq!(cluster.command("timeout").args(job.split(' ')).success(), "hello\n");
+}
+
+#[test]
+fn no_pipeline_goes_on_without_a_child_whose_parent_died_at_the_fork() {
+    let (cluster, program) = (Cluster::start(3, "512MiB"), Program::compile("workers/sudden_death.c", &[]).stock);
+    for _ in 0..3 {
+        let outcome =
+            cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", "\"$0\" | cat; echo next"]).arg(&program).finish();
+        outcome.failure(78, &["after its parent had crashed or been killed"]);
+        assert_eq!(outcome.stdout, "");
+    }
+}

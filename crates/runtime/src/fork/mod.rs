@@ -360,6 +360,7 @@ fn in_child() {
         else {
             return;
         };
+        farside_shelter::note_fork();
         FORKED.store(std::process::id(), Relaxed);
         // The wires are the parent's.
         std::mem::forget((stack, failure));
@@ -395,11 +396,15 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
     let connected =
         child::connect(job.cache, socket.as_fd(), is_jobs_child).and_then(|()| Ok(rustix::fs::fstat(&socket)?));
     let status = connected.unwrap_or_else(|error| {
-        // If this fails, the job has ended already.
+        // If this fails, the parent has gone.
         let _ = Message::Failed(error.raw_os_error().unwrap_or(libc::EINVAL)).send(&socket, None);
         // The job must not see this child end.
         while Message::receive(&socket).is_ok() {}
-        exit_now(EXIT_REFUSED)
+        // A parent that has heard has ended the job already, with its own message.
+        glibc::end_job(
+            "the child of a `fork` could not get its far memory, after its parent had crashed or been killed, or had exited during \
+             the fork. The whole job ends here rather than lose the child's work",
+        )
     });
     farside_cache::set_inherited(false);
     Connection::to(job).set(socket, status.st_ino);

@@ -63,7 +63,7 @@ pub(crate) struct Job {
     /// It has given its far memory back, so what is read from now on means nothing.
     pub(crate) has_left: AtomicBool,
     pub(crate) has_forked: AtomicBool,
-    process_id: u32,
+    process_mark: u32,
     pub(crate) program: String,
     started: Instant,
     timeline: Timeline,
@@ -95,7 +95,7 @@ impl Job {
 
     /// A child of `vfork` shares our memory, so only its id tells it from the job.
     pub(crate) fn is_this_process(&self) -> bool {
-        self.process_id == std::process::id()
+        self.process_mark == farside_shelter::process_mark()
     }
 }
 
@@ -207,7 +207,7 @@ pub(crate) fn start(
         store,
         has_left: AtomicBool::new(false),
         has_forked: AtomicBool::new(false),
-        process_id: std::process::id(),
+        process_mark: farside_shelter::process_mark(),
         program: program.unwrap_or_default(),
         started: Instant::now(),
         timeline: Timeline::default(),
