@@ -21,7 +21,7 @@ And a second build of the same source [is not the same program](bugs/rebuilt-pyt
 | Package | Rebuilt | Why the bits are the wheel's |
 |---|---|---|
 | numpy 2.4.6 | Indexing, `take`, `put` | They only move items |
-| | `ufunc.at`, `bincount` | One instruction for each item, written out with the wheel's order of operands |
+| | `ufunc.at`, `bincount` | One operation for each item. If that is a NaN it survives, as in the wheel |
 | | Stable `argsort`, `searchsorted`, by code of ours | A stable order and a place in a sorted table are unique. An unsorted table, or no room, goes to numpy's code |
 | scipy 1.17.1 | Conversions, selections, searches, spanning trees | They move and compare |
 | | Real products | IEEE 754 fixes all but which NaN survives. An output with a NaN is computed again by the wheel |
@@ -52,7 +52,15 @@ And a second build of the same source [is not the same program](bugs/rebuilt-pyt
 A graft as for numpy was looked into. The wheel is built with LTO, so PageRank's random pass over the edges lies inlined in one function with the calls of its OpenMP solver, and cannot be replaced alone.
 And its speed rested on an imitation of Tarjan's order, which tests supported but nothing made exact.
 
+Single runs afterwards, on a crowded machine, at 768 MiB with 160 MiB local: a group-by took 12.9 s (2.0 s all-local), and a merge 19.2 s (3.7 s).
+`add.at` on doubles took 8-9 s, where the old build without its ranges took 5.3 s. Its first fix fixed the operands' order by inline assembly. That was exact, but the loop's gather then missed and was dropped, and it took 19 s.
+
 ## Versions
 
 Only one version of each is listed, as each edit names lines of that source. `tests/numpy/check --tuned` runs the packages' own tests on them,
 with `FARSIDE_NUMPY_ALL_SIZES` set, so that the only two thresholds are zero.
+
+These were each left alone with the message, and gave the stock answers in a job: numpy 1.26.4, 2.0.2, 2.1.3, 2.2.6 and 2.3.5; pandas 2.0.3, 2.1.4, 2.2.3, 2.3.3 and 3.0.6; scipy 1.13.1 and 1.16.3.
+Those jobs also had igraph 0.11.9 and pyarrow 16.1.
+
+Tuned pandas had once failed 27 of its own tests, on the wording of errors for indexers of three dimensions, with no stock run beside it. Its tests of indexing now all end as they do locally.

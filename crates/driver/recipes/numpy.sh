@@ -10,14 +10,9 @@ sed -i -E '0,/^#include <.*/s//&\n#include "numpy_orders.hpp"/
         {arr, arr_str}, arr_len, {key, key_str}, {ret, ret_str}, key_len)) return; &/' $sorts/timsort.cpp $sorts/binsearch.cpp
 sed -i '1i #define FARSIDE_DEFINES_PAIR_UP' $sorts/binsearch.cpp
 
-# Of two NaNs, an instruction yields its first operand, and a compiler may swap those. In the wheel, the table's item is the first.
-sed -i '/^ *\*indexed = \*indexed @OP@ \*(@type@ \*)value;/c\
-        @type@ item = *indexed;\
-        if (sizeof item == sizeof(float)) __asm__("@intrin@ss %1, %0" : "+x"(item) : "x"(*(@type@ *)value));\
-        else __asm__("@intrin@sd %1, %0" : "+x"(item) : "x"(*(@type@ *)value));\
-        *indexed = item;' numpy/_core/src/umath/loops_arithm_fp.dispatch.c.src
-sed -i 's/dans\[numbers\[i\]\] += weights\[i\];/__asm__("addsd %1, %0" : "+x"(dans[numbers[i]]) : "x"(weights[i]));/' \
-    numpy/_core/src/multiarray/compiled_base.c
+sed -i -E -e "1i #include \"$PWD/numpy_nans.h\"" -e 's/\*indexed = \*indexed @OP@ (\*\(@type@ \*\)value);/FARSIDE_UPDATE(*indexed, @OP@, \1);/
+    s/(dans\[numbers\[i\]\]) \+= (weights\[i\]);/FARSIDE_UPDATE(\1, +, \2);/' \
+    numpy/_core/src/umath/loops_arithm_fp.dispatch.c.src numpy/_core/src/multiarray/compiled_base.c
 
 # Inlined, `take` has a loop for each common size, as it has under GCC.
 CFLAGS="$CFLAGS -Xclang=-mllvm -Xclang=-force-attribute=npy_fasttake_impl:alwaysinline"

@@ -68,8 +68,11 @@ def ties(kind: str) -> None:
 def two_nans(kind: str) -> None:
     """Too short to train anything. It shows which of two NaNs survives."""
     nans = np.array([np.nan, -np.nan] * 32, kind)
+    signalling = (np.full_like(nans, np.inf).view(f"u{nans.itemsize}") + 1).view(kind)
     for operation in np.add, np.subtract, np.multiply, np.minimum, np.maximum:
         show(f"{operation.__name__}.at of two NaNs {kind}", updated(operation, nans, -nans))
+        for pair in (nans, signalling), (signalling, nans):
+            outcome(f"{operation.__name__}.at of a signalling NaN {kind}", lambda *it: updated(*it).view("u1"), operation, *pair)
     show(f"bincount of two NaNs {kind}", np.bincount(np.arange(len(nans)) // 2, nans))
 
 

@@ -58,7 +58,7 @@ const RECIPES: [Recipe; 3] = [
         versions: ["2.4.6"],
         modules: ["_multiarray_umath"],
         tools: ["cython", "ninja"],
-        aids: by_name!("graft.py", "numpy_orders.hpp")
+        aids: by_name!("graft.py", "numpy_nans.h", "numpy_orders.hpp")
     ),
     recipe!(
         "scipy",
