@@ -248,7 +248,7 @@ pub enum Claim {
 }
 
 /// What a job needs to know of a lender to plan where its slabs go.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
     /// The size of all jobs' copies.
     pub used_bytes: u64,

@@ -8,9 +8,9 @@
 //! lenders restart (see `world/absence.rs`).
 //!
 //! ```sh
-//! SIMULATOR_SEEDS=100000 cargo test -p farside-store --lib -- --ignored --nocapture   # the long form
-//! SIMULATOR_FIRST_SEED=7 SIMULATOR_SEEDS=1 cargo test -p farside-store --lib -- --ignored   # replays seed 7
-//! SIMULATOR_STORY=suspended cargo test -p farside-store --lib -- --ignored   # only the stories with that in their names
+//! SIMULATOR_SEEDS=100000 cargo test -p farside-store --lib -- --ignored many_seeds --nocapture   # the long form
+//! SIMULATOR_FIRST_SEED=7 SIMULATOR_SEEDS=1 cargo test -p farside-store --lib -- --ignored many_seeds   # replays seed 7
+//! SIMULATOR_STORY=suspended cargo test -p farside-store --lib -- --ignored many_seeds   # only the stories with that in their names
 //! ```
 
 mod capacity;
@@ -146,6 +146,7 @@ fn a_job_that_is_suspended_at_any_moment_outlives_any_number_of_restarts() {
         "crash in the job's absence",
         "drain ended in the job's absence",
         "half-made copy dropped",
+        "large lender restarted early",
         "late write refused",
         "standby found by a caretaker",
         "woke with no lender that it knew",
@@ -169,6 +170,19 @@ fn a_crash_is_repaired_while_the_job_is_suspended_and_the_lenders_are_apart() {
     World::new(1).run_suspended_and_apart();
 }
 
+/// The store alone cannot, as nobody that it knows answers. Its job must tell it of the members.
+#[test]
+#[should_panic = "waited in vain for the job to find its heap"]
+fn a_job_that_is_told_of_no_members_finds_lenders_that_have_all_moved() {
+    World::new(1).run_suspended_without_successors();
+}
+
+#[test]
+fn a_lender_that_a_running_job_cannot_reach_is_drained() {
+    let tally = run_each(0..100, |seed| World::new(seed).run_draining_a_hidden_lender());
+    assert!(tally.contains_key("copy dropped by its lender"), "{tally:#?}");
+}
+
 #[test]
 fn slabs_that_were_freed_while_their_lender_was_away_do_not_come_back() {
     let tally = run_each(0..50, |seed| World::new(seed).run_suspended_after_frees());
@@ -190,9 +204,14 @@ fn a_slow_lender_is_left_but_never_many_and_none_of_a_cluster_that_is_slow_all_o
 
 #[test]
 fn a_slow_lender_that_was_left_takes_copies_again_when_it_is_one_of_the_last_two() {
-    for seed in [400_298, 400_468, 400_586] {
-        World::new(seed).run_beside_slow_lenders(seed, 1, 1000);
-    }
+    run_each(0..10, |seed| World::new(seed).run_down_to_a_slow_lender(seed));
+}
+
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "the slow lender was not left"]
+fn a_lone_slow_lender_is_always_left() {
+    World::new(720_377).run_beside_slow_lenders(720_377, 1, 1000);
 }
 
 #[test]
@@ -219,6 +238,13 @@ fn five_lenders_on_three_hosts_regain_their_room_without_the_further_lender() {
     capacity::run_tight(2635);
 }
 
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "never drained"]
+fn a_plain_drain_ends_on_shared_hosts_without_the_further_lender() {
+    (0..200).for_each(capacity::run_tight_with_plain_drains);
+}
+
 #[test]
 fn the_room_for_repair_returns_where_it_once_did_not() {
     [2111, 2571, 2635, 4464, 9766, 10547].into_iter().for_each(capacity::run_sized);
@@ -234,14 +260,17 @@ fn the_room_for_repair_returns_on_two_hosts_that_are_full_to_the_brim() {
     capacity::run_brim_full(5358);
 }
 
+/// Each has shown a bug, but plays another story since the protocol changed. Scripted tests hold those bugs.
 #[test]
-fn a_drain_ends_although_all_free_memory_is_on_one_lender() {
-    [23636, 43123].into_iter().for_each(capacity::run_sized);
-}
-
-#[test]
-fn a_repair_that_took_minutes_to_fail_does_not_delay_a_drain() {
+fn seeds_that_once_failed_pass() {
+    [23636, 43123, 83669].into_iter().for_each(capacity::run_sized);
+    capacity::run(42261);
     [47100, 60649, 92684].into_iter().for_each(|seed| _ = World::new(seed).run_apart());
+    [22331, 84841].into_iter().for_each(|seed| _ = World::new(seed).run_congested(seed));
+    [400_298, 400_468, 400_586]
+        .into_iter()
+        .for_each(|seed| _ = World::new(seed).run_beside_slow_lenders(seed, 1, 1000));
+    [1306, 3725, 919_691].into_iter().for_each(|seed| _ = World::new(seed).run_suspended());
 }
 
 #[test]
@@ -249,21 +278,6 @@ fn no_pull_waits_for_minutes_for_a_source_that_it_cannot_reach() {
     for seed in [343, 500, 680] {
         assert!(!World::new(seed).run_apart().contains_key("pull waited for half a minute"), "seed {seed}");
     }
-}
-
-#[test]
-fn a_write_outlasts_the_connections_that_crowded_lenders_shed() {
-    World::new(84841).run_congested(84841);
-}
-
-#[test]
-fn a_lender_that_joins_and_drains_during_a_survey_is_not_left_out_of_the_plan() {
-    capacity::run_sized(83669);
-}
-
-#[test]
-fn a_second_host_that_joins_after_a_loss_costs_no_slab_the_room_for_its_repair() {
-    capacity::run(42261);
 }
 
 #[test]
@@ -295,21 +309,28 @@ fn slow_lenders_that_shed_connections_are_never_unreachable() {
 }
 
 #[test]
-fn a_lenders_reply_counts_although_another_loses_a_connection_after_it() {
-    World::new(22331).run_congested(22331);
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..10), run(0..10));
+}
+
+fn many_seeds() -> Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
+    let first = number("SIMULATOR_FIRST_SEED", 0);
+    first..first + number("SIMULATOR_SEEDS", 100_000)
+}
+
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[ignore = "takes minutes"]
+#[should_panic = "failed"]
+fn tight_clusters_of_any_seed_end_every_drain_and_regain_their_room() {
+    run_in_clusters(many_seeds(), capacity::run_tight_with_plain_drains);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn many_seeds_lose_nothing() {
-    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
-    let first = number("SIMULATOR_FIRST_SEED", 0);
-    let seeds = first..first + number("SIMULATOR_SEEDS", 100_000);
+    let seeds = many_seeds();
     let is_chosen = |name: &str| std::env::var("SIMULATOR_STORY").map_or(true, |story| name.contains(&story));
     type Story<T> = (&'static str, fn(u64) -> T);
     let with_data: [Story<Tally>; _] = [
@@ -320,7 +341,7 @@ fn many_seeds_lose_nothing() {
         ("data: rounds", |seed| World::new(seed).run_with_rounds()),
         ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
         ("data: suspended", |seed| World::new(seed).run_suspended()),
-        ("data: without successors", |seed| World::new(seed).run_suspended_without_successors()),
+        ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
         ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),
         ("data: suspended after frees", |seed| World::new(seed).run_suspended_after_frees()),
         ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),

@@ -21,6 +21,8 @@ pub struct Mischief {
     pub is_cut_off_from_lenders: AtomicBool,
     /// The connections of other lenders that relay, probe or pull are closed at once.
     pub rejects_lenders: AtomicBool,
+    /// Only pulls and caretakers get through.
+    pub is_hidden_from_job: AtomicBool,
     pub relays: AtomicU64,
     pub probes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
@@ -85,7 +87,9 @@ fn forward(
         mischief.replied_bytes.fetch_add(if is_reply { bytes as u64 } else { 0 }, Ordering::Relaxed);
         mischief.requested_bytes.fetch_add(if is_reply { 0 } else { bytes as u64 }, Ordering::Relaxed);
         let is_held = || (1..carried_bytes).contains(&mischief.holds_replies_after_bytes.load(Ordering::Relaxed));
-        while mischief.is_frozen.load(Ordering::Relaxed) || (is_reply && is_held()) {
+        let is_hidden =
+            || !is_reply && !is_pull && hello[0] != 8 && mischief.is_hidden_from_job.load(Ordering::Relaxed);
+        while mischief.is_frozen.load(Ordering::Relaxed) || is_hidden() || (is_reply && is_held()) {
             thread::sleep(Duration::from_millis(5));
         }
         if *mischief.detour.lock().unwrap() != detour

@@ -25,16 +25,18 @@ fn heap_behind_proxies(
 ) -> (LocalCluster, Arc<Store>, Heap, [Arc<Mischief>; 2]) {
     let cluster = LocalCluster::start(3, 64 << 20);
     let (store, mut members) = (Store::new(config(&cluster)).unwrap(), cluster.members());
-    let [lost, source] = [0, 1].map(|index| {
-        let mischief;
-        (members[index].address, mischief) = proxy::start(members[index].address, 0);
-        mischief
-    });
+    let [lost, source] = [0, 1].map(|index| put_behind_proxy(&mut members[index]));
     store.set_members(members[..2].to_vec());
     let heap = Heap::new(&store, slabs).with_noise();
     store.set_members(members);
     source.holds_replies_after_bytes.store(400_000, Ordering::Relaxed);
     (cluster, store, heap, [lost, source])
+}
+
+fn put_behind_proxy(member: &mut farside_wire::Member) -> Arc<Mischief> {
+    let mischief;
+    (member.address, mischief) = proxy::start(member.address, 0);
+    mischief
 }
 
 pub fn check_every_byte(heap: &mut Heap) {
@@ -124,15 +126,17 @@ fn lenders_refresh_an_older_copy_if_the_repairs_target_has_died_while_the_job_is
 fn lenders_repair_for_a_job_that_reaches_only_one_of_them() {
     for reached in [1, 2] {
         let mut cluster = LocalCluster::start(3, 8 << 20);
-        let (store, mischief) = crate::proxied(&cluster, cluster.config());
+        let (store, mut members) = (Store::new(cluster.config()).unwrap(), cluster.members());
+        let mischief = [0, 1, 2].map(|index| put_behind_proxy(&mut members[index]));
+        store.set_members(members.clone());
         let mut heap = Heap::new(&store, 1).with_noise();
         eventually(|| store.sync().is_ok() && cluster.used_bytes() == 2 * SLAB_UNIT_BYTES);
         let mut lenders = [0, 1, 2];
         lenders.sort_by_key(|&index| cluster.lender(index).counters().used_bytes == 0);
         let spare = cluster.members()[lenders[2]].clone();
         for index in lenders {
-            cluster.lender(index).set_members(cluster.members());
-            mischief[index].is_frozen.store(index != lenders[reached], Ordering::Relaxed);
+            cluster.lender(index).set_members(members.clone());
+            mischief[index].is_hidden_from_job.store(index != lenders[reached], Ordering::Relaxed);
         }
         cluster.kill(lenders[0]);
         eventually(|| {
@@ -140,7 +144,7 @@ fn lenders_repair_for_a_job_that_reaches_only_one_of_them() {
             !report.unwrap().copies.is_empty()
         });
         cluster.kill(lenders[1]);
-        mischief.iter().for_each(|proxy| proxy.is_frozen.store(false, Ordering::Relaxed));
+        mischief.iter().for_each(|proxy| proxy.is_hidden_from_job.store(false, Ordering::Relaxed));
         check_every_byte(&mut heap);
     }
 }

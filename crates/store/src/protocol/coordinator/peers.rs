@@ -600,6 +600,7 @@ impl Peers {
         let lender = &mut self.lenders[peer.index()];
         let was_up = lender.is_up();
         let is_displaced = matches!(loss, Loss::Displaced(_));
+        self.actions.extend(lender.has_session.then_some(Action::Disconnect(peer)));
         (lender.has_session, lender.was_refused) = (false, loss == Loss::Refused || is_displaced);
         (lender.was_let_go, lender.knows_releases, lender.is_catching_up) = Default::default();
         lender.awaited.clear();
@@ -612,7 +613,6 @@ impl Peers {
         }
         let pause = if lender.copies > 0 { QUICK_HEARTBEAT_PERIOD } else { HEARTBEAT_PERIOD };
         lender.retry_at = self.now + if was_up { Duration::ZERO } else { pause };
-        self.actions.push_back(Action::Disconnect(peer));
         if was_up != lender.is_up() {
             lender.suspected_at = self.now;
             // Its repair comes before any drain.
@@ -692,9 +692,34 @@ fn round_up(time: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use farside_wire::{JobId, Secret};
+    use farside_wire::{JobId, SLAB_UNIT_BYTES, Secret};
 
     use super::*;
+
+    impl Peers {
+        /// Lenders of so many units, on hosts of their own.
+        pub fn with_lenders(units: &[u64]) -> Self {
+            let mut peers = Self::new(Arc::default(), &Config::new(JobId(1), Secret::from_bytes(b"")));
+            units.iter().for_each(|&units| peers.join(units, false));
+            peers
+        }
+
+        /// One more is listed, and all have just answered.
+        pub fn join(&mut self, units: u64, draining: bool) {
+            let (id, address) = (LenderId(self.lenders.len() as u64), ([127, 0, 0, 1], 1).into());
+            let new = Member { id, address, host: id.to_string(), capacity_bytes: units * SLAB_UNIT_BYTES, draining };
+            self.set_members(self.lenders.iter().map(|it| it.member.clone()).chain([new]).collect());
+            self.now += HEARTBEAT_PERIOD;
+            self.lenders.iter_mut().for_each(|it| (it.served_bytes, it.answered_at) = (Some(0), self.now));
+        }
+    }
+
+    #[test]
+    fn a_lender_that_is_lost_again_between_sessions_is_disconnected_once() {
+        let mut peers = Peers::with_lenders(&[1]);
+        [Loss::Broken, Loss::Silent].into_iter().for_each(|loss| peers.handle_loss(Peer(0), loss));
+        assert_eq!(peers.actions.iter().filter(|it| matches!(it, Action::Disconnect(_))).count(), 1);
+    }
 
     #[test]
     fn a_job_may_reserve_slabs_for_ever() {

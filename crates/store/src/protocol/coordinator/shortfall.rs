@@ -241,3 +241,18 @@ fn grantable_bytes(lenders: &[(&str, u64)]) -> u64 {
 fn has_just_fallen_silent(lender: &Lender, peers: &Peers) -> bool {
     lender.may_return() && !lender.seems_dead() && peers.now < lender.suspected_at + SILENCE
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lender_that_joins_is_no_loss_although_the_cluster_can_then_repair_less() {
+        let (mut peers, mut shortfall) = (Peers::with_lenders(&[500; 3]), Shortfall::default());
+        shortfall.observe(&peers);
+        let before_bytes = shortfall.whole_bytes();
+        peers.join(2, false);
+        shortfall.observe(&peers);
+        assert!(shortfall.whole_bytes() < before_bytes);
+    }
+}

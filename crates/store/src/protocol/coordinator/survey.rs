@@ -129,3 +129,17 @@ impl Survey {
         self.books.iter().map(|(&peer, books)| (peer, books)).filter(|&(peer, _)| peers[peer].takes_copies())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_survey_is_incomplete_without_a_lender_that_has_joined_and_begun_to_drain_meanwhile() {
+        let mut peers = Peers::with_lenders(&[]);
+        let survey = Survey::begin(None, Vec::new(), &mut peers);
+        assert!(survey.is_complete(&peers));
+        peers.join(1, true);
+        assert!(!survey.is_complete(&peers));
+    }
+}

@@ -26,7 +26,7 @@ pub use bounds::run as run_racing;
 pub use losses::run;
 pub use restarts::run as run_with_restarts;
 pub use shrinking::run as run_shrinking;
-pub use sizing::{run as run_sized, run_brim_full, run_on_two_hosts, run_tight};
+pub use sizing::{run as run_sized, run_brim_full, run_on_two_hosts, run_tight, run_tight_with_plain_drains};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Far longer than any repair takes here.

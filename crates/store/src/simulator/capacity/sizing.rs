@@ -90,15 +90,20 @@ pub fn run_on_two_hosts(seed: u64) {
 }
 
 pub fn run(seed: u64) {
-    play(seed, Sizing::Full);
+    play(seed, Sizing::Full, Cluster::drain);
 }
 
 pub fn run_tight(seed: u64) {
-    play(seed, Sizing::Tight);
+    play(seed, Sizing::Tight, Cluster::drain_or_stop);
+}
+
+/// Every drain must end although its lender does not stop.
+pub fn run_tight_with_plain_drains(seed: u64) {
+    play(seed, Sizing::Tight, Cluster::drain);
 }
 
 /// One seed's layout: shared hosts or not, equal lenders or not, some of them late, and several jobs.
-fn play(seed: u64, sizing: Sizing) {
+fn play(seed: u64, sizing: Sizing, drain: fn(&mut Cluster, usize)) {
     let mut rng = fastrand::Rng::with_seed(!seed);
     let (count, least_units) = (rng.usize(3..13), rng.choice([64, 96, 128, 500]).unwrap());
     let (hosts, spread) = (rng.choice([1, 2, 3, count, count]).unwrap(), rng.choice([0, 0, 1, 4]).unwrap());
@@ -113,7 +118,7 @@ fn play(seed: u64, sizing: Sizing) {
         let living: Vec<_> = cluster.living().map(|(index, _)| index).collect();
         let index = *rng.choice(&living).unwrap();
         if rng.bool() {
-            if sizing == Sizing::Full { cluster.drain(index) } else { cluster.drain_or_stop(index) }
+            drain(&mut cluster, index);
         }
         cluster.replace(index);
     }

@@ -33,16 +33,7 @@ pub struct Absence {
 }
 
 impl World {
-    pub fn run_suspended(self) -> Tally {
-        self.play_suspended(true)
-    }
-
-    /// Lenders that have crashed recklessly stay away, so a job without an agent may know no address that answers.
-    pub fn run_suspended_without_successors(self) -> Tally {
-        self.play_suspended(false)
-    }
-
-    fn play_suspended(mut self, restarts_the_dead: bool) -> Tally {
+    pub fn run_suspended(mut self) -> Tally {
         self.absence = Some(Absence { rounds: Vec::new(), has_agent: !self.network.one_in(4), awaits_repair: false });
         self.may_crash = self.is_reckless;
         let pull_time = Duration::from_millis(self.network.rng.choice([0, 100, 600]).unwrap());
@@ -67,8 +58,6 @@ impl World {
         }
         if !self.is_reckless {
             self.restart_all_in_its_absence();
-        } else if restarts_the_dead {
-            (0..self.network.outages.len()).for_each(|machine| self.fill_vacancy(machine));
         }
         self.settle();
         self.wait_until("the job to have given back the promises that it does not need", |world| {
@@ -222,6 +211,39 @@ impl World {
         self.recover()
     }
 
+    /// A job without an agent sleeps while every lender is replaced by one at a new address.
+    pub fn run_suspended_without_successors(mut self) {
+        self.fill();
+        self.absence().has_agent = false;
+        self.suspend(Duration::MAX);
+        let old = self.living();
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
+        self.network.connections.values_mut().for_each(|connection| connection.stalled_until = Duration::MAX);
+        for index in old {
+            self.lenders[index].is_alive = false;
+            self.absence().awaits_repair = true;
+            self.announce();
+            self.wait_until("a repair", Self::seems_repaired);
+        }
+        self.suspend(self.network.now);
+        self.wait_until("the job to find its heap", |world| world.is_repaired());
+    }
+
+    /// A lender is hidden from a running job, and then drained.
+    pub fn run_draining_a_hidden_lender(mut self) -> Tally {
+        self.wait_for_ever();
+        self.fill();
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
+        self.let_job_reach(|machine| machine != 0);
+        let time = self.network.later() - self.network.now;
+        self.work_for(time);
+        self.lenders[0].member.draining = true;
+        self.announce();
+        self.wait_until("a drain", |world| world.stop(0, Duration::MAX));
+        self.let_job_reach(|_| true);
+        self.recover()
+    }
+
     /// A lender crashes while the job is suspended, and no lender reaches another.
     pub fn run_suspended_and_apart(mut self) {
         self.fill();
@@ -293,7 +315,7 @@ impl World {
         });
     }
 
-    fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
+    pub(super) fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
         while !holds(self) {
             let stocks =
                 || Vec::from_iter(self.living().into_iter().map(|it| (it, self.lenders[it].ledger.stock(JOB))));
@@ -357,6 +379,9 @@ impl World {
         if self.living().iter().all(|&other| self.lenders[other].machine != machine) {
             let is_large = |it: &Lender| it.member.capacity_bytes >= LARGE_UNITS * SLAB_UNIT_BYTES;
             let was_large = self.lenders.iter().any(|it| it.machine == machine && is_large(it));
+            if was_large && self.network.now < RESTLESS_TIME {
+                self.network.count("large lender restarted early");
+            }
             self.add_lender(
                 Some(machine),
                 if was_large || self.network.now >= RESTLESS_TIME { LARGE_UNITS } else { 3 },

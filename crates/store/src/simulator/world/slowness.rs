@@ -16,11 +16,35 @@ impl World {
     /// So many lenders are slow. A lone one must be left if a write takes it a second: at 200 ms it is only about twice as slow as the
     /// others, with this network. Never are more than four left, nor a quick one. Then the usual faults begin.
     pub fn run_beside_slow_lenders(mut self, seed: u64, slow: usize, write_ms: u64) -> Tally {
+        self.may_crash = !self.is_reckless;
+        self.leave_slow_lenders(seed, slow, write_ms);
+        while self.network.now < 6 * FAULTY_TIME {
+            if self.network.one_in(self.calm_steps) {
+                self.fault();
+            }
+            self.step(true);
+        }
+        self.recover()
+    }
+
+    /// A slow lender is left. Then all others but one crash, each after the last repair.
+    pub fn run_down_to_a_slow_lender(mut self, seed: u64) -> Tally {
+        self.wait_for_ever();
+        self.leave_slow_lenders(seed, 1, 1000);
+        for index in 2..LENDERS {
+            self.lenders[index].is_alive = false;
+            self.wait_until("a repair", |world| world.is_repaired());
+        }
+        assert!(self.lenders[0].ledger.used_bytes() > 0);
+        self.recover()
+    }
+
+    fn leave_slow_lenders(&mut self, seed: u64, slow: usize, write_ms: u64) {
         let config = Config { unreachable_timeout: Duration::MAX, ..Config::new(JOB, Secret::from_bytes(b"")) };
         // A fence waits for a write, and that must not pass for silence.
         let config = Config { least_patience: Duration::from_secs(5), ..config };
         self.control = Control::new(&self.view, &config, seed);
-        (self.is_skewed, self.may_crash) = (false, !self.is_reckless);
+        self.is_skewed = false;
         self.lenders.clear();
         self.network.outages.clear();
         self.hosts = usize::MAX;
@@ -49,12 +73,5 @@ impl World {
         let is_due = slow == 1 && write_ms >= 1000 && self.lenders[0].is_alive;
         assert!(!is_due || was_left, "the slow lender was not left");
         assert!(slow != LENDERS || named.is_empty(), "a busy cluster was taken for {named:?}");
-        while self.network.now < 6 * FAULTY_TIME {
-            if self.network.one_in(self.calm_steps) {
-                self.fault();
-            }
-            self.step(true);
-        }
-        self.recover()
     }
 }

@@ -536,3 +536,25 @@ impl Layout {
 fn signed(bytes: u64) -> i64 {
     bytes.min(1 << 50).cast_signed()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn out_of_a_dead_end_a_slab_is_planned_where_only_promises_are_in_its_way() {
+        let is_planned_on_the_full_lender = |manner: fn(Layout) -> Layout| {
+            let (peers, unit) = (Peers::with_lenders(&[100; 3]), farside_wire::SLAB_UNIT_BYTES);
+            let books = |free: u64, kept: u64| Books {
+                used_bytes: (100 - free) * unit,
+                free_bytes: free * unit,
+                kept: vec![(farside_wire::LenderId(9), kept * unit)],
+                ..Books::default()
+            };
+            let books = (0..).map(Peer).zip([books(7, 0), books(40, 40), books(50, 0)]).collect();
+            let mut layout = manner(Layout::new(&books, Rule::Standbys, |_| false, &peers)).weighed(STEEPNESSES[0]);
+            layout.wish(&[8 * unit], &mut fastrand::Rng::with_seed(0)).unwrap()[0].copies.contains(&0)
+        };
+        assert!(is_planned_on_the_full_lender(|it| it) && !is_planned_on_the_full_lender(Layout::out_of_a_dead_end));
+    }
+}

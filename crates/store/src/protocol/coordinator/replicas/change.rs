@@ -255,3 +255,28 @@ impl NewCopy {
         peers[self.target].pulls_in -= 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::SlabId;
+
+    use super::*;
+    use crate::protocol::coordinator::peers::Loss;
+    use crate::protocol::coordinator::standby::Standbys;
+
+    #[test]
+    fn a_slab_rests_after_a_failed_move_but_not_after_a_failed_repair() {
+        let rests = |is_repair: bool| {
+            let (mut peers, id) = (Peers::with_lenders(&[1; 3]), SlabId(0));
+            let mut slab = Replicas::new(id, 0, (0..2).map(Peer).collect(), Standbys::new(id, 0));
+            if is_repair {
+                peers.handle_loss(Peer(1), Loss::Silent);
+            }
+            let new = slab.order(Peer(0), Peer(2), Claim::Unpromised, &peers);
+            peers.now += Duration::from_mins(4);
+            slab.fail(new, &mut peers);
+            slab.rests_until > peers.now
+        };
+        assert!(rests(false) && !rests(true));
+    }
+}
