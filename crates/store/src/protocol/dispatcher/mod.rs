@@ -681,6 +681,15 @@ mod tests {
     }
 
     #[test]
+    fn a_lenders_reply_counts_although_another_loses_a_connection_after_it() {
+        let (mut losses, at) = (Losses::default(), Duration::from_secs);
+        losses.add(Peer(0), at(1), at(0));
+        losses.add(Peer(1), at(3), at(0));
+        losses.add(Peer(0), at(4), at(2));
+        assert_eq!(losses.first_at, at(4));
+    }
+
+    #[test]
     fn losses_are_hopeless_on_two_lenders_but_not_on_as_many_lenders_as_losses() {
         let are_hopeless = |lenders| {
             let mut losses = Losses::default();
