@@ -63,6 +63,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job that reached one lender got no repair](bugs/job-that-reaches-one-lender-gets-no-repair.md)
 - [Lenders stopped with the last copies of a job's data](bugs/restarts-lose-a-suspended-job-while-lenders-are-apart.md) \*
 - [Lenders that had left used up a job's sockets](bugs/departed-lenders-use-up-a-jobs-sockets.md)
+- [A lender that a running job could not reach was never drained](bugs/lender-that-one-job-cannot-reach-never-drains.md)
+- [Twice, on crowded cores, no repair was seen](bugs/no-repair-on-crowded-cores.md) (not reproduced)
 - [A suspended job lost synced data in an orderly rolling restart](bugs/suspended-job-dies-in-a-rolling-restart.md)
 - [During an exit, a thread outlived its fatal signal and went on to commit](bugs/thread-outlives-its-fatal-signal.md) \*
 - [A silent job lost its heap after an hour, although nobody needed the room](bugs/silent-job-loses-heap-that-nobody-needs.md)

@@ -292,3 +292,18 @@ Their cases run by default in `tests/bugs/small-step-has-a-jobs-limits`, and all
 The cases of bare exits that had come to demand status 78 demand their child's output again, in `tests/bugs/bare-call-forbids-a-fork`.
 
 `a_sync_beside_a_forked_child_fails_in_an_outage` failed in three runs of ten. Its program wrote its byte during the outage, which needs a fetch, and both of that page's lenders could be paused. It now writes before the outage.
+
+## The simulator's eased stories, and seeds that had lost their bugs
+
+With the fixes for seeds 23636, 43123 and 42261 undone, those seeds passed, and so did the other stories of capacity. Seed 400298 no longer reached its event.
+Any change of the protocol moves a seed, so the events are now scripted. The seeds stay, in `seeds_that_once_failed_pass`.
+
+| Test | Change |
+|---|---|
+| The story of a suspended job | Put back: dead lenders are no longer restarted for it. Of seeds 0 to 13,499 only 3725 failed, by closing a session twice, which is mended. `a_job_that_is_told_of_no_members…` scripts what seed 1306 once showed, and is expected to fail |
+| Seed 919691, which left a slab on one host | It must pass. The code at fault went with the patches |
+| The sizing story's old fill, with a plain drain | Put back as an expected failure, also in the soak |
+| Seed 720377 of the slow lender | An expected failure |
+| Seeds 22331, 23636, 42261, 47100 and 83669 | A scripted test beside each fix. That for 84841 was there already |
+| Seeds 400298, 400468 and 400586 | A story that kills all but the slow lender and one other |
+| Seed 222 | Its test asserts that some seed restarts a large lender early |
