@@ -141,7 +141,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md)
 - [With `-flto` a table or a `pow` differed in its last bit](bugs/users-lto-folds-otherwise.md)
 - [With a full `-flto` a last bit differed, and `-fvirtual-function-elimination` did not build](bugs/full-lto-rounds-otherwise.md)
-- [In Rust, the last bit of `powf` can differ from the stock build's](bugs/rusts-powers-round-otherwise.md) (a limit)
+- [In Rust, the last bit of `powf` could differ from the stock build's](bugs/rusts-powers-round-otherwise.md)
+- [A tuned fiber that changed threads went on using its first thread's variable](bugs/tuned-fiber-uses-another-threads-variable.md)
 - [Memory that was read as another type across a call gave an old value once tuned](bugs/aliasing-across-a-call-is-lost.md)
 - [A file that was compiled without `-flto` took part in LTO all the same](bugs/file-without-lto-is-inlined-by-the-link.md)
 - [Files with `-flto` ran their constructors after those of later files without it](bugs/lto-beside-plain-files-reorders-constructors.md)
@@ -480,7 +481,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A first sync took 20 s to fail, whatever its timeout](bugs/first-sync-outwaits-its-timeout.md)
 - [A job that used its reservation took other jobs' room as well](bugs/used-reservation-is-counted-twice.md)
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)
-- [A program's own guard on its stack trips earlier once tuned](bugs/programs-own-stack-guard-trips-once-tuned.md) (a limit)
+- [A program's own guard on its stack trips earlier once tuned](bugs/programs-own-stack-guard-trips-once-tuned.md) \*
 - [The demo failed on a busy machine](bugs/demo-fails-on-a-busy-machine.md)
 - [A tuned library gained nothing on its caller's arrays](bugs/callers-arrays-are-never-tuned.md)
 - [An ended `farside tune --packages` left a script stopped, or builds running](bugs/ended-tuning-leaves-processes-behind.md)

@@ -1,14 +1,20 @@
-# A recursion whose cycle cannot be seen can overflow a fiber's stack
+# A recursion whose cycle could not be seen overflowed a fiber's stack
 
-**Status:** a limit, and [no wrong answer](../what-counts-as-a-wrong-answer.md).
+**Status:** mended in tuning. Two relatives are open: [a constant excess](programs-own-stack-guard-trips-once-tuned.md), and inlining between Rust's crates.
 
-- **Found by:** an engineer, while mending or attacking other fixes.
-- **How it showed:** a function that recurses as the callback of `lfind` takes 336 bytes a level on a fiber once tuned, and 112 in the
-  stock build. On stacks that Farside enlarges there is room for that.
-- **Cause:** its [plain copy](tuned-recursion-overflows-a-fiber.md) is made after inlining, which may add three times its variables
-  and 256 bytes. That is so where no cycle can be seen, and in all of Rust, whose bitcode is written before the stock build's inlining.
-  A function with a sum that may be reordered, variable arguments, a computed `goto` or a question for its caller has no copy at all unless its cycle is seen.
-- **Tried:** the cycles that can be seen now include calls between files, and calls through pointers of a function's own type.
-  Copying every function that might recurse before inlining would do for C and C++. But that is any caller of `printf`, and each
-  would have to keep its symbol and signature through all of LLVM's passes. That was not built.
-- **Test:** none. Its reproducer was `tests/bugs/unseen-recursion-overflows-a-fiber` at e301a37.
+- **Found by:** reading; and a test from outside, at 1a2f8d8f, in which a callback of `twalk` overwrote the table below its stack.
+- **How it showed:** a function that recurses as the callback of `lfind` took 336 bytes a level on a fiber once tuned, and 112 in the stock build.
+- **Cause:** its [plain copy](tuned-recursion-overflows-a-fiber.md) was made after inlining. That was so where no cycle could be seen, and in all of Rust. And even an early copy went through `-O3` several times more.
+- **Fix:**
+  - [Cycles](../../crates/pass/src/frames/cycles.rs) now include the world outside the bitcode, which may call whatever is exported or has its address taken.
+  - Each cycle has a function that is [copied before any inlining](../../crates/pass/src/frames/plain.rs), with the local functions that it calls. Copies call copies, so the tuned code is inlined as before.
+  - Copies are [frozen](../../crates/pass/src/frames/frozen.rs): they get clang's own remaining passes and none of ours. So are the recursions in the cold part of a large program.
+    In Rust and under `-flto` the stock build inlines after writing bitcode, so there a copy first gets one round of inlining, which is like the stock one and not the same.
+  - On a stack that cannot grow, a recursion runs its copy from the second level on, not from the fourth.
+  - No function of C or C++ but `main` gains a callee's variables of over 2 KiB, even if it does not recurse.
+- **Wrong turns:** the start file names `main`, which put every function in a cycle. With more functions that choose, three tuned frames no longer reached a fiber's loops, so there are now eight, of different functions.
+  Copies had no source lines, which now showed in the core of every overflow; they have them.
+- **Test:** `a_recursion_through_a_library_keeps_its_frames_on_a_fiber` and `so_do_recursions_in_rust` in `tests/e2e/tests/sameness.rs`; both seen to fail without the fix.
+- **Cost:** more functions are compiled twice, and ask the runtime at each call. Below the first level of a recursion on a fiber, its local callees go by page faults too. The core jobs' counts are as recorded; times were not measured.
+- **Open:** `cargo farside` inlines between crates even untuned. A level that calls another crate's helper then took 224 bytes, and 32 in the stock build: `tests/bugs/rust-recursion-gains-another-crates-variables`.
+  A cure would find the cycles before the first link, and forbid those calls to be inlined. It has not been tried.

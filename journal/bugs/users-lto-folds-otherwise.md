@@ -1,6 +1,6 @@
 # With `-flto` a table or a `pow` differed in its last bit
 
-**Status:** mended for `-flto=thin`, and since then for [a full `-flto`](full-lto-rounds-otherwise.md) and [beside files without the flag](file-without-lto-is-inlined-by-the-link.md). [Rust](rusts-powers-round-otherwise.md) is open.
+**Status:** mended for `-flto=thin`, and since then for [a full `-flto`](full-lto-rounds-otherwise.md) and [beside files without the flag](file-without-lto-is-inlined-by-the-link.md). So is [Rust](rusts-powers-round-otherwise.md).
 
 - **Found by:** the author of [the fix for other builds](tables-differ-under-other-flags.md), by its generated tables.
 - **How it showed:** about 4% of them differed from the stock build's at `-O2 -flto=thin`, tuned or not.

@@ -122,6 +122,9 @@ fn check_rustc() -> Result<()> {
 fn rustc(users_wrapper: &OsStr, program: &OsStr, arguments: &[OsString]) -> Command {
     let mut command = Command::new(if users_wrapper.is_empty() { program } else { users_wrapper });
     command.args((!users_wrapper.is_empty()).then_some(program)).args(rustc_arguments(arguments));
+    let mut options = (0..arguments.len()).rev().map(|at| codegen_option(&arguments[at..]).0);
+    let lto = options.find_map(|option| option.strip_prefix("lto")).map(|value| value.trim_start_matches('='));
+    command.envs(lto.map(|value| (crate::link::crates::LTO_VARIABLE, value)));
     command
 }
 

@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use farside_plan::SourceLine;
 
 use crate::analysis::{known::HASH_BYTES, loops::Loops, numbering::location};
-use crate::frames;
+use crate::frames::{self, MAX_CALLEE_STACK_BYTES, frozen::is_frozen, plain};
 use crate::growth::{self, rusts::GrowthPaths};
 use crate::ir::{Function, Value};
 use crate::module::{LlvmError, Module};
@@ -24,8 +24,6 @@ const MAX_CALLER_INSTRUCTIONS: usize = 8000;
 /// A whole module stops at this many times its size, and [`SPARE_INSTRUCTIONS`].
 const MAX_MODULE_GROWTH: usize = 2;
 const SPARE_INSTRUCTIONS: usize = 8000;
-/// An inlined callee's variables stay on the stack for all of its caller's life. A caller that may recurse has [a lower limit](frames).
-const MAX_CALLEE_STACK_BYTES: u64 = 2048;
 /// Each round uncovers the calls that the last round's callees made.
 const MAX_ROUNDS: usize = 6;
 
@@ -58,9 +56,11 @@ pub fn canonicalise(
     is_idle: impl Fn(&str) -> bool,
     redefined: &[String],
 ) -> Result<(), LlvmError> {
-    allow_optimisation(module);
+    let instructions = module.unit().definitions().into_iter().flat_map(Function::instructions);
+    instructions.filter(|&call| defines_a_label(call)).for_each(|call| call.add_call_attribute("noduplicate"));
     frames::limit_frames(module);
-    frames::plain::copy_early(module.unit());
+    plain::copy_early(module.unit());
+    allow_optimisation(module);
     let idle = module.unit().definitions().into_iter().filter(|function| is_idle(&function.name()));
     let calls = idle.flat_map(Function::instructions).filter(|call| call.callee().is_some_and(Function::is_defined));
     calls.for_each(|call| call.set_call_note(IDLE_NOTE, ""));
@@ -69,6 +69,7 @@ pub fn canonicalise(
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
     module.run_passes(LOWER_COROUTINES)?;
     module.run_passes(SIMPLIFY)?;
+    plain::freeze_copies(module.unit());
     let mut rounds = 0;
     let largest = own_size(module) * MAX_MODULE_GROWTH + SPARE_INSTRUCTIONS;
     while rounds < MAX_ROUNDS && mark_calls_in_loops(module, largest.saturating_sub(own_size(module))) {
@@ -91,9 +92,11 @@ pub fn canonicalise(
 /// It also marks every function `noinline`, just as the programmer would have. So that stays, but for the C++ library's own.
 fn allow_optimisation(module: &Module) {
     for function in module.unit().definitions() {
-        let labelled: Vec<_> = function.instructions().into_iter().filter(|&call| defines_a_label(call)).collect();
-        labelled.iter().for_each(|call| call.add_call_attribute("noduplicate"));
-        if function.attribute("optnone").is_some() && function.attribute("naked").is_none() {
+        if is_frozen(function)
+            && function.attribute("naked").is_none()
+            && !plain::is_copy(function)
+            && !crate::settle::asks_for_thread(function)
+        {
             function.remove_attribute("optnone");
             if is_the_librarys(function) {
                 function.remove_attribute("noinline");
@@ -131,7 +134,8 @@ fn defines_a_label(call: Value) -> bool {
 
 /// The instructions of the functions that a module does not only import.
 fn own_size(module: &Module) -> usize {
-    let own = module.unit().definitions().into_iter().filter(|function| !function.is_imported());
+    let own =
+        module.unit().definitions().into_iter().filter(|&function| !function.is_imported() && !is_frozen(function));
     own.map(|function| function.instructions().len()).sum()
 }
 
@@ -140,7 +144,8 @@ fn own_size(module: &Module) -> usize {
 fn mark_calls_in_loops(module: &Module, room: usize) -> bool {
     let functions = module.unit().definitions();
     let sizes: HashMap<_, _> = functions.iter().map(|&function| (function, function.instructions().len())).collect();
-    let callers: Vec<_> = functions.into_iter().filter(|function| !function.is_imported()).collect();
+    let callers: Vec<_> =
+        functions.into_iter().filter(|&function| !function.is_imported() && !is_frozen(function)).collect();
     let candidates = callers.iter().map(|&caller| (caller, candidates(caller))).collect();
     let rounds = (0..=MAX_CALLEE_INSTRUCTIONS.ilog2()).map(|halvings| {
         let (grown, calls, largest_callee) = (HashMap::new(), Vec::new(), MAX_CALLEE_INSTRUCTIONS >> halvings);

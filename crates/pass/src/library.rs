@@ -4,6 +4,7 @@
 //! One such call in a hot loop, such as the step of a `std::map`'s iterator, would cost a round trip in each iteration.
 //! The stand-ins are in `library/libstdcxx.rs`.
 
+use crate::frames::plain::is_copy;
 use crate::ir::{Function, Unit};
 use std::sync::LazyLock;
 
@@ -42,7 +43,9 @@ pub fn stand_in(unit: Unit, redefined: &[String]) {
         !function.is_defined() && name.starts_with("_Z") && TEXT.contains(&format!("@{}(", stand_in_name(&name)))
     };
     let calls_of = |function: Function| {
-        function.as_value().users().into_iter().filter(move |user| user.callee() == Some(function))
+        function.as_value().users().into_iter().filter(move |user| {
+            user.callee() == Some(function) && user.block().is_some_and(|block| !is_copy(block.function()))
+        })
     };
     // The stand-ins' own calls to the library are not among these.
     let calls: Vec<_> = unit.functions().into_iter().filter(has_stand_in).flat_map(calls_of).collect();

@@ -185,6 +185,18 @@ fn cargo_with_fat_lto_and_stripping() {
 }
 
 #[test]
+fn rusts_powers_are_folded_only_where_the_stock_build_folds_them() {
+    for setting in ["lto=false", "lto=true", "incremental=true", "opt-level=0"] {
+        check(
+            "powers",
+            &format!(
+                "unset CARGO_INCREMENTAL; $CARGO install -q --path . --root . --config profile.release.{setting} 2> log; cp bin/powers ../out/job"
+            ),
+        );
+    }
+}
+
+#[test]
 fn cargo_test_and_run_beside_a_stock_build() {
     Folder::with("crate").build(
         FAR,

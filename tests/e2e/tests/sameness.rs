@@ -271,6 +271,50 @@ fn a_recursion_between_two_files_keeps_its_frames() {
     assert!(untuned <= stock && tuned <= stock, "{untuned} and {tuned} for {stock}");
 }
 
+/// The programs print the bytes that a level of each of their recursions takes.
+fn assert_levels_are_no_larger(stock: &Path, tuned: &Path) {
+    let level_bytes = |program: &Path| {
+        Vec::from_iter(command(program).arg("2000").success().lines().map(|line| line.parse::<u64>().unwrap()))
+    };
+    let (stock, tuned) = (level_bytes(stock), level_bytes(tuned));
+    assert!(!stock.is_empty() && stock.len() == tuned.len());
+    assert!(tuned.iter().zip(&stock).all(|(tuned, stock)| tuned <= stock), "{tuned:?} for {stock:?}");
+}
+
+#[test]
+fn a_recursion_through_a_library_keeps_its_frames_on_a_fiber() {
+    for flag in ["-O0", "-O1", "-O2", "-Os", "-flto=thin"] {
+        let program = Program::compile("same/unseen_cycle.c", &[flag]);
+        assert_levels_are_no_larger(&program.stock, &program.tune(&["300000"]));
+    }
+}
+
+#[test]
+fn so_do_recursions_in_rust() {
+    let script =
+        "rustc --edition=2024 -O $0 -o stock; rustc --edition=2024 -O $0 -Clinker-plugin-lto -Clinker=farside-cc -o job
+                  farside tune -- ./job 300000";
+    let (source, folder) = (root().join("tests/programs/same/fiber.rs"), scratch());
+    command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success();
+    assert_levels_are_no_larger(&folder.path().join("stock"), &folder.path().join("job.tuned"));
+}
+
+#[test]
+fn a_recursion_stays_within_its_programs_own_guard() {
+    assert_same_locally(&Program::compile("same/guarded.c", &[]), &["5"], &["190000"]);
+}
+
+#[test]
+fn a_fiber_that_changes_threads_uses_each_ones_variable() {
+    let accessor = Program::compile("same/migrating.c", &["-DACCESSOR", "-c"]).far;
+    let apart = ["-DFIBER", accessor.to_str().unwrap()];
+    for flags in [&apart[..], &["-DFIBER", "-DACCESSOR", "-DLARGE"], &["-DFIBER", "-DACCESSOR", "-O0"]] {
+        let program = Program::compile("same/migrating.c", flags);
+        assert_eq!(program.stock_output(&["1000"]), "500 500\n");
+        assert_same_locally(&program, &["100"], &["1000"]);
+    }
+}
+
 #[test]
 fn larger_stacks_leave_room_for_all_threads_under_a_limit_on_memory() {
     let program = Program::compile("speculation/recursion.c", &[]);

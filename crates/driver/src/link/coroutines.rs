@@ -19,10 +19,7 @@ pub const WARNING: &str = "farside-ld: warning: some arithmetic may round otherw
 
 /// Whether a fat object is loose, or has coroutines and arithmetic that the compiler may have done itself.
 pub fn may_round_otherwise(contents: &[u8]) -> bool {
-    let level = member::recorded_flags(contents)
-        .into_iter()
-        .rfind(|flag| flag.starts_with("-O") || flag.starts_with("--optimize"));
-    let is_optimised = level.is_some_and(|level| level != "-O0");
+    let is_optimised = super::passes::optimises(&member::recorded_flags(contents));
     let bitcode = member::bitcode(contents).filter(|_| is_optimised && member::offers_bitcode(contents));
     let has_coroutines = bitcode.is_some_and(|bitcode| memchr::memmem::find(bitcode, b"llvm.coro.begin").is_some());
     let module = bitcode.and_then(|bitcode| Module::parse(bitcode).ok());

@@ -94,10 +94,15 @@ pub fn is_unreadable(contents: &[u8]) -> bool {
     offers_bitcode(contents) && bitcode(contents).is_none()
 }
 
+/// Whether rustc made the object of this name.
+pub fn is_rusts(name: &str) -> bool {
+    name.ends_with(".rcgu.o")
+}
+
 /// The bitcode that Rust's `core` and `alloc` carry. With it tuning can follow a loop through them, as when it formats a far
 /// string.
 pub fn rust_library_bitcode<'a>(name: &str, contents: &'a [u8]) -> Option<&'a [u8]> {
-    let is_library = ["core-", "alloc-"].iter().any(|stem| name.starts_with(stem)) && name.ends_with(".rcgu.o");
+    let is_library = ["core-", "alloc-"].iter().any(|stem| name.starts_with(stem)) && is_rusts(name);
     is_library.then(|| section::find(contents, ".llvmbc"))?.filter(|bitcode| is_bitcode(bitcode))
 }
 
@@ -163,8 +168,17 @@ fn has_unrepeatable_arithmetic(contents: &[u8]) -> bool {
 
 /// Whether a fat object has assembly outside its functions, or defines a macro. The assembly inside them may rely on that.
 pub fn has_outer_assembly(contents: &[u8]) -> bool {
-    let module = bitcode(contents).filter(|_| !is_bitcode(contents)).and_then(|bitcode| Module::parse(bitcode).ok());
-    module.is_some_and(|module| !module.assembly_only_declares() || module.assembly_words().contains(".macro"))
+    bitcode_beside(contents)
+        .is_some_and(|module| !module.assembly_only_declares() || module.assembly_words().contains(".macro"))
+}
+
+/// Whether a fat object has a function whose result depends on the thread, and whose calls LLVM would move if it saw the body.
+pub fn hides_question_for_thread(contents: &[u8]) -> bool {
+    bitcode_beside(contents).is_some_and(|module| module.has_movable_question_for_thread())
+}
+
+fn bitcode_beside(contents: &[u8]) -> Option<Module> {
+    Module::parse(bitcode(contents).filter(|_| !is_bitcode(contents))?).ok()
 }
 
 /// Machine code for bitcode whose assembly reads files, which may be others by the time that it is tuned.

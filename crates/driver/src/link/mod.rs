@@ -2,6 +2,7 @@
 
 mod bundle;
 pub(crate) mod coroutines;
+pub(crate) mod crates;
 mod gnu;
 mod input;
 mod interface;
@@ -44,6 +45,10 @@ pub(crate) const USER_LLD_VARIABLE: &str = "FARSIDE_USER_LLD";
 /// there too.
 const USUAL_HOMES: &str = "/usr/local/lib/farside:/usr/lib/farside";
 
+/// With no passes to speak of, what lld saves after "optimising" is what it imported; then it stops.
+const STOP_AFTER_IMPORTS: [&str; 4] =
+    ["--lto-O3", "--lto-newpm-passes=globaldce", "--save-temps=opt", "--lto-emit-llvm"];
+
 /// The section with a program's seal, as it is linked.
 const SEAL: (&str, &[u8]) = (seal::IN_PROGRAM, seal::OPEN.as_bytes());
 
@@ -55,6 +60,7 @@ pub fn main() -> Result<ExitCode> {
     let work = crate::scratch::folder()?;
     let mut users = response::expand(env::args_os().skip(1))?;
     copy_pipes(&mut users, work.path())?;
+    crates::settle(&mut users, work.path())?;
     let is_like_gnu = env::var_os(USER_LLD_VARIABLE).is_none();
     let without_lto: Vec<_> = users.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
     let as_compiled = env::var_os(USER_LTO_VARIABLE).map(|_| input::collect(&line::parse(&without_lto)));

@@ -2,14 +2,16 @@
 //!
 //! Bitcode does not say which they were. So `farside-cc` records the flags that choose them, and clang is asked again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use farside_pass::Module;
+use farside_plan::FunctionId;
 
+use super::unit::{Unit, in_parallel};
 use crate::toolchain;
 
 /// Recorded in place of flags that steer LLVM in ways which a list of passes does not show.
@@ -25,7 +27,7 @@ pub fn flags_to_record(arguments: &[OsString]) -> Vec<&str> {
     let (mut flags, mut before) = (vec!["-O0"], "");
     for flag in arguments.iter().map(|argument| argument.to_str().unwrap_or_default()) {
         let is_switch = SWITCHES.iter().any(|word| flag.contains(word)) && !flag.contains(['/', ' ', '=']);
-        let is_level = flag.starts_with("-O") || flag.starts_with("--optimize");
+        let is_level = is_level(flag);
         if STEER.iter().any(|start| flag.starts_with(start)) || before == "-Xclang" && (is_switch || is_level) {
             flags.push(UNREPEATABLE_FLAG);
         } else if (is_level || is_switch && flag.starts_with("-f")) && !before.starts_with("-X") {
@@ -34,6 +36,15 @@ pub fn flags_to_record(arguments: &[OsString]) -> Vec<&str> {
         before = flag;
     }
     flags
+}
+
+/// Whether clang optimises under the recorded `flags`. An earlier release recorded no level but `-O3`.
+pub fn optimises(flags: &[String]) -> bool {
+    flags.iter().rfind(|flag| is_level(flag)).is_none_or(|level| level != "-O0" && level != "--optimize=0")
+}
+
+fn is_level(flag: &str) -> bool {
+    flag.starts_with("-O") || flag.starts_with("--optimize")
 }
 
 /// The lists of passes that clang has given so far, by their flags.
@@ -53,12 +64,18 @@ impl Passes {
         summarise(&plain, bitcode)
     }
 
-    fn under(&self, flags: &[String]) -> Result<String> {
+    /// The passes that follow the last inlining, under the recorded `flags`.
+    pub fn under(&self, flags: &[String]) -> Result<String> {
         let mut known = self.0.lock().expect("nothing panics");
         if !known.contains_key(flags) {
             let mut clang = toolchain::llvm_tool("clang");
             // An earlier release recorded no level but `-O3`.
-            clang.arg("-O2").args(flags).args(["-flto=thin", "-ffat-lto-objects", "-mllvm", "-print-pipeline-passes"]);
+            clang.arg("-O2").args(flags.iter().filter(|&flag| flag != UNREPEATABLE_FLAG)).args([
+                "-flto=thin",
+                "-ffat-lto-objects",
+                "-mllvm",
+                "-print-pipeline-passes",
+            ]);
             let all = toolchain::capture(clang.args(["-c", "-xc", "/dev/null", "-o", "-"]))?;
             // The passes on either side of these compute nothing.
             let later = all.rsplit_once("lowertypetests,").and_then(|(_, rest)| rest.split_once(",alloc-token"));
@@ -70,6 +87,31 @@ impl Passes {
     }
 }
 
+/// The level at which a link's LTO optimises.
+pub fn lto_level(line: &[OsString]) -> &'static str {
+    let level = |word: &OsString| {
+        let word = word.to_str()?.trim_start_matches('-');
+        let level = word.strip_prefix("plugin-opt=").or(word.strip_prefix("lto-"))?;
+        ["O0", "O1", "O2", "O3"].into_iter().find(|&known| known == level)
+    };
+    line.iter().rev().find_map(level).unwrap_or("O2")
+}
+
+/// The `units`, with whatever arithmetic the `pipeline` of each does; or none, if that is none that matters. One that holds a function in
+/// which anything is folded, even an imported one, is optimised by its pipeline.
+pub fn fold_as_lto(units: &[Unit], pipeline: impl Fn(&Unit) -> String + Sync) -> Result<Option<Vec<Unit>>> {
+    let find = |unit: &Unit| Ok((Vec::new(), farside_pass::folded_by_link(&unit.contents, &pipeline(unit))?));
+    let folded: HashSet<_> = in_parallel(units, find)?.1.iter().flatten().map(|name| FunctionId::new(name)).collect();
+    let choose = |unit: &Unit| {
+        let module = Module::parse(&unit.contents)?;
+        if !module.function_ids().is_disjoint(&folded) {
+            module.optimise_by(&pipeline(unit))?;
+        }
+        Ok((module.to_bitcode(), ()))
+    };
+    (!folded.is_empty()).then(|| Ok(in_parallel(units, choose)?.0)).transpose()
+}
+
 /// Runs all of clang's passes on the file `bitcode`, under the recorded `flags`.
 pub fn run_all(bitcode: &Path, flags: &[String]) -> Result<()> {
     let (plain, mut clang) = (bitcode.with_added_extension("folded"), toolchain::llvm_tool("clang"));
@@ -78,7 +120,7 @@ pub fn run_all(bitcode: &Path, flags: &[String]) -> Result<()> {
 }
 
 /// Only clang can add the summary that ThinLTO needs.
-fn summarise(plain: &Path, to: &Path) -> Result<()> {
+pub fn summarise(plain: &Path, to: &Path) -> Result<()> {
     let mut clang = toolchain::llvm_tool("clang");
     toolchain::capture(clang.args(["-c", "-flto=thin", "-O0", "-xir"]).arg(plain).arg("-o").arg(to)).map(drop)
 }

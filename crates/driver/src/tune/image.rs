@@ -3,11 +3,11 @@
 //! With a [`Scope`], each module is cut in two. Its *hot* part is canonicalised, profiled and rewritten. Its *cold* part is
 //! compiled once, as an ordinary build would, and serves both the profiled image and the tuned one.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farside_pass::{Cycles, GrowthPaths, Module, Partition};
+use farside_pass::{Calls, Cycles, GrowthPaths, Module, Partition};
 use farside_plan::{Code, FunctionId, Location, Outcome, Remark, Scope, Sketch};
 use rayon::prelude::*;
 
@@ -50,6 +50,8 @@ pub struct Image<'a> {
     allocators: Vec<String>,
     /// As they were linked, and after [`Self::canonicalise`] their hot parts in canonical form.
     units: Vec<Unit>,
+    /// What the stock compiler runs on each of them after its inlining.
+    last_passes: HashMap<String, String>,
     cold_objects: Vec<Unit>,
     /// Names that more than one module gives to a function.
     clashes: HashSet<String>,
@@ -84,6 +86,9 @@ impl<'a> Image<'a> {
         let (units, _) = in_parallel(&relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?, |unit| {
             let module = Module::parse(&unit.contents)?;
             farside_pass::forget_types(&module);
+            if relink.has_compiled(&unit.name) {
+                farside_pass::expect_inlining_by_link(&module);
+            }
             Ok((module.to_bitcode(), ()))
         })?;
         // An instrumented program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
@@ -95,7 +100,20 @@ impl<'a> Image<'a> {
             allocators.extend(super::allocators::defined_in(&origin, &std::fs::read(path)?));
         }
         let (cold_objects, clashes, taken) = Default::default();
-        Ok(Self { program, is_large, relink, search_path, allocators, units, cold_objects, clashes, taken, keep })
+        let last_passes = relink.last_passes()?;
+        Ok(Self {
+            program,
+            is_large,
+            relink,
+            search_path,
+            allocators,
+            units,
+            last_passes,
+            cold_objects,
+            clashes,
+            taken,
+            keep,
+        })
     }
 
     /// Builds the image that only counts calls and iterations. Returns its path, and what its functions are like.
@@ -119,10 +137,10 @@ impl<'a> Image<'a> {
         let scope = scope.filter(|_| self.is_large);
         let survey = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
-            Ok((Vec::new(), (Cycles::calls_of(&module), GrowthPaths::of(module)?)))
+            Ok((Vec::new(), (Calls::of(&module), GrowthPaths::of(module)?)))
         };
         let (calls, paths): (Vec<_>, Vec<_>) = in_parallel(&self.units, survey)?.1.into_iter().unzip();
-        let (cycles, paths) = (Cycles::new(&calls), GrowthPaths::from_iter(paths));
+        let (cycles, paths) = (Cycles::new(&calls, &self.relink.exposed()?), GrowthPaths::from_iter(paths));
         let (units, results): (_, Vec<_>) = in_parallel(&self.units, |unit| {
             let (hot, cold) =
                 rayon::join(|| self.hot_part(unit, scope, &cycles, &paths), || self.cold_parts(unit, scope));
@@ -204,7 +222,7 @@ impl<'a> Image<'a> {
             let names = module.function_names();
             module.verify()?;
             module.optimise()?;
-            Ok(Some((module.into_object()?, names)))
+            Ok(Some((farside_pass::thaw(module, self.last_passes(unit))?.into_object()?, names)))
         };
         (1..=self.pieces(unit)).into_par_iter().map(compile).filter_map(Result::transpose).collect()
     }
@@ -220,6 +238,10 @@ impl<'a> Image<'a> {
         let (first, suffix) = (|name: &str| scope.contains(name), format!(".llvm.{}", unit.number()));
         let partition = Partition { first: Some(&first), shares: self.pieces(unit), suffix: &suffix };
         Ok(partition.keep(module, part, keeps_import)?)
+    }
+
+    fn last_passes(&self, unit: &Unit) -> Option<&str> {
+        self.last_passes.get(&unit.name).map(String::as_str)
     }
 
     fn pieces(&self, unit: &Unit) -> usize {
@@ -267,7 +289,8 @@ impl<'a> Image<'a> {
                 module.optimise()?;
                 self.snapshot(unit, &format!("3-rewritten-optimised-{part}"), &module)?;
             }
-            Ok(module.into_object()?)
+            let passes = self.last_passes(unit).filter(|_| stage == Stage::Rewritten);
+            Ok(farside_pass::thaw(module, passes)?.into_object()?)
         };
         if shares == 1 {
             return Ok(vec![finish(module, 0)?]);

@@ -5,12 +5,14 @@
 //! variables, in proportion to those that the stock build gave it. The runtime's larger stacks make room for that much.
 //! Where there is no such room, the function runs as a [plain copy](plain).
 
+pub mod cycles;
+pub mod frozen;
 pub mod plain;
 
 use std::collections::{HashMap, HashSet};
 
 use petgraph::algo::kosaraju_scc;
-use petgraph::{graph::DiGraph, graphmap::DiGraphMap};
+use petgraph::graph::DiGraph;
 
 use crate::analysis::known::Known;
 use crate::ir::{Function, Unit, Value};
@@ -19,61 +21,41 @@ use crate::module::Module;
 /// The limit is this many times the function's own variables, and [`SPARE_BYTES`].
 const GROWTH: u64 = 4;
 const SPARE_BYTES: u64 = 256;
+/// No function gains a callee's variables if they are larger than this, as they would stay on the stack during its other calls.
+pub const MAX_CALLEE_STACK_BYTES: u64 = 2048;
 
 /// LLVM's own inliner keeps to this attribute too.
 const LIMIT: &str = "inline-max-stacksize";
+const MAY_RECURSE: &str = "farside-may-recurse";
+const LINK_INLINES: &str = "farside-link-inlines";
 const IN_CYCLE: &str = "farside-in-cycle";
 
 /// Gives each function that may recurse its limit. Call it before anything is inlined, and before the module is cut.
 pub fn limit_frames(module: &Module) {
     for (function, is_in_cycle) in recursive(module.unit()).into_iter().filter(|&(one, _)| !may_recurse(one)) {
         function.set_string_attribute(LIMIT, &(GROWTH * function.stack_bytes() + SPARE_BYTES).to_string());
+        function.set_string_attribute(MAY_RECURSE, "true");
         if is_in_cycle {
             function.set_string_attribute(IN_CYCLE, "true");
         }
     }
+    let is_unlimited = |&one: &Function| !may_recurse(one) && is_stock_inlined(one) && one.name() != "main";
+    for function in module.unit().definitions().into_iter().filter(is_unlimited) {
+        function.set_string_attribute(LIMIT, &MAX_CALLEE_STACK_BYTES.to_string());
+    }
 }
 
-/// The same for code that is only compiled again, and so has no plain copies. Nothing more is inlined into its C and C++ functions
-/// that may recurse.
+/// The same for code that is only compiled again, and so has no plain copies. Its functions that may recurse are [frozen], unless
+/// the stock build has yet to inline into them.
 pub fn keep_frames(module: &Module) {
     limit_frames(module);
     let is_kept = |&function: &Function| may_recurse(function) && is_stock_inlined(function);
-    module.unit().definitions().into_iter().filter(is_kept).for_each(stop_inlining);
+    module.unit().definitions().into_iter().filter(is_kept).for_each(frozen::freeze);
 }
 
-/// The functions of a whole program's C and C++ that are in a cycle of direct calls. Local functions of one name count as one.
-pub struct Cycles(HashSet<String>);
-
-impl Cycles {
-    /// The direct calls of one module, by the symbols of their two ends.
-    pub fn calls_of(module: &Module) -> HashSet<(String, String)> {
-        let callers =
-            module.unit().definitions().into_iter().filter(|&one| is_stock_inlined(one) && !one.is_imported());
-        let calls_of = |caller: Function| {
-            caller.instructions().into_iter().filter_map(move |call| Some((caller.name(), call.callee()?.name())))
-        };
-        callers.flat_map(calls_of).collect()
-    }
-
-    /// Finds the cycles among the calls of all modules.
-    pub fn new(calls: &[HashSet<(String, String)>]) -> Self {
-        let edges = calls.iter().flatten().map(|(caller, callee)| (caller.as_str(), callee.as_str()));
-        let groups = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(edges));
-        Self(groups.into_iter().filter(|group| group.len() > 1).flatten().map(str::to_owned).collect())
-    }
-
-    /// Does what [`limit_frames`] does, and knows the cycles that pass through other modules too.
-    pub fn limit_frames(&self, module: &Module) {
-        limit_frames(module);
-        let is_in_one = |&function: &Function| may_recurse(function) && self.0.contains(&function.name());
-        module
-            .unit()
-            .definitions()
-            .into_iter()
-            .filter(is_in_one)
-            .for_each(|one| one.set_string_attribute(IN_CYCLE, "true"));
-    }
+/// Notes that the stock build inlines into a module's functions when it links them.
+pub fn expect_inlining_by_link(module: &Module) {
+    module.unit().definitions().into_iter().for_each(|function| function.set_string_attribute(LINK_INLINES, "true"));
 }
 
 /// Whether [`limit_frames`] has seen the cycle of calls by which a function may recurse.
@@ -82,9 +64,10 @@ pub fn is_in_cycle(function: Function) -> bool {
 }
 
 /// Whether all that the stock build inlines into a function has been inlined. Clang, whose attribute this is, does that before it
-/// writes bitcode, and rustc afterwards.
+/// writes bitcode, and rustc and LTO afterwards.
 fn is_stock_inlined(function: Function) -> bool {
     !function.string_attribute("stack-protector-buffer-size").is_empty()
+        && function.string_attribute(LINK_INLINES).is_empty()
 }
 
 fn stop_inlining(function: Function) {
@@ -98,12 +81,13 @@ fn stop_inlining(function: Function) {
 
 /// Whether [`limit_frames`] found that a function may recurse.
 pub fn may_recurse(function: Function) -> bool {
-    !function.string_attribute(LIMIT).is_empty()
+    !function.string_attribute(MAY_RECURSE).is_empty()
 }
 
 /// The bytes of variables that may still be added to a function.
 pub fn room_bytes(function: Function) -> u64 {
-    function.string_attribute(LIMIT).parse().map_or(u64::MAX, |limit: u64| limit.saturating_sub(function.stack_bytes()))
+    let limit = function.string_attribute(LIMIT).parse().ok().filter(|_| may_recurse(function));
+    limit.map_or(u64::MAX, |limit: u64| limit.saturating_sub(function.stack_bytes()))
 }
 
 /// Whether a call has to stay a jump, as a chain of such calls may have any length.

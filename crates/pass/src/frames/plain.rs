@@ -7,11 +7,15 @@
 //!   └─► f.plain    otherwise: the program's own code, whose frame is like the stock build's
 //! ```
 //!
-//! If its cycle of calls can be seen, the copy is made [before anything is inlined](copy_early). Otherwise it is made just
-//! before the function is rewritten.
+//! Every cycle of calls passes through such a choice, whose copy is made [before anything is inlined](copy_early). Any other function
+//! that may recurse is copied just before it is rewritten.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
+use petgraph::graphmap::DiGraphMap;
+use petgraph::visit::{DfsEvent, depth_first_search};
+
+use super::frozen::{freeze, is_frozen};
 use super::{is_in_cycle, is_stock_inlined, may_recurse, stop_inlining};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Unit, Value};
 use crate::module::Module;
@@ -23,6 +27,8 @@ const IS_COPY: &str = "farside-is-copy";
 /// A variable that has the addresses of the early copies and their functions, so that LLVM neither drops them nor changes
 /// their signatures.
 const PINS: &str = "farside.pins";
+/// Without LTO rustc imports no larger function, and nor does ThinLTO.
+const STOCK_IMPORT_INSTRUCTIONS: usize = 100;
 const UNKNOWN: &str = "farside.unknown";
 /// These would find the function that chooses, where that calls.
 const ASK_FOR_CALLER: &[&str] = &["llvm.returnaddress", "llvm.addressofreturnaddress"];
@@ -49,7 +55,7 @@ pub fn can_have_copy(function: Function) -> bool {
 /// Whether a function may be rewritten. A frame that a recursion multiplies may grow only if there is a plain copy to fall back on.
 pub fn may_grow(function: Function) -> bool {
     let is_multiplied = is_in_cycle(function) || may_recurse(function) && function.takes_a_record();
-    !is_multiplied || function.is_imported() || can_have_copy(function)
+    !is_frozen(function) && (!is_multiplied || function.is_imported() || can_have_copy(function))
 }
 
 /// Whether a function has been given a copy.
@@ -68,31 +74,82 @@ pub fn pair(function: Function, copy: Function) {
     copy.set_string_attribute(IS_COPY, &copy.name());
 }
 
-/// Copies each function of a visible cycle that inlining might enlarge, as the stock compiler left it. If it cannot be copied,
-/// nothing is inlined into it instead.
+/// Copies the [gates] of all cycles as the stock compiler left them, and the local functions that those call. Copies call
+/// copies, so the others are inlined as if there were none. Nothing is inlined into a function of a cycle that cannot be copied.
 pub fn copy_early(unit: Unit) {
-    let is_at_risk = |&function: &Function| {
-        let may_be_inlined = |call: Value| {
-            call.callee().is_some_and(|callee| callee.is_defined() && callee != function)
-                && call.call_attribute("noinline").is_none()
-        };
-        is_in_cycle(function) && is_stock_inlined(function) && function.instructions().into_iter().any(may_be_inlined)
-    };
-    let (mut pins, mut unknown) = (Vec::new(), None);
-    for function in unit.definitions().into_iter().filter(is_at_risk).filter(|function| !function.is_imported()) {
-        if !can_have_copy(function) {
-            stop_inlining(function);
-            continue;
+    let gates = gates(unit);
+    let (mut copies, mut pending) = (HashMap::new(), gates.clone());
+    while let Some(function) = pending.pop() {
+        copies.entry(function).or_insert_with(|| {
+            pending.extend(callees(function).filter(|&callee| callee.is_local() && can_have_copy(callee)));
+            function.copy("plain")
+        });
+    }
+    // In the module's order, since LLVM's results depend on the order of each function's uses.
+    for &copy in unit.definitions().iter().filter_map(|function| copies.get(function)) {
+        copy.set_string_attribute(IS_COPY, &copy.name());
+        for (call, callee) in copy.instructions().into_iter().filter_map(|call| Some((call, call.callee()?))) {
+            if let Some(plain) = copies.get(&callee) {
+                call.set_operand(call.operand_count() - 1, plain.as_value());
+            } else if callee.is_imported() && callee.instructions().len() > STOCK_IMPORT_INSTRUCTIONS {
+                call.add_call_attribute("noinline");
+            }
         }
-        let copy = function.copy("plain");
-        stop_inlining(copy);
+        if is_stock_inlined(copy) {
+            freeze(copy);
+        }
+    }
+    unit.definitions().into_iter().filter(|&one| stays_alone(one) && is_stock_inlined(one)).for_each(stop_inlining);
+    if gates.is_empty() {
+        return;
+    }
+    let (mut pins, unknown) = (Vec::new(), unit.add_opaque_variable(UNKNOWN, unit.i32(0)));
+    for (function, copy) in gates.into_iter().map(|function| (function, copies[&function])) {
         pair(function, copy);
-        pretend_to_call(function, copy, *unknown.get_or_insert_with(|| unit.add_opaque_variable(UNKNOWN, unit.i32(0))));
+        pretend_to_call(function, copy, unknown);
         pins.extend([function.as_value(), copy.as_value()]);
     }
-    if !pins.is_empty() {
-        unit.add_opaque_variable(PINS, unit.pointer().constant_array(&pins));
+    unit.add_opaque_variable(PINS, unit.pointer().constant_array(&pins));
+}
+
+/// Call it once LLVM has inlined what a stock link would.
+pub fn freeze_copies(unit: Unit) {
+    unit.definitions().into_iter().filter(|&function| is_copy(function)).for_each(freeze);
+}
+
+fn callees(function: Function) -> impl Iterator<Item = Function> {
+    let mut seen = HashSet::new();
+    function.instructions().into_iter().filter_map(Value::callee).filter(move |&callee| seen.insert(callee))
+}
+
+fn stays_alone(function: Function) -> bool {
+    is_in_cycle(function) && !function.is_imported() && !can_have_copy(function)
+}
+
+/// The functions that must choose, so that a recursion reaches the copies and stays among them: those that a copy cannot call directly,
+/// and one in each cycle of direct calls.
+fn gates(unit: Unit) -> Vec<Function> {
+    let functions = unit.definitions();
+    let places: HashMap<_, _> = functions.iter().copied().zip(0..).collect();
+    let (mut calls, mut chosen) = (DiGraphMap::<usize, ()>::new(), HashSet::new());
+    for (place, &function) in functions.iter().enumerate() {
+        calls.add_node(place);
+        calls.extend(callees(function).filter_map(|callee| Some((place, *places.get(&callee)?))));
+        if stays_alone(function) {
+            chosen.extend(calls.neighbors(place));
+        }
     }
+    let entries: Vec<_> = (0..functions.len()).filter(|&place| functions[place].may_escape()).collect();
+    chosen.extend(&entries);
+    depth_first_search(&calls, entries, |event| {
+        if let DfsEvent::BackEdge(_, callee) = event {
+            chosen.insert(callee);
+        }
+    });
+    functions
+        .into_iter()
+        .filter(|&one| chosen.contains(&places[&one]) && is_in_cycle(one) && can_have_copy(one))
+        .collect()
 }
 
 /// What LLVM concludes about a function must hold for its copy too: say, that an argument is not used. So the function calls

@@ -11,12 +11,14 @@ pub mod relocations;
 pub mod rusts;
 
 use crate::analysis::{known::Known, loops::Loops};
+use crate::frames::frozen::is_frozen;
 use crate::ir::{Block, Builder, Opcode, Unit, Value};
 
 /// Gives a landing pad, which only lets the exception go on, to each call of `new` in a loop that has none.
 pub fn catch_new(unit: Unit) {
     let Some(personality) = unit.function("__gxx_personality_v0") else { return };
-    for function in unit.definitions().into_iter().filter(|function| function.attribute("nounwind").is_none()) {
+    for function in unit.definitions().into_iter().filter(|&one| one.attribute("nounwind").is_none() && !is_frozen(one))
+    {
         let may_throw = |call: &Value| {
             call.opcode() == Some(Opcode::LLVMCall)
                 && Known::imported_by(*call) == Some(Known::Allocate)

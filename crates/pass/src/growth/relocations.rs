@@ -7,12 +7,13 @@ use crate::analysis::address::Linear;
 use crate::analysis::effects::Effect;
 use crate::analysis::induction::{Countdown, exact_stride};
 use crate::analysis::{access::Access, known::Known, loops::Loop, loops::Loops};
+use crate::frames::frozen::is_frozen;
 use crate::ir::{Builder, Opcode, Predicate, Unit, Value};
 
 /// Leaves the loops empty, for LLVM to delete. Returns whether it found any.
 pub fn join(unit: Unit) -> bool {
     let mut has_changed = false;
-    for function in unit.definitions() {
+    for function in unit.definitions().into_iter().filter(|&one| !is_frozen(one)) {
         if function.instructions().into_iter().any(|one| Known::imported_by(one) == Some(Known::Allocate)) {
             let loops = Loops::new(function);
             let found: Vec<_> = loops.all().iter().filter_map(|one| Relocation::of(&loops, one)).collect();

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crate::analysis::{address::may_be_far, induction::is_invariant, known::Known, loops::Loops};
+use crate::frames::frozen::is_frozen;
 use crate::ir::{Function, Unit, Value};
 use crate::module::{LlvmError, Module};
 
@@ -62,7 +63,8 @@ impl GrowthPaths {
 
     /// Marks the calls that are to be inlined. Returns whether there are any.
     pub(crate) fn mark_calls(&self, unit: Unit) -> bool {
-        let mut pending: Vec<_> = unit.definitions().into_iter().flat_map(scattered_pushes).collect();
+        let mut pending: Vec<_> =
+            unit.definitions().into_iter().filter(|&one| !is_frozen(one)).flat_map(scattered_pushes).collect();
         let mut has_marked = false;
         while let Some(call) = pending.pop() {
             let caller = call.block().expect("an instruction").function();

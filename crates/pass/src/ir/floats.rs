@@ -4,7 +4,7 @@ use super::{Function, Value, text};
 use llvm_sys::{
     LLVMFastMathAllowContract, LLVMFastMathAllowReassoc, LLVMFastMathAllowReciprocal, LLVMFastMathApproxFunc,
 };
-use llvm_sys::{core::*, debuginfo::*, prelude::LLVMValueRef};
+use llvm_sys::{core::*, debuginfo::*};
 
 impl Function {
     /// Declares an intrinsic of floating-point arithmetic for so many lanes; one lane is the plain number. None for other functions.
@@ -27,13 +27,34 @@ impl Value {
             return;
         }
         let (context, hint) = (self.context(), "llvm.loop.unroll.disable");
-        let node = |parts: &mut [_]| ffi!(LLVMMDNodeInContext2(context, parts.as_mut_ptr(), parts.len()));
+        let mut name = ffi!(LLVMMDStringInContext2(context, hint.as_ptr().cast(), hint.len()));
+        self.set_loop_hints([Value(ffi!(LLVMMetadataAsValue(context, LLVMMDNodeInContext2(context, &mut name, 1))))]);
+    }
+
+    /// The hints for the loop whose back edge this is.
+    pub(super) fn loop_hints(self) -> Vec<Value> {
+        let all = ffi!(LLVMGetMetadata(self.0, self.metadata_kind("llvm.loop")));
+        if all.is_null() { Vec::new() } else { Value(all).node_operands().into_iter().skip(1).flatten().collect() }
+    }
+
+    pub(super) fn set_loop_hints(self, hints: impl IntoIterator<Item = Value>) {
         // A loop's hints begin with a reference to themselves.
-        let itself = ffi!(LLVMTemporaryMDNode(context, std::ptr::null_mut(), 0));
-        let hints =
-            node(&mut [itself, node(&mut [ffi!(LLVMMDStringInContext2(context, hint.as_ptr().cast(), hint.len()))])]);
-        ffi!(LLVMSetMetadata(self.0, self.metadata_kind("llvm.loop"), LLVMMetadataAsValue(context, hints)));
-        ffi!(LLVMMetadataReplaceAllUsesWith(itself, hints));
+        let itself = ffi!(LLVMTemporaryMDNode(self.context(), std::ptr::null_mut(), 0));
+        let mut parts = vec![itself];
+        parts.extend(hints.into_iter().map(|hint| ffi!(LLVMValueAsMetadata(hint.0))));
+        let all = ffi!(LLVMMDNodeInContext2(self.context(), parts.as_mut_ptr(), parts.len()));
+        ffi!(LLVMSetMetadata(self.0, self.metadata_kind("llvm.loop"), LLVMMetadataAsValue(self.context(), all)));
+        ffi!(LLVMMetadataReplaceAllUsesWith(itself, all));
+    }
+
+    /// Its operands, if it is a node of metadata.
+    pub(super) fn node_operands(self) -> Vec<Option<Value>> {
+        if ffi!(LLVMIsAMDNode(self.0)).is_null() {
+            return Vec::new();
+        }
+        let mut all = vec![std::ptr::null_mut(); ffi!(LLVMGetMDNodeNumOperands(self.0)) as usize];
+        ffi!(LLVMGetMDNodeOperands(self.0, all.as_mut_ptr()));
+        all.into_iter().map(|operand| (!operand.is_null()).then_some(Value(operand))).collect()
     }
 
     /// Whether an operation may be reordered, fused or approximated.
@@ -47,22 +68,11 @@ impl Value {
 
     /// Whether this is the back edge of a loop with a pragma about vectorisation.
     pub fn asks_to_vectorise(self) -> bool {
-        let operands = |node: LLVMValueRef| {
-            let is_node = !node.is_null() && ffi!(LLVMIsAMDNode(node)) == node;
-            let mut all =
-                vec![std::ptr::null_mut(); if is_node { ffi!(LLVMGetMDNodeNumOperands(node)) as usize } else { 0 }];
-            if is_node {
-                ffi!(LLVMGetMDNodeOperands(node, all.as_mut_ptr()));
-            }
-            all
-        };
-        let is_request = |name: &LLVMValueRef| {
+        let is_request = |name: Value| {
             let mut length = 0;
-            !name.is_null()
-                && text(ffi!(LLVMGetMDString(*name, &mut length)), length as usize).starts_with("llvm.loop.vectorize")
+            text(ffi!(LLVMGetMDString(name.0, &mut length)), length as usize).starts_with("llvm.loop.vectorize")
         };
         self.is_terminator()
-            && (operands(ffi!(LLVMGetMetadata(self.0, self.metadata_kind("llvm.loop")))).into_iter())
-                .any(|hint| operands(hint).first().is_some_and(is_request))
+            && self.loop_hints().into_iter().filter_map(|hint| *hint.node_operands().first()?).any(is_request)
     }
 }

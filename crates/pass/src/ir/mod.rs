@@ -17,6 +17,7 @@ mod builder;
 mod floats;
 mod function;
 mod instruction;
+mod lines;
 mod linkage;
 mod location;
 mod moving;

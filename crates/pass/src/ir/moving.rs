@@ -14,7 +14,7 @@ impl Function {
         ffi!(LLVMIsFunctionVarArg(self.ty().0)) != 0
     }
 
-    /// A new local function with the same body, but no debug information. No block may have its address taken.
+    /// A new local function with the same body and source lines, but no named variables. No block may have its address taken.
     pub fn copy(self, suffix: &str) -> Function {
         let copy = self.add_alike(suffix);
         let blocks: HashMap<_, _> = self.blocks().into_iter().map(|block| (block, copy.add_block(""))).collect();
@@ -39,6 +39,7 @@ impl Function {
                 original.operands().into_iter().enumerate().for_each(|(at, used)| own.set_operand(at, copy_of(used)));
             }
         }
+        copy.take_lines_from(self);
         copy
     }
 

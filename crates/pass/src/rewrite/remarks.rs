@@ -28,7 +28,10 @@ pub fn start(function: Function) -> Location {
 
 /// The remark for a recursive function that is left as it was, as it can have no plain copy.
 pub fn kept_small(function: Function, plan: &FunctionPlan) -> Remark {
-    let what = "a computed jump, labelled assembly or variable arguments, in a function that recurses".into();
+    let what = String::from(match crate::frames::frozen::is_frozen(function) {
+        true => "`errno` or a thread-local variable, in a function that is built without optimisation",
+        false => "a computed jump, labelled assembly or variable arguments, in a function that recurses",
+    });
     Remark {
         function: FunctionId::new(&function.name()),
         nest: None,

@@ -92,7 +92,7 @@ fn involved(unit: Unit) -> HashSet<String> {
 }
 
 /// Runs `passes` over the functions for whose names `is_wanted` holds.
-fn replay(module: Module, passes: &str, is_wanted: impl Fn(&str) -> bool) -> Result<Module, LlvmError> {
+pub fn replay(module: Module, passes: &str, is_wanted: impl Fn(&str) -> bool) -> Result<Module, LlvmError> {
     for function in module.unit().definitions().into_iter().filter(|one| one.attribute("optnone").is_none()) {
         if !is_wanted(&function.name()) {
             function.add_attribute("optnone");

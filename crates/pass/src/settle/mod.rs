@@ -9,12 +9,14 @@ mod arithmetic;
 mod folded;
 mod licence;
 mod private;
+mod threads;
 
 use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
-pub use folded::{folded_by_link, has_open_calls, with_folded_calls};
+pub use folded::{folded_by_link, has_open_calls, replay, with_folded_calls};
 pub use private::{has_floats, make_copies_private};
+pub use threads::asks_for_thread;
 
 /// The C library's functions that a full cluster makes fail.
 const ALLOCATORS: &[&str] =
@@ -28,9 +30,17 @@ const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 pub fn settle(module: &Module) -> bool {
     arithmetic::settle(module.unit())
         | licence::withhold_from_callees(module)
+        | threads::settle(module)
         | settle_allocations(module)
         | let_exceptions_through(module)
         | settle_constant_tests(module)
+}
+
+impl Module {
+    /// Settles only its arithmetic.
+    pub fn settle_arithmetic(&self) {
+        arithmetic::settle(self.unit());
+    }
 }
 
 /// Lets any access alias one of another type, as `-fno-strict-aliasing` does.

@@ -1,7 +1,11 @@
 //! Tells a function that may recurse whether its stack has room for its tuned frame. If not, it runs its plain copy.
 //!
 //! A stack that we have enlarged has room at its top, for at most as much as we have added. Below that, the program still has all that it
-//! asked for. Of any other stack we know nothing, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks.
+//! asked for. Of any other stack we know nothing, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks,
+//! and a recursion there runs plain copies from its second level on.
+//!
+//! A program may also measure its own depth against a limit that we cannot know. So even in that room, tuned frames lie only in the first
+//! [`SHALLOW_BYTES`], and [`MOST_DEEP`] more below. What tuning adds to a stack does not grow with a recursion's depth.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -18,8 +22,13 @@ use crate::glibc::next;
 /// What a thread runs.
 pub(crate) type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 
-/// Enough for the loops of a fiber, of its callee, and of that one's.
-const MOST_COUNTED: usize = 3;
+/// Enough for the calls that lead from a fiber's start to its loops.
+const MOST_COUNTED: usize = 8;
+
+/// Enough for a recursion that halves its work.
+const SHALLOW_BYTES: usize = 64 << 10;
+/// Enough for code that runs below a large local array, or below an interpreter.
+const MOST_DEEP: usize = 64;
 
 /// The main thread is given its room in such steps, each only if the program has not lowered its limit.
 const STEP_BYTES: usize = 64 << 10;
@@ -35,9 +44,11 @@ thread_local! {
     static ROOM: Cell<Option<[usize; 2]>> = const { Cell::new(None) };
     /// How far down the main thread's room may yet be extended; zero for no further.
     static FLOOR: Cell<usize> = const { Cell::new(0) };
-    /// The places of its tuned frames elsewhere, or zeros. One that is left by a jump or an exception keeps its entry, which then
+    /// The places and the functions of its tuned frames elsewhere, or zeros. One that is left by a jump or an exception keeps its entry, which then
     /// serves only a frame at the same place.
-    static COUNTED: [Cell<usize>; MOST_COUNTED] = const { [const { Cell::new(0) }; _] };
+    static COUNTED: [Cell<(usize, usize)>; MOST_COUNTED] = const { [const { Cell::new((0, 0)) }; _] };
+    /// The depths in the room at which the deep tuned frames began, in rising order, and how many those are. Some may have ended.
+    static DEEP: ([Cell<u32>; MOST_DEEP], Cell<usize>) = const { ([const { Cell::new(0) }; _], Cell::new(0)) };
 }
 
 /// What a new thread is told. It is not on the heap, as a thread that frees anything makes glibc reserve an arena.
@@ -106,23 +117,53 @@ fn extend_room(here: usize) -> bool {
     room().contains(&here)
 }
 
+/// Notes a tuned frame at this depth in the room, unless there are too many.
+fn admit(depth_bytes: usize) -> bool {
+    DEEP.with(|(depths, count)| {
+        if depth_bytes < SHALLOW_BYTES {
+            count.set(0);
+            return true;
+        }
+        let Ok(depth) = u32::try_from(depth_bytes) else { return false };
+        // Those that began no higher up have ended.
+        let above = depths[..count.get()].iter().rposition(|other| other.get() < depth).map_or(0, |last| last + 1);
+        let Some(entry) = depths.get(above) else { return false };
+        entry.set(depth);
+        count.set(above + 1);
+        true
+    })
+}
+
 /// Any answer but the two that have names is a ticket for [`farside_end_frame`].
 #[unsafe(no_mangle)]
+#[unsafe(naked)]
 extern "C" fn farside_begin_frame() -> usize {
+    std::arch::naked_asm!(".cfi_startproc", "mov rdi, [rsp]", "jmp {begin}", ".cfi_endproc", begin = sym begin_frame)
+}
+
+/// The asking `function` is known by its return address.
+extern "C" fn begin_frame(function: usize) -> usize {
     let here = stack_pointer();
     let room = room();
-    if room.contains(&here) || FLOOR.get() != 0 && (FLOOR.get()..room.start).contains(&here) && extend_room(here) {
+    let is_in_room =
+        room.contains(&here) || FLOOR.get() != 0 && (FLOOR.get()..room.start).contains(&here) && extend_room(here);
+    if is_in_room && admit(room.end - here) {
         return FRAME_IS_FREE;
     }
     COUNTED.with(|counted| {
-        let with = |place| counted.iter().find(|entry| entry.get() == place);
-        with(here).or_else(|| with(0)).inspect(|entry| entry.set(here)).map_or(FRAME_IS_REFUSED, |_| here)
+        let is_caller =
+            |(place, other): (usize, usize)| other == function && (here + 1..here + SHALLOW_BYTES).contains(&place);
+        if counted.iter().any(|entry| is_caller(entry.get())) {
+            return FRAME_IS_REFUSED;
+        }
+        let with = |place| counted.iter().find(|entry| entry.get().0 == place);
+        with(here).or_else(|| with(0)).inspect(|entry| entry.set((here, function))).map_or(FRAME_IS_REFUSED, |_| here)
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_end_frame(ticket: usize) {
-    COUNTED.with(|counted| counted.iter().filter(|entry| entry.get() == ticket).for_each(|entry| entry.set(0)));
+    COUNTED.with(|counted| counted.iter().filter(|entry| entry.get().0 == ticket).for_each(|entry| entry.set((0, 0))));
 }
 
 /// Calls `create` with what makes a thread note its room, and then run `routine`. Both return an `errno`.

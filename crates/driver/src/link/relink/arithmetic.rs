@@ -1,19 +1,17 @@
 //! Keeps the floating-point arithmetic of a second link to that of the first.
 
 use std::collections::{HashMap, HashSet};
-use std::ffi::OsString;
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use farside_pass::Module;
-use farside_plan::FunctionId;
 use object::{Object, ObjectSymbol};
 use rayon::prelude::*;
 
 use super::{Input, MERGED, ORDINARY_IMPORT_INSTRUCTIONS, Relink};
 use crate::link::passes::{self, Passes};
-use crate::link::unit::{Unit, in_parallel, pool};
+use crate::link::unit::{Unit, pool};
 use crate::link::{line, member};
 
 impl Relink {
@@ -93,7 +91,7 @@ impl Relink {
         Ok(self.copies.iter().filter(|_| !has_script).filter(is_unshared).cloned().collect())
     }
 
-    /// Whether the first link compiled bitcode, and may have computed some of its arithmetic. Rust leaves those last bits open.
+    /// Whether the first link compiled bitcode, and may have computed some of its arithmetic. Rust's was [settled](crate::link::crates) before that.
     pub(super) fn has_open_calls_in_lto(&self) -> Result<bool> {
         let compiled = || self.inputs.iter().filter(|input| input.was_bitcode && !input.is_lazy);
         if compiled().any(|input| input.is_rust) {
@@ -105,36 +103,14 @@ impl Relink {
         compiled().par_bridge().map(is_open).try_reduce(|| false, |one, other| Ok(one || other))
     }
 
-    fn lto_level(&self) -> &'static str {
-        let level = |word: &OsString| {
-            let word = word.to_str()?.trim_start_matches('-');
-            let level = word.strip_prefix("plugin-opt=").or(word.strip_prefix("lto-"))?;
-            ["O0", "O1", "O2", "O3"].into_iter().find(|&known| known == level)
-        };
-        self.rest.iter().rev().find_map(level).unwrap_or("O2")
-    }
-
-    /// The modules, with whatever arithmetic the first link's LTO did; or none, if it did none that matters.
-    ///
-    /// They import only what they did then. One that holds a function in which anything was folded, even an imported one, is taken
-    /// as that link optimised it.
+    /// The modules, with whatever arithmetic the first link's LTO did; or none, if it did none that matters. They import only what they did then.
     pub(super) fn as_folded_by_lto(&self) -> Result<Option<Vec<Unit>>> {
         let units = self.import(ORDINARY_IMPORT_INSTRUCTIONS, |input| !input.was_bitcode)?;
         let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
         let (apart, units): (Vec<_>, Vec<_>) = units.into_iter().partition(|unit| had_code.contains(&unit.name));
-        let passes =
-            |unit: &Unit| format!("{}<{}>", if unit.name == MERGED { "lto" } else { "thinlto" }, self.lto_level());
-        let find = |unit: &Unit| Ok((Vec::new(), farside_pass::folded_by_link(&unit.contents, &passes(unit))?));
-        let folded: HashSet<_> =
-            in_parallel(&units, find)?.1.iter().flatten().map(|name| FunctionId::new(name)).collect();
-        let choose = |unit: &Unit| {
-            let module = Module::parse(&unit.contents)?;
-            if !module.function_ids().is_disjoint(&folded) {
-                module.optimise_by(&passes(unit))?;
-            }
-            Ok((module.to_bitcode(), ()))
-        };
-        (!folded.is_empty()).then(|| Ok(in_parallel(&units, choose)?.0.into_iter().chain(apart).collect())).transpose()
+        let level = passes::lto_level(&self.rest);
+        let pipeline = |unit: &Unit| format!("{}<{level}>", if unit.name == MERGED { "lto" } else { "thinlto" });
+        Ok(passes::fold_as_lto(&units, pipeline)?.map(|units| units.into_iter().chain(apart).collect()))
     }
 }
 

@@ -8,6 +8,7 @@
 //! replaying the first link, and then written out. Libraries and their paths come from the first link's [`Interface`].
 
 mod arithmetic;
+mod frames;
 mod loose;
 
 use std::collections::{HashMap, HashSet};
@@ -29,7 +30,7 @@ use super::interface::Interface;
 use super::line::{self, Word};
 use super::structors::Structors;
 use super::unit::{Unit, in_parallel};
-use super::{SEAL, USUAL_HOMES, lld, member, runtime_library, unwinding};
+use super::{SEAL, STOP_AFTER_IMPORTS, USUAL_HOMES, lld, member, runtime_library, unwinding};
 use crate::{seal, section, toolchain};
 
 /// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
@@ -162,7 +163,7 @@ impl Relink {
             Part::Object { name: given, contents, archive, is_lazy } => {
                 let name = format!("{position}-{}", given.chars().take(48).collect::<String>());
                 let (path, was_bitcode) = (self.write(&name, &contents)?, member::is_bitcode(&contents));
-                let (is_rust, given_name) = (given.ends_with(".rcgu.o"), given.clone());
+                let (is_rust, given_name) = (member::is_rusts(&given), given.clone());
                 self.copies.extend(member::copies(&contents));
                 let of_rust = || member::rust_library_bitcode(&given, &contents).filter(|_| opens_rust_library);
                 let bitcode = match member::bitcode(&contents).or_else(of_rust) {
@@ -185,6 +186,7 @@ impl Relink {
                 let flags = member::recorded_flags(&contents);
                 let stands_alone = member::has_indirect_function(&contents)
                     || member::has_outer_assembly(&contents)
+                    || member::hides_question_for_thread(&contents)
                     || flags.iter().any(|flag| flag == member::FULL_LTO_FLAG);
                 self.inputs.push(Input {
                     name,
@@ -305,9 +307,7 @@ impl Relink {
         }
         saved.push((MERGED.to_owned(), self.folder().join(format!("{MERGED}.0.4.opt.bc"))));
 
-        // With no passes to speak of, what lld saves after "optimising" is what it imported; then it stops.
-        let stop_early = ["--lto-O3", "--lto-newpm-passes=globaldce", "--save-temps=opt", "--lto-emit-llvm"];
-        arguments.extend(stop_early.map(OsString::from));
+        arguments.extend(STOP_AFTER_IMPORTS.map(OsString::from));
         arguments.extend(self.used_unseen()?.iter().map(|name| format!("--undefined={name}").into()));
         arguments.push(format!("--mllvm=-import-instr-limit={import_instructions}").into());
         arguments.extend(["-o".into(), self.folder().join(MERGED).into()]);

@@ -1,0 +1,69 @@
+//! Finds the functions of a whole program that may be in a cycle of calls.
+
+use std::collections::HashSet;
+
+use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap};
+
+use super::{IN_CYCLE, limit_frames, may_call_back, may_recurse};
+use crate::module::Module;
+
+/// Stands for every call through a pointer, and for all code without bitcode. It may call whatever it can name or be handed.
+const OUTSIDE: &str = "";
+
+/// What one module says about calls, by the symbols of their two ends.
+#[derive(Default)]
+pub struct Calls {
+    edges: HashSet<(String, String)>,
+    defined: HashSet<String>,
+    /// The callees that lead outside, unless another module defines them.
+    unseen: HashSet<String>,
+}
+
+impl Calls {
+    /// Those of one module.
+    pub fn of(module: &Module) -> Self {
+        let mut calls = Self::default();
+        for function in module.unit().functions() {
+            if function.has_its_address_taken() {
+                calls.edges.insert((OUTSIDE.into(), function.name()));
+            }
+            if !function.is_defined() || function.is_imported() {
+                continue;
+            }
+            calls.defined.extend((!function.is_interposable()).then(|| function.name()));
+            for call in function.instructions().into_iter().filter(|one| one.is_call()) {
+                let callee = call.callee().map(|callee| callee.name());
+                let unseen = may_call_back(call).then(|| callee.clone().unwrap_or(OUTSIDE.into()));
+                calls.edges.extend(callee.or(unseen.clone()).map(|callee| (function.name(), callee)));
+                calls.unseen.extend(unseen);
+            }
+        }
+        calls
+    }
+}
+
+/// Their symbols. Local functions of one name count as one.
+pub struct Cycles(HashSet<String>);
+
+impl Cycles {
+    /// Finds the cycles among the calls of all modules. Code without bitcode can name the `exposed` symbols.
+    pub fn new(modules: &[Calls], exposed: &HashSet<String>) -> Self {
+        let defined: HashSet<_> = modules.iter().flat_map(|calls| &calls.defined).collect();
+        let unseen = modules.iter().flat_map(|calls| &calls.unseen).filter(|name| !defined.contains(name));
+        let edges = modules.iter().flat_map(|calls| &calls.edges).map(|(caller, callee)| (&**caller, &**callee));
+        let edges =
+            edges.chain(unseen.map(|name| (&**name, OUTSIDE))).chain(exposed.iter().map(|name| (OUTSIDE, &**name)));
+        let groups = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(edges));
+        Self(groups.into_iter().filter(|group| group.len() > 1).flatten().map(str::to_owned).collect())
+    }
+
+    /// Does what [`limit_frames`] does, and knows the cycles that leave the module too.
+    pub fn limit_frames(&self, module: &Module) {
+        limit_frames(module);
+        for function in module.unit().definitions() {
+            if may_recurse(function) && self.0.contains(&function.name()) {
+                function.set_string_attribute(IN_CYCLE, "true");
+            }
+        }
+    }
+}
