@@ -10,8 +10,8 @@ No planted bug was tried on them.
 
 Nobody else has reviewed these corrections. Run AI counts only the corrected tours, on the same seeds.
 
-- `few-partners` saw one pair too many, in a run that copied 36 MiB without a fault. A hot slab's extra copies may go to any lender, so its jobs now run `--without balancing`.
-- `appends-in-flight` never saw its mechanism in the Rust client, which fills a new table with zeros by faults first. It now uses only the C client.
+- `few-partners` saw one pair too many, in a run that copied 36 MiB without a fault. A hot slab's extra copies may go to any lender, so partners are counted `--without balancing`. The faults are then made again with it.
+- `appends-in-flight` never saw its mechanism in the Rust client, which fills a new table with zeros by faults first. Only the C client must show it; the Rust client makes the same requests under the same faults.
 
 ## What broke: requests of over two minutes
 

@@ -37,13 +37,16 @@ def expect_few_partners(stage: Stage) -> None:
 
 
 def few_partners(stage: Stage) -> None:
-    """The main faults, among too many lenders for all to be partners. A hot slab's extra copies may go anywhere, so there are none."""
-    variants = [Variant(stage.program_folder / f"{language}.tuned", without="balancing") for language in programs.LANGUAGES]
-    replace_jobs(stage, [(variant, Shape()) for variant in variants])
-    expect_few_partners(stage)
-    for _ in range(2):
-        for fault in each_fault(stage):
-            strike_during(stage, fault, lambda job: [job.sweep(name) for name in ("write", "sync", "read")])
+    """The main faults, among too many lenders for all to be partners, without balancing and then with it."""
+    tuned = [stage.program_folder / f"{language}.tuned" for language in programs.LANGUAGES]
+    for is_balanced in (False, True):
+        replace_jobs(stage, [(Variant(program) if is_balanced else Variant(program, without="balancing"), Shape()) for program in tuned])
+        # A hot slab's extra copies may go to any lender.
+        if not is_balanced:
+            expect_few_partners(stage)
+        for _ in range(2):
+            for fault in each_fault(stage):
+                strike_during(stage, fault, lambda job: [job.sweep(name) for name in ("write", "sync", "read")])
 
 
 def replaced_jobs(stage: Stage) -> None:

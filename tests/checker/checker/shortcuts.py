@@ -173,13 +173,16 @@ def appends_in_flight(stage: Stage) -> None:
     uses += [on_the_block(name, "read") for name in ("write", "scatter", "bump_cas", "sync", "resize")]
     uses += [on_the_block("free", "allocate", "sync", "zeros")]
     stage.random.shuffle(uses)
-    replace_jobs(stage, [(Variant(stage.program_folder / "c.tuned"), Shape())])
-    job = stage.jobs[0]
+    replace_jobs(stage, [(Variant(stage.program_folder / f"{language}.tuned"), Shape()) for language in ("c", "rust")])
+    job, rust_job = stage.jobs
     while uses:
         for fault in each_fault(stage):
             with stage.quiet():
+                # The Rust client fills a new table by faults first, so its loop need not end before its writes arrive.
+                append_unheard(stage, rust_job)
                 lender = wait_until(lambda: append_unheard(stage, job), "coverage", lambda: "each loop waits for its appends")
                 stage.record.write("moment", name="with appends in flight")
                 cure = fault(stage, lender)
-                job.run(uses.pop())
+                job.run(uses[-1])
+                rust_job.run(uses.pop())
             cure()
