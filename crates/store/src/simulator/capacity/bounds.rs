@@ -140,3 +140,15 @@ fn slabs_make_way_for_the_last_allocation_beside_a_used_reservation() {
         assert!(cluster.take(0, &[1; 54]) && cluster.has_room_for_any_loss(), "seed {seed}: {:?}", cluster.books());
     }
 }
+
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "never safe again"]
+fn the_room_for_repair_returns_although_a_job_has_used_up_its_hold_in_a_full_cluster() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(seed, &[(0, 80), (1, 80), (2, 64), (3, 48), (4, 48)], 2, 1);
+        cluster.hold(0, 20);
+        [1, 0].into_iter().for_each(|job| while cluster.take(job, &[5]) {});
+        (3..5).for_each(|index| cluster.replace(index));
+    }
+}
