@@ -13,5 +13,11 @@
   (the second because gdb could read no page; the reproducer shows the false values). The others there now use the embedded script.
 - **Cost:** the agent wakes once a second, and lists the job's working directory at its end. Under gdb, random stores mostly fault. Not measured.
 - **Attempts to break it:** A second engineer attached gdb to a waiting job and let it run into a tuned loop, which shows old values:
-  a limit, and [no wrong answer](../what-counts-as-a-wrong-answer.md). Three cures were weighed, and none built. Polling for a tracer misses the stop of the attachment itself.
+  `tests/bugs/late-debugger-shows-old-values`, which is open. Three cures were weighed. Polling for a tracer misses the stop of the attachment itself.
   A watcher that gdb does not stop races with gdb's reads. Storing in place to mapped lines misses a line that another thread maps while a store waits.
+- **An attempt at the third:** in `Frame`, a scatter stored in place wherever any of the line was local, and opened its log to only one remote line at a time. The reproducer went from 748 wrong pages of 1,024 to none, in three runs.
+  64 million random stores to 256 MB, in 64 MiB, then took 5.6 to 6.8 s in place of 1.7 to 2.0 s (three runs each, on a busy machine). It was not kept, for two reasons that are known by reading:
+  - It could give the program itself a wrong answer. If another thread maps a line while a store to it is logged, a later store in place is overwritten when the log drains. To drain first would cost a round trip for most such stores.
+  - It mends one buffer. Combining, streams and gathers also hold stores to mapped lines, and a line that another thread maps still shows old values.
+- **What is left to try:** a line with buffered stores must be unmapped first, and must not be mapped until they have drained. Every fault would then wait for other threads' buffers, and those threads may be asleep.
+  So each kind of buffer would first need a way for another thread to drain it, as only the scatter's log has. That has not been built, and nothing shows it to be impossible.
