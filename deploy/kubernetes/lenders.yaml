@@ -48,7 +48,7 @@ spec:
             - {name: data, containerPort: 7400}
             - {name: metrics, containerPort: 7401}
           readinessProbe:
-            httpGet: {path: /health, port: metrics}
+            httpGet: {path: /ready, port: metrics}
           resources:
             requests: {cpu: 4, memory: 68Gi}
             limits: {memory: 68Gi}

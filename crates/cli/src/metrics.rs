@@ -17,11 +17,13 @@ use crate::transient::transient;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves `/metrics` and `/health` from a thread of its own, and returns the address. `sample` gives `None` if it got no answer.
+/// Serves `/metrics` and `/health` from a thread of its own, and returns the address. `sample` gives `None` if it got no answer,
+/// and `is_ready` if there is no `/ready`.
 pub fn serve<C: Collector>(
     address: SocketAddr,
     mut sample: impl FnMut() -> Option<C> + Send + 'static,
     check: impl Fn() -> Health + Send + 'static,
+    is_ready: impl Fn() -> Option<bool> + Send + 'static,
 ) -> Result<http::Server> {
     let page = move |path: &[u8]| match path {
         b"/metrics" => match sample() {
@@ -32,6 +34,10 @@ pub fn serve<C: Collector>(
             let (status, body) = check().response();
             Response { status, content_type: "application/json", body }
         }
+        b"/ready" if let Some(is_ready) = is_ready() => match is_ready {
+            true => Response::plain(200, "ready\n"),
+            false => Response::plain(503, "it has not joined, a lender does not answer, or data awaits repair\n"),
+        },
         _ => Response::plain(404, "see /metrics and /health\n"),
     };
     http::serve(address, page).map_err(|error| {

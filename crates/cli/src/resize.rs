@@ -35,6 +35,11 @@ pub fn run(options: &Options) -> Result<()> {
     let record =
         record.with_context(|| format!("the cluster has no lender at {address}. `farside status` lists them"))?;
     let wanted_bytes = options.capacity / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
+    ensure!(
+        wanted_bytes > 0 || options.capacity == 0,
+        "{} would empty {address}. Give a unit, as in 32GiB; or 0, if you mean that",
+        show_size(options.capacity)
+    );
     let (wanted, most) = (show_size(wanted_bytes), show_size(record.max_capacity_bytes));
     ensure!(
         wanted_bytes <= record.max_capacity_bytes,

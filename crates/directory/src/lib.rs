@@ -67,6 +67,18 @@ impl Directory {
         Ok(self.lenders()?.roster)
     }
 
+    /// The lenders that have lately left in good order, and so may only be restarting.
+    pub fn departed(&self) -> Result<Vec<LenderRecord>, Error> {
+        Ok(Lenders::parse(&records::entries(&self.connection.secret, &self.get(records::DEPARTED)?)).roster)
+    }
+
+    /// Adds one to those.
+    pub fn note_departure(&self, record: &LenderRecord) -> Result<(), Error> {
+        const RESTARTING_TIME: Duration = Duration::from_secs(600);
+        let key = format!("{}{}", records::DEPARTED, record.member.address);
+        self.put(&key, &records::encode(record), Some(RESTARTING_TIME))
+    }
+
     /// The addresses of lenders that were listed without the cluster's secret. They are no part of the roster.
     pub fn strangers(&self) -> Result<Vec<SocketAddr>, Error> {
         Ok(records::parse_strangers(&self.connection.secret, &self.get(records::LENDERS)?))

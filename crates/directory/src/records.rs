@@ -6,6 +6,7 @@
 //! | `lenders/alive/ID` | [`MARK`] | as long as the lender's lease |
 //! | `lenders/draining/ID` | an order: whether it is to be emptied | until the lender leaves |
 //! | `lenders/capacity/ID` | an order: the most that it should lend, in bytes | until the lender leaves |
+//! | `departed/ADDRESS` | the [`LenderRecord`] of one that has left in good order | ten minutes |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
@@ -33,6 +34,7 @@ use crate::text::{self, printable};
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
 pub(crate) const CAPACITIES: &str = "/farside/1/lenders/capacity/";
 pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
+pub(crate) const DEPARTED: &str = "/farside/1/departed/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";

@@ -84,6 +84,53 @@ fn the_doctor_fails_an_etcd_that_takes_no_writes() {
 }
 
 #[test]
+fn a_lender_is_ready_once_it_has_joined_and_stays_so() {
+    let (cluster, address) = (Cluster::start(0, "8MiB"), metrics_address(7405));
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    proxy.set_cut(true);
+    let lender = cluster
+        .farside(&["lend", "--capacity=8MiB", "--listen=127.0.0.1:0", "--metrics", &address, &through_proxy])
+        .start();
+    lender.wait_for_output("serving metrics");
+    assert!(get(&address, "/ready").contains(" 503 "));
+    proxy.set_cut(false);
+    wait_until("it to be ready", || get(&address, "/ready").contains(" 200 "));
+    proxy.set_cut(true);
+    wait_until("a warning", || get(&address, "/health").contains("etcd is out of reach"));
+    assert!(get(&address, "/ready").contains(" 200 "));
+}
+
+#[test]
+fn a_lender_is_not_ready_while_data_has_one_copy() {
+    let (mut cluster, address) = (Cluster::start(2, "128MiB"), metrics_address(7406));
+    let _job = Ledger::filled(&cluster, &[]);
+    cluster.kill(0);
+    wait_until("its lease to lapse", || cluster.directory().members().is_ok_and(|members| members.len() == 1));
+    cluster.add_lender_with(&["--capacity=8MiB", "--metrics", &address]);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(get(&address, "/ready").contains(" 503 "));
+    cluster.add_lender();
+    wait_until("it to be ready", || get(&address, "/ready").contains(" 200 "));
+}
+
+#[test]
+fn a_reservation_that_needs_a_restarting_lender_may_be_tried_again() {
+    let mut cluster = Cluster::start(4, "128MiB");
+    let submit = |cluster: &Cluster, size| cluster.run(&["--local-memory=48MiB", "--reserve", size], "true").finish();
+    assert_eq!(cluster.stop(0), 0);
+    submit(&cluster, "144MiB").failure(75, &["have just stopped"]);
+    submit(&cluster, "1GiB").failure(78, &["even the empty cluster"]);
+    cluster.restart(0);
+    submit(&cluster, "144MiB").success();
+}
+
+#[test]
+fn a_size_without_its_unit_empties_no_lender() {
+    let cluster = Cluster::start(1, "8MiB");
+    cluster.farside(&["resize", &cluster.address(0).to_string(), "32"]).finish().failure(1, &["Give a unit"]);
+}
+
+#[test]
 fn a_lender_without_etcd_warns_but_passes_its_health_check() {
     let (mut cluster, address) = (Cluster::start(0, "8MiB"), metrics_address(7403));
     let lender = cluster.farside(&["lend", "--capacity=8MiB", "--listen=127.0.0.1:0", "--metrics", &address]).start();

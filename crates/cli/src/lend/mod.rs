@@ -1,6 +1,7 @@
 //! `farside lend`: a lender, listed in the directory, that takes back the memory of jobs that have gone.
 
 mod pressure;
+mod readiness;
 mod reclaim;
 mod sizing;
 mod workers;
@@ -28,6 +29,7 @@ use crate::metrics::{self, LenderMetrics};
 use crate::roll_call::Calls;
 use crate::values::{self, show_size};
 use crate::{health, host, variables};
+use readiness::Readiness;
 use reclaim::{Reason, Reclaimer, Signs, Sweep};
 use sizing::{Limits, Sizing, Stage, Warnings};
 
@@ -114,7 +116,7 @@ pub struct Options {
     /// The file through which the playground's lenders share that limit
     #[arg(long, hide = true)]
     job_links: Option<PathBuf>,
-    /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health
+    /// Serve Prometheus metrics at http://ADDRESS/metrics, and checks at /health and /ready
     // It lets Prometheus and the rules of deploy/alerts.yml watch a lender; neither gain nor cost was measured. Off by
     // default because the port answers anyone, without the secret. Turn it on where the cluster is monitored, at an
     // address that strangers cannot reach. See journal/bugs/metrics-request-kills-lender.md.
@@ -160,6 +162,7 @@ pub fn run(options: &Options) -> Result<()> {
     tracing::info!(address = %lender.address(), tls = options.tls, "listening");
     let warnings = Warnings::new(vec!["it has not joined the directory yet".to_owned()].into());
     let member = lender.member(&options.host.clone().unwrap_or_else(host::name));
+    let readiness = Readiness::default();
     if let Some(address) = options.metrics {
         let (own_address, lender, warnings) = (lender.address(), Arc::clone(&lender), Arc::clone(&warnings));
         let (id, host) = (lender.id(), member.host.clone());
@@ -168,7 +171,8 @@ pub fn run(options: &Options) -> Result<()> {
             Err(error) => health::Health::Failing(format!("the lender does not answer at {own_address}: {error}")),
         };
         let sample = move || Some(LenderMetrics { counters: lender.counters(), host: host.clone() });
-        let address = metrics::serve(address, sample, check)?.address;
+        let readiness = readiness.clone();
+        let address = metrics::serve(address, sample, check, move || Some(readiness.is_reached()))?.address;
         tracing::info!(%address, "serving metrics");
     }
 
@@ -177,10 +181,13 @@ pub fn run(options: &Options) -> Result<()> {
         LenderRecord { member: member.clone(), pid: std::process::id(), max_capacity_bytes: member.capacity_bytes };
     let registration = register(&directory, &record);
     let signals = Signals::new([SIGINT, SIGTERM])?;
+    if options.metrics.is_some() {
+        readiness.watch(options.cluster.directory()?, cluster::secret()?);
+    }
     tracing::info!(id = %member.id, address = %member.address, capacity_bytes = member.capacity_bytes, "lending");
     let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
     let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
-    let sizing = Sizing::new(limits, directory.watch_orders(member.id), registration, record, warnings);
+    let sizing = Sizing::new(limits, directory.watch_orders(member.id), registration, record.clone(), warnings);
     serve(&lender, sizing, &directory, signals, options);
 
     let used_bytes = lender.counters().used_bytes;
@@ -189,6 +196,8 @@ pub fn run(options: &Options) -> Result<()> {
         "stopped before it is empty, with {} of copies unmoved. Stop no other lender until `farside status` says that nothing awaits repair",
         show_size(used_bytes)
     );
+    // Without the note, a job that needs this lender is refused and not kept waiting.
+    let _ = directory.note_departure(&record);
     directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));
     tracing::info!("stopped");
     Ok(())

@@ -171,7 +171,7 @@ impl Agent {
             };
             let JobRecord { name, owner, .. } = request.record.clone();
             let label = move |stats| JobMetrics { stats, name: name.clone(), owner: owner.clone() };
-            let server = metrics::serve(address, move || scrape().map(&label), check)?;
+            let server = metrics::serve(address, move || scrape().map(&label), check, || None)?;
             let (stop, is_to_stop) = mpsc::channel();
             thread::spawn(move || (is_to_stop.recv(), server.stop()));
             stop_metrics = Some(stop);

@@ -17,6 +17,7 @@ use farside_wire::{JobId, LenderId, Member, Secret, SilentJobs, most_heap_bytes}
 use super::listing::Listing;
 use crate::cluster::{self, QUERY_TIMEOUT};
 use crate::jobs;
+use crate::transient::transient;
 use crate::values::show_size;
 
 /// Between two tries of a waiting job.
@@ -42,7 +43,14 @@ pub enum Turn {
 pub fn check(job: &JobRecord, directory: &Directory) -> Result<()> {
     check_quota(job, directory.quotas().map_err(cluster::with_cure)?.get(&job.owner).copied())?;
     if job.reserved_bytes > 0 {
-        check_size(job, &directory.roster().map_err(cluster::with_cure)?)?;
+        let roster = directory.roster().map_err(cluster::with_cure)?;
+        let mut expected = directory.departed().map_err(cluster::with_cure)?;
+        expected.retain(|gone| roster.iter().all(|it| it.member.address != gone.member.address));
+        check_size(job, &[&roster[..], &expected].concat())?;
+        check_size(job, &roster).map_err(|_| {
+            let size = show_size(job.reserved_bytes);
+            transient(format!("{size} fits only with lenders that have just stopped. Try again when they are back"))
+        })?;
     }
     Ok(())
 }
