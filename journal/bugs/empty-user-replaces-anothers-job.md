@@ -9,3 +9,5 @@
 - **Rejected:** the account alone. In containers all users may be root, and only `USER` tells them apart.
 - **Test:** `a_rerun_never_ends_another_users_job` in `tests/e2e/tests/scheduling.rs`; seen to fail without the fix.
 - **Cost:** another user's dead job now takes `farside cancel --forget`.
+- **Attempts to break it:** a rerun missed its own user's job from a machine whose `/etc/passwd` lacked the account. Either the number or the name may now match, and a rerun says so when it passes over a job that it names.
+  The test is `a_rerun_finds_its_job_from_a_machine…`.

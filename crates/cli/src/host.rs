@@ -11,8 +11,18 @@ pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// The name of this process's user id, or failing that the number.
+/// This process's user id, and its name. Another machine may lack the name, or give it another number.
 pub fn account() -> String {
+    format!("{}:{}", getuid().as_raw(), account_name())
+}
+
+/// Whether two of those have the same number, or the same name.
+pub fn is_same_account(one: &str, other: &str) -> bool {
+    one.split(':').zip(other.split(':')).any(|(one, other)| one == other)
+}
+
+/// The name of this process's user id, or failing that the number.
+fn account_name() -> String {
     let uid = getuid().as_raw();
     accounts().into_iter().find(|it| it.1 == uid).map_or_else(|| uid.to_string(), |it| it.0)
 }
@@ -23,7 +33,7 @@ pub fn user() -> String {
     let is_anothers =
         |name: &String| !getuid().is_root() && accounts().iter().any(|it| it.0 == *name && it.1 != getuid().as_raw());
     let mut named = ["USER", "LOGNAME"].into_iter().filter_map(|variable| std::env::var(variable).ok());
-    named.find(|name| !name.trim().is_empty() && !is_anothers(name)).unwrap_or_else(account)
+    named.find(|name| !name.trim().is_empty() && !is_anothers(name)).unwrap_or_else(account_name)
 }
 
 fn accounts() -> Vec<(String, u32)> {

@@ -110,6 +110,37 @@ fn no_thread_runs_on_during_an_exit_beside_a_small_stack() {
 }
 
 #[test]
+fn the_logger_of_a_jobs_caller_outlives_the_job() {
+    let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
+    let script = "touch go; exec farside run --local-memory=96MiB sh -c '/usr/bin/python3 \"$0\" orphan | cat' \"$0\" \
+                  2> >(sort; echo sorted)";
+    let mut caller = cluster.command("bash");
+    caller.args(["-c", script]).arg(root().join("tests/programs/endings.py")).env("NIGHT", folder.path());
+    let job = caller.current_dir(&folder).start();
+    wait_until("the job's end", || !job.is_running());
+    let outcome = Night { cluster, folder }.let_go(job);
+    assert!(
+        outcome.status == 78 && outcome.stdout.contains("`fork`") && outcome.stdout.contains("sorted"),
+        "{outcome:#?}"
+    );
+}
+
+#[test]
+fn cancelling_reaches_another_users_orphan() {
+    if !rustix::process::geteuid().is_root() {
+        return farside_e2e::skip("only root can become another user");
+    }
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.command("setpriv");
+    job.args(["--bounding-set=-sys_resource", "farside", "run", "--local-memory=48MiB", "--name=night", "sh", "-c"]);
+    let job = job.arg("setpriv --reuid=65534 sh -c 'sleep 900 & echo $!'; echo ready >&2; exec cat").start();
+    job.wait_for_output("ready");
+    cluster.farside(&["cancel", "--grace=1s", "night"]).success();
+    let left = job.stdout().trim().parse().ok().filter(|&pid| farside_e2e::is_alive(pid));
+    assert_eq!(left.inspect(|&pid| signal(pid, Signal::KILL)), None);
+}
+
+#[test]
 fn cancelling_succeeds_only_once_local_steps_orphans_and_subshells_have_gone() {
     let (night, _job) = Night::start(
         "stubborn() { trap '' TERM; echo $BASHPID >> pids; \"$@\"; }; export FARSIDE_CHILDREN=local; mkfifo never; touch pids

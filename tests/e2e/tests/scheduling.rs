@@ -184,6 +184,20 @@ fn a_job_that_is_replaced_while_it_is_stopped_leaves_the_reason() {
 }
 
 #[test]
+fn a_rerun_finds_its_job_from_a_machine_that_has_no_name_for_the_account() {
+    if command("unshare").args(["--mount", "true"]).finish().status != 0 {
+        return skip("this machine forbids `unshare --mount`");
+    }
+    let cluster = Cluster::start(2, "64MiB");
+    let mut old = cluster.run(&["--local-memory=48MiB", "--name=nightly"], "sh");
+    let old = old.args(["-c", "echo ready; exec cat"]).env("USER", "pipeline").start();
+    old.wait_for_output("ready");
+    let rerun = "mount --bind /dev/null /etc/passwd && exec farside run --local-memory=48MiB --replaces=nightly true";
+    cluster.command("unshare").args(["--mount", "sh", "-c", rerun]).env("USER", "pipeline").success();
+    old.wait_for_output("has cancelled this job");
+}
+
+#[test]
 fn a_rerun_never_ends_another_users_job() {
     if command("unshare").args(["--map-user=1", "true"]).finish().status != 0 {
         return skip("this machine forbids `unshare --user`");

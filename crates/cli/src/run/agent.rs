@@ -190,7 +190,8 @@ impl Agent {
 
         admission::check(&request.record, &directory)?;
 
-        let mut replaced = replacing::find(&mut request.record, &directory).map_err(cluster::with_cure)?;
+        let say = |line| _ = link.send(&Verdict::Waiting(line));
+        let mut replaced = replacing::find(&mut request.record, &directory, say).map_err(cluster::with_cure)?;
         let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
         replacing::add_rivals(&mut replaced, &request.record, &directory).map_err(cluster::with_cure)?;
         // Only now, or the next in the queue would get the memory.

@@ -19,11 +19,9 @@ impl Mark {
         let _ = setrlimit(Resource::Locks, Rlimit { current: Some(self.0), ..getrlimit(Resource::Locks) });
     }
 
-    /// False for another user's process, unless we are root.
+    /// `prlimit` would not tell of another user's process.
     pub fn is_on(self, pid: u32) -> bool {
-        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-        // SAFETY: it only fills that in.
-        unsafe { libc::prlimit(pid.cast_signed(), libc::RLIMIT_LOCKS, std::ptr::null(), &raw mut limit) };
-        limit.rlim_cur == self.0
+        std::fs::read_to_string(format!("/proc/{pid}/limits"))
+            .is_ok_and(|limits| limits.contains(&format!(" {} ", self.0)))
     }
 }

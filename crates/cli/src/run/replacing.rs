@@ -11,13 +11,15 @@ use crate::jobs;
 /// How long a rerun waits for a job that may be alive to end, before it takes its memory.
 const ENDING_TIME: Duration = Duration::from_secs(2);
 
-/// The jobs that `new` is to replace. It gets the best of their places.
-pub fn find(new: &mut JobRecord, directory: &Directory) -> Result<Vec<JobRecord>, Error> {
+/// The jobs that `new` is to replace. It gets the best of their places. `say` is told of any that it names in vain.
+pub fn find(new: &mut JobRecord, directory: &Directory, say: impl Fn(String)) -> Result<Vec<JobRecord>, Error> {
     if new.replaces.is_none() {
         return Ok(Vec::new());
     }
     let mut old = jobs::all(directory.jobs()?);
-    old.retain(|job| is_meant(job, new));
+    for job in old.extract_if(.., |job| !is_meant(job, new)).filter(|job| is_named(job, new)) {
+        say(format!("--replaces leaves the job {} alone, as it has another owner or account ({})", job.id, job.owner));
+    }
     new.place = old.iter().filter_map(|job| job.place).min();
     Ok(old)
 }
@@ -38,10 +40,19 @@ pub fn add_rivals(old: &mut Vec<JobRecord>, new: &JobRecord, directory: &Directo
 
 /// Whether `new` names the `job`, by its id or its name, and has the same owner.
 fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
-    let is_named = |wanted: &str| job.id.to_string() == wanted || printable(&job.name) == printable(wanted);
-    new.replaces.as_deref().is_some_and(is_named)
+    is_named(job, new)
         && printable(&job.owner) == printable(&new.owner)
-        && job.account.as_ref().zip(new.account.as_ref()).is_none_or(|(old, new)| old == new)
+        && job
+            .account
+            .as_ref()
+            .zip(new.account.as_ref())
+            .is_none_or(|(old, new)| crate::host::is_same_account(old, new))
+}
+
+fn is_named(job: &JobRecord, new: &JobRecord) -> bool {
+    new.replaces
+        .as_deref()
+        .is_some_and(|wanted| job.id.to_string() == wanted || printable(&job.name) == printable(wanted))
 }
 
 fn canceller(new: &JobRecord) -> String {

@@ -26,14 +26,17 @@ const SMALL_BYTES: u64 = 32 << 20;
 pub struct Locals {
     audience: Audience,
     mark: Mark,
-    /// Those that have become jobs of their own.
+    /// Those that have become jobs of their own, and the caller's: a shell may start a logger before it becomes `farside run`.
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>)>>,
     bytes: AtomicU64,
 }
 
 impl Locals {
+    /// Call it before the program starts.
     pub fn new(audience: Audience, mark: Mark) -> Arc<Self> {
-        Arc::new(Self { audience, mark, seceded: Mutex::default(), bytes: AtomicU64::new(0) })
+        let callers = family_of(audience.pids(), |_| true).split_off(audience.pids().len());
+        let callers = callers.into_iter().filter_map(|pid| Some((pid, Arc::new(handle_of(pid).ok()?))));
+        Arc::new(Self { audience, mark, seceded: Mutex::new(callers.collect()), bytes: AtomicU64::new(0) })
     }
 
     /// What they had at the last look.
