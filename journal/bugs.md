@@ -17,6 +17,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A rolling update went on past lenders that had never joined](bugs/rollout-goes-on-past-lenders-that-never-joined.md)
+- [The end of a job killed its caller's logger](bugs/jobs-end-kills-its-callers-logger.md)
 - [`--replaces` ended a job whose name only began alike](bugs/long-name-replaces-another-job.md)
 - [A request that was refused all the same took a suspended job's heap](bugs/refused-request-takes-a-suspended-jobs-heap.md)
 - [Farside killed an orphaned forked child, and the job went on](bugs/killed-child-does-not-end-the-job.md) \*
@@ -384,6 +386,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The runtime's `libm` got ahead of a library's own maths library](bugs/runtimes-libm-replaces-the-librarys-own.md)
 - [The runtime called a program's own `unlink`, and read its frozen clock](bugs/programs-own-function-is-called-by-the-runtime.md)
 - [A linked library's wrapper of `close` or `mmap` was skipped](bugs/linked-librarys-close-is-skipped.md)
+- [A job that was submitted during a lender's restart ended with 78](bugs/reservation-refused-for-good-during-a-restart.md)
+- [`farside resize ADDRESS 32` emptied the lender](bugs/resize-without-a-unit-empties-a-lender.md)
 - [`SIGSTOP` did not stop a job whose thread did I/O on far memory](bugs/job-does-not-stop-while-a-thread-writes-a-file.md) \*
 - [`SIGSTOP` does not stop a thread in a bare `mremap`](bugs/sigstop-waits-for-a-bare-mremap.md) \*
 - [A job that waited for its lenders in a sync or in `malloc` ignored `SIGTERM`](bugs/waiting-sync-or-malloc-ignores-sigterm.md)
