@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use farside_directory::{Cluster, Directory, Tls};
+use farside_directory::{Cluster, Directory, Pem, Tls};
 use farside_lender::Report;
 use farside_wire::{Member, Risks, Secret};
 
@@ -92,10 +92,8 @@ fn named_path(variable: &str) -> Option<PathBuf> {
     std::env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
 }
 
-fn read_named(variable: &str) -> Result<Option<String>> {
-    let read = |path: PathBuf| {
-        std::fs::read_to_string(&path).with_context(|| format!("cannot read {} ({variable})", path.display()))
-    };
+fn read_named(variable: &str) -> Result<Option<Pem>> {
+    let read = |path: PathBuf| Pem::read(&path).with_context(|| format!("cannot read {} ({variable})", path.display()));
     named_path(variable).map(read).transpose()
 }
 

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,9 +38,29 @@ pub struct Cluster {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Tls {
     /// The authority that signed etcd's certificates.
-    pub authority: String,
+    pub authority: Pem,
     /// This client's certificate and private key, if etcd asks for them.
-    pub identity: Option<(String, String)>,
+    pub identity: Option<(Pem, Pem)>,
+}
+
+/// A file of certificates, or a key. It is read again for each connection, so it may be replaced while the process runs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pem {
+    path: PathBuf,
+    /// It serves if the file has been removed, or was a pipe.
+    first_text: String,
+}
+
+impl Pem {
+    /// Reads it for the first time.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        Ok(Self { first_text: std::fs::read_to_string(path)?, path: std::path::absolute(path)? })
+    }
+
+    fn text(&self) -> String {
+        let text = self.path.is_file().then(|| std::fs::read_to_string(&self.path).ok()).flatten();
+        text.filter(|text| text.contains("-----END")).unwrap_or_else(|| self.first_text.clone())
+    }
 }
 
 /// Why a call to the directory failed.
@@ -124,9 +145,9 @@ impl Connection {
     fn options(&self) -> ConnectOptions {
         let options = ConnectOptions::new().with_keep_alive(PING_INTERVAL, CALL_TIMEOUT).with_require_leader(true);
         let Some(tls) = &self.cluster.tls else { return options };
-        let mut config = TlsOptions::new().ca_certificate(Certificate::from_pem(&tls.authority));
+        let mut config = TlsOptions::new().ca_certificate(Certificate::from_pem(tls.authority.text()));
         if let Some((certificate, key)) = &tls.identity {
-            config = config.identity(Identity::from_pem(certificate, key));
+            config = config.identity(Identity::from_pem(certificate.text(), key.text()));
         }
         options.with_tls(config)
     }

@@ -28,7 +28,7 @@ use farside_wire::{JobId, LenderId, Member, Secret};
 use tokio::runtime::Runtime;
 
 use connection::Connection;
-pub use connection::{Cluster, Error, Tls};
+pub use connection::{Cluster, Error, Pem, Tls};
 pub use history::EndedJob;
 pub use lease::{LEASE_TIME, Registration};
 pub use local::LocalEtcd;

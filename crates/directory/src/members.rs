@@ -50,6 +50,13 @@ impl MemberWatch {
         Some(if self.lenders.is_some() { &self.view.members } else { &[] })
     }
 
+    /// The lenders that have not left in good order, and are no members: dead, or cut off from etcd. It is as of the latest news.
+    pub fn absentees(&self) -> Vec<Member> {
+        let roster = self.lenders.iter().flat_map(|lenders| &lenders.roster).map(|record| &record.member);
+        let members = BTreeSet::from_iter(self.view.members.iter().map(|member| member.id));
+        roster.filter(|it| !members.contains(&it.id)).cloned().collect()
+    }
+
     /// True if the members changed.
     fn update(&mut self) -> bool {
         if self.mirror.has_changed().unwrap_or(true) {

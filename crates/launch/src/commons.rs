@@ -13,6 +13,8 @@ use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::Enquiry;
+
 /// Any further processes are local.
 const SEATS: usize = 256;
 /// A child that is left behind at once has this long to start and to grow, before its job ends without it.
@@ -38,14 +40,18 @@ pub struct Commons {
     pub peak_reserved_bytes: AtomicU64,
     /// The first is that of the process which `farside run` became.
     pub seats: [Seat; SEATS],
+    /// Where a process asks for the lenders.
+    pub enquiry: Enquiry,
 }
 
-/// One program's place. The agent writes the first two fields, and clears all when it has ended.
+/// One program's place. The agent writes the first three fields, and clears all when it has ended.
 #[repr(C)]
 #[derive(Default)]
 pub struct Seat {
     /// 0 if the seat is free.
     pub pid: AtomicU32,
+    /// The number of its heap, or 0. It is set after `pid`, and cleared before.
+    pub heap: AtomicU32,
     /// Its part of the budget; 0 until it has one.
     pub share_bytes: AtomicU64,
     /// It uses the lenders, or is about to.
@@ -144,6 +150,7 @@ impl Seat {
     pub fn clear(&self, next_pid: u32) {
         let Self {
             pid,
+            heap,
             share_bytes,
             is_far,
             is_leaving,
@@ -160,6 +167,7 @@ impl Seat {
         [share_bytes, reserved_bytes, local_bytes, inherited_bytes, fixed_bytes, cached_bytes, heap_bytes, activity]
             .iter()
             .for_each(|it| it.store(0, SeqCst));
+        heap.store(0, SeqCst);
         pid.store(next_pid, SeqCst);
     }
 

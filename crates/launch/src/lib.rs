@@ -8,6 +8,7 @@
 //! **Invariant:** this crate knows nothing of etcd or of far addresses.
 
 mod commons;
+mod enquiry;
 mod feed;
 mod handover;
 mod invitation;
@@ -22,6 +23,7 @@ mod stats;
 mod sums;
 
 pub use commons::{Commons, Seat};
+pub use enquiry::Enquiry;
 pub use farside_wire::Member;
 pub use feed::{Event, Feed, Hold, Report};
 pub use handover::{

@@ -12,6 +12,7 @@ use farside_wire::{Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
+use crate::hearsay::Word;
 use crate::inbox::Inbox;
 use crate::job_link::{Direction, JobLink};
 use crate::ledger::Step;
@@ -268,10 +269,16 @@ impl Connection {
     }
 
     fn run_errand(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
-        let Some((errand, frame_bytes)) = control::decode(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
+        let Some((word, frame_bytes)) = control::decode(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
             return self.receive_messages(turn);
         };
-        let answer = control::encode(&rounds::run_here(turn.state, errand));
+        let answer = control::encode(&match word {
+            Word::Errand(errand) => rounds::run_here(turn.state, errand),
+            Word::Lenders(lenders) => {
+                *turn.state.hearsay.lock() = lenders;
+                None
+            }
+        });
         self.outbox.push(turn.buffers.copy(&answer));
         self.inbox.consume(frame_bytes);
         turn.spend(COMMAND_WORK_BYTES + answer.len());

@@ -19,6 +19,7 @@ mod connection;
 pub mod credits;
 mod dial;
 pub mod fill;
+mod hearsay;
 mod inbox;
 mod job_link;
 mod layout;
@@ -116,6 +117,7 @@ pub fn start(config: Config) -> io::Result<Lender> {
         lender.threads.push(worker::spawn(Arc::clone(&lender.state), index, listener.take())?);
     }
     lender.threads.push(rounds::spawn(Arc::clone(&lender.state))?);
+    hearsay::spawn(&lender.state)?;
     Ok(lender)
 }
 
@@ -194,6 +196,11 @@ impl Lender {
     /// The caretaker goes by the last list that had any.
     pub fn set_members(&self, members: Vec<Member>) {
         self.state.ledger.write().members = members;
+    }
+
+    /// The lenders that the directory knows, and does not hear from. They are told of the members.
+    pub fn set_absentees(&self, absentees: Vec<Member>) {
+        *self.state.absentees.lock() = absentees;
     }
 
     /// The size of its copies of which it finds no other on those `members` that stay. It asks them, which may take seconds.

@@ -12,6 +12,7 @@ use farside_wire::{JobId, Member, control};
 
 use crate::caretaker::{self, Caretaker, Errand, PATIENCE, Stock, Task};
 use crate::dial::dial;
+use crate::hearsay::Word;
 use crate::pull;
 use crate::report::receive;
 use crate::state::State;
@@ -46,8 +47,10 @@ fn run(state: &Arc<State>) {
         let mut ledger = state.ledger.write();
         let jobs = ledger.silent_jobs(started_at.elapsed(), state.config.job_silence);
         let is_leaving = ledger.owed_bytes().is_some();
-        caretaker.handle_members(&ledger.members);
-        drop(ledger);
+        let mut hearsay = state.hearsay.lock();
+        hearsay.retain(|_| ledger.members.is_empty());
+        caretaker.handle_members(if hearsay.is_empty() { &ledger.members } else { &hearsay });
+        drop((hearsay, ledger));
         if let Some(members) = caretaker.begin_round(&jobs, is_leaving, started_at.elapsed()) {
             let stocks = take_stock(state, &members, &jobs);
             let errands = caretaker.end_round(&stocks, started_at.elapsed());
@@ -62,7 +65,8 @@ fn run(state: &Arc<State>) {
 /// The size of the copies here that may be the last of their slabs, for all that the `members` in reach can tell.
 pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
     let jobs = Vec::from_iter(BTreeSet::from_iter(state.ledger.read().complete_copies().map(|(job, ..)| job)));
-    let stocks = take_stock(state, members, &jobs);
+    let hearsay = state.hearsay.lock().clone();
+    let stocks = take_stock(state, if hearsay.is_empty() || jobs.is_empty() { members } else { &hearsay }, &jobs);
     let of_job = |(index, &job): (usize, &JobId)| {
         let others = stocks.iter().filter(|(member, _)| member.id != state.id).map(|(_, stocks)| &stocks[index]);
         let own = state.ledger.read().stock(job);
@@ -101,7 +105,7 @@ fn visit(state: &State, member: &Member, errands: &[Errand]) -> io::Result<Vec<S
     let mut stream = dial(member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?;
     let (mut stocks, mut received) = (Vec::new(), Vec::new());
     for batch in errands.chunks(ERRANDS_IN_FLIGHT) {
-        stream.write_all(&batch.iter().flat_map(control::encode).collect::<Vec<_>>())?;
+        stream.write_all(&batch.iter().flat_map(|&it| control::encode(&Word::Errand(it))).collect::<Vec<_>>())?;
         stream.flush()?;
         for _ in batch {
             stocks.extend(receive::<Option<Stock>>(&mut stream, &mut received)?);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use farside_wire::{JobId, LenderId, SLAB_UNIT_BYTES, Secret, random_bytes};
+use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, random_bytes};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
@@ -58,6 +58,9 @@ pub(crate) struct State {
     pub config: Config,
     pub pool: Arc<Pool>,
     pub ledger: RwLock<Ledger<Region>>,
+    /// The lenders to give [hearsay](crate::hearsay) to, and the latest that has come while the directory was out of reach.
+    pub absentees: Mutex<Vec<Member>>,
+    pub hearsay: Mutex<Vec<Member>>,
     /// How many connections each job has open.
     pub connected: Mutex<FxHashMap<JobId, usize>>,
     pub inbound: Throttle,
@@ -146,6 +149,8 @@ impl State {
             pulls: PullQueues::default(),
             probes: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
+            absentees: Mutex::default(),
+            hearsay: Mutex::default(),
             config,
         })
     }

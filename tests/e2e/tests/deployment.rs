@@ -78,3 +78,24 @@ fn the_deployment_serves_jobs_outlives_each_member_of_etcd_and_turns_strangers_a
     suspicious.arg("status").env("FARSIDE_ETCD_CA_FILE", folder.path().join("other/authority.pem"));
     suspicious.finish().failure(1, &["certificate"]);
 }
+
+#[test]
+fn a_running_lender_takes_the_certificates_of_a_new_authority() {
+    let (folder, host) = (scratch(), machine(7));
+    let [config, old] = ["config", "old"].map(|name| folder.path().join(name));
+    let make_config = || command(root().join("deploy/make-config")).arg(&config).arg(&host).success();
+    make_config();
+    let (member, variables) =
+        (start_member(&config, &host), environment(&config.join("farside/cluster.env"), "/etc/farside"));
+    let listen = format!("--listen={}:0", machine(8));
+    let lender = command("farside").envs(&variables).args(["lend", "--capacity=8MiB", &listen]).start();
+    lender.wait_for_output("lending");
+
+    drop(member);
+    std::fs::rename(&config, &old).unwrap();
+    make_config();
+    std::fs::copy(old.join("farside/secret"), config.join("farside/secret")).unwrap();
+    let _member = start_member(&config, &host);
+    let status = || command("farside").envs(&variables).arg("status").finish().stdout;
+    wait_until("the lender to register again", || status().contains("1 of 1 lenders"));
+}

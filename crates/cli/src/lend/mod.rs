@@ -298,12 +298,13 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
             }
         }
         watch.keep_listed(&lender.holders());
-        if let Some(members) = members.news() {
-            turn = members.iter().filter(|member| member.id < lender.id()).count();
-            lender.set_members(members.to_vec());
-            if !members.is_empty() {
-                last_listed = members.to_vec();
+        if let Some(listed) = members.news() {
+            turn = listed.iter().filter(|member| member.id < lender.id()).count();
+            lender.set_members(listed.to_vec());
+            if !listed.is_empty() {
+                last_listed = listed.to_vec();
             }
+            lender.set_absentees(members.absentees());
         }
         let counters = lender.counters();
         let stage = match deadline {

@@ -15,6 +15,7 @@ use std::{io, thread};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Door, Link, Settings};
+use farside_shelter::passing;
 use farside_wire::{Member, Secret};
 use rustix::process::{PTracer, Pid, set_ptracer};
 use serde::{Deserialize, Serialize};
@@ -65,8 +66,8 @@ enum Verdict {
     },
 }
 
-/// Starts an agent, and waits until it has admitted the job. Returns the socket for the job's handover.
-pub fn start(request: &Request) -> Result<OwnedFd> {
+/// Starts an agent, and waits until it has admitted the job. Returns the socket for the job's handover, and the file of its commons.
+pub fn start(request: &Request) -> Result<(OwnedFd, OwnedFd)> {
     let (ours, theirs) = UnixStream::pair()?;
     spawn_detached("agent", theirs.into()).context("cannot start the job's agent")?;
 
@@ -85,7 +86,8 @@ pub fn start(request: &Request) -> Result<OwnedFd> {
             Verdict::Refused { reason, .. } => bail!(reason),
         }
     }
-    Ok(link.as_fd().try_clone_to_owned()?)
+    let commons = passing::receive(&link).map_err(ended)?.context("the job's agent ended unexpectedly")?;
+    Ok((link.as_fd().try_clone_to_owned()?, commons))
 }
 
 /// The agent's whole life. Its standard input is the socket.
@@ -104,7 +106,7 @@ pub fn serve() -> Result<()> {
 
     let mut cores = Cores::new(agent.request.record.pid);
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
-    let _ = link.send(&Verdict::Admitted(std::process::id()));
+    let _ = link.send(&Verdict::Admitted(std::process::id())).and_then(|()| passing::send(&link, tree.commons_file()));
     agent.listing.publish_activity(agent.watch.scraper());
     let (mut members, audience) = (agent.directory.watch_members(agent.audience.members()), agent.audience.clone());
     thread::spawn(move || {

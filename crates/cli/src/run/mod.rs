@@ -8,6 +8,7 @@ pub mod agent;
 mod budget;
 mod cancellation;
 mod cores;
+mod deputy;
 mod detached;
 mod freeing;
 pub mod gate;
@@ -214,7 +215,9 @@ pub fn run(options: Options) -> Result<Infallible> {
     mark::Mark::of(record.id).wear();
 
     let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
-    let socket = agent::start(&agent::Request {
+    let brief =
+        deputy::Brief { cluster: cluster.clone(), secret: settings.secret.clone(), job: record.id, pid: record.pid };
+    let (socket, commons) = agent::start(&agent::Request {
         cluster,
         settings,
         record,
@@ -223,7 +226,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         max_thrashing,
         childrens_runtime: runtime_path,
     })?;
-    gate::enter()?;
+    gate::enter(&brief, commons)?;
     let handover = Handover::new(socket, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
     handover.raise_stack_limit();

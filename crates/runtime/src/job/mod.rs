@@ -139,6 +139,7 @@ pub(crate) fn start(
         unreachable_timeout,
         limit_bytes: far_limit_bytes,
         count_reserved: place::count_reserved,
+        ask_for_members: place::ask_for_members,
         has_holds: has_reservation,
         credits: !without.credits,
         balancing: !without.balancing,

@@ -140,6 +140,10 @@ pub(super) fn exchange(standing: Standing) -> Option<usize> {
         .map(|bytes| bytes + fixed_bytes.min(*inherited_bytes))
 }
 
+pub(super) fn ask_for_members() -> Option<Vec<Member>> {
+    JOB.get()?.place.commons.enquiry.ask()
+}
+
 /// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.
 pub(super) fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
     let Some(Job { place: Place { commons, seat, .. }, .. }) = JOB.get() else { return bytes };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_wire::{JobId, Secret};
+use farside_wire::{JobId, Member, Secret};
 
 /// How a job uses the cluster.
 #[derive(Clone, Debug)]
@@ -19,6 +19,9 @@ pub struct Config {
     pub limit_bytes: Option<u64>,
     /// Is told what this heap has or asks for, and whether all of that has been granted. It returns the sum of the job's heaps.
     pub count_reserved: fn(u64, bool) -> u64,
+    /// Is called every second while the job reaches too few lenders. It returns some or all that the directory has just listed, or `None`
+    /// if that has not been read. It must not wait.
+    pub ask_for_members: fn() -> Option<Vec<Member>>,
     /// Whether lenders hold memory for the job. It then places no slab before it has heard how much.
     pub has_holds: bool,
     /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
@@ -58,6 +61,7 @@ impl Config {
             least_patience: LEAST_PATIENCE,
             limit_bytes: None,
             count_reserved: |bytes, _| bytes,
+            ask_for_members: || Some(Vec::new()),
             has_holds: false,
             credits: true,
             balancing: true,

@@ -101,6 +101,8 @@ pub(crate) struct Tables {
     pub peak_reserved_bytes: u64,
     /// What all lenders together had left for copies, at the job's latest grant.
     pub room_bytes: u64,
+    /// The job has woken, and its slabs may be on lenders that it has yet to hear of. No request times out meanwhile.
+    pub is_unsure: bool,
     /// As of the coordinator's last review.
     pub risks: Risks,
 }

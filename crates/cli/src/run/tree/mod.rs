@@ -111,6 +111,10 @@ impl Tree {
         })
     }
 
+    pub fn commons_file(&self) -> &OwnedFd {
+        &self.commons_file
+    }
+
     /// Bounds the sum of the heaps.
     pub fn limit_to(&mut self, bytes: Option<u64>) {
         self.settings.far_limit_bytes = bytes;
@@ -210,6 +214,7 @@ impl Tree {
         let secret = if index == FIRST_SEAT { secret.clone() } else { secret.for_heap(heap) };
         let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
         seat.pid.store(pid, SeqCst);
+        seat.heap.store(self.heaps, SeqCst);
         seat.is_far.store(index == FIRST_SEAT, SeqCst);
         let settings = Settings { job: heap, seat: index, secret, members: members.clone(), ..self.settings.clone() };
         // If this fails, the process is about to end.

@@ -95,6 +95,8 @@ pub(crate) struct Coordinator {
     rearranging: Rearranging,
     /// What a lender has said that the members are. The job's agent may be dead, stopped, or cut off from the directory.
     heard_members: Option<Vec<Member>>,
+    /// Whether the latest review found that the job needs lenders which it does not reach, until that is polled.
+    lacks_lenders: Option<bool>,
     /// When the members were last set.
     members_at: Duration,
     reviews: u64,
@@ -129,6 +131,7 @@ impl Coordinator {
             rearranging: Rearranging::default(),
             members_at: Duration::ZERO,
             heard_members: None,
+            lacks_lenders: None,
             reviews: 0,
             review_at: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
@@ -413,6 +416,11 @@ impl Coordinator {
         self.heard_members.take()
     }
 
+    /// Says once for each review whether the job needs lenders that it does not reach.
+    pub fn poll_lack_of_lenders(&mut self) -> Option<bool> {
+        self.lacks_lenders.take()
+    }
+
     pub fn poll_sync(&mut self) -> Option<(u64, Result<(), Unreachable>)> {
         self.syncs.ended.pop()
     }
@@ -471,6 +479,8 @@ impl Coordinator {
             let up: Vec<Peer> = self.peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
             self.rng.choice(up).into_iter().for_each(|peer| self.peers.send(peer, Command::ListMembers));
         }
+        self.lacks_lenders =
+            Some(self.peers.is_cut_off() || self.slabs.iter().flatten().any(|it| it.is_hopeless(&self.peers)));
         self.events.handle_review(&risks, &self.peers);
         if self.view.read().risks != risks {
             self.view.change(|tables| tables.risks = risks);

@@ -537,6 +537,9 @@ impl<P: Payload> Dispatcher<P> {
     fn retry_parked(&mut self) {
         self.pass += 1;
         let mut parked = std::mem::take(&mut self.parked);
+        if !parked.is_empty() && self.view.read().is_unsure {
+            parked.iter().for_each(|&slot| self.pending[slot].parked_at = self.now);
+        }
         parked.retain(|&slot| !self.unpark(slot));
         self.parked = parked;
     }

@@ -2,6 +2,8 @@
 //!
 //! It sleeps unless a sync is under way or a slab is being reserved, released or mended, apart from a heartbeat a second.
 
+mod waking;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -16,6 +18,7 @@ use farside_wire::handshake::Role;
 use farside_wire::{LenderId, Member, random_bytes};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::thread::futex;
+use waking::Waking;
 
 use crate::clock::Clock;
 use crate::pool::Pool;
@@ -218,6 +221,7 @@ impl Control {
             sessions: BTreeMap::new(),
             buffer: vec![0; RECEIVE_BYTES],
             waiting: None,
+            waking: Waking::default(),
             members: Vec::new(),
         };
         let builder = std::thread::Builder::new().name("farside-store".into()).stack_size(STACK_BYTES);
@@ -274,6 +278,7 @@ struct Driver {
     members: Vec<Member>,
     /// The lenders of another protocol version that the job has named.
     mismatched: BTreeSet<LenderId>,
+    waking: Waking,
 }
 
 impl Driver {
@@ -286,7 +291,9 @@ impl Driver {
                 socket::wait(&mut [socket::interest(self.shared.bell.as_fd(), false)], gather);
             }
             let readable = self.sleep(sleep - gather);
-            self.coordinator.set_time(clock.look(sleep));
+            let (looked_at, now) = (clock.looked_at(), clock.look(sleep));
+            self.waking.handle_gap(clock.looked_at() - looked_at, now);
+            self.coordinator.set_time(now);
             for peer in readable {
                 if let Err(loss) = self.receive(peer) {
                     self.lose(peer, loss);
@@ -296,8 +303,11 @@ impl Driver {
             let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
             let wants_goodbye = self.shared.wants_goodbye.swap(false, Ordering::SeqCst);
             let mut orders = self.shared.take_orders();
-            if let Some(members) = self.coordinator.poll_members().filter(|members| *members != self.members) {
+            if let Some(members) = self.look_for_members(now).filter(|members| *members != self.members) {
                 orders.insert(0, Order::Members(members));
+            }
+            if self.shared.view.read().is_unsure != self.waking.is_unsure() {
+                self.shared.view.change(|tables| tables.is_unsure = self.waking.is_unsure());
             }
             for order in orders {
                 match order {
@@ -345,6 +355,21 @@ impl Driver {
                 let _ = futex::wake(&self.shared.has_said_goodbye, futex::Flags::PRIVATE, i32::MAX.unsigned_abs());
             }
         }
+    }
+
+    /// A lender's list, if one has come. Failing that, the directory's are added to those known: any of them will tell of the rest.
+    fn look_for_members(&mut self, now: Duration) -> Option<Vec<Member>> {
+        if let Some(members) = self.coordinator.poll_members() {
+            return Some(members);
+        }
+        // A store that has been told of none is not in use yet.
+        let lacks_lenders = self.coordinator.poll_lack_of_lenders()? && !self.members.is_empty();
+        self.waking.handle_review(lacks_lenders, now).into_iter().for_each(self.shared.config.log);
+        let mut new = lacks_lenders.then(self.shared.config.ask_for_members)??;
+        self.waking.handle_members();
+        new.retain(|new| self.members.iter().all(|old| old.id != new.id));
+        let old = self.members.iter().filter(|old| new.iter().all(|new| new.address != old.address));
+        (!new.is_empty()).then(|| old.chain(&new).cloned().collect())
     }
 
     /// Tells the coordinator of the lenders that have a socket. The others are tried again at every turn.

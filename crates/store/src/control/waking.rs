@@ -1,0 +1,46 @@
+//! A job that wakes, and does not find its data where it was, must not give up before it has seen a list of the lenders.
+//!
+//! All that it knows may have been replaced meanwhile, in good order. If the directory is down just then, its data is whole, and only has to be found.
+
+use std::time::Duration;
+
+/// Lenders move nothing for a job that is away for less than this.
+const LEAST_ABSENCE: Duration = Duration::from_secs(2);
+/// Within this time a job has noticed which lenders are gone, and a working directory has answered.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// The whole cluster may have been shut down.
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+
+const WAITING: &str = "this job was suspended, and lenders that it knew no longer answer. It waits for etcd to name the present ones, for up to an hour";
+
+#[derive(Default)]
+pub(crate) struct Waking {
+    /// `None` once the job knows where it stands.
+    woke_at: Option<Duration>,
+    has_told: bool,
+}
+
+impl Waking {
+    /// Takes the real time that has just passed unattended.
+    pub fn handle_gap(&mut self, gap: Duration, now: Duration) {
+        if gap >= LEAST_ABSENCE {
+            *self = Self { woke_at: Some(now), has_told: false };
+        }
+    }
+
+    /// The job has a list that is newer than its waking.
+    pub fn handle_members(&mut self) {
+        self.woke_at = None;
+    }
+
+    /// Returns what the user should be told.
+    pub fn handle_review(&mut self, lacks_lenders: bool, now: Duration) -> Option<&'static str> {
+        self.woke_at.take_if(|at| now - *at >= if lacks_lenders { LONGEST_WAIT } else { SETTLING_TIME });
+        let is_late = self.woke_at.is_some_and(|at| now - at >= SETTLING_TIME);
+        (is_late && !std::mem::replace(&mut self.has_told, true)).then_some(WAITING)
+    }
+
+    pub fn is_unsure(&self) -> bool {
+        self.woke_at.is_some()
+    }
+}
