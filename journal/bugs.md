@@ -17,6 +17,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Lenders that had lost etcd did not repair a suspended job onto new lenders](bugs/new-authority-stops-a-suspended-jobs-repair.md)
+- [A job that woke while etcd was down could not find a heap that had moved](bugs/job-that-wakes-without-etcd-cannot-find-its-heap.md)
+- [Without the agent, an ended step kept its heap](bugs/ended-step-keeps-its-heap-without-the-agent.md)
+- [A job without its agent could not find a heap that had moved](bugs/job-without-agent-cannot-find-its-moved-heap.md)
 - [A rolling update went on past lenders that had never joined](bugs/rollout-goes-on-past-lenders-that-never-joined.md)
 - [The end of a job killed its caller's logger](bugs/jobs-end-kills-its-callers-logger.md)
 - [`--replaces` ended a job whose name only began alike](bugs/long-name-replaces-another-job.md)
