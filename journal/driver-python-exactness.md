@@ -58,9 +58,12 @@ Single runs afterwards, on a crowded machine, at 768 MiB with 160 MiB local: a g
 ## Versions
 
 Only one version of each is listed, as each edit names lines of that source. `tests/numpy/check --tuned` runs the packages' own tests on them,
-with `FARSIDE_NUMPY_ALL_SIZES` set, so that the only two thresholds are zero.
+with `TUNED_NUMPY_ALL_SIZES` set, so that the only two thresholds are zero.
 
 These were each left alone with the message, and gave the stock answers in a job: numpy 1.26.4, 2.0.2, 2.1.3, 2.2.6 and 2.3.5; pandas 2.0.3, 2.1.4, 2.2.3, 2.3.3 and 3.0.6; scipy 1.13.1 and 1.16.3.
 Those jobs also had igraph 0.11.9 and pyarrow 16.1.
 
 Tuned pandas had once failed 27 of its own tests, on the wording of errors for indexers of three dimensions, with no stock run beside it. Its tests of indexing now all end as they do locally.
+
+In one run of `tests/numpy/check --tuned`, all 93,521 tests that passed locally did so on far memory, and no outcome differed. numpy's `_core` was run in 320 MiB, as its first run was spoilt by a rebuild of the tools.
+**That part failed the check all the same: its peak was 2.3 MiB over the budget.** Its log names a child process with 49.5 MiB that could not go to the lenders. The cause was not sought further.

@@ -16,7 +16,7 @@ constexpr ptrdiff_t FEW = 1 << 16;
 
 // Whether even those are served here. It gains no speed, and so is off by default: tests turn it on, so that numpy's own suite
 // reaches this code. See journal/driver-python-exactness.md.
-static const bool SERVES_ALL = getenv("FARSIDE_NUMPY_ALL_SIZES");
+static const bool SERVES_ALL = getenv("TUNED_NUMPY_ALL_SIZES");
 
 static inline bool are_few(ptrdiff_t count) { return count <= (SERVES_ALL ? 0 : FEW); }
 
