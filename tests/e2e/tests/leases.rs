@@ -203,6 +203,18 @@ fn an_abandoned_job_makes_way_for_a_reservation_and_for_its_owners_quota() {
 }
 
 #[test]
+fn a_reservation_that_takes_a_heap_at_its_last_try_starts() {
+    let cluster = Cluster::with_options(2, &["--capacity=160MiB", "--job-grace=1s"], true);
+    let _abandoned = abandoned_job(&cluster, 2, &[]);
+    wait_until("the reservation", || {
+        let outcome = Ledger::start(&cluster, &["--reserve=112MiB", "--reserve-timeout=0"]).finish();
+        let is_kept = || cluster.status().used_bytes() >= 192 << 20;
+        assert!(outcome.status == 0 || is_kept(), "{outcome:?}");
+        outcome.status == 0
+    });
+}
+
+#[test]
 fn an_abandoned_job_makes_way_for_a_drain() {
     let cluster = Cluster::with_options(4, &["--capacity=160MiB", "--job-grace=1s"], true);
     let _abandoned = abandoned_job(&cluster, 4, &[]);

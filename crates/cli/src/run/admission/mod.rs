@@ -95,6 +95,8 @@ pub struct Waiter {
     /// The members that did not answer when they were last asked.
     silent: Vec<LenderId>,
     appealed_at: Option<Instant>,
+    /// The latest try took an abandoned job's memory.
+    has_taken_a_heap: bool,
 }
 
 impl Waiter {
@@ -107,11 +109,18 @@ impl Waiter {
             rejected_since: None,
             silent: Vec::new(),
             appealed_at: None,
+            has_taken_a_heap: false,
         }
     }
 
     /// Takes the reservation, if it is the job's turn and there is room.
     pub fn try_reserve(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
+        let turn = self.try_once(listing, directory, secret)?;
+        // The caller's time may be up, and that heap must not have gone for nothing.
+        if self.has_taken_a_heap { self.try_once(listing, directory, secret) } else { Ok(turn) }
+    }
+
+    fn try_once(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
         let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
         self.appealed_at = before.appealed_at;
         let silence = || Ok(Turn::Wait("etcd does not answer".to_owned()));
@@ -174,9 +183,8 @@ impl Waiter {
         let silent = SilentJobs(jobs.lapsed.iter().map(|it| format!("{} ({})", it.name, it.id)).collect());
         let jobs = jobs::all(jobs);
         if let Some(reason) = queue::obstacle(job.id, &jobs, &quotas) {
-            if has_silent_sibling {
-                free_quota(&job, &jobs, &quotas, &[members, draining].concat(), secret);
-            }
+            self.has_taken_a_heap =
+                has_silent_sibling && free_quota(&job, &jobs, &quotas, &[members, draining].concat(), secret);
             return Ok(Turn::Wait(reason));
         }
         Ok(match self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) {
@@ -201,7 +209,7 @@ impl Waiter {
         draining: &[Member],
         secret: &Secret,
     ) -> Option<Holds> {
-        let holds = take_holds(job, bytes, members, draining, secret, &mut self.silent);
+        let holds = take_holds(job, bytes, members, draining, secret, self);
         if holds.is_none() && self.appealed_at.is_none_or(|at| at.elapsed() >= APPEAL_INTERVAL) {
             let answering = members.iter().filter(|member| !self.silent.contains(&member.id));
             cluster::ask_all(answering, |member| farside_lender::appeal(member, secret, job, QUERY_TIMEOUT));
@@ -218,14 +226,15 @@ fn free_quota(
     quotas: &BTreeMap<String, u64>,
     members: &[Member],
     secret: &Secret,
-) {
+) -> bool {
     let reports = cluster::query_all(members.iter(), secret);
     let lenders: Vec<_> = members.iter().zip(reports.iter().map(|report| report.as_ref().ok())).collect();
     let is_next = |gone: &[JobId]| {
         let others: Vec<_> = jobs.iter().filter(|it| !gone.contains(&it.id)).cloned().collect();
         queue::obstacle(job.id, &others, quotas).is_none()
     };
-    forfeit_for(job.id, job.reserved_bytes, is_next, &lenders, secret);
+    // A job counts towards its quota until all lenders say that it holds nothing.
+    reports.iter().all(Result::is_ok) && forfeit_for(job.id, job.reserved_bytes, is_next, &lenders, secret)
 }
 
 /// Takes abandoned jobs' memory, if without them the job `is_next` and has room.
@@ -235,14 +244,14 @@ fn forfeit_for(
     is_next: impl Fn(&[JobId]) -> bool,
     lenders: &[(&Member, Option<&Report>)],
     secret: &Secret,
-) {
+) -> bool {
     let is_granted = |gone: &[JobId]| {
         let cleared: Vec<_> = lenders.iter().map(|(_, report)| report.map(|it| it.without(gone))).collect();
         let cleared = lenders.iter().zip(&cleared).map(|(&(it, _), report)| (it, report.as_ref()));
         is_next(gone) && divide(bytes, &cleared.collect::<Vec<_>>()).is_some()
     };
     let answering = lenders.iter().filter_map(|&(it, report)| report.and(Some(it)));
-    jobs::forfeit(jobs::abandoned(lenders.iter().filter_map(|it| it.1)), is_granted, job, answering, secret);
+    jobs::forfeit(jobs::abandoned(lenders.iter().filter_map(|it| it.1)), is_granted, job, answering, secret)
 }
 
 /// The shares of those lenders that do not drain, if they have room.
@@ -262,7 +271,7 @@ fn take_holds(
     members: &[Member],
     draining: &[Member],
     secret: &Secret,
-    silent: &mut Vec<LenderId>,
+    Waiter { silent, has_taken_a_heap, .. }: &mut Waiter,
 ) -> Option<Holds> {
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let reports = cluster::ask_all(members.iter().chain(draining), |member| {
@@ -277,7 +286,7 @@ fn take_holds(
     let serving = &lenders[..members.len()];
     *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
     let Some(shares) = divide(bytes, &lenders) else {
-        forfeit_for(job, bytes, |_| true, &lenders, secret);
+        *has_taken_a_heap = forfeit_for(job, bytes, |_| true, &lenders, secret);
         return None;
     };
     let holds = Holds(members.iter().cloned().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
@@ -334,7 +343,7 @@ mod tests {
         let cluster = LocalCluster::start(32, 12 * SLAB_UNIT_BYTES);
         let (store, members, secret, job) = (cluster.store(), cluster.members(), cluster.secret(), JobId(99));
         let slab = store.reserve(&[2 * SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
-        let take = |bytes| take_holds(job, bytes, &members, &[], &secret, &mut Vec::new());
+        let take = |bytes| take_holds(job, bytes, &members, &[], &secret, &mut Waiter::new(Duration::MAX));
         let most_bytes = (1..64).rev().map(|units| units * SLAB_UNIT_BYTES).find(|&bytes| take(bytes).is_some());
         while !Holds(members.iter().map(|member| (member.clone(), 0)).collect()).ask(job, &secret) {}
 
