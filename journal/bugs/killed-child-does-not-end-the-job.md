@@ -1,12 +1,15 @@
 # Farside killed an orphaned forked child, and the job went on
 
-**Status:** mended in part.
+**Status:** open, but for exits from `MAP_32BIT`.
 
 - **Found by:** reading; the exit by generated code was a known bug.
 - **How it showed:** a step forked and was killed. Its child needed a page, and the gatekeeper killed it. `step | awk` printed `total 0`, with status 0. After an exit by code that a job had generated under `MAP_32BIT`, its child was killed too.
-- **Cause:** the gatekeeper knew only the child's family. And the gate let every exit from the first 4 GiB pass, as static programs lie there.
-- **Fix:** each process shows the gatekeeper the record of its job's end. That [ends the job with 78](../../crates/gate/src/children.rs) before it kills the family, unless the child is another user's. The gate stops exits from 1 GiB upwards, where the kernel puts such mappings.
-- **Test:** `nor_does_a_pipeline_go_on…` and `an_exit_by_code_in_a_low_mapping…` in `tests/e2e/tests/endings.rs`; seen to fail without the fix.
-- **Cost:** a script that kills a step on purpose ends with 78 if that step's forked children live on and need far memory.
-- **What is left:** the first process can still exit unseen by code at an address that it dictates. Its status is then given before the child faults. `tests/bugs/generated-exit-leaves-a-child` now shows that.
-  Stopping every exit would let a signal make a static program's fail. The cure is to serve snapshots from another process, which was not tried.
+- **Cause:** only the parent can serve its child. And the gate let every exit from the first 4 GiB pass, as static programs lie there.
+- **Fix, in part:** the gate stops exits from 1 GiB upwards, where the kernel puts such mappings.
+- **Test:** `an_exit_by_code_in_a_low_mapping…` in `tests/e2e/tests/endings.rs`; seen to fail without the fix.
+- **An attempt that was undone** (f6c7da37): the gatekeeper ended the whole job with 78 before it killed such a child. A test from outside then had `timeout --foreground 5 step; fallback` end on a healthy cluster,
+  and plain `timeout` in 3 of 54 runs. Nothing tells a script that waits for the orphan's work from one that has given it up, and the second is far more common. `a_script_goes_on_when_a_step…` holds that, and fails on the attempt.
+- **What is left:**
+  - `tests/bugs/pipeline-goes-on-without-a-killed-steps-child`. The step's status shows its own death, and the child's has a message.
+  - `tests/bugs/generated-exit-leaves-a-child`: an exit by code at an address that the program dictates. Stopping every exit would let a signal make a static program's fail.
+  - The cure for both is to serve snapshots from another process, which was not tried.

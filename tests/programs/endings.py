@@ -24,7 +24,8 @@ def count_later(data):
     parent = os.getpid()
     if sys.argv[1] == "orphan":
         if os.fork():
-            os.kill(parent, signal.SIGKILL)
+            os.wait()
+        os.kill(parent, signal.SIGKILL)
         while os.getppid() == parent:
             time.sleep(0.02)
     if sys.argv[1] == "print":

@@ -2,9 +2,11 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 
-/// Every process of this machine.
+/// Every process of this machine; or none if /proc is another namespace's, whose ids would here be those of strangers.
 pub fn all() -> impl Iterator<Item = u32> {
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|it| it.file_name().to_str()?.parse().ok())
+    let is_ours = std::fs::read_link("/proc/self").is_ok_and(|id| id.as_os_str() == &*std::process::id().to_string());
+    let entries = std::fs::read_dir("/proc").ok().filter(|_| is_ours).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
 /// The processes that descend from `roots`, after those. It leaves out each that `belongs` denies, with its descendants.

@@ -3,7 +3,7 @@
 //! A job serves such a child's page faults. If the child's userfaultfd were closed with the job, the child would read zeros. So
 //! each child entrusts the gatekeeper with a copy, and with a *lifeline* whose other end only the job has. The children with
 //! one lifeline are a *family*. When it closes, they are killed together: at once if the job has written to it, and otherwise
-//! if any of them needs a page. In that case the whole job ends first, so that nothing goes on without their work.
+//! if any of them needs a page. So none goes on without another's work.
 //!
 //! A process can do this only to itself and to a family that it was born into, so it gains no power over strangers.
 
@@ -11,11 +11,9 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::ffi::c_int;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::rc::Rc;
-use std::time::Instant;
 
-use farside_abi::{EXIT_REFUSED, FAR_BASE, FAR_RANGE, PAGE_BYTES};
-use farside_shelter::{Kept, Poller, Step, passing};
+use farside_abi::{FAR_BASE, FAR_RANGE, PAGE_BYTES};
+use farside_shelter::{Kept, Poller};
 use rustix::event::epoll::EventFlags;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -23,16 +21,12 @@ use rustix::net::{RecvFlags, SendFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal};
 
 use crate::Call;
-use crate::ending::{PATIENCE, SharedEnding};
 use crate::messages::Message;
 use crate::rules::MADV_GUARD_INSTALL;
 use crate::sources::Source;
 
 /// This advice empties pages without an event on the userfaultfd, so a child's job would fill them again. Or it undoes such advice.
 pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 1, libc::MADV_WIPEONFORK];
-
-const ORPHANED: &str = "the child of a `fork` has touched far memory after its parent had crashed or been killed. It is killed too, \
-    with all that may wait for its work, rather than read wrong data";
 
 const UFFDIO_WAKE: libc::Ioctl = 0x8010_aa02;
 const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
@@ -47,8 +41,6 @@ pub(crate) struct Children {
     next_number: u64,
     /// By the cookie of the lifeline, which the kernel gives to no other socket.
     families: BTreeMap<u64, Family>,
-    /// The orphaned families that need a page, each with its job and with when that began to end.
-    doomed: BTreeMap<u64, (Option<Rc<SharedEnding>>, Instant)>,
 }
 
 struct Child {
@@ -58,8 +50,6 @@ struct Child {
     socket: Option<Kept>,
     userfault: Option<Kept>,
     family: Option<u64>,
-    /// Its job's, and the user of its parent.
-    ending: Option<(Rc<SharedEnding>, u32)>,
 }
 
 enum Family {
@@ -98,10 +88,7 @@ impl Children {
         let (handle, socket, number) = (Kept::new(handle)?, Kept::new(socket)?, self.next_number);
         poller.add(&handle, Source::ChildsEnd(number).key(), EventFlags::IN)?;
         poller.add(&socket, Source::ChildsSocket(number).key(), EventFlags::IN)?;
-        self.all.insert(
-            number,
-            Child { process, handle, socket: Some(socket), userfault: None, family: None, ending: None },
-        );
+        self.all.insert(number, Child { process, handle, socket: Some(socket), userfault: None, family: None });
         self.next_number += 1;
         Ok(())
     }
@@ -119,15 +106,12 @@ impl Children {
         self.all.values().any(|child| is_callers(child.process) && child.is_forked()).then_some(error)
     }
 
-    /// `ending_of` is given the id of the process that serves the child.
-    pub fn hear_socket(&mut self, poller: &Poller, number: u64, ending_of: impl Fn(i32) -> Option<Rc<SharedEnding>>) {
+    pub fn hear_socket(&mut self, poller: &Poller, number: u64) {
         let Some(child) = self.all.get_mut(&number) else { return };
         let is_understood = match child.socket.as_ref().map_or(Ok(None), Message::receive) {
             Ok(None) => true,
             Ok(Some(Message::Keep(file))) => (child.userfault = file, true).1,
             Ok(Some(Message::Parcel(Some(lifeline)))) if child.userfault.is_some() => {
-                let parent = lifeline.with(|lifeline| passing::peer(lifeline)).ok().flatten();
-                child.ending = parent.and_then(|parent| Some((ending_of(parent.pid)?, parent.uid)));
                 self.join_family(poller, number, lifeline).is_ok()
             }
             _ => false,
@@ -175,21 +159,9 @@ impl Children {
             rustix::io::read(userfault, &mut event).is_ok() && event[0] == EVENT_PAGEFAULT
         };
         if userfault.with(is_fault).unwrap_or(false) && matches!(self.families[cookie], Family::Orphaned) {
-            self.doomed.entry(*cookie).or_insert_with(|| (child.end_job(), Instant::now()));
+            child.explain();
+            self.set_fate(poller, *cookie, Family::Condemned);
         }
-    }
-
-    pub fn are_any_doomed(&self) -> bool {
-        !self.doomed.is_empty()
-    }
-
-    /// Call it now and then, while there are any.
-    pub fn condemn_the_doomed(&mut self, poller: &Poller) {
-        let due = self.doomed.extract_if(.., |_, (ending, since)| {
-            since.elapsed() >= PATIENCE || ending.as_ref().is_none_or(|ending| ending.is_ready())
-        });
-        let cookies: Vec<_> = due.map(|it| it.0).filter(|cookie| self.families.contains_key(cookie)).collect();
-        cookies.into_iter().for_each(|cookie| self.set_fate(poller, cookie, Family::Condemned));
     }
 
     fn set_fate(&mut self, poller: &Poller, cookie: u64, fate: Family) {
@@ -236,26 +208,16 @@ impl Child {
         }
     }
 
-    /// Another user's child has no power over the job, so only its family ends.
-    fn end_job(&self) -> Option<Rc<SharedEnding>> {
-        let status = std::fs::read(format!("/proc/{}/status", self.process)).unwrap_or_default();
-        let is_of = |user| String::from_utf8_lossy(&status).contains(&format!("\nUid:\t{user}\t"));
-        let ending = self.ending.clone().and_then(|(ending, user)| is_of(user).then_some(ending));
-        if ending.as_ref().is_none_or(|ending| ending.get().decide(EXIT_REFUSED, ORPHANED)) {
-            self.explain();
-            ending.as_ref().inspect(|ending| ending.get().take(Step::Offered));
-        }
-        ending
-    }
-
     /// Writes to the child's own standard error, if it may and can do so at once.
     fn explain(&self) {
+        const WHY: &[u8] = b"farside: the child of a `fork` has touched far memory after the job had crashed or been \
+            killed. It is killed too, with the job's other forked children, rather than read wrong data\n";
         let borrow_stderr =
             |handle: BorrowedFd| rustix::process::pidfd_getfd(handle, libc::STDERR_FILENO, PidfdGetfdFlags::empty());
         if let Ok(Ok(stderr)) = self.handle.with(borrow_stderr)
             && is_writable(stderr.as_fd())
         {
-            let _ = rustix::io::write(stderr, format!("farside: {ORPHANED}\n").as_bytes());
+            let _ = rustix::io::write(stderr, WHY);
         }
     }
 }

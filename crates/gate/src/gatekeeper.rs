@@ -12,7 +12,6 @@
 use std::ffi::c_long;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use farside_abi::FAR_RANGE;
@@ -25,7 +24,6 @@ use zerocopy::IntoBytes;
 
 use crate::calls::{Calls, MOST_GIVEN};
 use crate::children::{Children, is_fork};
-use crate::ending::SharedEnding;
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
 use crate::same_memory::{self, Sameness};
@@ -58,7 +56,6 @@ struct Job {
     calls: Calls,
     kept: Option<Kept>,
     parcel: Option<Kept>,
-    ending: Option<Rc<SharedEnding>>,
 }
 
 struct Gatekeeper {
@@ -98,11 +95,9 @@ impl Gatekeeper {
         loop {
             if last_look.elapsed() >= STOP_POLL {
                 self.jobs.iter_mut().for_each(|job| job.withdraw_calls_if_stopped(&self.listener));
-                self.children.condemn_the_doomed(&self.poller);
                 last_look = Instant::now();
             }
-            let must_look = self.jobs.iter().any(|job| job.calls.has_callers()) || self.children.are_any_doomed();
-            let timeout = STOP_POLL.try_into().ok().filter(|_| must_look);
+            let timeout = STOP_POLL.try_into().ok().filter(|_| self.jobs.iter().any(|job| job.calls.has_callers()));
             let _ = epoll::wait(&self.poller, rustix::buffer::spare_capacity(&mut events), timeout.as_ref());
             for epoll::Event { flags, data, .. } in events.drain(..) {
                 match Source::with_key(data.u64()) {
@@ -114,9 +109,7 @@ impl Gatekeeper {
                             .filter(|job| job.number == number)
                             .for_each(|job| job.hear(&self.listener));
                     }
-                    Source::ChildsSocket(number) => self.children.hear_socket(&self.poller, number, |parent| {
-                        self.jobs.iter().find(|job| job.process == parent)?.ending.clone()
-                    }),
+                    Source::ChildsSocket(number) => self.children.hear_socket(&self.poller, number),
                     Source::ChildsEnd(number) => self.children.remove(&self.poller, number),
                     Source::ChildsFault(number) => self.children.hear_userfault(&self.poller, number),
                     Source::Lifeline(cookie) => self.children.hear_lifeline(&self.poller, cookie),
@@ -210,8 +203,8 @@ impl Job {
     fn new(poller: &Poller, number: u64, process: i32, socket: OwnedFd) -> io::Result<Self> {
         let socket = Kept::new(socket)?;
         poller.add(&socket, Source::JobsSocket(number).key(), EventFlags::IN)?;
-        let (witness, calls, kept, parcel, ending) = Default::default();
-        Ok(Self { number, process, socket: Some(socket), witness, calls, kept, parcel, ending })
+        let (witness, calls, kept, parcel) = Default::default();
+        Ok(Self { number, process, socket: Some(socket), witness, calls, kept, parcel })
     }
 
     fn has_thread(&self, thread: i32) -> bool {
@@ -243,9 +236,6 @@ impl Job {
                 Ok(None) => break,
                 Ok(Some(Message::Keep(file))) => self.kept = file,
                 Ok(Some(Message::Parcel(file))) => self.parcel = file,
-                Ok(Some(Message::Ending(file))) => {
-                    self.ending = file.and_then(|file| file.with(SharedEnding::map).ok()?).map(Rc::new)
-                }
                 Ok(Some(Message::Verdict(id, verdict))) => self.calls.decide(listener, id, verdict),
                 Err(_) => self.disconnect(listener),
             }

@@ -38,12 +38,6 @@ impl Gate {
         Message::Keep(file).send(&self.socket)
     }
 
-    /// Lets the gatekeeper end the whole job, should it have to kill this process's forked children. The `file` begins with the job's
-    /// [`Ending`](farside_shelter::Ending).
-    pub fn share_ending(&self, file: OwnedFd) -> io::Result<()> {
-        Message::Ending(file.as_fd()).send(&self.socket)
-    }
-
     /// Decides calls until the gatekeeper has gone. `decide` is also told the address that the call returns to.
     /// Several threads may serve one gate.
     pub fn serve(&self, decide: impl Fn(&Call, usize) -> Verdict) {

@@ -17,7 +17,6 @@ mod bypass;
 mod c_library;
 mod calls;
 mod children;
-mod ending;
 mod filter;
 mod foreign;
 pub mod gatekeeper;

@@ -64,8 +64,6 @@ pub(crate) enum Message<File> {
     Keep(File),
     /// Keep this until it is [delivered](Request::Deliver).
     Parcel(File),
-    /// This begins with the record of the job's end.
-    Ending(File),
 }
 
 impl Message<BorrowedFd<'_>> {
@@ -76,7 +74,6 @@ impl Message<BorrowedFd<'_>> {
             Self::Verdict(id, Verdict::Return(Err(error))) => ([2, id, error.unsigned_abs().into()], None),
             Self::Keep(file) => ([3, 0, 0], Some(file)),
             Self::Parcel(file) => ([4, 0, 0], Some(file)),
-            Self::Ending(file) => ([5, 0, 0], Some(file)),
         };
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut rights = SendAncillaryBuffer::new(&mut space);
@@ -114,7 +111,6 @@ impl Message<Option<Kept>> {
             [2, id, error] => c_int::try_from(error).ok().map(|error| Self::Verdict(id, Verdict::Return(Err(error)))),
             [3, ..] => Some(Self::Keep(file)),
             [4, ..] => Some(Self::Parcel(file)),
-            [5, ..] => Some(Self::Ending(file)),
             _ => None,
         };
         message.map(Some).ok_or(io::ErrorKind::InvalidData.into())

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_shelter::Ending;
-use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::fs::MemfdFlags;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -26,7 +26,7 @@ const CLOSED: u32 = u32::MAX;
 /// All zeros is its first value.
 #[repr(C)]
 pub struct Commons {
-    /// How the job ends, if Farside ends it. It comes first, where the gatekeeper looks for it.
+    /// How the job ends, if Farside ends it.
     pub ending: Ending,
     /// [`OPEN`], [`CLOSED`], or the id of a process that is finding out whether it may close.
     door: AtomicU32,
@@ -79,9 +79,8 @@ pub struct Seat {
 impl Commons {
     /// Makes the file for a new job.
     pub fn create() -> io::Result<OwnedFd> {
-        let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&file, size_of::<Self>() as u64)?;
-        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
         Ok(file)
     }
 

@@ -35,7 +35,6 @@ pub struct Admission {
     pub settings: Settings,
     /// What it shares with the job's other processes.
     pub commons: &'static Commons,
-    commons_file: OwnedFd,
     link: Link,
 }
 
@@ -48,15 +47,13 @@ impl Admission {
             return Err(io::Error::other(why));
         }
         let settings = link.receive().map_err(silence)?;
-        let commons_file = passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?;
-        Ok(Self { settings, commons: Commons::map(&commons_file)?, commons_file, link })
+        let commons = Commons::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
+        Ok(Self { settings, commons, link })
     }
 
-    /// Call it once the shelter is open. The file is that of the commons.
-    pub fn into_feed(self) -> io::Result<(Settings, Feed, OwnedFd)> {
-        // It must not pass for a standard file that the program has started without.
-        let commons_file = rustix::io::fcntl_dupfd_cloexec(self.commons_file, libc::STDERR_FILENO + 1)?;
-        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?, commons_file))
+    /// Call it once the shelter is open.
+    pub fn into_feed(self) -> io::Result<(Settings, Feed)> {
+        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?))
     }
 }
 

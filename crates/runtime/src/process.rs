@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::ffi::{c_int, c_void};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_gate::{Call, bypass};
@@ -103,7 +103,7 @@ fn admit_child(link: Link) -> Option<Admission> {
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
     fork::watch()?;
-    let (commons, (mut settings, feed, file)) = (admission.commons, admission.into_feed()?);
+    let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
     let filters = crate::sandboxes::count_filters();
     commons.filters.fetch_max(filters, SeqCst);
     // One is the gate's.
@@ -115,7 +115,7 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
     pthread::locate_slots();
-    start_heap(settings, feed, (commons, file), || {
+    start_heap(settings, feed, commons, || {
         signals::stand_in_for_core_dumps();
         signals::divert_glibc();
         children::prepare();
@@ -140,9 +140,9 @@ fn start_worker(parent: &'static Job) {
             // SAFETY: nothing of the program's has ever been there.
             unsafe { bypass(&Call::new(libc::SYS_munmap, &[addresses.start, addresses.len()])) }
                 .map_err(std::io::Error::from_raw_os_error)?;
-            let (commons, (mut settings, feed, file)) = (admission.commons, admission.into_feed()?);
+            let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
             settings.without.sections = true;
-            start_heap(settings, feed, (commons, file), signals::adopt_handlers)
+            start_heap(settings, feed, commons, signals::adopt_handlers)
         };
         if let Err(error) = allocators::without_the_programs(start) {
             end_job(format_args!("cannot give a forked child far memory: {error}"));
@@ -151,14 +151,8 @@ fn start_worker(parent: &'static Job) {
 }
 
 /// Starts the runtime's threads. `finish` runs once the heap is far, while files can still be opened in the usual way.
-fn start_heap(
-    settings: Settings,
-    feed: Feed,
-    (commons, commons_file): (&'static Commons, OwnedFd),
-    finish: fn(),
-) -> Result<(), Box<dyn Error>> {
+fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish: fn()) -> Result<(), Box<dyn Error>> {
     let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
-    gate.share_ending(commons_file)?;
     let tidy = || {
         crate::wires::sweep();
         local_heap::trim();

@@ -88,12 +88,27 @@ fn a_job_that_loses_its_data_while_it_prints_ends_and_says_why() {
     }
 }
 
+/// In the machine's /proc, process 3 is a child of process 2.
 #[test]
-fn nor_does_a_pipeline_go_on_without_a_killed_steps_forked_child() {
-    let (night, job) = Night::start(&format!("$JOB orphan | {SUM}; echo next"));
-    let outcome = night.let_go(job);
-    outcome.failure(78, &["after its parent had crashed or been killed"]);
-    assert!(outcome.stdout.is_empty(), "{outcome:#?}");
+fn no_stranger_is_signalled_under_another_namespaces_proc() {
+    if farside_e2e::command("unshare").args(["-pf", "true"]).finish().status != 0 {
+        return farside_e2e::skip("it needs a namespace of processes");
+    }
+    let script = "{ read go; exec farside run --local-memory=48MiB --name=night sh -c 'echo ready; exec cat'; } <&0 &
+        sleep 900 & echo started; wait %1; sleep 1; kill -KILL $!; wait $!";
+    let cluster = Cluster::start(2, "64MiB");
+    let mut all = cluster.command("unshare").args(["-pf", "--kill-child", "bash", "-c", script]).start();
+    all.wait_for_output("started");
+    all.send_line("");
+    all.wait_for_output("ready");
+    let _cancel = cluster.farside(&["cancel", "night"]).start();
+    assert_eq!(all.wait(), 128 + Signal::KILL.as_raw());
+}
+
+#[test]
+fn a_script_goes_on_when_a_step_that_has_a_forked_child_is_killed() {
+    let (night, job) = Night::start("$JOB orphan | cat > /dev/null; echo next");
+    assert_eq!(night.let_go(job).success(), "next\n");
 }
 
 #[test]
@@ -112,17 +127,13 @@ fn no_thread_runs_on_during_an_exit_beside_a_small_stack() {
 #[test]
 fn the_logger_of_a_jobs_caller_outlives_the_job() {
     let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
-    let script = "touch go; exec farside run --local-memory=96MiB sh -c '/usr/bin/python3 \"$0\" orphan | cat' \"$0\" \
-                  2> >(sort; echo sorted)";
+    let script = "exec farside run --local-memory=96MiB --unreachable-timeout=3s /usr/bin/python3 \"$0\" alone 2> >(sort; echo sorted)";
     let mut caller = cluster.command("bash");
     caller.args(["-c", script]).arg(root().join("tests/programs/endings.py")).env("NIGHT", folder.path());
     let job = caller.current_dir(&folder).start();
-    wait_until("the job's end", || !job.is_running());
-    let outcome = Night { cluster, folder }.let_go(job);
-    assert!(
-        outcome.status == 78 && outcome.stdout.contains("`fork`") && outcome.stdout.contains("sorted"),
-        "{outcome:#?}"
-    );
+    wait_until("the job to be ready", || folder.path().join("ready").exists() || !job.is_running());
+    let outcome = Night { cluster, folder }.lose_data(job);
+    assert!(outcome.status == 69 && outcome.stdout.contains(LOST) && outcome.stdout.contains("sorted"), "{outcome:#?}");
 }
 
 #[test]
