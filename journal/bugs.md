@@ -17,6 +17,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Under another namespace's `/proc`, the end of a job killed strangers](bugs/jobs-end-kills-a-stranger-under-a-foreign-proc.md)
 - [Lenders that had lost etcd did not repair a suspended job onto new lenders](bugs/new-authority-stops-a-suspended-jobs-repair.md)
 - [A job that woke while etcd was down could not find a heap that had moved](bugs/job-that-wakes-without-etcd-cannot-find-its-heap.md)
 - [Without the agent, an ended step kept its heap](bugs/ended-step-keeps-its-heap-without-the-agent.md)

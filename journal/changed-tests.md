@@ -269,6 +269,7 @@ Such a file is [no longer tuned](bugs/tuned-simd-sum-differs-from-stock.md), so 
 ## Exits and reruns
 
 - `threads-run-on-beside-small-stacks` and `generated-exit-leaves-a-child` pass now, and are tests in `endings.rs`, with their programs. Their folders show what is left of each bug.
+- `nor_does_a_pipeline_go_on_without_a_killed_steps_forked_child` is gone, as [its fix was undone](bugs/killed-child-does-not-end-the-job.md). Its case is the expected failure `pipeline-goes-on-without-a-killed-steps-child`. There the child kills its parent, so that the fork is surely complete.
 - `a_rerun_takes_the_memory…` again wakes the job and its agent together. Its rerun churns again, and writes too.
 - `a_pipeline_prints_no_total…` failed once by chance. With the lenders dead, an allocation of its step's was rightly refused, so that ended by itself before it read its lost data. `endings.py` now reads the data after any exception too. No assertion has changed.
 
