@@ -18,5 +18,6 @@
 - **Test:** in `leases.rs`, `…only_once_that_has_a_place`, `…if_the_next_job_would_lack_room` and `a_lender_that_must_shrink_keeps…`, each seen to fail. The new refusals of a repair and of a drain are tested only in their arithmetic (`can_place_copies`). The quota's test first failed with the fix too: its cluster was so small that the living neighbour rightly took the heap.
 - **Cost:** in a full cluster, a dead job keeps a lender from shrinking until `farside cancel --forget`. So it does a request that needs moves for which only its own room would do. The protocol changed.
 - **Not chosen:** placing on the cleared books with no moves at all. A dead job would then block every request for which a running neighbour has to move, as in the test's second half.
+- **An attempt to break it** found a reservation that took a heap at its last try before `--reserve-timeout`, and ended with status 75. It now tries again at once: `a_reservation_that_takes_a_heap_at_its_last_try_starts`, seen to fail. Nor does a quota take anything while a lender is silent, as the job would still count.
 - **What is left:** the forfeit and the request are not one step. A rival may get the room first, or a lender die between them. A drain's standbys are not placed beforehand.
 - **A relative:** caretakers were not told that a heap had gone with its whole job, as the stock looked only for the heap's own id. They went on cloning a forfeited job among the other lenders. That wasted room, and lost nothing. See `caretakers_learn_that_a_heap_has_gone_with_its_job`.
