@@ -308,3 +308,32 @@ Any change of the protocol moves a seed, so the events are now scripted. The see
 | Seeds 22331, 23636, 42261, 47100 and 83669 | A scripted test beside each fix. That for 84841 was there already |
 | Seeds 400298, 400468 and 400586 | A story that kills all but the slow lender and one other |
 | Seed 222 | Its test asserts that some seed restarts a large lender early |
+
+## A second reading of the changes from 1a2f8d8f to ee812847
+
+| Change | Verdict |
+|---|---|
+| The story of broken repairs, the stranger's room, `writes_complete_to_slabs…` | Put back. The simulator is stricter, as only complete copies count |
+| The other tests of stalled repairs, and the checker's `writes-during-a-repair` | As strict about data. The demand that writes go on went with its promise |
+| Tests, plants and seed 400477 of patches | Rightly gone with their code. The six adapted plants still plant a bug, and their check skips only expected failures |
+| Tests of the stand-ins for sorts and text, of igraph's recipe and of LLVM's private method | Rightly gone with their code. Comparisons with the stock build stay |
+| Five cases of `qsort` moved to the soak | An easing of `make test`, and a cost of the fix. Their loads and comparisons are the same, but no passing run of them is recorded |
+| `sums_that_may_be_reordered…`, `tables.c`, `tangles.c`, `hops.rs` | As strict, or stricter |
+| `-fopenmp-simd` on one seed in eight | Right, but among the ten short seeds it falls on 104, which holds a wrong answer. If that program has the pragma, it is no longer tuned |
+| A generated partition takes only a view in blocks | Right: the program had a race |
+| `--expect-slow-lenders` | Still an easing, as every campaign passes it. An expected failure runs eight programs without it |
+| `tuned_packages.rs`, `tests/numpy/check` | As strict for what is still built |
+| `a_lender_that_must_shrink…` | As strict. The old test demanded the loss of a heap |
+| `a_rerun_takes_the_memory…`, `forked_descendants…`, the story of a suspended job | Put back |
+| Five deleted reproducers | Put back. Four pass now, and are tests that are at least as strict. The debugger's is an expected failure |
+| `an_exit_by_code_in_a_low_mapping…` | A small easing: its reproducer also checked the job's status |
+| `endings.py` | As strict: its step now always reads the lost data |
+| `outage.c` | As strict. Its write could need two paused lenders, which rightly ends a job. The sync in the outage still has a dirty line to save, and no assertion or limit changed |
+| Local children's cases, bare exits, the mixed link, the plain drain, seed 720377 | Back as expected failures. The gate's crowd is not, nor the bare exits `exit-i386`, `generated` and `other-exits` without PIE |
+| `tight_clusters_of_any_seed…` | Proves little: any failure satisfies it, and each thread stops after three |
+| Scripted tests beside `seeds_that_once_failed_pass` | Stricter. Seeds 720493 and 720755 left the list of open bugs, and no test plays them |
+| The checker's `few-partners` and `appends-in-flight` | Balancing and the Rust client meet the faults again. The count of partners, and the proof that appends are in flight, still leave them out |
+| `nor_does_a_pipeline_go_on…` | An expected failure, as its fix was undone |
+| Other unit tests, and the proxy | Only follow changed interfaces |
+
+After that reading, the long campaign lost `--expect-slow-lenders`; `-fopenmp-simd` moved to one seed in sixteen, which spares 104; the exit's test checks its status again; and both seeds are played.

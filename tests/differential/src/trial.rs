@@ -150,7 +150,7 @@ impl Trial<'_> {
         };
         fs::write(self.folder.join(source), generate::program_of_shapes(seed, is_cpp))?;
         // A file whose sums may be reordered is not tuned, so most seeds ignore the pragma.
-        let simd = if seed.is_multiple_of(8) { " -fopenmp-simd" } else { "" };
+        let simd = if seed.is_multiple_of(16) { " -fopenmp-simd" } else { "" };
         let flags = format!("-O{level} -w -Wno-narrowing{simd} {source}");
         self.shell(&format!("{stock} {flags} ../support.o -lm -o stock"))?;
         let form = self.rng.u8(..5);

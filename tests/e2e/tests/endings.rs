@@ -115,7 +115,8 @@ fn a_script_goes_on_when_a_step_that_has_a_forked_child_is_killed() {
 fn an_exit_by_code_in_a_low_mapping_leaves_a_child_its_snapshot() {
     let program = Program::compile("../bugs/generated-exit-leaves-a-child/p.c", &[]);
     let cluster = Cluster::start(3, "256MiB");
-    assert_eq!(cluster.run(&["--local-memory=64MiB"], program.stock).output().unwrap().stdout, b"131072\n");
+    let output = cluster.run(&["--local-memory=64MiB"], program.stock).output().unwrap();
+    assert!(output.status.success() && output.stdout == b"131072\n", "{output:?}");
 }
 
 #[test]

@@ -267,7 +267,7 @@ fn seeds_that_once_failed_pass() {
     capacity::run(42261);
     [47100, 60649, 92684].into_iter().for_each(|seed| _ = World::new(seed).run_apart());
     [22331, 84841].into_iter().for_each(|seed| _ = World::new(seed).run_congested(seed));
-    [400_298, 400_468, 400_586]
+    [400_298, 400_468, 400_586, 720_493, 720_755]
         .into_iter()
         .for_each(|seed| _ = World::new(seed).run_beside_slow_lenders(seed, 1, 1000));
     [1306, 3725, 919_691].into_iter().for_each(|seed| _ = World::new(seed).run_suspended());
