@@ -27,7 +27,7 @@ pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 8;
+const HANDOVER_VERSION: u32 = 9;
 
 /// What the agent gives each program.
 pub struct Admission {
