@@ -27,3 +27,14 @@ All 18 far runs printed what the all-local runs printed, stayed within the budge
 This gives the figures for one commit:
 
     bench/slowdown --mb 16384 --threads 16 --lenders 16 --runs 3 --seed 1
+
+## From 1a2f8d8f to 5c93e5f0
+
+Each job's ranges overlap. These are `bench/slowdown join rollup pagerank --mb 4096 --local 0.08 --threads 8 --lenders 8 --seed 1 --kill-lender`, with the commits in turn, three times each, on an idle machine of 32 AMD EPYC cores.
+All 18 far runs were right, and within the budget.
+
+| Job | Far, 1a2f8d8f | Far, 5c93e5f0 |
+|---|---|---|
+| `join` | 8.2 s (7.5-8.8) | 7.6 s (6.7-8.5) |
+| `rollup` | 4.2 s (4.0-4.2) | 4.4 s (4.1-4.7) |
+| `pagerank` | 7.2 s (6.7-7.3) | 6.6 s (6.5-7.5) |

@@ -24,6 +24,7 @@ mod diversion;
 mod environment;
 mod exec;
 mod fork;
+mod given_stacks;
 mod glibc;
 mod growth;
 mod halting;

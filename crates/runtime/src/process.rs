@@ -155,6 +155,7 @@ fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish:
     let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
     let tidy = || {
         crate::wires::sweep();
+        crate::given_stacks::sweep();
         local_heap::trim();
         signals::refuse_unseen_handlers();
         if let Some(status) = pthread::status_after_bare_exits() {

@@ -21,7 +21,7 @@ use crate::allocators;
 use crate::backing::is_far;
 use crate::caller::Caller;
 use crate::glibc::next;
-use crate::mode::{Mode, is_own};
+use crate::mode::Mode;
 use crate::stacks::Routine;
 use crate::thread::{ExitKey, Thread};
 use crate::wires::{self, Purpose};
@@ -69,11 +69,10 @@ unsafe extern "C" fn pthread_create(
             if !attributes.is_null() && libc::pthread_attr_getstacksize(attributes, &raw mut stack_bytes) == 0 {
                 crate::small_stacks::note_stack(stack_bytes);
             }
-            if attributes.as_ref().is_some_and(|attributes| keep_stack_local(attributes).is_err()) {
-                return libc::EAGAIN;
-            }
             crate::stacks::create_thread(attributes, routine, argument, |attributes, routine, argument| {
-                create(thread, attributes, routine, argument)
+                crate::given_stacks::create_thread(attributes, routine, argument, |routine, argument| {
+                    create(thread, attributes, routine, argument)
+                })
             })
         };
     }
@@ -132,26 +131,6 @@ unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
     }
     OWN_THREADS.fetch_sub(1, SeqCst);
     result
-}
-
-/// A thread's stack holds its thread-local variables, ours too, which are used under locks that a fault needs. So a far one is made
-/// local. What a forked child has inherited needs none of its own locks. The error is an `errno`.
-///
-/// # Safety
-/// `attributes` are initialised.
-unsafe fn keep_stack_local(attributes: &pthread_attr_t) -> Result<(), c_int> {
-    let (mut low, mut bytes) = (std::ptr::null_mut(), 0);
-    // SAFETY: the caller's.
-    unsafe { libc::pthread_attr_getstack(attributes, &raw mut low, &raw mut bytes) };
-    // glibc keeps a stack's top, which is null until the program sets one. `pthread_attr_setstackaddr` sets no size.
-    let top = low.addr().wrapping_add(bytes);
-    if !is_far(top.wrapping_sub(1)) || !is_own(top - 1) {
-        return Ok(());
-    }
-    // SAFETY: the caller's.
-    unsafe { libc::pthread_attr_getstacksize(attributes, &raw mut bytes) };
-    let _signals = SignalMask::block();
-    Thread::current().inside(|| crate::mappings::keep_for_stack(top.saturating_sub(bytes)..top))
 }
 
 /// glibc allocates the slots of all keys but the first 32. In a forked child it clears those of the other threads

@@ -84,6 +84,10 @@ pub(crate) fn clear(thread: pid_t, purpose: Purpose) {
 
 /// Takes away the wires of threads that have gone.
 pub(crate) fn sweep() {
+    WIRES.lock().retain(|&(thread, _), _| is_alive(thread));
+}
+
+pub(crate) fn is_alive(thread: pid_t) -> bool {
     // SAFETY: signal 0 is not sent. The kernel only looks for the thread.
-    WIRES.lock().retain(|&(thread, _), _| unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, 0) } == 0);
+    unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, 0) == 0 }
 }

@@ -32,6 +32,20 @@ fn threads_run_on_the_stacks_that_they_are_given() {
 }
 
 #[test]
+fn a_stack_is_far_again_once_its_thread_has_ended() {
+    let (program, cluster) = (Program::compile("advice/freed_stacks.c", &[]), Cluster::start(4, "512MiB"));
+    cluster.run(&["--local-memory=96MiB"], &program.stock).args(["32", "given"]).finish().success_within(96);
+}
+
+#[test]
+fn a_stack_may_have_a_hole_or_be_mostly_reserved() {
+    let (program, cluster) = (Program::compile("advice/odd_stacks.c", &[]), Cluster::start(4, "256MiB"));
+    for case in ["hole", "reserved"] {
+        cluster.run(&["--local-memory=96MiB"], &program.stock).arg(case).success();
+    }
+}
+
+#[test]
 fn a_handler_may_end_in_a_jump_to_mprotect() {
     let (program, cluster) = (Program::compile("advice/tail_calls.c", &[]), Cluster::start(4, "256MiB"));
     let output = cluster.run(&["--local-memory=64MiB"], program.tune(&["16"])).arg("128").success();

@@ -26,7 +26,7 @@ use libc::PROT_READ;
 use self::far::{change, holds, pages, refuse};
 pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
-pub(crate) use self::placement::{MAX_CHUNK_BYTES, keep_for_stack, map, may_be_a_reservation, may_be_far};
+pub(crate) use self::placement::{MAX_CHUNK_BYTES, map, may_be_a_reservation, may_be_far, set_stack};
 use crate::backing::is_far;
 use crate::job::{self, local_ranges};
 use crate::mode::{Mode, is_own};

@@ -48,10 +48,13 @@ pub(crate) fn map(tag: Tag, bytes: usize, protection: c_int) -> Result<usize, c_
     Ok(start)
 }
 
-/// Makes far memory local where it lies, until it is freed.
-pub(crate) fn keep_for_stack(stack: Range<usize>) -> Result<(), c_int> {
-    let start = stack.start - stack.start % PAGE_BYTES;
-    open_and_change(pages(start, stack.end - start)?, Change::Stack)
+/// Says whether whole far pages are a thread's stack, which is local. Its holes and its guards are left as they are.
+pub(crate) fn set_stack(stack: Range<usize>, is_stack: bool) -> Result<(), c_int> {
+    let stack = pages(stack.start, stack.len())?;
+    let parts = if !is_stack || holds(&stack) { vec![stack] } else { heap().mapped_parts(&stack) };
+    let pieces = parts.iter().flat_map(|part| cache().restrictions.attributes(part));
+    let mut due = pieces.filter(|(_, old)| if is_stack { old.protection & PROT_WRITE != 0 } else { old.is_stack });
+    due.try_for_each(|(piece, _)| change(piece, Change::Stack(is_stack)))
 }
 
 /// `MAP_FIXED` on far memory: how allocators commit and decommit, and how a file is put into reserved addresses.

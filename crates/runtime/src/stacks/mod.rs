@@ -19,7 +19,7 @@ use libc::{pthread_attr_t, pthread_t};
 use crate::glibc::next;
 use limits::Limits;
 pub(crate) use limits::{expect_filter, note_limit};
-pub(crate) use room::Routine;
+pub(crate) use room::{Routine, ThreadCall, before_routine};
 
 /// The pass adds a few hundred bytes at most to the smallest frames that may recurse, which have 16 or 32.
 const GROWTH: usize = 32;

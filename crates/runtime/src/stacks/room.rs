@@ -61,7 +61,7 @@ struct Start {
 
 /// It is returned in two registers.
 #[repr(C)]
-struct Call(usize, *mut c_void);
+pub(crate) struct ThreadCall(pub usize, pub *mut c_void);
 
 impl Start {
     const fn new() -> Self {
@@ -184,24 +184,33 @@ pub(super) fn start_thread(
     error
 }
 
-/// It leaves no frame behind, which a cancelled thread would have to unwind.
-#[unsafe(naked)]
-unsafe extern "C" fn run_thread(start: *mut c_void) -> *mut c_void {
-    extern "C" fn note_room(start: &Start) -> Call {
-        let (call, top) = (Call(start.routine.load(Relaxed), start.argument.load(Relaxed)), stack_pointer());
-        ROOM.set(Some([top - start.room_bytes.swap(0, Release), top]));
-        call
-    }
-    std::arch::naked_asm!(
-        ".cfi_startproc",
-        "push rax", ".cfi_adjust_cfa_offset 8",
-        "call {note_room}",
-        "pop rdi", ".cfi_adjust_cfa_offset -8",
-        "mov rdi, rdx", "jmp rax",
-        ".cfi_endproc",
-        note_room = sym note_room,
-    )
+extern "C" fn note_room(start: &Start) -> ThreadCall {
+    let (call, top) = (ThreadCall(start.routine.load(Relaxed), start.argument.load(Relaxed)), stack_pointer());
+    ROOM.set(Some([top - start.room_bytes.swap(0, Release), top]));
+    call
 }
+
+/// Defines a thread's routine that calls `$prepare`, and jumps to the [`ThreadCall`] that it returns. That leaves no frame behind,
+/// which a cancelled thread would have to unwind.
+macro_rules! before_routine {
+    ($name:ident, $prepare:path) => {
+        #[unsafe(naked)]
+        unsafe extern "C" fn $name(start: *mut std::ffi::c_void) -> *mut std::ffi::c_void {
+            std::arch::naked_asm!(
+                ".cfi_startproc",
+                "push rax", ".cfi_adjust_cfa_offset 8",
+                "call {}",
+                "pop rdi", ".cfi_adjust_cfa_offset -8",
+                "mov rdi, rdx", "jmp rax",
+                ".cfi_endproc",
+                sym $prepare,
+            )
+        }
+    };
+}
+pub(crate) use before_routine;
+
+before_routine!(run_thread, note_room);
 
 /// A stack that the program provides may be one of its local variables. The room then ends below that.
 fn avoid(stack: &libc::stack_t) {

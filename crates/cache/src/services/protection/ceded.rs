@@ -35,7 +35,7 @@ impl Protection {
                 && self.lines.line_at(id.start()).is_some_and(|line| !line.is_ceded())
         };
         let room_bytes = self.budget.capacity_bytes().saturating_sub(self.budget.total_bytes() / KEPT_DIVISOR);
-        if !matches!(change, Change::Stack) && lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
+        if !matches!(change, Change::Stack(true)) && lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
             static ONCE: Once = Once::new();
             ONCE.call_once(|| {
                 sys::post(
@@ -47,7 +47,7 @@ impl Protection {
             return Err(libc::ENOMEM);
         }
         lines().try_for_each(|id| self.cede_line(id, dead_lines.contains(&id.index())))?;
-        if matches!(change, Change::Stack) {
+        if matches!(change, Change::Stack(true)) {
             // Most of a stack is never touched.
             lines().for_each(|id| self.lines.line(id).keep_small());
         }

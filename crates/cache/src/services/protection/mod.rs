@@ -35,8 +35,8 @@ pub enum Change<'a> {
     Lock(c_int),
     /// `munlock`.
     Unlock,
-    /// `pthread_create` with this stack. That holds thread-local variables, ours too, so it must never fault.
-    Stack,
+    /// Whether a thread runs on this stack. That holds thread-local variables, ours too, so it must never fault.
+    Stack(bool),
     /// Has the function put another mapping, with this protection, in the place of the whole range.
     Overlay(c_int, &'a dyn Fn() -> Result<(), c_int>),
     /// Makes the pages plain, and keeps their bytes. Overlaid ones become zeros.
@@ -63,7 +63,7 @@ impl Change<'_> {
             Self::Guard(is_guard) => Attributes { is_guard, ..old },
             Self::Lock(_) => Attributes { is_locked: true, ..old },
             Self::Unlock => Attributes { is_locked: false, ..old },
-            Self::Stack => Attributes { is_stack: true, ..old },
+            Self::Stack(is_stack) => Attributes { is_stack, ..old },
             Self::Overlay(protection, _) => Attributes { protection, is_overlaid: true, ..Attributes::PLAIN },
             Self::Reset | Self::Free => Attributes::PLAIN,
         };
