@@ -316,6 +316,15 @@ fn a_fiber_that_changes_threads_uses_each_ones_variable() {
 }
 
 #[test]
+fn so_it_does_if_its_accessor_may_be_replaced() {
+    for flags in [&["-DWEAK"][..], &["-fPIC", "-fsemantic-interposition"]] {
+        let program = Program::compile("same/migrating.c", &[&["-DFIBER", "-DACCESSOR"], flags].concat());
+        assert_eq!(program.stock_output(&["1000"]), "500 500\n");
+        assert_same_locally(&program, &["100"], &["1000"]);
+    }
+}
+
+#[test]
 fn larger_stacks_leave_room_for_all_threads_under_a_limit_on_memory() {
     let program = Program::compile("speculation/recursion.c", &[]);
     let tuned = program.tune(&["1000000", "main"]);

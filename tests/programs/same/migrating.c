@@ -8,7 +8,10 @@
 #ifdef ACCESSOR
 static _Thread_local long tally;
 
-// The stock compiler does not inline it: it has a file of its own, or is LARGE, or nothing is optimised.
+// The stock compiler does not inline it: it has a file of its own, or is LARGE or WEAK, or nothing is optimised.
+#ifdef WEAK
+__attribute__((weak))
+#endif
 long *own_tally(void) {
 #ifdef LARGE
     volatile int spent = 0;

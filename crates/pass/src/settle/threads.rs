@@ -3,7 +3,7 @@
 //! LLVM assumes that a function ends on the thread on which it began. So it computes the address of a thread-local variable once, even if
 //! a fiber moves to another thread between two uses. Programs prevent that by a call which their compiler does not inline.
 
-use crate::ir::{Function, Value};
+use crate::ir::{Builder, Function, Opcode, Value};
 use crate::module::Module;
 
 /// Their results depend on the thread, although LLVM is told that they depend on nothing.
@@ -34,5 +34,15 @@ pub fn settle(module: &Module) -> bool {
     let is_meant = |&function: &Function| function.attribute("alwaysinline").is_none() && asks_for_thread(function);
     let functions: Vec<_> = module.unit().definitions().into_iter().filter(is_meant).collect();
     functions.iter().for_each(|function| function.add_attribute("noinline"));
+    functions.iter().copied().filter(|function| function.attribute("memory").is_none()).for_each(keep_calls_in_place);
     !functions.is_empty()
+}
+
+/// Clang infers nothing about a function that may be replaced, such as a weak one. A second link knows that it is not, and would find
+/// that its calls can be moved. So it gets an effect, which takes no instruction.
+fn keep_calls_in_place(function: Function) {
+    let unit = function.unit();
+    let first = function.entry().instructions().into_iter().find(|one| one.opcode() != Some(Opcode::LLVMAlloca));
+    let effect = unit.declare("llvm.sideeffect", unit.void().function(&[]));
+    Builder::before(first.expect("a block has an end")).call(effect, &[]);
 }
