@@ -693,6 +693,16 @@ fn results_that_are_left_to_the_compiler_are_the_stock_builds_and_other_files_ar
 }
 
 #[test]
+fn so_they_are_if_the_compiler_fuses_in_spite_of_a_pragma() {
+    same_as_stock(
+        "$CC -O2 -DFIRST=fused -c main.c sum.c weight.c
+         for flags in -ffp-contract=fast -ffast-math; do
+           $CC -O2 -march=native $flags -c fused.c; $CC main.o sum.o weight.o fused.o -o job; ./job; tune ./job; ./job
+         done",
+    );
+}
+
+#[test]
 fn so_they_are_after_the_users_own_lto_and_in_a_library_that_has_nothing_else() {
     same_as_stock(
         "for flags in '-flto=thin -ffast-math' '-flto -ffast-math' '-flto=thin -fopenmp-simd'; do

@@ -19,11 +19,16 @@ pub const WARNING: &str = "farside-ld: warning: some arithmetic may round otherw
 
 /// Whether a fat object is loose, or has coroutines and arithmetic that the compiler may have done itself.
 pub fn may_round_otherwise(contents: &[u8]) -> bool {
-    let is_optimised = super::passes::optimises(&member::recorded_flags(contents));
+    let flags = member::recorded_flags(contents);
+    let is_optimised = super::passes::optimises(&flags);
     let bitcode = member::bitcode(contents).filter(|_| is_optimised && member::offers_bitcode(contents));
     let has_coroutines = bitcode.is_some_and(|bitcode| memchr::memmem::find(bitcode, b"llvm.coro.begin").is_some());
     let module = bitcode.and_then(|bitcode| Module::parse(bitcode).ok());
-    module.is_some_and(|module| module.is_loose() || has_coroutines && farside_pass::has_open_calls(&module))
+    module.is_some_and(|module| {
+        module.is_loose()
+            || super::passes::may_have_fused(&module, &flags)
+            || has_coroutines && farside_pass::has_open_calls(&module)
+    })
 }
 
 /// Gives the [`WARNING`] if this run of clang has made such an object, which therefore has no closed seal.

@@ -17,6 +17,9 @@ use crate::toolchain;
 /// Recorded in place of flags that steer LLVM in ways which a list of passes does not show.
 pub const UNREPEATABLE_FLAG: &str = "-mllvm";
 
+/// Recorded if clang's code generator may fuse any product with a sum. It then ignores pragmas, and the bitcode does not show it.
+const FUSING_FLAG: &str = "-ffp-contract=fast";
+
 /// What the names of the flags contain that switch passes on and off.
 const SWITCHES: &[&str] = &["vectorize", "unroll", "loop-", "-matrix"];
 /// How the flags start that cannot be repeated.
@@ -35,7 +38,29 @@ pub fn flags_to_record(arguments: &[OsString]) -> Vec<&str> {
         }
         before = flag;
     }
+    flags.extend(fuses(arguments).then_some(FUSING_FLAG));
     flags
+}
+
+/// Whether the `arguments` may amount to the [`FUSING_FLAG`].
+fn fuses(arguments: &[OsString]) -> bool {
+    let (mut fuses, mut by_name) = (false, false);
+    for flag in arguments.iter().filter_map(|argument| argument.to_str()) {
+        match flag {
+            "-Ofast" | "-ffast-math" | "-funsafe-math-optimizations" | "-ffp-model=fast" | "-ffp-model=aggressive" => {
+                fuses = true
+            }
+            "-fno-fast-math" => fuses = by_name,
+            _ if flag.starts_with("-ffp-contract=") => [fuses, by_name] = [flag == FUSING_FLAG; 2],
+            _ => {}
+        }
+    }
+    fuses
+}
+
+/// Whether clang's code generator was free to choose some of a module's results, under the recorded `flags`.
+pub fn may_have_fused(module: &Module, flags: &[String]) -> bool {
+    flags.iter().any(|flag| flag == FUSING_FLAG) && module.adds_floats()
 }
 
 /// Whether clang optimises under the recorded `flags`. An earlier release recorded no level but `-O3`.

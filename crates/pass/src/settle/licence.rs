@@ -4,7 +4,7 @@
 //! around, down to the scheduling of instructions. So nothing can settle such a *loose* module: only its machine code has its results.
 
 use crate::analysis::loops::{Loop, Loops};
-use crate::ir::{Function, Value};
+use crate::ir::{Function, Opcode, Value};
 use crate::module::Module;
 
 /// LLVM also infers the like flags of single instructions, where they change nothing. So the function's attributes count instead.
@@ -18,6 +18,12 @@ impl Module {
             function.instructions().into_iter().any(|one| one.may_round_otherwise() || assumes && is_float(one))
                 || !requests_to_vectorise(function, is_float).is_empty()
         })
+    }
+
+    /// Whether it has a sum into which the code generator could fuse a product.
+    pub fn adds_floats(&self) -> bool {
+        let mut all = self.unit().definitions().into_iter().flat_map(Function::instructions);
+        all.any(|one| matches!(one.opcode(), Some(Opcode::LLVMFAdd | Opcode::LLVMFSub)))
     }
 
     /// Whether inlining could make it loose.

@@ -9,7 +9,7 @@ use farside_plan::Obstacle;
 use rayon::prelude::*;
 
 use super::{Input, Relink};
-use crate::link::member;
+use crate::link::{member, passes};
 
 impl Relink {
     /// Takes their bitcode from the objects that are loose. If the first link compiled one, that goes for all objects: only the same
@@ -22,7 +22,7 @@ impl Relink {
             let is_inlined =
                 input.was_bitcode && !input.is_rust || input.flags.iter().any(|flag| flag == member::UNOPTIMISED_FLAG);
             Ok([
-                module.is_loose(),
+                module.is_loose() || !input.was_bitcode && passes::may_have_fused(&module, &input.flags),
                 is_inlined && module.may_become_loose(),
                 is_inlined && farside_pass::has_floats(&module),
             ])
