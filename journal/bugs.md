@@ -148,7 +148,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A rounding mode that an instruction, a host or a plug-in set was lost](bugs/rounding-mode-set-by-assembly-is-lost.md)
 - [With `-flto` a table or a `pow` differed in its last bit](bugs/users-lto-folds-otherwise.md)
 - [With a full `-flto` a last bit differed, and `-fvirtual-function-elimination` did not build](bugs/full-lto-rounds-otherwise.md)
-- [In Rust, the last bit of `powf` could differ from the stock build's](bugs/rusts-powers-round-otherwise.md)
+- [In Rust, the last bit of `powf` could differ from the stock build's](bugs/rusts-powers-round-otherwise.md) \*
+- [It still can with `lto = true`, or a dependency's own `opt-level`](bugs/rusts-powers-differ-under-some-profiles.md) (open)
+- [A file whose pragma switches `-ffast-math` off computed other numbers once tuned](bugs/fusing-in-spite-of-a-pragma-is-lost.md)
+- [A tuned fiber used another thread's variable if its accessor was weak](bugs/tuned-fiber-sees-through-a-weak-accessor.md)
 - [A tuned fiber that changed threads went on using its first thread's variable](bugs/tuned-fiber-uses-another-threads-variable.md)
 - [Memory that was read as another type across a call gave an old value once tuned](bugs/aliasing-across-a-call-is-lost.md)
 - [A file that was compiled without `-flto` took part in LTO all the same](bugs/file-without-lto-is-inlined-by-the-link.md)

@@ -1,6 +1,6 @@
 # In Rust, the last bit of `powf` could differ from the stock build's
 
-**Status:** mended.
+**Status:** mended in part: [two cases are open](rusts-powers-differ-under-some-profiles.md).
 
 - **Found by:** reading, after [the fix](users-lto-folds-otherwise.md) for `-flto=thin`.
 - **How it showed:** `x.powf(y)` in one crate, with `-1.` from another, became a division. Now and then that has another last bit than the C library's result.
@@ -10,7 +10,7 @@
 - **Weighed:** to compile each crate with such a call to machine code. That is exact by construction, but one `powf` in the generator of its input would leave a whole job untuned, as it would ours.
 - **Fix:** before the link, `farside-ld` [replays ThinLTO on each such crate alone](../../crates/driver/src/link/crates.rs), with and without folding, as it does for C's `-flto`. What is folded there stays folded, and every other call
   is pinned to the C library. With `lto` in the profile all crates are replayed together; with `lto = "off"`, each unit alone.
-- **What it rests on:** the replay is our LLVM's, at the level of the final crate, and without the standard library's bitcode. So a dependency with an `opt-level` of its own could still be inlined otherwise. No such difference has been seen.
+- **What it rests on:** the replay is our LLVM's, at the level of the final crate, and without the standard library's bitcode. So a dependency with an `opt-level` of its own can still be inlined otherwise.
 - **Test:** `rusts_powers_are_folded_only_where…` in `tests/e2e/tests/builds.rs`; seen to fail without the fix. Its program gave the stock bits, untuned and tuned, under nine settings of the profile.
   So did nine of `rand_distr`'s distributions, with `num-complex`'s powers.
 - **Cost:** each link parses all of Rust's bitcode once more, and optimises each unit with such a call two or three times more. A unit in which the replay folds something is tuned after unrolling, which serves its loops less well.
