@@ -95,6 +95,11 @@ pub fn yield_to_ending() {
     }
 }
 
+/// Settles the job's status and message, unless another has. It is for a thread that must go on while the job ends.
+pub fn decide_ending(status: i32, why: impl Display) {
+    ending().decide(status, why);
+}
+
 /// Ends the whole job with this status and message. It neither locks nor allocates, and runs none of the program's code.
 pub fn end_job(status: i32, why: impl Display) -> ! {
     end_job_after(status, why, |_| ())

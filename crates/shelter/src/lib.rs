@@ -24,7 +24,7 @@ pub use annexes::{Kept, Poller};
 pub use clerk::{Courier, appoint_clerk, make, make_pair, privately, share_with_clerk, use_private_descriptors};
 pub use ending::{Ending, Step};
 pub use last_acts::{
-    PRINTING_TIME, WINDING_UP_TIME, end_job, end_job_after, follow_ending, share_ending, unshare_ending,
+    PRINTING_TIME, WINDING_UP_TIME, decide_ending, end_job, end_job_after, follow_ending, share_ending, unshare_ending,
     yield_to_ending,
 };
 pub use notices::{keep_standard_error, say};

@@ -22,6 +22,11 @@ impl Ending {
         Self(format!("the child of a `fork` {what_it_did}"))
     }
 
+    /// The message if the whole job ends for it.
+    pub fn of_job(&self) -> String {
+        format!("{}. The whole job ends here rather than give a wrong result", self.0)
+    }
+
     pub fn unserved(errno: i32) -> Self {
         Self::because(format_args!("cannot reach its parent's far memory: {}", io::Error::from_raw_os_error(errno)))
     }

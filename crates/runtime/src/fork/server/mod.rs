@@ -182,9 +182,7 @@ fn run_errands(job: &Job, to_do: &Mutex<Receiver<Errand>>, inbox: &Inbox) {
     while let Some(errand) = next() {
         match errand {
             Errand::Say(line) => crate::glibc::post(line),
-            Errand::End(Ending(why)) => {
-                job.cache.forks.end_job(&format!("{why}. The whole job ends here rather than give a wrong result"))
-            }
+            Errand::End(ending) => job.cache.forks.end_job(&ending.of_job()),
             Errand::Sync => {
                 inbox.post(Notice::Synced(job.cache.sync_snapshots().is_ok() && !job.has_left.load(SeqCst)))
             }
@@ -338,7 +336,10 @@ impl Server {
     fn hear_births(&mut self, births: &OwnedFd) -> Result<(), Ending> {
         while let Ok((Message::Birth(fork), socket)) = Message::receive(births) {
             let snapshot = Rc::new(RefCell::new(Snapshot::new(self.job.cache, fork)));
-            self.admit(socket, Memory::new(self.job.cache.addresses().start), snapshot)?;
+            // A child takes a closed connection for its parent's death, so the true reason must be on record first.
+            let _still_open = socket.as_ref().map(|socket| rustix::io::fcntl_dupfd_cloexec(socket, 0));
+            self.admit(socket, Memory::new(self.job.cache.addresses().start), snapshot)
+                .inspect_err(|ending| farside_shelter::decide_ending(farside_abi::EXIT_REFUSED, ending.of_job()))?;
         }
         Ok(())
     }
