@@ -34,11 +34,20 @@ fn sync() -> Result<(), (c_int, String)> {
         "the process from which this one has inherited its heap has gone, or cannot reach two lenders";
     let job = JOB.get().filter(|job| Mode::get() == Mode::Far && job.wake());
     let job = job.ok_or_else(|| (libc::ENOTSUP, IS_LOCAL.into()))?;
-    // This comes first, as an ancestor that exits meanwhile leaves its part in this process's local memory.
-    crate::fork::sync_snapshots(job).map_err(|_| (libc::EIO, NOT_BY_ANCESTOR.into()))?;
-    let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
-    let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited).collect());
-    saved.map_err(|why| (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string()))
+    // An ancestor that exits leaves its part in this process's local memory, and frees its copies. So that memory is copied
+    // last, and again if one has left meanwhile.
+    loop {
+        crate::fork::sync_snapshots(job).map_err(|_| (libc::EIO, NOT_BY_ANCESTOR.into()))?;
+        let kept = crate::fork::kept_snapshots(job);
+        let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
+        let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited).collect());
+        saved.map_err(|why| {
+            (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string())
+        })?;
+        if crate::fork::kept_snapshots(job) == kept {
+            return Ok(());
+        }
+    }
 }
 
 /// For the Python module: the job's totals as JSON, in the manner of `snprintf`. Outside a job the length is 0.

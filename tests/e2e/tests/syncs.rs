@@ -103,6 +103,21 @@ fn a_child_whose_parent_has_exited_saves_what_it_was_left() {
 }
 
 #[test]
+fn a_child_whose_parent_exits_during_its_sync_saves_what_it_was_left() {
+    let cluster = Cluster::with_options(2, &["--capacity=1GiB", "--latency=6ms"], false);
+    let mut job = cluster.run(&["--local-memory=256MiB"], "sh");
+    let mut job = job.args(["-c", "\"$0\" | cat"]).arg(Program::compile("syncs/daemon.c", &[]).far).start();
+    assert_sync_saves_all(&mut job, &cluster, 0..2, "daemon");
+    job.finish().success();
+}
+
+#[test]
+fn a_sync_makes_no_child_depend_on_a_parent_without_far_memory() {
+    let cluster = Cluster::start(LENDERS, "64MiB");
+    cluster.run(&["--local-memory=128MiB"], Program::compile("syncs/killed.c", &[]).far).success();
+}
+
+#[test]
 fn a_forked_child_that_is_kept_local_saves_its_heap_too() {
     let cluster = Cluster::start(LENDERS, "256MiB");
     let mut job = family_with(&cluster, &["--children=local"], FIRST_PROCESS, "80 sg").start();

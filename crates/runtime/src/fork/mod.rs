@@ -246,14 +246,20 @@ pub(crate) fn sync_snapshots(worker: &Job) -> io::Result<()> {
         Ok::<_, io::Error>(ours)
     };
     let asked: Vec<_> = connection::servers().map(|(ancestor, it)| (ancestor, without_forks(|| ask(it)))).collect();
-    asked.into_iter().try_for_each(|(ancestor, socket)| {
-        // The server fills the first page of its addresses only when it has delivered all others.
-        let has_left = || worker.cache.lines.present_pages(ancestor.cache.addresses().start).contains(0);
-        match socket.and_then(|socket| Ok(Message::receive(socket)?)) {
-            Err(error) if !has_left() => Err(error),
-            _ => Ok(()),
-        }
+    asked.into_iter().try_for_each(|(ancestor, socket)| match socket.and_then(|socket| Ok(Message::receive(socket)?)) {
+        Err(error) if !has_left(ancestor, worker) => Err(error),
+        _ => Ok(()),
     })
+}
+
+/// How many ancestors still keep a snapshot for the `worker`. It never rises.
+pub(crate) fn kept_snapshots(worker: &Job) -> usize {
+    connection::servers().filter(|(ancestor, _)| !has_left(ancestor, worker)).count()
+}
+
+/// A server fills the first page of its addresses only when it has delivered all others.
+fn has_left(ancestor: &Job, worker: &Job) -> bool {
+    worker.cache.lines.present_pages(ancestor.cache.addresses().start).contains(0)
 }
 
 /// Whether an ancestor serves some of this process's faults.

@@ -193,6 +193,10 @@ impl Saver {
     fn send_dirty_lines(&self, since_ns: u64) {
         // No line moves to another address while the layout is locked.
         let layout = self.lines.lock_layout();
+        // Interception would make forked children depend on a process that has no far memory.
+        if !self.lines.is_intercepting() && self.budget.all_lines().is_empty() {
+            return;
+        }
         self.lines.start_intercepting(&layout);
         // Ceded lines are in no queue, and lines pass between the two kinds meanwhile.
         let mut ceded: BTreeSet<_> = self.lines.restrictions.ceded_lines().collect();
