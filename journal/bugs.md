@@ -30,7 +30,6 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A forked child that had become another user could end the job](bugs/another-users-child-ends-the-job.md) \*
 - [A job did not inherit an ignored `SIGPIPE`, or a closed standard file](bugs/ignored-sigpipe-kills-a-job.md)
 - [A generated program had a data race, and the fuzzer blamed Farside](bugs/generated-program-has-a-data-race.md)
-- [Once both copies of a line of the local pool are lost, every sync fails](bugs/lost-copy-of-the-pool-fails-every-sync.md)
 - [`/proc/self/pagemap` shows evicted pages as never touched](bugs/pagemap-calls-evicted-pages-untouched.md)
 - [An unmapped far page still passes for mapped](bugs/unmapped-far-pages-keep-their-bytes.md)
 - [`MADV_DONTNEED` across an unmapped page discarded nothing](bugs/advice-across-a-hole-does-nothing.md)
@@ -85,6 +84,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A child vanished without a word if its parent died at the fork](bugs/child-vanishes-at-the-fork.md) \*
 - [`unshare -p` ended a step, and hung a child that had its ancestor's id](bugs/children-in-a-namespace-of-processes.md)
 - [Once both lenders of the pool's copy had died, every sync failed](bugs/lost-copy-of-the-pool-fails-every-sync.md)
+- [A parent's exit undid its child's sync](bugs/parents-exit-undoes-a-childs-sync.md) \*
+- [The death of a child that had only synced ended the job](bugs/killed-child-that-synced-ends-the-job.md)
+- [A child that its parent could not admit said that the parent had died](bugs/refused-child-blames-its-parents-death.md)
 - [`farside_sync` returned 0 for writes that only one lender held](bugs/sync-returns-0-with-one-copy.md)
 - [Heap that the kernel had swapped out was taken for untouched, and read as zeros](bugs/swapped-out-heap-becomes-zeros.md)
 - [A forked child read what its parent wrote after the fork](bugs/forked-child-sees-parents-later-writes.md)

@@ -7,5 +7,5 @@
 - **Cause:** since [dfc5319b](child-vanishes-at-the-fork.md) a child whose connection closes ends the job. A server that could not keep a connection closed it first, and left the job's end to another thread. The two raced.
 - **Fix:** the server holds the connection open until it has recorded its reason.
 - **What was weighed:** a child that waits a while for its parent's word lets a pipeline finish without it. A server that leaks such connections runs out of descriptors, and one that hears no more births can block a `fork`.
-- **Test:** the same, unchanged. With eight at once, it failed 27 times of 40 without the fix.
+- **Test:** the same, unchanged. With eight at once, it failed 27 times of 40 without the fix, and never in 40 with it.
 - **Cost:** two system calls for each fork.
