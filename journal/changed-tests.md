@@ -337,3 +337,8 @@ Any change of the protocol moves a seed, so the events are now scripted. The see
 | Other unit tests, and the proxy | Only follow changed interfaces |
 
 After that reading, the long campaign lost `--expect-slow-lenders`; `-fopenmp-simd` moved to one seed in sixteen, which spares 104; the exit's test checks its status again; and both seeds are played.
+
+## A parent that dies at its fork
+
+`no_pipeline_goes_on_without_a_child_whose_parent_died_at_the_fork` failed one run of four on busy cores. Its child had been served before its parent's death, and so met the open bug
+[`pipeline-goes-on-without-a-killed-steps-child`](../tests/bugs/pipeline-goes-on-without-a-killed-steps-child/run). A tracer now holds the child until the parent is dead. The assertions are the same. No second reader has seen this.
