@@ -17,6 +17,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A sync that could not succeed waited six times its timeout](bugs/sync-outwaits-its-timeout.md)
+- [The loss of a lender that was alone on its host ended the job](bugs/lone-lenders-loss-ends-the-job.md)
+- [A sync failed for a lost copy of local memory, which it could have made again](bugs/sync-fails-on-a-copy-that-it-could-remake.md)
 - [Under another namespace's `/proc`, the end of a job killed strangers](bugs/jobs-end-kills-a-stranger-under-a-foreign-proc.md)
 - [Lenders that had lost etcd did not repair a suspended job onto new lenders](bugs/new-authority-stops-a-suspended-jobs-repair.md)
 - [A job that woke while etcd was down could not find a heap that had moved](bugs/job-that-wakes-without-etcd-cannot-find-its-heap.md)

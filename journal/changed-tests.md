@@ -342,3 +342,10 @@ After that reading, the long campaign lost `--expect-slow-lenders`; `-fopenmp-si
 
 `no_pipeline_goes_on_without_a_child_whose_parent_died_at_the_fork` failed one run of four on busy cores. Its child had been served before its parent's death, and so met the open bug
 [`pipeline-goes-on-without-a-killed-steps-child`](../tests/bugs/pipeline-goes-on-without-a-killed-steps-child/run). A tracer now holds the child until the parent is dead. The assertions are the same. No second reader has seen this.
+
+## Waiting for a second host, and bridges
+
+| Change | Verdict |
+|---|---|
+| The outside case `writes-stand-still-behind-copies-to-a-bad-lender` demanded writes on hosts `a b b` with `a` bad, which takes two copies on one host. `writes_wait_for_a_second_host…` stands for it | The same fault, which lasts throughout. Writes must wait and not fail, go on once a host joins, and pass a drain without one copy being sent to the bad lender. It counts copies where the old one measured a rate |
+| `a_crash_is_repaired_while_the_job_is_suspended…` lost its `should_panic`, and has an agent | It plays 100 seeds and goes on through a restart of all. The story without an agent is still an expected failure |

@@ -11,4 +11,4 @@
 - **Cost:** none expected; not measured.
 - **Attempts to break it:** A second engineer made the same attack as on [the readers' fix](lender-that-moves-no-data-stalls-readers-for-good.md), and left one lender bad while others
   failed and the job allocated. It held.
-  The first layout, hosts `a b b`, needed [a repair onto one host](../store-two-hosts-always.md), and now rightly ends the job at its timeout. On `a b b c` the same load keeps 0.95 passes a second, against 1.1 on `a b c`.
+  The first layout, hosts `a b b`, needed [a repair onto one host](../store-two-hosts-always.md), and now [waits for a second](lone-lenders-loss-ends-the-job.md). On `a b b c` the same load keeps 0.95 passes a second, against 1.1 on `a b c`.

@@ -3,6 +3,7 @@
 //! **Invariant:** it links no LLVM, so that a lender's machine needs only this one file. What needs the compiler is
 //! handed to `farside-tune`, which lies beside it.
 
+mod bridge;
 mod cancel;
 mod cluster;
 mod doctor;

@@ -1,7 +1,7 @@
 //! How a lender tells a suspended job from a dead one, when the job has neither a lease nor a connection.
 //!
 //! A suspended job can renew nothing and cannot connect again, but its kernel still accepts connections for it. So a job's agent
-//! listens on a port, and hangs up on all callers at once. A call that is accepted and then left waiting has found the agent
+//! listens on a port, and hangs up on its callers, unless they ask for a [bridge](crate::bridge). A call that is accepted and then left waiting has found the agent
 //! stopped. The port of a dead job refuses, or is silent. Another program that has come to own it is sent a line of
 //! nonsense, to which it answers or hangs up.
 
@@ -14,15 +14,17 @@ use std::time::{Duration, Instant};
 use farside_wire::JobId;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+use crate::bridge::Bridge;
+
 const NONSENSE: &[u8] = b"farside: is this job suspended?\r\n\r\n";
+const _: () = assert!(NONSENSE.len() >= farside_lender::BRIDGE_PASS_BYTES, "or a running agent would wait for more");
 /// The longest time between calls, and the longest that a running agent may take to hang up.
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 /// A call that is left waiting ends when its machine has been silent for nine times this long, and as long before.
 const KEEPALIVE: Duration = Duration::from_secs(10);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Opens an agent's port, on the address from which this machine reaches `lender`.
-pub fn listen(lender: SocketAddr) -> io::Result<SocketAddr> {
+pub fn listen(lender: SocketAddr, bridge: Bridge) -> io::Result<SocketAddr> {
     // A datagram socket is given its route without sending anything.
     let route = UdpSocket::from(Socket::new(Domain::for_address(lender), Type::DGRAM, None)?);
     route.connect(lender)?;
@@ -30,9 +32,7 @@ pub fn listen(lender: SocketAddr) -> io::Result<SocketAddr> {
     // Every lender's calls stay in the queue until the agent runs again.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     let address = listener.local_addr()?;
-    std::thread::Builder::new().spawn(move || {
-        listener.incoming().filter(Result::is_err).for_each(|_| std::thread::sleep(ACCEPT_PAUSE));
-    })?;
+    bridge.serve(listener)?;
     Ok(address)
 }
 

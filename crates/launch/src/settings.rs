@@ -27,6 +27,8 @@ pub struct Settings {
     pub has_reservation: bool,
     /// How long a read waits while both copies are unreachable.
     pub unreachable_timeout: Duration,
+    /// Whether it waits without a limit while it lacks only a second host.
+    pub awaits_second_host: bool,
     /// The mechanisms that are switched off.
     pub without: Without,
     /// How the governor chooses.

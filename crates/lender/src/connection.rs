@@ -12,6 +12,7 @@ use farside_wire::{Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
+use crate::caretaker::Stock;
 use crate::hearsay::Word;
 use crate::inbox::Inbox;
 use crate::job_link::{Direction, JobLink};
@@ -272,13 +273,14 @@ impl Connection {
         let Some((word, frame_bytes)) = control::decode(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
             return self.receive_messages(turn);
         };
-        let answer = control::encode(&match word {
-            Word::Errand(errand) => rounds::run_here(turn.state, errand),
+        let answer = match word {
+            Word::Errand(errand) => control::encode(&rounds::run_here(turn.state, errand)),
             Word::Lenders(lenders) => {
                 *turn.state.hearsay.lock() = lenders;
-                None
+                control::encode(&None::<Stock>)
             }
-        });
+            Word::Probe(padding) => control::encode(&padding),
+        };
         self.outbox.push(turn.buffers.copy(&answer));
         self.inbox.consume(frame_bytes);
         turn.spend(COMMAND_WORK_BYTES + answer.len());

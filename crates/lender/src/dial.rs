@@ -1,6 +1,6 @@
 //! Blocking connections to a lender, for those who have a thread to spare: a pull, and a query.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,6 +8,15 @@ use farside_transport::{Stream, tcp};
 use farside_wire::handshake::{Caller, Role, Verdict};
 use farside_wire::{LenderId, Secret};
 use socket2::{Domain, SockRef, Socket, Type};
+
+/// The size of a [`bridge_pass`].
+pub const BRIDGE_PASS_BYTES: usize = 32;
+
+/// What a lender says first at an agent's port, to be connected to this `lender`. That still demands its own handshake.
+pub fn bridge_pass(lender: LenderId, secret: &Secret) -> [u8; BRIDGE_PASS_BYTES] {
+    let signature = secret.sign(b"bridge", &lender.0.to_le_bytes());
+    std::array::from_fn(|index| signature.as_bytes()[index])
+}
 
 /// Connects to `lender` and shakes hands. Every step, and every later read or write, fails after `timeout` of silence.
 pub(crate) fn dial(
@@ -17,11 +26,27 @@ pub(crate) fn dial(
     role: Role,
     timeout: Duration,
 ) -> io::Result<Stream> {
+    dial_by(None, lender, address, secret, role, timeout)
+}
+
+/// Likewise, but over a [bridge](crate::bridges) if one is given.
+pub(crate) fn dial_by(
+    bridge: Option<SocketAddr>,
+    lender: LenderId,
+    address: SocketAddr,
+    secret: &Secret,
+    role: Role,
+    timeout: Duration,
+) -> io::Result<Stream> {
+    let address = bridge.unwrap_or(address);
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     tcp::tune(SockRef::from(&socket))?;
     socket.connect_timeout(&address.into(), timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
+    if bridge.is_some() {
+        (&socket).write_all(&bridge_pass(lender, secret))?;
+    }
     let mut stream = Stream::new(socket);
     let (found, verdict) = stream.shake(&mut Caller::new(lender, role), secret).map_err(name_silence)?;
     match (found == lender, verdict) {

@@ -24,6 +24,8 @@ const REST: Duration = Duration::from_millis(100);
 pub(crate) enum Word {
     Errand(Errand),
     Lenders(Vec<Member>),
+    /// This alone is answered otherwise: in kind.
+    Probe(control::Padding),
 }
 
 /// The thread ends soon after the lender.

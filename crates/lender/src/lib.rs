@@ -12,6 +12,7 @@
 //! memory stays bounded.
 
 mod access;
+mod bridges;
 mod buffers;
 mod bulk;
 pub mod caretaker;
@@ -45,6 +46,7 @@ mod slowest;
 mod state;
 mod tempo;
 mod throttle;
+mod ways;
 mod worker;
 
 use std::collections::BTreeSet;
@@ -61,6 +63,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 pub use buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
+pub use dial::{BRIDGE_PASS_BYTES, bridge_pass};
 pub use job_link::JobBandwidth;
 pub use reach::unreached;
 pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, query, reclaim};
@@ -201,6 +204,11 @@ impl Lender {
     /// The lenders that the directory knows, and does not hear from. They are told of the members.
     pub fn set_absentees(&self, absentees: Vec<Member>) {
         *self.state.absentees.lock() = absentees;
+    }
+
+    /// The ports of jobs' agents, through which it may reach lenders that it cannot call.
+    pub fn set_agents(&self, agents: Vec<SocketAddr>) {
+        *self.state.ways.agents.lock() = agents;
     }
 
     /// The size of its copies of which it finds no other on those `members` that stay. It asks them, which may take seconds.

@@ -16,16 +16,18 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use farside_transport::Stream;
-use farside_wire::control::{Piece, Place, Pull};
+use farside_wire::control::{Outcome, Piece, Place, Pull};
 use farside_wire::data::{Body, Header, Request, Shape, Status, Trailer};
 use farside_wire::handshake::Role;
 use farside_wire::{Checksum, Class, Epoch, JobId, packing};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::access::Access;
-use crate::dial::dial;
+use crate::bridges;
+use crate::dial::dial_by;
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::memory::Region;
@@ -35,6 +37,8 @@ use crate::state::State;
 /// Divides every slab's size, and stays in the cache until it is summed.
 const PIECE_BYTES: u32 = 512 << 10;
 const PIECES_IN_FLIGHT: usize = 8;
+/// How often a job hears that its pull is moving.
+const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
 
 /// Starts the pull, or queues it. Its answer comes by post to the connection `asker` of `worker`.
 pub(crate) fn start(
@@ -50,7 +54,7 @@ pub(crate) fn start(
         move || {
             while let Some(pull) = state.pulls.pop(job, order.source) {
                 if let Some(copy) = pull.copy.upgrade().filter(|copy| copy.awaits(&pull.order)) {
-                    let result = fill(&state, pull.worker, job, &pull.order, &copy);
+                    let result = fill(&state, job, &pull, &copy);
                     finish(&state, job, &pull, copy, result);
                 }
             }
@@ -63,10 +67,13 @@ pub(crate) fn start(
     }
 }
 
-fn finish(state: &State, job: JobId, pull: &Ordered, copy: Arc<Replica<Region>>, result: io::Result<()>) {
+fn finish(state: &Arc<State>, job: JobId, pull: &Ordered, copy: Arc<Replica<Region>>, result: io::Result<()>) {
     let answer = state.ledger.write().finish_pull(job, &pull.order, &copy, result.is_ok());
     if let Err(error) = result {
         tracing::warn!(%job, source = %pull.order.address, %error, "could not copy a slab");
+        if pull.asker.is_none() {
+            bridges::seek(state, pull.order.source, pull.order.address);
+        }
     }
     // The room that the answer promises must really be free.
     drop(copy);
@@ -75,12 +82,23 @@ fn finish(state: &State, job: JobId, pull: &Ordered, copy: Arc<Replica<Region>>,
     }
 }
 
-fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<Region>) -> io::Result<()> {
+fn fill(state: &State, job: JobId, pull: &Ordered, copy: &Replica<Region>) -> io::Result<()> {
+    let order = &pull.order;
     let (mut done_pieces, mut patience, mut silence_left) = (0, order.patience, order.longest_silence);
+    let mut told_at = Instant::now();
+    let mut tell_of_progress = || {
+        if let Some(asker) = pull.asker.filter(|_| told_at.elapsed() >= PROGRESS_PERIOD) {
+            told_at = Instant::now();
+            let answer = state.ledger.read().answer(job, Outcome::Receiving);
+            state.mailboxes[pull.worker].post(Letter::Answer(asker, answer));
+        }
+    };
     loop {
         let (done_before, waited) = (done_pieces, patience.min(silence_left));
-        let mut stream = dial(order.source, order.address, &state.config.secret, Role::Pull(job), waited)?;
-        let result = receive_pieces(&mut stream, &mut done_pieces, state, worker, order, copy);
+        // A job that has ordered a pull carries the copy itself if that fails.
+        let bridge = state.ways.bridge_to(order.source).filter(|_| pull.asker.is_none());
+        let mut stream = dial_by(bridge, order.source, order.address, &state.config.secret, Role::Pull(job), waited)?;
+        let result = receive_pieces(&mut stream, &mut done_pieces, state, pull, &mut tell_of_progress, copy);
         silence_left = if done_pieces > done_before { order.longest_silence } else { silence_left - waited };
         if silence_left.is_zero() || !result.as_ref().is_err_and(is_silence) {
             return result;
@@ -97,8 +115,8 @@ fn receive_pieces(
     stream: &mut Stream,
     done_pieces: &mut u32,
     state: &State,
-    worker: usize,
-    order: &Pull,
+    &Ordered { worker, ref order, .. }: &Ordered,
+    mut tell_of_progress: impl FnMut(),
     copy: &Replica<Region>,
 ) -> io::Result<()> {
     let pieces = u32::try_from(order.bytes / u64::from(PIECE_BYTES)).map_err(io::Error::other)?;
@@ -121,7 +139,7 @@ fn receive_pieces(
             let is_filled = copy.fill().has(0..bytes_of(pieces).start);
             return if is_filled { Ok(()) } else { Err(io::Error::other("some pieces were no longer wanted")) };
         };
-        let (trailer, packed_bytes) = replies.receive(stream, &mut data)?;
+        let (trailer, packed_bytes) = replies.receive(stream, &mut data, &mut tell_of_progress)?;
         let reply = trailer.decode(piece, Checksum::of(&data))?;
         if reply.status != Status::Done {
             return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
@@ -145,7 +163,12 @@ impl Replies {
     }
 
     /// Unpacks the next reply into `data`. Returns its trailer, and its size on the way.
-    fn receive(&mut self, stream: &mut Stream, mut data: &mut [u8]) -> io::Result<(Trailer, usize)> {
+    fn receive(
+        &mut self,
+        stream: &mut Stream,
+        mut data: &mut [u8],
+        mut on_bytes: impl FnMut(),
+    ) -> io::Result<(Trailer, usize)> {
         let mut packed_bytes = 0;
         loop {
             let unread = &self.buffer[self.unread.clone()];
@@ -167,6 +190,7 @@ impl Replies {
                     Err(error) if error.kind() == io::ErrorKind::Interrupted => 0..kept_bytes,
                     read => 0..kept_bytes + read?,
                 };
+                on_bytes();
             }
         }
     }

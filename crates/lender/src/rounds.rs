@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
@@ -11,11 +12,11 @@ use farside_wire::handshake::Role;
 use farside_wire::{JobId, Member, control};
 
 use crate::caretaker::{self, Caretaker, Errand, PATIENCE, Stock, Task};
-use crate::dial::dial;
+use crate::dial::dial_by;
 use crate::hearsay::Word;
-use crate::pull;
 use crate::report::receive;
 use crate::state::State;
+use crate::{bridges, pull};
 
 /// The time between looks at the ledger, while no job is silent and while one is.
 const IDLE_TICK: Duration = Duration::from_millis(200);
@@ -101,8 +102,17 @@ fn go_round<'a>(
     })
 }
 
-fn visit(state: &State, member: &Member, errands: &[Errand]) -> io::Result<Vec<Stock>> {
-    let mut stream = dial(member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?;
+fn visit(state: &Arc<State>, member: &Member, errands: &[Errand]) -> io::Result<Vec<Stock>> {
+    let bridge = state.ways.bridge_to(member.id);
+    let stocks = visit_by(bridge, state, member, errands);
+    if stocks.is_err() || bridge.is_some() {
+        bridges::seek(state, member.id, member.address);
+    }
+    stocks
+}
+
+fn visit_by(bridge: Option<SocketAddr>, state: &State, member: &Member, errands: &[Errand]) -> io::Result<Vec<Stock>> {
+    let mut stream = dial_by(bridge, member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?;
     let (mut stocks, mut received) = (Vec::new(), Vec::new());
     for batch in errands.chunks(ERRANDS_IN_FLIGHT) {
         stream.write_all(&batch.iter().flat_map(|&it| control::encode(&Word::Errand(it))).collect::<Vec<_>>())?;

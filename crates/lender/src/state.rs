@@ -19,6 +19,7 @@ use crate::pull_queue::PullQueues;
 use crate::report::{CopyReport, Counters, Report};
 use crate::slowest::Slowest;
 use crate::throttle::Throttle;
+use crate::ways::Ways;
 
 /// The last bucket holds every wait of seven seconds or more.
 const WAIT_BUCKETS: usize = 93;
@@ -61,6 +62,7 @@ pub(crate) struct State {
     /// The lenders to give [hearsay](crate::hearsay) to, and the latest that has come while the directory was out of reach.
     pub absentees: Mutex<Vec<Member>>,
     pub hearsay: Mutex<Vec<Member>>,
+    pub ways: Ways,
     /// How many connections each job has open.
     pub connected: Mutex<FxHashMap<JobId, usize>>,
     pub inbound: Throttle,
@@ -151,6 +153,7 @@ impl State {
             is_stopping: AtomicBool::new(false),
             absentees: Mutex::default(),
             hearsay: Mutex::default(),
+            ways: Ways::default(),
             config,
         })
     }

@@ -40,7 +40,7 @@ fn sync() -> Result<(), (c_int, String)> {
         crate::fork::sync_snapshots(job).map_err(|_| (libc::EIO, NOT_BY_ANCESTOR.into()))?;
         let kept = crate::fork::kept_snapshots(job);
         let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
-        let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited).collect());
+        let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited.clone()).collect());
         saved.map_err(|why| {
             (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string())
         })?;

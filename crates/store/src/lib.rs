@@ -169,6 +169,17 @@ impl Store {
         route.is_some_and(|route| !route.copies.iter().any(|copy| tables.contacts[copy.index()].is_up))
     }
 
+    /// Whether any [expendable](Placement::expendable) slab should be replaced.
+    pub fn has_replaceable_slabs(&self) -> bool {
+        let tables = self.control.shared.view.read();
+        tables.routes.iter().flatten().any(|route| route.writing == protocol::Writing::Replaceable)
+    }
+
+    /// See [`Config::unreachable_timeout`].
+    pub fn unreachable_timeout(&self) -> std::time::Duration {
+        self.control.shared.config.unreachable_timeout
+    }
+
     /// A new channel. It connects to a lender when it first needs to.
     pub fn channel(&self) -> Channel {
         Channel::new(Arc::clone(&self.control))

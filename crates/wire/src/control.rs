@@ -1,7 +1,7 @@
 //! The commands by which a job creates, fences, copies and frees its slabs, and their framing.
 //!
 //! A lender carries out a session's commands in order, and answers each once. Only a [`Command::Pull`] that
-//! has begun gets a second answer, when it ends, unless it is carried; and a [`Command::Reach`] that succeeds.
+//! has begun gets further answers, while it moves and when it ends, unless it is carried; and a [`Command::Reach`] that succeeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -396,6 +396,8 @@ pub enum Outcome {
     Missing(SlabId, Epoch),
     /// The new copy is being filled. It takes writes.
     Pulling(SlabId, Epoch),
+    /// Bytes have just come for a pull. It is said now and then, for as long as that goes on.
+    Receiving,
     /// The new copy is complete.
     Pulled(SlabId, Epoch),
     /// There is no room for the new copy.
@@ -431,7 +433,12 @@ impl Outcome {
     pub fn may_come_late(&self) -> bool {
         matches!(
             self,
-            Self::Reached(_) | Self::Pulling(..) | Self::Pulled(..) | Self::NoRoomToPull(..) | Self::NotPulled(..)
+            Self::Reached(_)
+                | Self::Pulling(..)
+                | Self::Receiving
+                | Self::Pulled(..)
+                | Self::NoRoomToPull(..)
+                | Self::NotPulled(..)
         )
     }
 }

@@ -14,6 +14,7 @@ struct State {
     cut: bool,
     closed: bool,
     clients: Vec<Weak<TcpStream>>,
+    refused: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -57,6 +58,10 @@ impl Proxy {
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Some(target) = gate.pass() else { return };
+                let refused = gate.state.lock().unwrap().refused.clone();
+                if !refused.is_empty() && is_from(&client, &refused) != Some(false) {
+                    continue;
+                }
                 let Ok(server) = TcpStream::connect(target) else { continue };
                 let (client, server) = (Arc::new(client), Arc::new(server));
                 gate.state.lock().unwrap().clients.push(Arc::downgrade(&client));
@@ -106,6 +111,11 @@ impl Proxy {
         }
     }
 
+    /// Hangs up on the later calls of these processes.
+    pub fn refuse(&self, pids: &[u32]) {
+        self.gate.set(|state| state.refused = pids.to_vec());
+    }
+
     /// Starts or ends the partition.
     pub fn set_cut(&self, cut: bool) {
         self.gate.set(|state| state.cut = cut);
@@ -118,6 +128,17 @@ impl Drop for Proxy {
         // Wakes the accepting thread.
         let _ = TcpStream::connect_timeout(&self.address, std::time::Duration::from_secs(1));
     }
+}
+
+/// Whether one of these processes has the other end.
+fn is_from(client: &TcpStream, pids: &[u32]) -> Option<bool> {
+    let ports = [client.peer_addr().ok()?, client.local_addr().ok()?].map(|end| format!(":{:04X}", end.port()));
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let mut rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+    let row = rows.find(|row| row[1].ends_with(&ports[0]) && row[2].ends_with(&ports[1]))?;
+    let socket = std::path::PathBuf::from(format!("socket:[{}]", row[9]));
+    let mut files = pids.iter().flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
+    Some(files.any(|file| file.path().read_link().is_ok_and(|it| it == socket)))
 }
 
 fn forward(mut from: &TcpStream, mut to: &TcpStream, gate: &Gate) {

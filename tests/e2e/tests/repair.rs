@@ -102,6 +102,34 @@ fn without_a_second_host_writes_wait_and_everyone_is_told_why() {
 }
 
 #[test]
+fn by_default_an_allocation_waits_for_a_second_host_too() {
+    let mut cluster = Cluster::start(0, "0");
+    let [lone, ..] = ["a", "b", "b"].map(|host| cluster.add_lender_on(host, "160MiB"));
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    cluster.kill(lone);
+    ledger.begin("allocate 32");
+    ledger.process.wait_for_output("MiB waits for a second host");
+    cluster.add_lender_on("c", "160MiB");
+    assert_eq!(ledger.answer(), "ok");
+    ledger.run(&["write", "check"]);
+}
+
+/// All that the job has is local, and the lenders had only the copy that its first sync made.
+#[test]
+fn a_sync_that_begins_with_both_copies_of_local_memory_lost_succeeds_once_there_are_new_lenders() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let mut ledger = Ledger::start(&cluster, &["--unreachable-timeout=60s"]);
+    ledger.run(&["write"]);
+    assert!(cluster.status().used_bytes() > 0);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    ledger.begin("write");
+    wait_until("both losses", || ledger.process.stderr().matches("lost lender").count() >= 2);
+    (0..2).for_each(|lender| cluster.restart(lender));
+    assert_eq!(ledger.answer(), "ok");
+    assert!(cluster.status().lenders.iter().all(|lender| lender.written_bytes > 0));
+}
+
+#[test]
 fn one_host_is_given_nothing_however_long_the_other_is_away() {
     let mut cluster = Cluster::start(0, "0");
     let [first, second, third] = ["a"; 3].map(|host| cluster.add_lender_on(host, "256MiB"));

@@ -58,6 +58,22 @@ fn a_suspended_job_outlives_a_crash_of_each_lender_and_finds_their_successors_wi
 }
 
 #[test]
+fn lenders_that_cannot_call_each_other_repair_and_drain_a_stopped_jobs_data_through_its_agent() {
+    let mut cluster = Cluster::with_options(4, &["--capacity=160MiB", "--stop-timeout=1h", "--tls"], true);
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    ledger.process.signal(Signal::STOP);
+    let pids = Vec::from_iter((0..4).map(|lender| cluster.process(lender).pid()));
+    (0..4).for_each(|lender| cluster.proxy(lender).refuse(&pids));
+    cluster.kill(0);
+    cluster.wait_for_repair();
+    assert_eq!(cluster.stop(1), 0);
+    cluster.process(2).wait_for_output("goes through a job's agent");
+    cluster.kill(2);
+    ledger.process.signal(Signal::CONT);
+    ledger.run(&["check"]);
+}
+
+#[test]
 fn lenders_are_drained_and_resized_beside_a_suspended_job_and_its_moved_copies_end_with_it() {
     let cluster = Cluster::start(4, "160MiB");
     let ledger = Ledger::filled(&cluster, &[]);

@@ -63,7 +63,7 @@ pub struct PoolRoom {
 impl PoolRoom {
     pub(super) fn new(store: Arc<Store>) -> Self {
         let (start, used_bytes, is_kept, is_kept_for_good, copying) = Default::default();
-        let slabs = Lock::new(Slabs { rooms: [None; _], placement: Placement::new(0), refused_at: None });
+        let slabs = Lock::new(Slabs { rooms: [None; _], placement: Placement::expendable(), refused_at: None });
         let lines = std::array::from_fn(|_| Line::default());
         Self { start, used_bytes, lines, is_kept, is_kept_for_good, slabs, copying, store }
     }
@@ -143,18 +143,18 @@ impl PoolRoom {
         Ok(start..start + bytes)
     }
 
-    /// Lends the room of each of the pool's lines, and the further room, to `copy`. A room is new only the first time.
-    /// Before that, `replace` may give another slab for each of the pool's.
-    pub(crate) fn lend(
-        &self,
-        mut replace: impl FnMut(Slab) -> Option<Slab>,
-        copy: impl FnOnce(&[Option<Room>], &[Option<Room>]),
-    ) {
+    /// Moves to the slabs that `replace` gives for some of the pool's.
+    pub(crate) fn replace_slabs(&self, mut replace: impl FnMut(Slab) -> Option<Slab>) {
         let _copying = self.copying.lock();
-        let mut slabs = self.slabs.lock();
-        for room in slabs.rooms[..POOL_LINES].iter_mut().flatten() {
+        for room in self.slabs.lock().rooms[..POOL_LINES].iter_mut().flatten() {
             *room = replace(room.slab).map_or(*room, |slab| Room { slab, is_new: true });
         }
+    }
+
+    /// Lends the room of each of the pool's lines, and the further room, to `copy`. A room is new only the first time.
+    pub(crate) fn lend(&self, copy: impl FnOnce(&[Option<Room>], &[Option<Room>])) {
+        let _copying = self.copying.lock();
+        let mut slabs = self.slabs.lock();
         let rooms = slabs.rooms.to_vec();
         slabs.rooms.iter_mut().flatten().for_each(|room| room.is_new = false);
         drop(slabs);

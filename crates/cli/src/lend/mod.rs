@@ -6,6 +6,7 @@ mod reclaim;
 mod sizing;
 mod workers;
 
+use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -17,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use farside_directory::{Directory, JobState, LenderRecord, Registration};
 use farside_lender::{Config, JobBandwidth, Lender, caretaker};
-use farside_wire::{Member, SLAB_UNIT_BYTES};
+use farside_wire::{JobId, Member, SLAB_UNIT_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
@@ -264,6 +265,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
     let (mut watch, mut members) = (directory.watch_jobs(), directory.watch_members(Vec::new()));
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
     let mut calls = Calls::new(options.job_grace);
+    let mut agents = BTreeMap::<JobId, SocketAddr>::new();
     let (mut turn, mut goodbyes) = (0, Vec::new());
     let (mut last_listed, mut is_staying) = (Vec::new(), false);
     loop {
@@ -274,6 +276,9 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
         }
         let states = watch.states(lender.jobs());
+        let agent = |&job| Some((job, agents.get(&job).copied().or_else(|| watch.agent_address(job))?));
+        agents = states.keys().filter_map(agent).collect();
+        lender.set_agents(agents.values().copied().collect());
         let absent = states.iter().filter(|&(&job, &state)| state == JobState::Lapsed && !lender.is_connected(job));
         let suspended =
             calls.suspended(absent.filter_map(|(&job, _)| Some((job, watch.agent_address(job)?))), Instant::now());

@@ -30,6 +30,7 @@ use super::processes::{handle_of, has_ended, resume_on_news};
 use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
 use super::{cancellation, replacing};
+use crate::bridge::Bridge;
 use crate::metrics::{self, JobMetrics};
 use crate::transient::{is_transient, transient};
 use crate::values::show_size;
@@ -188,7 +189,9 @@ impl Agent {
         check_secret(&members, &request.settings.secret)?;
         audience.set_members(members.clone());
         // A job that may not listen runs all the same.
-        request.record.agent_address = members.iter().find_map(|member| roll_call::listen(member.address).ok());
+        let listed = audience.clone();
+        let bridge = Bridge { secret: request.settings.secret.clone(), members: Arc::new(move || listed.members()) };
+        request.record.agent_address = members.iter().find_map(|it| roll_call::listen(it.address, bridge.clone()).ok());
 
         admission::check(&request.record, &directory)?;
 

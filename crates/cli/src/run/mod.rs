@@ -89,9 +89,10 @@ pub struct Options {
     owner: Option<String>,
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// How long a read waits while both copies are unreachable, before the job ends with status 69
-    #[arg(long, value_name = "TIME", default_value = "2min", value_parser = values::time)]
-    unreachable_timeout: Duration,
+    /// How long to wait for data that is out of reach, or for a second host, before the job ends with status 69
+    /// [default: 2min for data; no limit for a second host]
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    unreachable_timeout: Option<Duration>,
     /// Switch mechanisms off, to measure what they are worth
     // It shows what a mechanism is worth: without `fields`, `rollup` fetched 31.4 GB in place of 3.47. Empty by default
     // because jobs are then slower, some by many times. Use it to measure, or to find which mechanism a fault lies in.
@@ -171,7 +172,8 @@ pub fn run(options: Options) -> Result<Infallible> {
         far_limit_bytes: None,
         has_reservation: options.reserve.is_some(),
         local_memory_bytes,
-        unreachable_timeout: options.unreachable_timeout,
+        unreachable_timeout: options.unreachable_timeout.unwrap_or(Duration::from_mins(2)),
+        awaits_second_host: options.unreachable_timeout.is_none(),
         without: Without {
             prefetch: off(Mechanism::Prefetch),
             hints: off(Mechanism::Hints),

@@ -120,6 +120,7 @@ pub(crate) fn start(
         far_limit_bytes,
         has_reservation,
         unreachable_timeout,
+        awaits_second_host,
         without,
         governing,
         stats_path,
@@ -137,6 +138,8 @@ pub(crate) fn start(
     farside_shelter::start_posting()?;
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
+        awaits_second_host,
+        is_child: seat != 0,
         limit_bytes: far_limit_bytes,
         count_reserved: place::count_reserved,
         ask_for_members: place::ask_for_members,

@@ -13,6 +13,11 @@ pub struct Config {
     pub secret: Secret,
     /// How long a request waits for a slab that cannot serve it.
     pub unreachable_timeout: Duration,
+    /// Whether writes, syncs and allocations wait without a limit while they lack only a second host. The first allocation of a
+    /// job's first process is refused all the same, as that job has nothing to lose yet.
+    pub awaits_second_host: bool,
+    /// Whether the heap is that of a later step, or of a forked worker.
+    pub is_child: bool,
     /// A lender may always take this long to answer before it is suspected. It gets longer where answers are slow.
     pub least_patience: Duration,
     /// The most that the slabs of all the job's heaps may add up to.
@@ -58,6 +63,8 @@ impl Config {
             job,
             secret,
             unreachable_timeout: Duration::from_secs(60),
+            awaits_second_host: false,
+            is_child: false,
             least_patience: LEAST_PATIENCE,
             limit_bytes: None,
             count_reserved: |bytes, _| bytes,

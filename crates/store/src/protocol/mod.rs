@@ -34,6 +34,4 @@ pub(crate) use dispatcher::FIRST_CREDIT_BYTES;
 pub(crate) use dispatcher::{Dispatcher, LinkId, Part, Payload};
 pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;
-#[cfg(test)]
-pub(crate) use view::Writing;
-pub(crate) use view::{Contact, Notice, Peer, View};
+pub(crate) use view::{Contact, Notice, Peer, View, Writing};

@@ -23,6 +23,8 @@ pub struct Unreachable {
     pub lacks_second_copy: bool,
     /// The reason is that no lender in reach on another host has room for one.
     pub lacks_room: bool,
+    /// The timeout has not passed: the slab is [expendable](crate::Placement::expendable), and other lenders may have room for a new one.
+    pub is_replaceable: bool,
 }
 
 impl fmt::Display for Unreachable {

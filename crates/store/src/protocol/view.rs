@@ -58,6 +58,8 @@ pub(crate) enum Writing {
     Held,
     /// Not until a lender comes back, or has room, and that has been so for the unreachable timeout.
     Stuck,
+    /// It is expendable and out of reach, and two hosts answer. Nothing waits for it.
+    Replaceable,
 }
 
 /// Where a slab is.
@@ -115,7 +117,8 @@ impl Tables {
         let lacks_second_copy = is_write && up.len() == 1;
         let blamed = down.into_iter().chain(up.into_iter().filter(|_| !lacks_second_copy));
         let lenders = blamed.map(|contact| contact.address).collect();
-        Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room }
+        let is_replaceable = route.writing == Writing::Replaceable;
+        Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room, is_replaceable }
     }
 
     pub fn under_replicated_bytes(&self) -> u64 {

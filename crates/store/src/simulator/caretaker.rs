@@ -30,7 +30,7 @@ impl Rounds {
     pub fn step(&mut self, own: usize, lenders: &mut [Lender], network: &mut Network) {
         let now = network.now;
         let passes = |to: &Lender, from: &Lender, network: &Network| {
-            let apart_until = network.apart_until([to.machine, from.machine]);
+            let apart_until = network.caretakers_apart_until([to.machine, from.machine]);
             to.is_alive && now >= to.paused_until && (to.member.id == from.member.id || now >= apart_until)
         };
         for (_, to, errand) in self.errands.extract_if(.., |(due, ..)| *due <= now) {

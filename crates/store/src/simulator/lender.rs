@@ -315,8 +315,10 @@ impl Lender {
 pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
     for mut pull in std::mem::take(&mut lenders[index].pulls) {
         let source = lenders.iter().find(|lender| lender.member.id == pull.order.source).unwrap();
+        let apart_until =
+            if pull.connection.is_some() { Network::apart_until } else { Network::caretakers_apart_until };
         let is_silent =
-            network.now < network.apart_until([source.machine, lenders[index].machine]).max(source.paused_until);
+            network.now < apart_until(network, [source.machine, lenders[index].machine]).max(source.paused_until);
         let mut has_failed = !source.is_alive || network.now - pull.heard_at > pull.order.patience;
         if !has_failed && network.now - pull.heard_at > Duration::from_secs(30) {
             network.count("pull waited for half a minute");

@@ -163,11 +163,17 @@ fn a_job_that_reaches_only_a_few_lenders_outlives_a_restart_of_all() {
     assert!(tally.contains_key("clone ordered") && tally.contains_key("copy dropped by its lender"), "{tally:#?}");
 }
 
-/// An open bug: see tests/bugs/README.md.
+#[test]
+fn a_crash_is_repaired_while_the_job_is_suspended_and_the_lenders_are_apart() {
+    let tally = run_each(0..100, |seed| World::new(seed).run_suspended_and_apart(true));
+    assert!(tally.contains_key("crash in the job's absence"), "{tally:#?}");
+}
+
+/// No repair is possible then: nothing that runs reaches two lenders.
 #[test]
 #[should_panic = "waited in vain for a repair"]
-fn a_crash_is_repaired_while_the_job_is_suspended_and_the_lenders_are_apart() {
-    World::new(1).run_suspended_and_apart();
+fn so_it_is_if_every_agent_is_suspended_too() {
+    World::new(1).run_suspended_and_apart(false);
 }
 
 /// The store alone cannot, as nobody that it knows answers. Its job must tell it of the members.

@@ -94,6 +94,8 @@ pub struct Network {
     pub outages: Vec<Outage>,
     /// Pairs of machines that never reach each other again. The job reaches both.
     pub severed: BTreeSet<[usize; 2]>,
+    /// An agent runs, through which the caretakers of such machines reach each other.
+    pub has_bridge: bool,
     max_delay_us: u64,
     last_connection: u64,
 }
@@ -107,7 +109,7 @@ impl Network {
         let mut rng = Rng::with_seed(seed);
         let max_delay_us = rng.choice([20, 2_000, 30_000]).unwrap();
         let (now, tally, connections, outages, severed, last_connection) = Default::default();
-        Self { now, rng, tally, connections, outages, severed, max_delay_us, last_connection }
+        Self { now, rng, tally, connections, outages, severed, has_bridge: false, max_delay_us, last_connection }
     }
 
     pub fn count(&mut self, event: &'static str) {
@@ -177,6 +179,12 @@ impl Network {
             return Duration::MAX;
         }
         self.outages[one].from_lenders.max(self.outages[other].from_lenders)
+    }
+
+    /// The same for caretakers, and for the clones that they order.
+    pub fn caretakers_apart_until(&self, pair: [usize; 2]) -> Duration {
+        let by_bridge = pair.iter().map(|&it| self.outages[it].from_job.max(self.outages[it].to_job)).max();
+        self.apart_until(pair).min(by_bridge.filter(|_| self.has_bridge).unwrap_or(Duration::MAX))
     }
 
     /// Whether nothing will ever pass on a connection.

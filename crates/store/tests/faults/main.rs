@@ -224,6 +224,61 @@ fn a_reader_gives_up_a_lender_that_loses_large_packets_and_sends_it_no_copy_unti
     heap.check();
 }
 
+/// The bad lender is alone on its host, and once it is empty it would be the first choice for any copy.
+#[test]
+fn writes_wait_for_a_second_host_and_never_behind_copies_to_a_lender_that_loses_large_packets() {
+    let cluster = LocalCluster::start(4, 40 << 20);
+    let (mut members, unreachable_timeout) = (cluster.members(), Duration::from_secs(5));
+    members.iter_mut().zip(["a", "b", "b", "c"]).for_each(|(member, host)| member.host = host.into());
+    let (address, mischief) = proxy::start(members[0].address, 0);
+    members[0].address = address;
+    let store = Store::new(Config { unreachable_timeout, awaits_second_host: true, ..cluster.config() }).unwrap();
+    store.set_members(members[..3].to_vec());
+    let mut heap = Heap::new(&store, 6).with_noise();
+    mischief.loses_large_packets.store(true, Ordering::Relaxed);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| heap.write(|| ()));
+        eventually(|| store.stats().under_replicated_bytes > 0);
+        std::thread::sleep(2 * unreachable_timeout);
+        assert!(!writer.is_finished());
+        store.set_members(members.clone());
+    });
+    eventually(|| cluster.lender(0).counters().used_bytes == 0);
+    members[1].draining = true;
+    store.set_members(members);
+    let mut passes = 0;
+    eventually(|| {
+        heap.write(|| ());
+        assert_eq!(cluster.lender(0).counters().used_bytes, 0, "a copy was sent to the bad lender");
+        passes += 1;
+        passes >= 20 && cluster.lender(1).counters().used_bytes == 0
+    });
+    heap.check();
+}
+
+#[test]
+fn repairs_that_move_nothing_fail_a_sync_after_one_timeout_however_many_slabs_take_turns() {
+    let mut cluster = LocalCluster::start(3, 256 << 20);
+    let (store, mischief) =
+        proxied(&cluster, Config { unreachable_timeout: Duration::from_secs(5), ..cluster.config() });
+    let _heap = Heap::new(&store, 60).with_noise();
+    mischief.iter().for_each(|it| it.loses_large_packets.store(true, Ordering::Relaxed));
+    cluster.kill(0);
+    assert!(store.sync().is_err());
+    let reports = [1, 2].map(|it| {
+        farside_lender::query(
+            cluster.lender(it).id(),
+            cluster.lender(it).address(),
+            &cluster.config().secret,
+            Duration::from_secs(60),
+        )
+        .unwrap()
+    });
+    // Each try takes an epoch, and is twice as patient as the last.
+    let most_tries = reports.iter().flat_map(|report| &report.copies).map(|copy| copy.epoch.0).max();
+    assert!(most_tries < Some(4), "{most_tries:?}");
+}
+
 #[test]
 fn a_relay_that_has_stalled_is_tried_again_only_by_probes() {
     let cluster = LocalCluster::start(2, 4 << 20);

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
@@ -33,6 +34,9 @@ use crate::sharing::Sharing;
 use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
 use crate::sys::{self, Lock};
+
+/// Between a sync's tries to replace a slab, for which there may be no room yet.
+const REPLACING_PAUSE: Duration = Duration::from_millis(100);
 
 /// The most that a sync's copy of these local ranges takes.
 pub fn copy_bytes(ranges: &[Range<usize>]) -> usize {
@@ -63,8 +67,8 @@ pub(crate) struct Saver {
     local_copy: Lock<ScatteredCopy<usize>>,
     /// By line, by the end of the absence, and by the offset in its bytes.
     absent_copy: Lock<ScatteredCopy<(LineId, u64, usize)>>,
-    /// Slabs of the copies that were out of reach. They go back once a sync has filled their successors.
-    replaced: Lock<Vec<Slab>>,
+    /// How many slabs of those copies have been replaced.
+    replacements: Lock<u64>,
     store: Arc<Store>,
 }
 
@@ -74,7 +78,7 @@ impl Saver {
         let pool_copy = PoolCopy::new(evictor);
         let local_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
         let absent_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
-        let (replaced, store) = (Lock::default(), Arc::clone(store));
+        let (replacements, store) = (Lock::default(), Arc::clone(store));
         Self {
             counters,
             budget,
@@ -86,44 +90,70 @@ impl Saver {
             pool_copy,
             local_copy,
             absent_copy,
-            replaced,
+            replacements,
             store,
         }
     }
 
-    pub fn sync(&self, local: impl FnOnce() -> Vec<Range<usize>>) -> Result<(), SyncError> {
+    pub fn sync(&self, local: impl Fn() -> Vec<Range<usize>>) -> Result<(), SyncError> {
         let _stall = self.counters.stall();
         // Only a job that has had no far memory can be refused.
         let pool = self.pool_room.keep()?;
-        let mut replaced = std::mem::take(&mut *self.replaced.lock());
-        let saved = self.await_writes(|since_ns| {
-            let mut replace = |slab| self.successor_if_out_of_reach(slab).inspect(|_| replaced.push(slab));
+        self.save(|since_ns| {
             self.sharing.try_recall_all(since_ns);
             self.send_dirty_lines(since_ns);
-            self.pool_room.lend(&mut replace, |rooms, further| {
+            self.pool_room.lend(|rooms, further| {
                 self.pool_copy.update(&pool, rooms, since_ns);
                 further.iter().flatten().filter(|it| it.is_new).for_each(|it| self.local_copy.lock().add_room(it.slab));
             });
-            self.local_copy.lock().replace_slabs(replace);
-            self.copy_local(local, since_ns)
-        });
-        if saved.is_ok() && !replaced.is_empty() {
-            self.store.release(&std::mem::take(&mut replaced));
+            self.copy_local(&local, since_ns)
+        })
+    }
+
+    /// Calls `send`, and waits until all has two copies. It begins again if a copy of local memory is lost meanwhile.
+    fn save(&self, send: impl Fn(u64) -> Result<(), Refused>) -> Result<(), SyncError> {
+        let mut waited = Duration::ZERO;
+        loop {
+            let replacements = self.replace_lost_slabs();
+            match self.await_writes(&send).and_then(|()| Ok(self.store.sync()?)) {
+                Err(SyncError::Unreachable(error))
+                    if error.is_replaceable && waited < self.store.unreachable_timeout() =>
+                {
+                    std::thread::sleep(REPLACING_PAUSE);
+                    waited += REPLACING_PAUSE;
+                }
+                // Another sync has replaced a slab that this one had filled.
+                Ok(()) if *self.replacements.lock() != replacements => {}
+                result => return result,
+            }
         }
-        self.replaced.lock().extend(replaced);
-        saved
+    }
+
+    /// Returns how many have been replaced so far.
+    fn replace_lost_slabs(&self) -> u64 {
+        let mut replacements = self.replacements.lock();
+        let mut lost = Vec::new();
+        let mut replace = |slab| self.successor_if_out_of_reach(slab).inspect(|_| lost.push(slab));
+        if self.store.has_replaceable_slabs() {
+            self.pool_room.replace_slabs(&mut replace);
+            self.local_copy.lock().replace_slabs(&mut replace);
+            self.absent_copy.lock().replace_slabs(&mut replace);
+            *replacements += lost.len() as u64;
+            self.store.release(&lost);
+        }
+        *replacements
     }
 
     /// A copy of local memory can be made again, so a sync need not wait for lenders that may never return.
     fn successor_if_out_of_reach(&self, slab: Slab) -> Option<Slab> {
-        let reserve = || self.store.reserve_spare(&[LINE_BYTES as u64], &mut Placement::new(0)).ok()?.pop();
+        let reserve = || self.store.reserve_spare(&[LINE_BYTES as u64], &mut Placement::expendable()).ok()?.pop();
         self.store.is_out_of_reach(slab).then(reserve)?
     }
 
     /// Saves what forked children may read and have not inherited. That had left the cache at their fork. So it is on the lenders,
     /// or parked, or in flight, or has been put back unsaved.
     pub fn sync_snapshots(&self) -> Result<(), SyncError> {
-        self.await_writes(|since_ns| {
+        self.save(|since_ns| {
             for id in self.evictor.parked_lines() {
                 let mut wait = SpinWait::default();
                 while self.lines.line(id).parked_at.is_some() {

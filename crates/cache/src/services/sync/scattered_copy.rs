@@ -29,7 +29,7 @@ fn places_in(slab: Slab) -> impl Iterator<Item = (Slab, u32)> {
 impl<Key: Ord + Copy> ScatteredCopy<Key> {
     pub fn new(store: Arc<Store>) -> Self {
         let (pieces, free, reserved) = Default::default();
-        Self { pieces, free, reserved, placement: Placement::new(0), store }
+        Self { pieces, free, reserved, placement: Placement::expendable(), store }
     }
 
     /// Takes a slab of one line, for good.

@@ -52,6 +52,13 @@ impl Events {
         }
     }
 
+    pub fn handle_waiting_allocation(&mut self, bytes: u64) {
+        self.lines.push(format!(
+            "an allocation of {} waits for a second host: two copies need two hosts, and the lenders in service are on one. Add a lender",
+            mib(bytes)
+        ));
+    }
+
     pub fn handle_reclaimed(&mut self) {
         let line =
             "a lender has taken this job's memory back: the job was replaced or forgotten, or was silent for too long";
@@ -104,7 +111,7 @@ impl Events {
             self.repair = None;
         } else if lacks_room && !std::mem::replace(&mut repair.has_told_of_no_room, true) {
             self.lines.push(format!(
-                "{} has one copy, and no other lender that answers has room for a second on another host. Writes to it wait: add a lender",
+                "{} has one copy, and no other lender that answers has room for a second on another host. Writes to it wait for a second host: add a lender",
                 mib(single_bytes)
             ));
         }

@@ -19,6 +19,7 @@ mod replicas;
 mod reservation;
 mod shortfall;
 mod standby;
+mod standstill;
 mod survey;
 mod syncs;
 
@@ -65,6 +66,7 @@ pub(crate) type Grant = Result<(Vec<Slab>, Placement), Refused>;
 pub(crate) struct Coordinator {
     view: Arc<View>,
     unreachable_timeout: Duration,
+    is_child: bool,
     limit_bytes: Option<u64>,
     count_reserved: fn(u64, bool) -> u64,
     /// The size of all slabs.
@@ -110,6 +112,7 @@ impl Coordinator {
             peers: Peers::new(Arc::clone(&view), config),
             view,
             unreachable_timeout: config.unreachable_timeout,
+            is_child: config.is_child,
             limit_bytes: config.limit_bytes,
             count_reserved: config.count_reserved,
             granted_bytes: 0,
@@ -163,7 +166,8 @@ impl Coordinator {
         let usable =
             self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.lingers() || lender.may_return());
         let is_hopeless = self.has_waited_in_vain && self.peers.is_cut_off();
-        if is_hopeless || bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
+        let copies = if self.peers.awaits_second_host && self.peers.is_cut_off() { 1 } else { 2 };
+        if is_hopeless || bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / copies {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
@@ -249,6 +253,9 @@ impl Coordinator {
             self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standbys.involves(|it| it == peer));
         }
         let (slabs, peers) = (&mut self.slabs, &mut self.peers);
+        if matches!(answer.outcome, Outcome::Receiving | Outcome::Delivered(_) | Outcome::Pulled(..)) {
+            peers.standstill.handle_progress(peers.now);
+        }
         let copied_bytes = match answer.outcome {
             Outcome::Members(ref members) => {
                 let is_current = !members.is_empty() && peers.now >= self.members_at + LENDERS_LAG;
@@ -264,6 +271,7 @@ impl Coordinator {
                 None
             }
             Outcome::Pong
+            | Outcome::Receiving
             | Outcome::Probed(_)
             | Outcome::Freed(_)
             | Outcome::StoodDown(..)
@@ -518,7 +526,8 @@ impl Coordinator {
                 let slabs = reservation.parts.iter().map(|part| Slab::of(part.id)).collect();
                 for part in reservation.parts {
                     let (slab, copies) = (Slab::of(part.id), part.holders.iter().map(|&(peer, _)| peer).collect());
-                    self.slabs[slab.index()] = Some(Replicas::new(part.id, part.bytes, copies, part.standbys));
+                    let replicas = Replicas::new(part.id, part.bytes, copies, part.standbys);
+                    self.slabs[slab.index()].insert(replicas).is_expendable = reservation.placement.is_expendable;
                     self.unsettled.insert(slab);
                     self.publish(slab);
                 }
@@ -540,13 +549,18 @@ impl Coordinator {
 
     fn pursue_syncs(&mut self, single_bytes: u64) {
         if single_bytes == 0 {
+            self.peers.standstill.handle_progress(self.peers.now);
             return self.syncs.call_the_roll(&mut self.peers);
         }
-        self.syncs.await_repair(self.peers.now, self.unreachable_timeout, || {
+        let blame = |writing| {
             let tables = self.view.read();
             let mut routes = self.unsettled.iter().filter_map(|slab| tables.routes.get(slab.index())?.as_ref());
-            routes.find(|route| route.writing == Writing::Stuck).map(|route| tables.blame(route, true))
-        });
+            routes.find(|route| route.writing == writing).map(|route| tables.blame(route, true))
+        };
+        if !self.syncs.is_empty() {
+            blame(Writing::Replaceable).iter().for_each(|error| self.syncs.fail(error));
+            self.syncs.await_repair(self.peers.now, self.unreachable_timeout, || blame(Writing::Stuck));
+        }
     }
 
     fn unsettle(&mut self, is_affected: impl Fn(&Replicas) -> bool) {

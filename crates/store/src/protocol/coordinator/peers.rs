@@ -13,6 +13,7 @@ use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners};
 
 use super::detours::Detours;
 use super::load::Load;
+use super::standstill::Standstill;
 use crate::protocol::config::{Config, HEARTBEAT_PERIOD, LEAST_PATIENCE, QUICK_HEARTBEAT_PERIOD};
 use crate::protocol::view::{Contact, Copies, Peer, Slab, View};
 
@@ -259,6 +260,9 @@ pub(super) struct Peers {
     pub patience: Duration,
     /// See [`Config::failing_after`].
     pub failing_after: Duration,
+    /// See [`Config::awaits_second_host`].
+    pub awaits_second_host: bool,
+    pub standstill: Standstill,
     /// No lender is asked to stand by for now. See [`super::shortfall`].
     pub are_standbys_waived: bool,
     has_holds: bool,
@@ -299,6 +303,8 @@ impl Peers {
             least_patience,
             failing_after,
             patience: least_patience,
+            awaits_second_host: config.awaits_second_host,
+            standstill: Standstill::default(),
             are_standbys_waived: false,
             has_holds: config.has_holds,
             detours: Detours::default(),

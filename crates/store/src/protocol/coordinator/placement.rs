@@ -34,6 +34,7 @@ pub(super) fn is_crowded(room_bytes: u64, capacity_bytes: u64) -> bool {
 #[derive(Clone, Debug)]
 pub struct Placement {
     width: usize,
+    pub(super) is_expendable: bool,
     band: Vec<[Peer; 2]>,
     /// How many of those have got their slab.
     taken: usize,
@@ -44,7 +45,13 @@ pub struct Placement {
 impl Placement {
     /// The object's slabs will go to `width` pairs in turn, while those have room. Width 0 is as wide as is useful.
     pub fn new(width: usize) -> Self {
-        Self { width, band: Vec::new(), taken: 0, shared: BTreeMap::new() }
+        Self { width, is_expendable: false, band: Vec::new(), taken: 0, shared: BTreeMap::new() }
+    }
+
+    /// For slabs whose contents the caller can write again. While one has no copy in reach and two other hosts answer, its writes
+    /// and all syncs fail at once, so that the caller can replace it.
+    pub fn expendable() -> Self {
+        Self { is_expendable: true, ..Self::new(0) }
     }
 
     /// How many pairs a width stands for, among this many lenders.

@@ -202,6 +202,7 @@ impl Coordinator {
             let mut reservation = self.reservations.remove(index);
             if self.make_room_for(&mut reservation, survey, may_begin_round)
                 || (!reservation.is_spare && self.forfeit_for(&mut reservation, survey))
+                || self.await_second_host(&mut reservation, survey)
             {
                 self.reservations.insert(index, reservation);
             } else {
@@ -213,6 +214,26 @@ impl Coordinator {
         if !self.rearranging.owes_word {
             self.help(survey, is_moving);
         }
+    }
+
+    /// Whether a second host might be all that it lacks, and the job waits for one.
+    fn lacks_only_a_host(&self, reservation: &Reservation, survey: &Survey) -> bool {
+        self.peers.awaits_second_host
+            && (self.is_child || self.granted_bytes > 0)
+            && self.peers.is_cut_off()
+            && reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum()
+    }
+
+    /// False if it must be refused.
+    fn await_second_host(&mut self, reservation: &mut Reservation, survey: &Survey) -> bool {
+        let waits = !reservation.is_spare && self.lacks_only_a_host(reservation, survey);
+        if waits {
+            (reservation.began, self.rearranging.survey_at) = (self.peers.now, self.peers.now + SLOW_PERIOD);
+            if !std::mem::replace(&mut reservation.was_told_of, true) {
+                self.events.handle_waiting_allocation(reservation.bytes());
+            }
+        }
+        waits
     }
 
     fn help(&mut self, survey: &Survey, was_moving: bool) {
@@ -334,7 +355,8 @@ impl Coordinator {
             heap_bytes <= whole_bytes / 8 * 9 || (bytes <= whole_bytes && heap_bytes - bytes > self.granted_bytes);
         let is_unsure = has_changed && is_close && now < reservation.began + LONGEST_ROUND;
         self.rearranging.survey_at = now + SLOW_PERIOD;
-        reservation.may_wait(&self.peers) || (has_memory && (is_unsure || self.shortfall.is_provisional(&self.peers)))
+        let may_wait = reservation.may_wait(&self.peers) && !self.lacks_only_a_host(reservation, survey);
+        may_wait || (has_memory && (is_unsure || self.shortfall.is_provisional(&self.peers)))
     }
 
     fn make_room_for_slabs(&mut self, survey: &Survey) {

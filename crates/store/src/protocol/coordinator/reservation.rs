@@ -58,6 +58,8 @@ pub(super) struct Reservation {
     pub is_spare: bool,
     /// It has nothing, and asks nobody.
     pub is_waiting_for_room: bool,
+    /// The user has been told that it waits for a second host.
+    pub was_told_of: bool,
     /// Its lenders were named by [`Self::take`]. True if with standbys.
     planned: Option<bool>,
     /// It is granted only when a recount has shown that all heaps, with it, are no larger.
@@ -86,6 +88,7 @@ impl Reservation {
             timeout,
             is_spare,
             is_waiting_for_room: false,
+            was_told_of: false,
             planned: None,
             most_heap_bytes: None,
             awaits_recount: false,

@@ -170,7 +170,8 @@ impl Shortfall {
 
     /// Whether new slabs need standbys, unless those are waived. A third lender counts even while it is away.
     pub fn expects_standbys(&self, peers: &Peers) -> bool {
-        self.whole_bytes() > 0 || can_repair_any_loss(peers.hosts(|it| it.takes_copies() || it.may_return()))
+        self.whole_bytes() > 0
+            || can_repair_any_loss(peers.hosts(|it| it.takes_copies() || (it.may_return() && it.is_listed)))
     }
 
     /// The lender whose memory the job is short of: the latest to leave.

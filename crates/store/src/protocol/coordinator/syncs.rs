@@ -40,6 +40,10 @@ impl Syncs {
         });
     }
 
+    pub fn fail(&mut self, error: &Unreachable) {
+        self.ended.extend(self.pending.drain(..).map(|sync| (sync.ticket, Err(error.clone()))));
+    }
+
     /// Some slab lacks a copy. `stuck` tells of one for which nothing could be done for the whole timeout.
     pub fn await_repair(&mut self, now: Duration, timeout: Duration, stuck: impl Fn() -> Option<Unreachable>) {
         self.pending.retain_mut(|sync| {

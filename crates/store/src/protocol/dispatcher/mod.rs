@@ -156,6 +156,8 @@ enum Try {
     Waiting,
     /// Waiting, with no end in sight.
     Stuck,
+    /// It is to fail without waiting.
+    Futile,
 }
 
 pub(crate) struct Dispatcher<P: Payload> {
@@ -446,7 +448,11 @@ impl<P: Payload> Dispatcher<P> {
             let is_in_step = writes.on_links == 0 || (writes.epoch == epoch && may_relay);
             let are_up = copies.iter().chain(&filling).all(|&peer| self.lenders.contact(peer).is_up);
             if !(writing == Writing::Open && are_up && is_fenced && is_in_step) {
-                return if writing == Writing::Stuck { Try::Stuck } else { Try::Waiting };
+                return match writing {
+                    Writing::Open | Writing::Held => Try::Waiting,
+                    Writing::Stuck => Try::Stuck,
+                    Writing::Replaceable => Try::Futile,
+                };
             }
             copies.extend(filling);
             if writes.on_links == 0 {
@@ -573,11 +579,11 @@ impl<P: Payload> Dispatcher<P> {
                 self.writes.entry(id).and_modify(|writes| writes.failed_in = None);
                 self.complete(slot, Ok(()));
             }
-            Try::Stuck if is_overdue => {
+            Try::Stuck | Try::Futile if !stays => {
                 let result = self.blame(id, is_write).map_or(Ok(()), Err);
                 self.complete(slot, result);
             }
-            Try::Sent | Try::Waiting | Try::Stuck => {}
+            Try::Sent | Try::Waiting | Try::Stuck | Try::Futile => {}
         }
         !stays
     }

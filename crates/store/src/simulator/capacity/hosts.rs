@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use farside_wire::SLAB_UNIT_BYTES;
+
 use super::Cluster;
-use crate::protocol::{Config, Writing};
+use crate::protocol::{Config, Placement, Writing};
 use crate::simulator::world::World;
 
 impl Cluster {
@@ -57,6 +59,32 @@ fn without_the_second_host_writes_wait_and_syncs_and_allocations_fail_until_it_i
         }
         cluster.run_until("open", |it| it.all_are(Writing::Open));
         assert!(cluster.sync() && cluster.take(0, &[1]));
+    }
+}
+
+#[test]
+fn a_job_that_awaits_a_second_host_fails_nothing_however_long_that_takes() {
+    for (seed, is_dead) in (0..20).zip([true, false].into_iter().cycle()) {
+        let (mut cluster, unreachable_timeout) =
+            (Cluster::new(seed, &[(0, 100), (0, 100), (1, 30)], 1, 4), Duration::from_secs(5));
+        cluster.configure(|config| Config { unreachable_timeout, awaits_second_host: true, ..config });
+        assert!(cluster.take(0, &[2; 10]) && cluster.sync());
+        (cluster.lenders[2].is_silent, cluster.lenders[2].is_listed) = (true, false);
+        cluster.lenders[2].ledger.take_if(|_| is_dead);
+        cluster.announce();
+        cluster.run_until("held", |it| it.all_are(Writing::Held));
+        cluster.jobs[0].coordinator.handle_sync(0);
+        cluster.jobs[0].coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES], Placement::new(0));
+        while cluster.now < 20 * unreachable_timeout {
+            // A moment without the other copies counts by itself.
+            (0..2).for_each(|index| cluster.lenders[index].is_silent = cluster.now.as_secs() == 70);
+            cluster.step();
+            assert!(cluster.all_are(Writing::Held) && cluster.jobs[0].coordinator.poll_sync().is_none());
+        }
+        assert_eq!(cluster.jobs[0].news.iter().filter(|line| line.contains("for a second host")).count(), 2);
+        cluster.join("2".into(), 30);
+        cluster.run_until("granted", |it| it.jobs[0].slabs.len() == 11 && it.all_are(Writing::Open));
+        assert!(cluster.sync());
     }
 }
 

@@ -245,14 +245,18 @@ impl World {
     }
 
     /// A lender crashes while the job is suspended, and no lender reaches another.
-    pub fn run_suspended_and_apart(mut self) {
+    pub fn run_suspended_and_apart(mut self, has_bridge: bool) -> Tally {
+        self.network.has_bridge = has_bridge;
         self.fill();
         self.suspend(Duration::MAX);
         (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
         self.sever_all_lenders();
-        let holder = self.newest_copies().into_values().flatten().next().unwrap();
+        let holder = self.newest_copies().into_values().flatten().next().unwrap_or(0);
         self.stop(holder, Duration::ZERO);
+        self.announce();
         self.wait_until("a repair", Self::seems_repaired);
+        self.restart_all_in_its_absence();
+        self.recover()
     }
 
     fn sever_all_lenders(&mut self) {

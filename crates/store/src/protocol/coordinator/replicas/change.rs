@@ -182,6 +182,7 @@ impl Replicas {
         peers[target].shunned_until = peers.now + SHUN_FOR;
         if is_carried {
             [source, target].into_iter().for_each(|peer| peers.detours.forget(peer));
+            peers.standstill.handle_failed_carrying();
         } else {
             peers.detours.handle_failed_pull([source, target], took, peers.now);
         }

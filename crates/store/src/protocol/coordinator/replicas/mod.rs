@@ -91,6 +91,8 @@ pub(super) struct Replicas {
     is_rearranging: bool,
     /// Writes are waiting for it.
     pub is_urgent: bool,
+    /// See [`Placement::expendable`](super::Placement::expendable).
+    pub is_expendable: bool,
     /// A change has failed to bring its copies into `epoch`, or a write of `epoch` may be astray.
     needs_fence: bool,
     pub standbys: Standbys,
@@ -108,6 +110,8 @@ pub(super) struct Replicas {
     planned_at: Option<Duration>,
     /// And the time that went into pulls which failed.
     failing_for: Duration,
+    /// Since when it has lacked a copy, and has not just been waiting for a second host.
+    lacking_since: Option<Duration>,
     change: Option<Change>,
 }
 
@@ -123,6 +127,7 @@ impl Replicas {
             leaving: Copies::new(),
             is_rearranging: false,
             is_urgent: false,
+            is_expendable: false,
             needs_fence: false,
             standbys,
             lacks_room: false,
@@ -134,6 +139,7 @@ impl Replicas {
             hopeless_for: Duration::ZERO,
             planned_at: None,
             failing_for: Duration::ZERO,
+            lacking_since: None,
             change: None,
         }
     }
@@ -146,13 +152,31 @@ impl Replicas {
         let failing_for = if self.failed_pulls >= HOPELESS_PULLS { self.failing_for } else { Duration::ZERO };
         let writing = if filling.is_some() || (self.is_at_rest() && reachable == self.copies.len()) {
             Writing::Open
-        } else if self.hopeless_for + failing_for >= timeout && self.is_hopeless(peers) {
+        } else if self.is_expendable && reachable == 0 && !peers.is_cut_off() {
+            Writing::Replaceable
+        } else if self.awaits_second_host(peers) {
+            Writing::Held
+        } else if (self.hopeless_for + failing_for >= timeout && self.is_hopeless(peers))
+            || self.has_stood_still_for(timeout, peers)
+        {
             Writing::Stuck
         } else {
             Writing::Held
         };
         let (copies, lacks_room) = (self.copies.clone(), self.awaits_room(peers));
         Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, filling, writing, lacks_room }
+    }
+
+    fn awaits_second_host(&self, peers: &Peers) -> bool {
+        peers.awaits_second_host && self.lacks_room && self.hosts_in_reach(peers) == 1
+    }
+
+    /// A crowded source gets as much longer as it says that its requests take.
+    fn has_stood_still_for(&self, time: Duration, peers: &Peers) -> bool {
+        self.lacking_since.zip(peers.standstill.since()).is_some_and(|(own, all)| {
+            let slowest_request = self.reachable(peers).iter().map(|&peer| peers[peer].slowest_request).sum();
+            peers.now - own.max(all) >= time.saturating_add(slowest_request)
+        })
     }
 
     /// Whether it has as many copies as it should, on lenders that stay.
@@ -284,8 +308,9 @@ impl Replicas {
         if let Some(then) = std::mem::replace(&mut self.planned_at, is_waiting_in_vain.then_some(peers.now)) {
             self.hopeless_for += peers.now - then;
         }
-        if !self.lacks_a_copy(peers) {
-            (self.hopeless_for, self.failing_for) = Default::default();
+        self.lacking_since.get_or_insert(peers.now);
+        if !self.lacks_a_copy(peers) || self.awaits_second_host(peers) {
+            (self.hopeless_for, self.failing_for, self.lacking_since) = Default::default();
         }
     }
 
