@@ -9,6 +9,11 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=__tls_get_addr");
     // The standard library calls `malloc` by name here and there. That must be ours, even if the program has its own.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-Bsymbolic-functions");
+    // A program may hook these exports, which our own calls must then pass by; see `hookable` in `src/caller.rs`.
+    for name in "mmap mmap64 munmap mremap mprotect madvise mlock2 munlock close malloc calloc realloc free".split(' ')
+    {
+        println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap={name}");
+    }
     // What other libraries' constructors allocate is to be far too.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 }

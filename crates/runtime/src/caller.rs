@@ -86,6 +86,24 @@ pub(crate) fn locate() {
     }
 }
 
+/// The assembly of a short export, twice.
+///
+/// Open MPI and UCX hook a function by writing a jump over its first bytes, so the export has room for one. A hook would make our
+/// own calls pass for the program's. So those go to the second copy, for the names that `build.rs` lists.
+macro_rules! hookable {
+    ($name:ident, $code:expr) => {
+        concat!(
+            $code,
+            "\n.p2align 5, 0xcc\n",
+            concat!(".globl __wrap_", stringify!($name), "\n"),
+            concat!(".hidden __wrap_", stringify!($name), "\n"),
+            concat!("__wrap_", stringify!($name), ":\n"),
+            $code,
+        )
+    };
+}
+pub(crate) use hookable;
+
 /// Exports a C function that jumps to `$target` with its [`Caller`] as one more argument, in `$register`.
 macro_rules! export_with_caller {
     ($name:ident($($argument:ident: $type:ty),*) -> $result:ty, $register:literal => $target:path) => {
@@ -93,7 +111,10 @@ macro_rules! export_with_caller {
         #[unsafe(naked)]
         unsafe extern "C" fn $name($($argument: $type),*) -> $result {
             const _: unsafe extern "C" fn($($type,)* $crate::caller::Caller) -> $result = $target;
-            std::arch::naked_asm!(concat!("mov ", $register, ", [rsp]"), "jmp {}", sym $target)
+            std::arch::naked_asm!(
+                $crate::caller::hookable!($name, concat!("mov ", $register, ", [rsp]\njmp {0}")),
+                sym $target,
+            )
         }
     };
 }

@@ -5,6 +5,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_void;
 use std::ptr;
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
 use farside_heap::MIN_ALIGN_BYTES;
@@ -21,6 +22,18 @@ struct Local;
 
 #[global_allocator]
 static LOCAL: Local = Local;
+
+/// Our first blocks, which are never freed. glibc's allocator would move the break before the local heap has started, and a program
+/// with its own `malloc` may rely on finding that where the kernel has put it.
+static EARLY: [AtomicU8; 256 << 10] = [const { AtomicU8::new(0) }; _];
+
+fn allocate_early(layout: Layout) -> Option<*mut u8> {
+    static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+    let base = EARLY.as_ptr().addr();
+    let offset = |used: usize| (base + used).next_multiple_of(layout.align()) - base;
+    let take = |used| Some(offset(used) + layout.size()).filter(|&end| end <= EARLY.len());
+    USED_BYTES.fetch_update(Relaxed, Relaxed, take).ok().map(|used| EARLY[offset(used)..].as_ptr().cast_mut().cast())
+}
 
 fn is_large(layout: Layout) -> bool {
     layout.size() >= LARGE_BYTES && layout.align() <= PAGE_BYTES
@@ -51,7 +64,7 @@ unsafe impl GlobalAlloc for Local {
         } else if local_heap::is_started() {
             local_heap::allocate(layout)
         } else {
-            glibc::memalign(layout.align(), layout.size()).cast()
+            allocate_early(layout).unwrap_or_else(|| glibc::memalign(layout.align(), layout.size()).cast())
         })
     }
 
@@ -90,7 +103,7 @@ unsafe impl GlobalAlloc for Local {
                 local_heap::unmap_block(block, layout.size());
             } else if local_heap::contains(block.addr()) {
                 local_heap::free(block, layout.size());
-            } else {
+            } else if !EARLY.as_ptr_range().contains(&block.cast_const().cast()) {
                 glibc::free(block.cast());
             }
         }

@@ -12,6 +12,7 @@ use farside_heap::{Exhausted, MIN_ALIGN_BYTES, PAGE_BYTES, Request};
 use crate::caller::Caller;
 use crate::glibc::{self, next};
 use crate::job::local_ranges;
+use crate::mmap::warn_hook;
 use crate::mode::{HEAP, Mode, heap_of, is_own};
 use crate::thread::{Thread, profile};
 use crate::{job, local, local_heap};
@@ -144,7 +145,10 @@ pub(crate) unsafe extern "C" fn free(block: Block, _: Caller) {
 #[inline(never)]
 unsafe fn release(block: Block) {
     match (Mode::get(), heap_of(block.addr())) {
-        (_, Some(heap)) if is_own(block.addr()) => Thread::current().with_cache(|cache| heap.free(cache, block.addr())),
+        (_, Some(heap)) if is_own(block.addr()) => {
+            warn_hook(block.addr(), || heap.usable_bytes(block.addr()));
+            Thread::current().with_cache(|cache| heap.free(cache, block.addr()));
+        }
         (_, Some(_)) => {}
         // SAFETY: the caller's contract is passed on.
         (_, None) if local_heap::contains(block.addr()) => unsafe { local::free(block) },
@@ -175,6 +179,7 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
             }
             (_, Some(heap)) if is_own(block.addr()) => {
                 let tag = thread.tag.get();
+                warn_hook(block.addr(), || heap.usable_bytes(block.addr()));
                 block_or_null(bytes, thread.with_cache(|cache| heap.reallocate(cache, block.addr(), tag, bytes)))
             }
             // A forked child has inherited it.

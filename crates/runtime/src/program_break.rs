@@ -2,6 +2,8 @@
 //!
 //! The kernel's break is local, so a job's program gets another: the end of the open part of a far reservation. Like the C
 //! library's, these functions are not for several threads at once.
+//!
+//! A program that knows where its break is, as a Lisp image does whose heap goes on from its data, keeps the kernel's.
 
 use std::ffi::{c_int, c_long};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -9,8 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_gate::Call;
 
+use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller};
-use crate::glibc::next;
+use crate::glibc::{next, say};
 use crate::job::{self, JOB, local_ranges};
 use crate::mappings;
 use crate::syscalls::{make, returned};
@@ -24,7 +27,7 @@ const MOST_BYTES: usize = 4 << 40;
 static START: AtomicUsize = AtomicUsize::new(0);
 static END: AtomicUsize = AtomicUsize::new(0);
 static BREAK: AtomicUsize = AtomicUsize::new(0);
-/// A child that could not be far has seen the kernel's break. That must not jump in its own children.
+/// The program has seen the kernel's break, or relies on it. That must not jump in its own children.
 static IS_KERNELS: AtomicBool = AtomicBool::new(false);
 
 export_with_caller!(brk(address: usize) -> c_long, "rsi" => brk_for);
@@ -90,7 +93,27 @@ fn move_kernels_break(call: impl FnOnce() -> c_long) -> c_long {
     result
 }
 
+/// Whether Linux would put the break right after the data of `caller`, at an address that is known when it is linked.
+fn has_known_break(caller: Caller) -> bool {
+    const END_OF_FIXED_EXECUTABLES: usize = 1 << 32;
+    // SAFETY: with this argument it only reads.
+    caller.0 < END_OF_FIXED_EXECUTABLES && unsafe { libc::personality(0xffff_ffff) } & libc::ADDR_NO_RANDOMIZE != 0
+}
+
+/// What the far break has given out stays valid.
+fn keep_kernels_break() {
+    BREAK.store(0, Relaxed);
+    if JOB.get().is_some() && !IS_KERNELS.swap(true, Relaxed) {
+        Thread::current().inside(|| {
+            say("the program relies on the address of its break, so that heap is local and counts against --local-memory");
+        });
+    }
+}
+
 unsafe extern "C" fn sbrk_for(step_bytes: isize, caller: Caller) -> c_long {
+    if BREAK.load(Relaxed) == 0 && !IS_KERNELS.load(Relaxed) && JOB.get().is_some() && has_known_break(caller) {
+        keep_kernels_break();
+    }
     match far_break() {
         Some(old) => {
             returned(old.and_then(|old| move_break(old, old.wrapping_add_signed(step_bytes), caller).map(|()| old)))
@@ -101,9 +124,15 @@ unsafe extern "C" fn sbrk_for(step_bytes: isize, caller: Caller) -> c_long {
 }
 
 unsafe extern "C" fn brk_for(address: usize, caller: Caller) -> c_long {
-    match far_break() {
-        Some(old) => returned(old.and_then(|old| move_break(old, address, caller).map(|()| 0))),
-        // SAFETY: that is its signature, and the caller's contract is passed on.
-        None => move_kernels_break(|| unsafe { next!(c"brk" as unsafe extern "C" fn(usize) -> c_int)(address) }.into()),
+    if let Some(old) = is_far(address).then(far_break).flatten() {
+        return returned(old.and_then(|old| move_break(old, address, caller).map(|()| 0)));
     }
+    // SAFETY: that is its signature, and the caller's contract is passed on.
+    let result =
+        move_kernels_break(|| unsafe { next!(c"brk" as unsafe extern "C" fn(usize) -> c_int)(address) }.into());
+    // SAFETY: a step of zero moves nothing.
+    if usize::try_from(unsafe { kernels_sbrk(0) }) == Ok(address) {
+        keep_kernels_break();
+    }
+    result
 }

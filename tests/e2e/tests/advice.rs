@@ -16,11 +16,15 @@ fn jobs(cluster: &Cluster, program: &Program, arguments: &[&str]) -> [Command; 2
 }
 
 fn check_everywhere(source: &str, arguments: &[&str]) {
-    let (program, cluster, folder) = (Program::compile(source, &[]), Cluster::start(4, "768MiB"), scratch());
+    check_program(&Program::compile(source, &[]), arguments);
+}
+
+fn check_program(program: &Program, arguments: &[&str]) {
+    let (cluster, folder) = (Cluster::start(4, "768MiB"), scratch());
     for position in POSITIONS {
         let mut local = command(&program.stock);
         local.args(arguments);
-        for mut run in [local].into_iter().chain(jobs(&cluster, &program, arguments)) {
+        for mut run in [local].into_iter().chain(jobs(&cluster, program, arguments)) {
             assert_eq!(run.env("POSITION", position).current_dir(&folder).success(), "done\n");
         }
     }
@@ -55,6 +59,17 @@ fn a_handler_may_end_in_a_jump_to_mprotect() {
 #[test]
 fn advice_applies_on_both_sides_of_a_hole() {
     check_everywhere("advice/holes.c", &[]);
+}
+
+#[test]
+fn hooks_on_mmap_and_its_kin_hear_of_the_programs_memory_alone() {
+    check_everywhere("advice/hooks.c", &[]);
+}
+
+#[test]
+fn a_heap_may_go_on_from_the_programs_data() {
+    let program = Program::compile("advice/known_break.c", &["-no-pie"]);
+    ["brk", "sbrk"].into_iter().for_each(|way| check_program(&program, &[way]));
 }
 
 #[test]
