@@ -289,6 +289,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [Maxima aborted at its start](bugs/moved-break-crashes-maxima.md)
+- [Open MPI's ranks crashed](bugs/open-mpi-ranks-crash.md)
 - [A pool of forked workers broke when their parent changed its heap](bugs/pandas-process-pool-breaks.md)
 - [A forked child that dropped root kept a thread that was root](bugs/forked-child-keeps-root-thread.md)
 - [A forked child that ended by the system call `exit` lived on](bugs/forked-child-never-ends.md)

@@ -1,0 +1,12 @@
+# Maxima aborted at its start
+
+**Status:** mended.
+
+- **Found by:** a test of stock programs from outside, at 1a2f8d8f.
+- **How it showed:** `The assertion !mbrk(v) failed`, with status 134.
+- **Cause:** GNU Common Lisp's heap must go on from its data, and a job's break is in far memory.
+- **Fix:** a program keeps the kernel's break if it names that in `brk`, or if Linux would give it one that is known when it is linked. Maxima then ran, and failed at its exit:
+  our first allocations, by glibc, had moved the break, so its `malloc` gave out blocks that its heap later took too. Those now come from a static buffer.
+- **Test:** `a_heap_may_go_on_from_the_programs_data` in `advice.rs`, seen to fail without the fix; and Maxima itself in `runtimes.rs`.
+- **Cost:** such a heap is local: far memory has its own addresses. So is that of a `-no-pie` executable with an allocator on `sbrk`, under a debugger or `setarch -R`.
+- **Not taken:** changing breaks at the first request for a low address. The Lisp first probes only above `sbrk(0)`, and sizes its heap by that.
