@@ -11,8 +11,8 @@ use farside_heap::{Exhausted, MIN_ALIGN_BYTES, PAGE_BYTES, Request};
 
 use crate::caller::Caller;
 use crate::glibc::{self, next};
+use crate::hooks::warn_hook;
 use crate::job::local_ranges;
-use crate::mmap::warn_hook;
 use crate::mode::{HEAP, Mode, heap_of, is_own};
 use crate::thread::{Thread, profile};
 use crate::{job, local, local_heap};
