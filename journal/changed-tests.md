@@ -289,7 +289,7 @@ It demands that the job wakes whole, that `farside resize` names the cure, and t
 ## Tests that had kept children local
 
 `forked_descendants_change_their_mappings…` has the default options back, and runs with local children too. Four other tests still need local children.
-Their cases run by default in `tests/bugs/small-step-has-a-jobs-limits`, and all fail. The gate's crowd is not among them: its processes join the gate by hand and never answer it, so each run would leave 200 waiting.
+Their cases ran by default in `tests/bugs/small-step-has-a-jobs-limits`, and all fail. The gate's crowd is not among them: its processes join the gate by hand and never answer it, so each run would leave 200 waiting.
 The cases of bare exits that had come to demand status 78 demand their child's output again, in `tests/bugs/bare-call-forbids-a-fork`.
 
 `a_sync_beside_a_forked_child_fails_in_an_outage` failed in three runs of ten. Its program wrote its byte during the outage, which needs a fetch, and both of that page's lenders could be paused. It now writes before the outage.
@@ -337,6 +337,11 @@ Any change of the protocol moves a seed, so the events are now scripted. The see
 | Other unit tests, and the proxy | Only follow changed interfaces |
 
 After that reading, the long campaign lost `--expect-slow-lenders`; `-fopenmp-simd` moved to one seed in sixteen, which spares 104; the exit's test checks its status again; and both seeds are played.
+
+## Small steps
+
+Three of the tests that kept children local run under the default options again. The two of `gate.rs` still do not: their `intruder.c` plays a runtime's own part towards the gatekeeper, which a process that has one cannot.
+`what_would_cut_the_job_off…` demanded that limits on memory be refused; a new test demands that they work. `a_step_that_must_have_one_thread_is_told_what_to_do` now concerns a step with far memory, in `steps.rs`.
 
 ## A parent that dies at its fork
 

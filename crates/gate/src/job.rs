@@ -38,15 +38,13 @@ impl Gate {
         Message::Keep(file).send(&self.socket)
     }
 
-    /// Decides calls until the gatekeeper has gone. `decide` is also told the address that the call returns to.
+    /// Decides the next call. False if the gatekeeper has gone. `decide` is also told the address that the call returns to.
     /// Several threads may serve one gate.
-    pub fn serve(&self, decide: impl Fn(&Call, usize) -> Verdict) {
+    pub fn serve_one(&self, decide: impl Fn(&Call, usize) -> Verdict) -> bool {
         let mut stopped = Stopped::new_zeroed();
-        while rustix::io::retry_on_intr(|| rustix::net::recv(&self.socket, stopped.as_mut_bytes(), RecvFlags::empty()))
+        rustix::io::retry_on_intr(|| rustix::net::recv(&self.socket, stopped.as_mut_bytes(), RecvFlags::empty()))
             .is_ok_and(|(bytes, _)| bytes == size_of::<Stopped>())
             && Message::Verdict(stopped.id, decide(&stopped.call(), stopped.return_address)).send(&self.socket).is_ok()
-        {
-        }
     }
 }
 

@@ -193,6 +193,10 @@ const WRAPPER_RULES: &[(c_long, When)] = &[
     (libc::SYS_futex, far_pointer(4)),
     // A forked child tells its job of this.
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_PDEATHSIG }),
+    // A small child's runtime makes way for these.
+    (libc::SYS_unshare, When::Always),
+    (libc::SYS_setns, When::Always),
+    (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_FIXED_NOREPLACE }, FAR])),
     // The cache borrows this switch.
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_THP_DISABLE }),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_GET_THP_DISABLE }),

@@ -22,8 +22,8 @@ pub(crate) enum Sameness {
 
 /// Gives the calling job its mark.
 pub(crate) fn mark() -> io::Result<()> {
-    let (address, flags) = (ptr::without_provenance_mut(MARK), MapFlags::SHARED | MapFlags::FIXED_NOREPLACE);
-    // SAFETY: the page replaces nothing, and is never used.
+    let (address, flags) = (ptr::without_provenance_mut(MARK), MapFlags::SHARED | MapFlags::FIXED);
+    // SAFETY: the job has found its addresses free, so the page replaces at most an earlier mark. It is never used.
     unsafe {
         let page = rustix::mm::mmap_anonymous(address, PAGE_BYTES, ProtFlags::empty(), flags)?;
         Ok(rustix::mm::madvise(page, PAGE_BYTES, Advice::LinuxDontFork)?)

@@ -60,7 +60,8 @@ fn read_meminfo(file: &Path, key: &str) -> Option<u64> {
     find_bytes(&std::fs::read_to_string(file).ok()?, key)
 }
 
-fn find_bytes(text: &str, key: &str) -> Option<u64> {
+/// The size after `key` in the text of such a file.
+pub fn find_bytes(text: &str, key: &str) -> Option<u64> {
     let line = text.lines().find_map(|line| line.strip_prefix(key))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }

@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::Stat;
 use rustix::io::FdFlags;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The runtime library of a job.
 #[derive(Debug)]
@@ -43,11 +42,10 @@ impl Runtime {
 
     /// For `farside run`, which has no shelter: gives the descriptor a number that the program's shelter will cover.
     pub fn out_of_the_way(self) -> Self {
-        let limit = getrlimit(Resource::Nofile);
-        let floor = farside_shelter::floor_under(limit.maximum.unwrap_or(u64::MAX));
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let (_raised, [soft, hard]) = farside_shelter::Raised::with_limits();
+        let above = i32::try_from(soft).ok().filter(|_| farside_shelter::has_room_above(soft, hard));
+        let floor = farside_shelter::floor_under(hard).max(above.unwrap_or(0));
         let file = self.file.map(|file| rustix::io::fcntl_dupfd_cloexec(&file, floor).map_or(file, File::from));
-        let _ = setrlimit(Resource::Nofile, limit);
         Self { file, ..self }
     }
 

@@ -3,11 +3,19 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::ptr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Change, Home, Intent, Object, ObjectSpec};
 use farside_heap::{Backing, Exhausted, Heap, ObjectRequest, Purpose};
 use rustix_futex_sync::Mutex;
+
+/// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
+pub(crate) static MOST_BYTES: AtomicU64 = AtomicU64::new(libc::RLIM_INFINITY);
+
+pub(crate) fn most_bytes() -> Option<u64> {
+    Some(MOST_BYTES.load(Relaxed)).filter(|&bytes| bytes != libc::RLIM_INFINITY)
+}
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
@@ -20,6 +28,16 @@ pub(crate) struct FarMemory {
 impl FarMemory {
     pub(crate) fn new(cache: &'static Cache, older: Option<&'static Heap<Self>>) -> Self {
         Self { cache, older, objects: Mutex::default() }
+    }
+
+    /// Fails if the heap would pass the program's own limit on its memory, once it has `more_bytes`.
+    fn check_limit(&self, more_bytes: impl Fn() -> usize) -> Result<(), Exhausted> {
+        match most_bytes() {
+            Some(limit) if self.cache.space.committed_bytes().saturating_add(more_bytes()) as u64 > limit => {
+                Err(Exhausted("the process has reached its own limit (`ulimit -v` or `-d`)".into()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Call it before the object's addresses can become another's.
@@ -81,6 +99,7 @@ fn exhausted(error: AllocError) -> Exhausted {
 
 impl Backing for FarMemory {
     fn create(&self, ObjectRequest { bytes, align_bytes, purpose, site }: ObjectRequest) -> Result<usize, Exhausted> {
+        self.check_limit(|| if purpose == Purpose::Block { bytes } else { 0 })?;
         let spec = ObjectSpec {
             address_bytes: bytes,
             align_bytes,
@@ -101,6 +120,9 @@ impl Backing for FarMemory {
 
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted> {
         let range = self.objects.lock()[&object].range();
+        if bytes > range.len() {
+            self.check_limit(|| bytes - range.len())?;
+        }
         if !self.cache.restrictions.is_plain(&range) {
             if self.cache.restrictions.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
                 return Err(Exhausted("a block cannot be resized while a file is mapped over it".into()));
@@ -129,6 +151,7 @@ impl Backing for FarMemory {
 
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
         let object = self.objects.lock()[&object];
+        self.check_limit(|| range.len().saturating_sub(self.cache.space.reserved_bytes(object)))?;
         self.cache.space.commit(object, range).map_err(exhausted)
     }
 

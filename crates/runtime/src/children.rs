@@ -16,6 +16,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::environment::{self, Strings};
 use crate::job::JOB;
+use crate::limits;
 use crate::thread::ExitKey;
 
 /// For the variables' names, and the invitation.
@@ -41,9 +42,10 @@ pub(crate) fn prepare() {
 /// # Safety
 /// They are what `execve` takes.
 pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnce(Strings)) {
-    let Some(job) = JOB.get().filter(|job| !(job.place.is_first() && job.is_this_process())) else {
-        return exec(given);
-    };
+    let Some(job) = JOB.get() else { return exec(given) };
+    if job.place.is_first() && job.is_this_process() {
+        return limits::around_exec(|| exec(given));
+    }
     job.place.commons.note_spawn();
     // SAFETY: both have been found readable.
     let extend = |invitation| unsafe {
@@ -53,8 +55,13 @@ pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnc
             .then(|| with_invitation(given, invitation))?
     };
     let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
+        // A search of `PATH` tries files that are not there, and the process goes on after that.
+        // SAFETY: the kernel checks the pointer.
+        let may_run = || unsafe { bypass(&Call::new(libc::SYS_access, &[path.addr(), libc::X_OK as usize])) }.is_ok();
+        limits::before_stock_exec(may_run);
         return exec(given);
     };
+    let exec = |list| limits::around_exec(|| exec(list));
     if job.is_this_process() && !crate::pthread::is_only_thread() {
         return exec(list);
     }
@@ -69,7 +76,7 @@ fn keeps_local(entry: &CStr) -> bool {
 
 /// Whether the limits leave room for far memory's addresses.
 pub(crate) fn has_addresses() -> bool {
-    let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= 2 * FAR_RANGE.len() as u64);
+    let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= FAR_RANGE.len() as u64);
     is_ample(Resource::As) && is_ample(Resource::Data)
 }
 

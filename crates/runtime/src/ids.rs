@@ -109,6 +109,9 @@ unsafe extern "C" fn take_turn(signal: c_int, info: *mut siginfo_t, context: *mu
         if (*info).si_code != libc::SI_TKILL {
             return halting::on_signal(context.cast());
         }
+        if crate::own_threads::end_if_told(&*context.cast()) {
+            return;
+        }
         if is_own_thread() && IS_ANNOUNCED.load(SeqCst) {
             let _ = follow_caller();
         }

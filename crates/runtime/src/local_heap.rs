@@ -91,6 +91,11 @@ pub(crate) fn fit_to(budget_bytes: usize) {
     SHARDS_IN_USE.store((budget_bytes / BUDGET_BYTES_A_SHARD).clamp(1, KEYS_SHARD), Relaxed);
 }
 
+/// Does what a fork does to the locks. Call it when every other thread that may have held one has been ended.
+pub(crate) fn forget_other_threads() {
+    let _ = system(libc::SYS_madvise, &[BASE.load(Relaxed) - PAGE_BYTES, PAGE_BYTES, libc::MADV_DONTNEED as usize]);
+}
+
 /// True in a job and in its forked children.
 #[inline]
 pub(crate) fn is_started() -> bool {

@@ -1,6 +1,6 @@
 //! What kind of process this is.
 
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 
 use farside_heap::Heap;
 use farside_shelter::Latest;
@@ -26,6 +26,9 @@ static MODE: AtomicU8 = AtomicU8::new(Mode::Plain as u8);
 /// This process's heap; or, in a forked child that has none, its parent's.
 pub(crate) static HEAP: Latest<Heap<FarMemory>> = Latest::empty();
 
+/// The far addresses from here on are the program's own.
+static GIVEN_UP: AtomicUsize = AtomicUsize::new(usize::MAX);
+
 impl Mode {
     #[inline]
     pub(crate) fn get() -> Self {
@@ -45,7 +48,13 @@ impl Mode {
 /// The heap that `address` is in, which may be an inherited one.
 #[inline]
 pub(crate) fn heap_of(address: usize) -> Option<&'static Heap<FarMemory>> {
-    std::iter::successors(HEAP.get(), |heap| heap.backing().older).find(|heap| heap.contains(address))
+    let latest = HEAP.get().filter(|_| address < GIVEN_UP.load(Ordering::Relaxed));
+    std::iter::successors(latest, |heap| heap.backing().older).find(|heap| heap.contains(address))
+}
+
+/// False if that has been done already.
+pub(crate) fn give_up_addresses_from(start: usize) -> bool {
+    GIVEN_UP.compare_exchange(usize::MAX, start, Ordering::Relaxed, Ordering::Relaxed).is_ok()
 }
 
 /// Whether `address` is in the far memory that this process's own cache serves.

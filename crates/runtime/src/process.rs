@@ -56,12 +56,16 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 fn choose_mode() -> Result<(), Box<dyn Error>> {
     // SAFETY: this is the only call, and no thread has started.
     let arrival = unsafe { environment::take_handover() }.inspect(|_| crate::stacks::restore_default_size());
-    if let Some(admission) = arrival.map(admit).transpose()?.flatten() {
-        local_heap::start()?;
-        crate::imitated::find();
-        allocators::without_the_programs(|| start_job(admission))?;
+    let admission = arrival.map(admit).transpose()?.inspect(|it| _ = it.is_none().then(crate::limits::make_true));
+    if let Some(admission) = admission.flatten() {
+        crate::limits::around_start(|| {
+            local_heap::start()?;
+            crate::imitated::find();
+            allocators::without_the_programs(|| start_job(admission))
+        })?;
         symbols::redirect(&allocators::replacements())?;
         on_exit(after_destructors, std::ptr::null_mut());
+        crate::retreat::if_descriptors_are_scarce();
     } else if farside_profiler::start() {
         fork::watch_while_profiling()?;
         Mode::Profiling.set();
@@ -144,7 +148,7 @@ fn start_worker(parent: &'static Job) {
             settings.without.sections = true;
             start_heap(settings, feed, commons, signals::adopt_handlers)
         };
-        if let Err(error) = allocators::without_the_programs(start) {
+        if let Err(error) = crate::limits::around_start(|| allocators::without_the_programs(start)) {
             end_job(format_args!("cannot give a forked child far memory: {error}"));
         }
     });

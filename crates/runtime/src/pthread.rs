@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::ptr::NonNull;
 use std::str::FromStr;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_abi::PAGE_BYTES;
@@ -22,6 +22,8 @@ use crate::backing::is_far;
 use crate::caller::Caller;
 use crate::glibc::next;
 use crate::mode::Mode;
+pub(crate) use crate::own_threads::is_own_thread;
+use crate::own_threads::{self, Expected};
 use crate::stacks::Routine;
 use crate::thread::{ExitKey, Thread};
 use crate::wires::{self, Purpose};
@@ -35,21 +37,12 @@ const BLOCK_KEYS: libc::pthread_key_t = 32;
 /// Where glibc's descriptor of a thread has the table of those blocks.
 static SLOTS_OFFSET: OnceLock<usize> = OnceLock::new();
 
-/// The runtime's threads that are running their routine.
-static OWN_THREADS: PerProcess<AtomicUsize> = PerProcess::empty();
 /// It is opened at the start, as the program may call `chroot`.
 static STAT: PerProcess<File> = PerProcess::empty();
 /// The C library's count of living threads.
 static C_LIBRARYS_COUNT: OnceLock<&AtomicU32> = OnceLock::new();
 /// By `pthread_exit`.
 static HAS_MAIN_THREAD_LEFT: PerProcess<AtomicBool> = PerProcess::empty();
-
-thread_local!(static IS_OWN: Cell<bool> = const { Cell::new(false) });
-
-/// Whether the runtime started this thread.
-pub(crate) fn is_own_thread() -> bool {
-    IS_OWN.get()
-}
 
 /// A thread that runs the runtime's code is inside the runtime all its life, and takes none of the program's signals.
 #[unsafe(no_mangle)]
@@ -84,7 +77,7 @@ unsafe extern "C" fn pthread_create(
         Err(error) => return error,
     };
     let attributes = copy.as_ref().map_or(attributes, std::ptr::from_ref);
-    let start = Box::into_raw(Box::new((routine, argument, must_stay)));
+    let start = Box::into_raw(Box::new((routine, argument, must_stay, Expected::new())));
     // SAFETY: as above, and `run_own` takes what `start` points to.
     let error = unsafe { create(thread, attributes, run_own, start.cast()) };
     if error != 0 {
@@ -118,19 +111,24 @@ unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
     farside_critical::stay_on_this_stack();
     Thread::current().leave_heap(true);
     farside_sampler::mark_own_thread();
-    IS_OWN.set(true);
     // SAFETY: `pthread_create` boxed it for this thread alone.
-    let (routine, argument, must_stay) = *unsafe { Box::from_raw(start.cast::<(Routine, *mut c_void, bool)>()) };
-    OWN_THREADS.fetch_add(1, SeqCst);
-    // SAFETY: this is the call that was asked for.
-    let result = unsafe { routine(argument) };
-    if must_stay {
-        loop {
-            std::thread::sleep(Duration::MAX);
+    let (routine, argument, must_stay, expected) =
+        *unsafe { Box::from_raw(start.cast::<(Routine, *mut c_void, bool, Expected)>()) };
+    expected.run(|| {
+        // SAFETY: this is the call that was asked for.
+        let result = unsafe { routine(argument) };
+        if must_stay {
+            loop {
+                std::thread::sleep(Duration::MAX);
+            }
         }
-    }
-    OWN_THREADS.fetch_sub(1, SeqCst);
-    result
+        result
+    })
+}
+
+/// Tells the C library that so many threads have ended behind its back.
+pub(crate) fn forget_threads(ended: usize) {
+    C_LIBRARYS_COUNT.get().map(|count| count.fetch_sub(ended.try_into().unwrap_or(0), SeqCst));
 }
 
 /// glibc allocates the slots of all keys but the first 32. In a forked child it clears those of the other threads
@@ -181,10 +179,10 @@ fn stat_field<T: FromStr>(index: usize) -> Option<T> {
 /// Whether the program has no thread left, once its main thread has ended. The kernel counts that one until the process ends.
 fn have_all_ended() -> bool {
     const THREADS: usize = 17;
-    let own = OWN_THREADS.load(SeqCst);
+    let own = own_threads::count();
     // The kernel also counts the threads of io_uring, and the C library those that have ended by a bare system call.
     let by_c_library = C_LIBRARYS_COUNT.get().is_some_and(|count| count.load(SeqCst) as usize == own);
-    (by_c_library || stat_field(THREADS) == Some(own + 1)) && OWN_THREADS.load(SeqCst) == own
+    (by_c_library || stat_field(THREADS) == Some(own + 1)) && own_threads::count() == own
 }
 
 /// Whether the caller, one of the program's threads, is known to be the only one.
@@ -194,8 +192,8 @@ pub(crate) fn is_only_thread() -> bool {
 
 /// At least as many as the program has threads, if that is known.
 pub(crate) fn program_threads() -> Option<usize> {
-    let own = OWN_THREADS.load(SeqCst);
-    all_threads()?.checked_sub(own).filter(|_| OWN_THREADS.load(SeqCst) == own)
+    let own = own_threads::count();
+    all_threads()?.checked_sub(own).filter(|_| own_threads::count() == own)
 }
 
 /// The program's threads and ours, as the C library counts them.

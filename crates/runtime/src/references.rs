@@ -95,6 +95,9 @@ pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
 }
 
 fn refuse_bare_fork(name: &str) -> Verdict {
+    if crate::retreat::retreat() {
+        return Verdict::Proceed;
+    }
     say(format_args!(
         "refused a `{name}` that was made by a bare instruction: its child could not reach far memory. Use the C \
          library's `fork`, `_Fork`, `clone` or `syscall`"

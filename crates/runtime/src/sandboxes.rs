@@ -6,13 +6,14 @@
 
 use std::ffi::{c_int, c_long};
 
-use farside_abi::FAR_RANGE;
 use farside_gate::{Call, Verdict, bypass, run_filter};
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_LOG, sock_filter};
 
 use crate::glibc::{exit_now, read_memory, say};
 use crate::job::{JOB, Job};
+use crate::limits;
 use crate::mode::Mode;
+use crate::retreat::retreat;
 use crate::signals::SIGSETXID;
 
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
@@ -98,13 +99,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         let must_wait = Mode::get() == Mode::Far && farside_cache::may_borrow_huge_page_switch();
         return if must_wait { farside_cache::with_huge_page_switch(make) } else { Verdict::Proceed };
     }
-    let [_, second, third, ..] = call.arguments;
-    let is_this_process = |id: c_int| id == 0 || id.cast_unsigned() == std::process::id();
-    let new_limit = match call.number {
-        libc::SYS_setrlimit => Some((call.int(0), second)),
-        libc::SYS_prlimit64 if is_this_process(call.int(0)) => Some((call.int(1), third)),
-        _ => None,
-    };
+    let (third, new_limit) = (call.arguments[2], limits::Change::of(call));
     let new_filter = match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
         // The kernel refuses a second listener by itself. That is how a nested `farside run` learns of the gate.
         (libc::SYS_seccomp, _, flags) if u64::from(flags) & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 => None,
@@ -121,13 +116,11 @@ pub(crate) fn serve(call: &Call) -> Verdict {
             crate::job::forbid_workers();
             crate::fork::expect_filter(|number| kills(filter, number, &[]));
         }
-        if let Some((resource, address)) = new_limit
-            && resource.cast_unsigned() == libc::RLIMIT_NOFILE
-            && let Some([_, hard_limit]) = read_words(address)
-        {
-            crate::fork::expect_file_limit(hard_limit as u64);
+        let Some(change) = &new_limit else { return Verdict::Proceed };
+        if change.resource == libc::RLIMIT_NOFILE {
+            crate::fork::expect_file_limit(change.new[1]);
         }
-        Verdict::Proceed
+        Verdict::Return(change.make(crate::fork::is_small_child() || JOB.get().is_some_and(Job::is_this_process)))
     };
     // A child has rights of its own to give up.
     if !JOB.get().is_some_and(Job::is_this_process) {
@@ -138,12 +131,16 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_STRICT, 0) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_STRICT) => {
             Some("seccomp's strict mode: far memory needs other system calls".into())
         }
-        (libc::SYS_unshare, ..) => {
+        (libc::SYS_unshare, ..) if call.int(0) & libc::CLONE_FILES != 0 => {
             Some("`unshare` with CLONE_FILES: all of a job's threads use the same connections to lenders".into())
         }
-        _ => new_limit.and_then(|(resource, address)| object_to_limit(resource, address)),
+        _ => new_limit.as_ref().and_then(object_to_limit),
     };
-    objection.map_or_else(proceed, |objection| {
+    // Its sockets would be too few, and would take the program's numbers.
+    if new_limit.as_ref().is_some_and(|it| it.resource == libc::RLIMIT_NOFILE && it.new[1] < libc::FD_SETSIZE as u64) {
+        retreat();
+    }
+    objection.filter(|_| Mode::get() == Mode::Far && !retreat()).map_or_else(proceed, |objection| {
         say(format_args!("refused {objection}"));
         Verdict::Return(Err(libc::EPERM))
     })
@@ -214,21 +211,12 @@ fn object_to_filter(filter: &[u8]) -> Option<String> {
         .then(|| format!("a seccomp filter that forbids what far memory needs. Let it allow {}", stopped.join(", ")))
 }
 
-/// `address` is that of an `rlimit`. The kernel says what is wrong with one that is unreadable or invalid.
-fn object_to_limit(resource: c_int, address: usize) -> Option<String> {
-    let [limit, _] = read_words(address).filter(|[soft, hard]| soft <= hard)?;
-    if resource.cast_unsigned() == libc::RLIMIT_NOFILE {
-        // The kernel will not `poll` more descriptors than the limit, even if they are open.
-        let needed = farside_shelter::all().count();
-        return (limit < needed)
-            .then(|| format!("a limit of {limit} open files: far memory has {needed} open, and waits on them"));
-    }
-    // The far range counts against both other limits, and the rest of the process needs some room too.
-    (limit < 2 * FAR_RANGE.len()).then(|| {
-        "a limit on the size of the address space or of the data: far memory reserves 16 TiB of addresses, so every \
-         later `mmap` would fail. --local-memory bounds what the job really uses"
-            .into()
-    })
+fn object_to_limit(&limits::Change { resource, new: [soft, hard], .. }: &limits::Change) -> Option<String> {
+    // The kernel will not `poll` more descriptors than the limit, even if they are open. Only a tiny soft one is in our way.
+    let needed = farside_shelter::all().count() as u64;
+    let limit = if soft < libc::FD_SETSIZE as u64 / 8 { soft } else { hard };
+    (resource == libc::RLIMIT_NOFILE && limit < needed)
+        .then(|| format!("a limit of {limit} open files: far memory has {needed} open, and waits on them"))
 }
 
 fn read_words(address: usize) -> Option<[usize; 2]> {

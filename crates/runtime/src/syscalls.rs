@@ -16,7 +16,10 @@ use crate::caller::{C_LIBRARY, Caller};
 use crate::glibc::{self, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{descriptors, direct_io, diversion, exec, mappings, references, sandboxes, signals, usual_addresses};
+use crate::{
+    descriptors, direct_io, diversion, exec, limits, mappings, namespaces, references, retreat, sandboxes, signals,
+    usual_addresses,
+};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -26,12 +29,14 @@ static BEFORE_EXIT: OnceLock<fn(c_int)> = OnceLock::new();
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
+    retreat::make_way_for(call);
     match call.number {
         libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(),
         libc::SYS_exit_group => {
             BEFORE_EXIT.wait()(call.int(0));
             Verdict::Proceed
         }
+        libc::SYS_setns => Verdict::Proceed,
         libc::SYS_rt_sigaction => signals::serve(call),
         libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => descriptors::serve(call),
         libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {
@@ -58,7 +63,7 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
         let gate = joined.wait();
         prepared.call_once(direct_io::prepare);
         let _ = witnessed.send(gate.witness());
-        gate.serve(|call, from| {
+        let decide = |call: &Call, from| {
             if call.is_foreign() {
                 return refuse_foreign();
             }
@@ -68,7 +73,10 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
                 return Verdict::Proceed;
             }
             Caller(from).is_program().then(|| place(call)).flatten().unwrap_or_else(|| serve(call))
-        });
+        };
+        while gate.serve_one(decide) {
+            retreat::end_if_left_behind();
+        }
         farside_shelter::end_job_after(EXIT_REFUSED, FORSAKEN, |_| crate::fork::kill_children())
     };
     // The threads come first. If the program has another C library than `farside run`, starting one is a stopped call.
@@ -90,6 +98,9 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
 
 fn refuse_foreign() -> Verdict {
     static SAID: Once = Once::new();
+    if retreat::retreat() {
+        return Verdict::Proceed;
+    }
     SAID.call_once(|| {
         say("refused a 32-bit system call (`int 0x80`, or x32's), which a job cannot follow. Use x86-64's own")
     });
@@ -122,10 +133,15 @@ pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
     if let Some(result) = is_ours.then(|| unsafe { references::make(call) }).flatten() {
         return result;
     }
-    match is_ours.then(decide) {
-        Some(Verdict::Return(result)) => result,
-        // SAFETY: passed on to the caller, and a call is noted only if it has succeeded.
-        Some(Verdict::Proceed) | None => unsafe { bypass(call).inspect(|_| crate::stacks::note_limit(call)) },
+    let is_the_programs = || matches!(Mode::get(), Mode::Far | Mode::Forked) && !caller.is_runtime();
+    // SAFETY: passed on to the caller, and a call is noted only if it has succeeded.
+    unsafe {
+        match is_ours.then(decide) {
+            Some(Verdict::Return(result)) => result,
+            Some(Verdict::Proceed) if let Some(result) = namespaces::make(call) => result,
+            _ => bypass(call).inspect(|_| _ = is_the_programs().then(|| limits::amend(call))),
+        }
+        .inspect(|_| crate::stacks::note_limit(call))
     }
 }
 

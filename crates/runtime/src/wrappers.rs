@@ -35,6 +35,10 @@ wrappers! {
     pkey_mprotect(address, bytes, protection, key), "r8" => Call::new(libc::SYS_pkey_mprotect, &[address, bytes, protection, key]);
     shmat(segment, address, flags), "rcx" => Call::new(libc::SYS_shmat, &[segment, address, flags]);
     prctl(option, second, third, fourth, fifth), "r9" => Call::new(libc::SYS_prctl, &[option, second, third, fourth, fifth]);
+    unshare(flags), "rsi" => Call::new(libc::SYS_unshare, &[flags]);
+    setns(namespace, kinds), "rdx" => Call::new(libc::SYS_setns, &[namespace, kinds]);
+    getrlimit(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, 0, limit]);
+    getrlimit64(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, 0, limit]);
     setrlimit(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, limit]);
     setrlimit64(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, limit]);
     prlimit(process, resource, new, old), "r8" => Call::new(libc::SYS_prlimit64, &[process, resource, new, old]);

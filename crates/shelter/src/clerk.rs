@@ -107,6 +107,7 @@ pub fn make(open: impl FnOnce() -> io::Result<OwnedFd> + Send) -> io::Result<Own
         let turn = clerk.courier.lock().unwrap_or_else(PoisonError::into_inner);
         let (courier, place) = (*turn, reserve(*turn)?);
         clerk.run(|| courier.collect(open()?.as_fd()))?;
+        let _raised = crate::Raised::default();
         courier.deliver(place.as_fd()).map(|()| place)
     })
 }

@@ -8,6 +8,7 @@
 mod annexes;
 mod clerk;
 mod ending;
+mod file_limit;
 pub mod floats;
 mod last_acts;
 mod notices;
@@ -23,6 +24,7 @@ use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 pub use annexes::{Kept, Poller};
 pub use clerk::{Courier, appoint_clerk, make, make_pair, privately, share_with_clerk, use_private_descriptors};
 pub use ending::{Ending, Step};
+pub use file_limit::{Raised, as_the_programs, change_file_limit, file_limits, restore_file_limit};
 pub use last_acts::{
     PRINTING_TIME, WINDING_UP_TIME, decide_ending, end_job, end_job_after, follow_ending, share_ending, unshare_ending,
     yield_to_ending,
@@ -39,6 +41,11 @@ pub const LIMIT: RawFd = 1 << 16;
 /// `select` can take.
 pub const USUAL_FLOOR: RawFd = 4096;
 
+/// A program with a lower limit needs all of its numbers itself.
+const LOWEST_FLOOR: RawFd = 128;
+/// A runtime that uses no lender yet has fewer descriptors than this.
+const IDLE_DESCRIPTORS: u64 = 64;
+
 /// The lowest number of a sheltered descriptor; 0 while there is no shelter.
 static FLOOR: AtomicI32 = AtomicI32::new(0);
 static SHELTERED: [AtomicU64; LIMIT as usize / 64] = [const { AtomicU64::new(0) }; LIMIT as usize / 64];
@@ -46,6 +53,11 @@ static SHELTERED: [AtomicU64; LIMIT as usize / 64] = [const { AtomicU64::new(0) 
 /// Where the shelter begins in a process whose hard limit on open files is `limit`.
 pub fn floor_under(limit: u64) -> RawFd {
     RawFd::try_from(limit / 2).map_or(USUAL_FLOOR, |half| half.min(USUAL_FLOOR))
+}
+
+/// Whether these limits on open files leave numbers for us that the program cannot have.
+pub fn has_room_above(soft: u64, hard: u64) -> bool {
+    soft.saturating_add(IDLE_DESCRIPTORS) <= hard.min(LIMIT as u64)
 }
 
 /// Opens the shelter, at `floor` and above; 0 shuts it. Whoever opens it must [`forget`] each descriptor that is really closed.
@@ -80,11 +92,15 @@ fn try_shelter(file: OwnedFd) -> io::Result<OwnedFd> {
 
 /// A copy of `file` in the shelter, or `None` while there is no shelter.
 pub fn sheltered_copy(file: &impl AsFd) -> io::Result<Option<OwnedFd>> {
-    let floor = FLOOR.load(SeqCst);
-    if floor == 0 {
+    if floor() == 0 {
         return Ok(None);
     }
-    let copy = rustix::io::fcntl_dupfd_cloexec(file, floor)?;
+    let (_raised, [soft, hard]) = Raised::with_limits();
+    // The program may have lowered its hard limit.
+    FLOOR.fetch_min(floor_under(hard).max(LOWEST_FLOOR), SeqCst);
+    let copy_from = |lowest| rustix::io::fcntl_dupfd_cloexec(file, floor().max(lowest));
+    let copy = copy_from(if has_room_above(soft, hard) { soft.try_into().unwrap_or(0) } else { 0 });
+    let copy = copy.or_else(|_| copy_from(0))?;
     let (word, bit) = flag(copy.as_raw_fd()).ok_or(rustix::io::Errno::MFILE)?;
     word.fetch_or(bit, SeqCst);
     Ok(Some(copy))

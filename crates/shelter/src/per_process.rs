@@ -13,6 +13,7 @@ static FORKS: AtomicU32 = AtomicU32::new(0);
 /// Call it in each forked child.
 pub fn note_fork() {
     FORKS.fetch_add(1, SeqCst);
+    crate::file_limit::note_fork();
 }
 
 /// Tells a process from those whose memory it has inherited or shares, even if a namespace has given it the same id. It is never 0.

@@ -122,5 +122,10 @@ pub(crate) fn is_readable(events: PollFlags) -> bool {
 
 /// Waits for any of the sockets. An interrupted or failed wait is one in which nothing happened.
 pub(crate) fn wait(sockets: &mut [PollFd<'_>], timeout: Duration) {
-    let _ = rustix::event::poll(sockets, Timespec::try_from(timeout).ok().as_ref());
+    let mut poll = |timeout| rustix::event::poll(sockets, Timespec::try_from(timeout).ok().as_ref());
+    // The kernel takes no more sockets than the soft limit on open files. The program cannot change that while it is raised.
+    if poll(timeout) == Err(rustix::io::Errno::INVAL) {
+        let _raised = farside_shelter::Raised::default();
+        let _ = poll(timeout.min(Duration::from_millis(1)));
+    }
 }

@@ -215,7 +215,7 @@ fn the_program_and_its_children_keep_their_own_limit_on_the_stack() {
 }
 
 #[test]
-fn a_job_makes_no_32_bit_calls_but_its_local_children_do() {
+fn a_job_makes_no_32_bit_calls_but_its_children_do() {
     let (jobs, program) = (Jobs::new(), calls(&[]).stock);
     assert!(jobs.run(OWN, &program, &["x32"]).stderr.contains("refused a 32-bit system call"));
     let native = command(&program).arg("foreign").finish();
@@ -228,7 +228,7 @@ fn a_job_makes_no_32_bit_calls_but_its_local_children_do() {
     }
     let (source, child) = (root().join("tests/programs/addresses/i386.s"), jobs.folder.path().join("i386"));
     command("clang-22").args(["-m32", "-nostdlib", "-static", "-o"]).args([&child, &source]).success();
-    let script = format!("{} && FARSIDE_CHILDREN=local {} foreign; exit", child.display(), program.display());
+    let script = format!("{} && {} foreign; exit", child.display(), program.display());
     assert_eq!(jobs.run(OWN, "sh".as_ref(), &["-c", &script]).success(), "32 bits\n-22\n");
 }
 

@@ -7,7 +7,6 @@ use farside_launch::Stats;
 
 const BUDGET_MIB: u64 = 48;
 const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
-/// For children that make calls which a far heap refuses.
 const LOCAL_CHILDREN: [&str; 3] = ["--local-memory", "48MiB", "--children=local"];
 const ROUTES: [&str; 3] = ["wrapper", "syscall", "inline"];
 
@@ -22,8 +21,7 @@ macro_rules! as_in_the_stock_build {
             let (program, cluster) = calls();
             for route in ROUTES {
                 let arguments = [stringify!($case), route];
-                let options = if arguments[0] == "children_stay_ordinary" { &LOCAL_CHILDREN[..] } else { &OPTIONS };
-                let output = cluster.run(options, &program.far).args(arguments).finish().success_within(BUDGET_MIB);
+                let output = cluster.run(&OPTIONS, &program.far).args(arguments).finish().success_within(BUDGET_MIB);
                 assert_eq!(output, program.stock_output(&arguments), "by {route}");
             }
         }
@@ -100,7 +98,7 @@ fn protected_pages_are_evicted_without_the_help_of_proc() {
 fn a_child_that_outlives_the_job_stays_ordinary() {
     let (program, cluster) = calls();
     for route in ROUTES {
-        let [stock, far] = [command(&program.stock), cluster.run(&LOCAL_CHILDREN, &program.far)]
+        let [stock, far] = [command(&program.stock), cluster.run(&OPTIONS, &program.far)]
             .map(|mut run| String::from_utf8(run.args(["leave_an_orphan", route]).output().unwrap().stdout).unwrap());
         assert_eq!((far.matches("done").count(), &far), (2, &stock), "{route}");
     }

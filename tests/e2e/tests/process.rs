@@ -51,12 +51,17 @@ fn what_would_cut_the_job_off_from_its_memory_is_refused() {
         ("filter_against_sockets", "allow socket, connect"),
         ("filter_that_kills_threads", "allow ioctl"),
         ("forbidding_new_files", "refused a limit of 0 open files"),
-        ("limiting_the_address_space", "refused a limit on the size"),
-        ("limiting_the_data", "refused a limit on the size"),
         ("leaving_the_file_table", "refused `unshare`"),
     ] {
         let stderr = run(case);
         assert!(stderr.contains(words), "{case}: {stderr}");
+    }
+}
+
+#[test]
+fn a_job_may_limit_its_address_space_and_its_data() {
+    for case in ["limiting_the_address_space", "limiting_the_data"] {
+        assert!(!run(case).contains("refused"), "{case}");
     }
 }
 

@@ -221,16 +221,6 @@ fn forked_workers_outlive_a_lender() {
 }
 
 #[test]
-fn a_step_that_must_have_one_thread_is_told_what_to_do() {
-    let outcome =
-        Night::new().script(&[], "FARSIDE_CHILDREN=local unshare -U true || exit 9; unshare -U true").finish();
-    if outcome.status == 9 {
-        return farside_e2e::skip("user namespaces are forbidden");
-    }
-    outcome.failure(1, &["FARSIDE_CHILDREN=local"]);
-}
-
-#[test]
 fn a_worker_starts_its_runtime_before_its_first_thread() {
     let program =
         Program::compile("worker_starts.c", &["-pthread", "-u", "malloc", "-l:libjemalloc_pic.a", "-lm"]).stock;

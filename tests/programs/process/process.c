@@ -504,13 +504,13 @@ static void running_out_of_mappings(void) {
 static void *go_on_in_thread(void *unused) { return go_on(), NULL; }
 
 static void limiting_the_address_space(void) {
-  CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){4ul << 30, 4ul << 30}) == 0 || errno == EPERM);
+  CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){4ul << 30, 4ul << 30}) == 0);
   pthread_join(start(go_on_in_thread, 0), NULL);
   fork_and_exec();
 }
 
 static void limiting_the_data(void) {
-  CHECK(setrlimit(RLIMIT_DATA, &(struct rlimit){4ul << 30, 4ul << 30}) == 0 || errno == EPERM);
+  CHECK(setrlimit(RLIMIT_DATA, &(struct rlimit){4ul << 30, 4ul << 30}) == 0);
   pthread_join(start(go_on_in_thread, 0), NULL);
   fork_and_exec();
 }

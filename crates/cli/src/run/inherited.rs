@@ -1,11 +1,15 @@
-//! What a job inherits from its caller, and Rust's start-up changes: that ignores `SIGPIPE`, and opens `/dev/null` in place of closed standard files.
+//! What a job inherits from its caller, and this program changes. It raises its limit on open files; and Rust's start-up ignores `SIGPIPE`,
+//! and opens `/dev/null` in place of closed standard files.
 
 use std::io;
 use std::sync::OnceLock;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 struct Inherited {
     on_broken_pipe: libc::sighandler_t,
     is_closed: [bool; 3],
+    open_files: Rlimit,
 }
 
 static INHERITED: OnceLock<Inherited> = OnceLock::new();
@@ -20,13 +24,14 @@ extern "C" fn note() {
         Inherited {
             on_broken_pipe: libc::signal(libc::SIGPIPE, libc::SIG_IGN),
             is_closed: [0, 1, 2].map(|file| libc::fcntl(file, libc::F_GETFD) < 0),
+            open_files: getrlimit(Resource::Nofile),
         }
     });
 }
 
 /// Call it just before the `exec`.
 pub fn restore() -> io::Result<()> {
-    let Inherited { on_broken_pipe, is_closed } = INHERITED.get().expect("it is noted before `main`");
+    let Inherited { on_broken_pipe, is_closed, open_files } = INHERITED.get().expect("it is noted before `main`");
     // SAFETY: that is no handler, and no file is closed while this program runs.
     unsafe {
         libc::signal(libc::SIGPIPE, *on_broken_pipe);
@@ -35,5 +40,5 @@ pub fn restore() -> io::Result<()> {
             .filter(|it| *it.1)
             .for_each(|(file, _)| _ = libc::fcntl(file, libc::F_SETFD, libc::FD_CLOEXEC));
     }
-    Ok(())
+    Ok(setrlimit(Resource::Nofile, *open_files)?)
 }

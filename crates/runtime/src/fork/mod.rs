@@ -267,6 +267,22 @@ pub(crate) fn is_served() -> bool {
     connection::servers().next().is_some()
 }
 
+/// Whether this is a forked child with no heap of its own, and not the child of that one's `vfork`.
+pub(crate) fn is_small_child() -> bool {
+    Mode::get() == Mode::Forked && FORKED.load(Relaxed) == std::process::id()
+}
+
+/// Makes a process that has no far memory like its own forked child, if `end_threads` succeeds.
+pub(crate) fn in_place<T>(end_threads: impl FnOnce() -> Option<T>) -> Option<T> {
+    let _held = (local_ranges::hold(), Withheld::hold());
+    end_threads().inspect(|_| {
+        farside_shelter::note_fork();
+        FORKED.store(std::process::id(), Relaxed);
+        Mode::Forked.set();
+        farside_sections::note_forked();
+    })
+}
+
 /// No other thread forks meanwhile.
 pub(crate) fn without_forks<T>(work: impl FnOnce() -> T) -> T {
     let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);

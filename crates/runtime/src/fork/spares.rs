@@ -7,7 +7,6 @@
 use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
-use farside_gate::{Call, bypass};
 use rustix::process::{Resource, getrlimit};
 
 /// A child has five at once: its connection, its userfaultfd, its lifeline, a socket to the gatekeeper, and one as it is moved.
@@ -21,8 +20,7 @@ static INODE: AtomicU64 = AtomicU64::new(0);
 
 /// While it lives, the spare numbers are free and the soft limit is out of the way.
 pub(super) struct Room {
-    /// The soft and the hard limit, if they have been changed.
-    limits: Option<[u64; 2]>,
+    _raised: farside_shelter::Raised,
 }
 
 impl Room {
@@ -30,10 +28,7 @@ impl Room {
         for number in NUMBERS.iter().map(|number| number.swap(-1, Relaxed)) {
             close_if(number, INODE.load(Relaxed));
         }
-        let limits = getrlimit(Resource::Nofile);
-        let [soft, hard] = [limits.current, limits.maximum].map(|limit| limit.unwrap_or(u64::MAX));
-        let raised = hard.min(farside_shelter::LIMIT as u64);
-        Self { limits: (soft < raised).then(|| (set_limits([raised, hard]), [soft, hard]).1) }
+        Self { _raised: Default::default() }
     }
 
     /// Occupies the spare numbers again, with copies of `socket`.
@@ -57,12 +52,6 @@ impl Room {
     }
 }
 
-impl Drop for Room {
-    fn drop(&mut self) {
-        self.limits.into_iter().for_each(set_limits);
-    }
-}
-
 /// Whether all of the spare numbers are below this limit.
 pub(super) fn are_under(limit: u64) -> bool {
     NUMBERS.iter().all(|number| u64::try_from(number.load(Relaxed)).is_ok_and(|number| number < limit))
@@ -81,10 +70,4 @@ pub(super) fn close_if(number: RawFd, inode: u64) {
         // SAFETY: it is ours.
         unsafe { libc::close(number) };
     }
-}
-
-fn set_limits(limits: [u64; 2]) {
-    let arguments = [0, libc::RLIMIT_NOFILE as usize, limits.as_ptr().expose_provenance()];
-    // SAFETY: that is an `rlimit`. The hard limit stays, so the call cannot fail.
-    let _ = unsafe { bypass(&Call::new(libc::SYS_prlimit64, &arguments)) };
 }

@@ -32,7 +32,6 @@ pub(crate) use growth::{
     note_local_free, wake_for_far_memory,
 };
 use place::Place;
-pub(crate) use place::open_shelter;
 use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, say_goodbye};
 use stats::Timeline;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
 use farside_launch::{Commons, Invitation, Member, Seat};
-use rustix::process::{Resource, Rlimit, WaitId, WaitIdOptions, getrlimit, setrlimit};
+use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
 
 use super::{JOB, Job, local_ranges};
@@ -86,8 +86,6 @@ impl Job {
                 return false;
             }
             commons.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
-            // The program may have lowered its limit on open files since its start.
-            open_shelter();
             members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
             self.cache.space.pool_room.expect_further(farside_cache::copy_bytes(&local_ranges::all()));
             let start = Instant::now();
@@ -105,15 +103,6 @@ impl Job {
         *older = None;
         self.store.set_members(members);
     }
-}
-
-/// Makes room for the job's sockets, above the program's own descriptors.
-pub(crate) fn open_shelter() {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64).max(current.unwrap_or(0));
-    // Raising it up to the hard limit cannot fail. If it did, descriptors would merely stay where they are.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum });
-    farside_shelter::open(farside_shelter::floor_under(raised));
 }
 
 /// Tells the agent how the cache stands, and returns the share that it may use.

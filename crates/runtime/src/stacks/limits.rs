@@ -30,7 +30,12 @@ impl Limits {
         }
         Self {
             stack_bytes: getrlimit(Resource::Stack).current,
-            address_bytes: [Resource::As, Resource::Data].into_iter().filter_map(|one| getrlimit(one).current).min(),
+            address_bytes: [Resource::As, Resource::Data]
+                .map(|one| getrlimit(one).current)
+                .into_iter()
+                .chain([crate::backing::most_bytes()])
+                .flatten()
+                .min(),
         }
     }
 }

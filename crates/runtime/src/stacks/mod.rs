@@ -61,6 +61,11 @@ extern "C" fn farside_grow_stacks() {
     IS_TUNED.store(true, Relaxed);
     let errno = crate::glibc::errno();
     crate::usual_addresses::explain_to_tuned_code();
+    if crate::descriptors::ARE_SCARCE.swap(false, Relaxed) {
+        crate::thread::Thread::current().inside(|| {
+            crate::glibc::say("this step runs as if untuned, as its hard limit on open files is low. Use `ulimit -Sn`");
+        });
+    }
     // Look-ahead cannot read the C library's blocks, which a small child gets.
     crate::job::is_for_far_memory(usize::MAX);
     if let Some(top) = top_of_main_stack() {

@@ -1,0 +1,169 @@
+//! The limits that the program sets are on what the program uses, and it sees them as it has set them.
+//!
+//! The runtime reserves terabytes of addresses. So the kernel's soft limits on the address space and the data are higher than the
+//! program's by that much. Its hard limits are [`LIFTED`], and so are the soft ones while a runtime starts. The next program's
+//! runtime knows them by that. A program that will have no runtime is given the true ones.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use farside_gate::{Call, bypass};
+use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
+
+use crate::backing::{MOST_BYTES, most_bytes};
+use crate::glibc::{read_memory, write_memory};
+
+type Resource = libc::__rlimit_resource_t;
+/// The soft and the hard one.
+type Limits = [u64; 2];
+
+/// A limit from here on limits nothing.
+const VAST: u64 = 1 << 56;
+const LIFTED: u64 = 0x55 * VAST;
+/// For what the runtime maps after its start.
+const SLACK_BYTES: u64 = 64 << 20;
+
+/// A limit on memory, the line of `/proc/self/status` that it applies to, and the runtime's part of that.
+struct Shifted(Resource, &'static str, AtomicU64);
+
+static SHIFTED: [Shifted; 2] =
+    [Shifted(RLIMIT_AS, "VmSize:", AtomicU64::new(0)), Shifted(RLIMIT_DATA, "VmData:", AtomicU64::new(0))];
+/// Whether any has been set. If not, an `exec` makes no call for them, as a filter might forbid that.
+static ARE_SET: AtomicBool = AtomicBool::new(false);
+
+impl Shifted {
+    fn as_the_programs(&self, [soft, hard]: Limits) -> Limits {
+        let less = |limit: u64, shift| limit.checked_sub(shift).filter(|&rest| rest < VAST);
+        let soft = less(soft, LIFTED).or(less(soft, self.2.load(Relaxed))).unwrap_or(soft);
+        [soft, less(hard, LIFTED).unwrap_or(hard)]
+    }
+
+    /// Makes the kernel's soft limit so much higher than the program's, which it returns.
+    fn shift_by(&self, bytes: u64) -> u64 {
+        let Ok([kernels, hard]) = exchange(self.0, None) else { return RLIM_INFINITY };
+        let [soft, _] = self.as_the_programs([kernels, hard]);
+        if more(soft, bytes) != kernels {
+            let _ = exchange(self.0, Some([more(soft, bytes).min(hard), hard]));
+        }
+        soft
+    }
+}
+
+fn more(limit: u64, shift: u64) -> u64 {
+    if limit < VAST { limit + shift } else { limit }
+}
+
+fn lift() {
+    SHIFTED.iter().for_each(|limit| _ = limit.shift_by(LIFTED));
+}
+
+/// Returns the lower of the program's soft limits.
+fn lower() -> u64 {
+    SHIFTED.iter().map(|limit| limit.shift_by(limit.2.load(Relaxed))).fold(RLIM_INFINITY, u64::min)
+}
+
+/// Starts a runtime, and leaves out of the limits what that maps.
+pub(crate) fn around_start<T>(start: impl FnOnce() -> T) -> T {
+    let measure = || {
+        let status = crate::glibc::read_text(c"/proc/self/status");
+        SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.1).unwrap_or(0))
+    };
+    lift();
+    let (before, result) = (measure(), start());
+    for ((limit, before), after) in SHIFTED.iter().zip(before).zip(farside_shelter::privately(measure)) {
+        limit.2.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
+    }
+    MOST_BYTES.store(lower(), Relaxed);
+    ARE_SET.fetch_or(most_bytes().is_some(), Relaxed);
+    result
+}
+
+/// Makes the `exec` of a program that will have the runtime.
+pub(crate) fn around_exec<T>(exec: impl FnOnce() -> T) -> T {
+    farside_shelter::restore_file_limit();
+    if ARE_SET.load(Relaxed) { (lift(), exec(), lower()).1 } else { exec() }
+}
+
+/// Call it before the `exec` of any other program. If that fails although the file `may_run`, this process can map no more.
+pub(crate) fn before_stock_exec(may_run: impl FnOnce() -> bool) {
+    farside_shelter::restore_file_limit();
+    (ARE_SET.load(Relaxed) && may_run()).then(make_true);
+}
+
+/// Gives the kernel the program's own limits, for good.
+pub(crate) fn make_true() {
+    for limit in &SHIFTED {
+        if let Some(kernels) = exchange(limit.0, None).ok().filter(|&it| limit.as_the_programs(it) != it) {
+            let _ = exchange(limit.0, Some(limit.as_the_programs(kernels)));
+        }
+    }
+}
+
+/// The resource, and the addresses of the new and the old limits, if a call concerns one of these limits of the calling process.
+fn arguments(call: &Call) -> Option<(Resource, usize, usize)> {
+    let is_this_process = || call.int(0) == 0 || call.int(0).cast_unsigned() == std::process::id();
+    let arguments = match call.number {
+        libc::SYS_setrlimit => (call.int(0).cast_unsigned(), call.arguments[1], 0),
+        libc::SYS_prlimit64 if is_this_process() => (call.int(1).cast_unsigned(), call.arguments[2], call.arguments[3]),
+        _ => return None,
+    };
+    [RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE].contains(&arguments.0).then_some(arguments)
+}
+
+fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
+    let limit = SHIFTED.iter().find(|limit| limit.0 == resource);
+    limit.map_or_else(|| farside_shelter::as_the_programs(kernels), |limit| limit.as_the_programs(kernels))
+}
+
+/// Corrects the limits that the kernel has told the program.
+///
+/// # Safety
+/// The call must just have succeeded.
+pub(crate) unsafe fn amend(call: &Call) {
+    if let Some((resource, _, old @ 1..)) = arguments(call) {
+        let old = std::ptr::with_exposed_provenance_mut::<Limits>(old);
+        // SAFETY: the kernel has written them there.
+        unsafe { old.write_unaligned(as_the_programs(resource, old.read_unaligned())) };
+    }
+}
+
+/// A call that sets one of these limits.
+pub(crate) struct Change {
+    pub(crate) resource: Resource,
+    pub(crate) new: Limits,
+    old_address: usize,
+}
+
+impl Change {
+    /// `None` also if the new limits are unreadable or invalid, which the kernel will say.
+    pub(crate) fn of(call: &Call) -> Option<Self> {
+        let ((resource, new_address, old_address), mut bytes) = (arguments(call)?, [[0; size_of::<u64>()]; 2]);
+        read_memory(new_address, bytes.as_flattened_mut()).filter(|&read_bytes| read_bytes == size_of::<Limits>())?;
+        let [soft, hard] = bytes.map(u64::from_ne_bytes);
+        (soft <= hard).then_some(Self { resource, new: [soft, hard], old_address })
+    }
+
+    /// `has_own_memory` is false in the child of a `vfork`. The error is an `errno`.
+    pub(crate) fn make(&self, has_own_memory: bool) -> Result<usize, c_int> {
+        let Self { resource, new: [soft, hard], old_address } = *self;
+        let old = match SHIFTED.iter().find(|limit| limit.0 == resource) {
+            Some(limit) => {
+                let old = exchange(resource, Some([more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]))?;
+                ARE_SET.store(true, Relaxed);
+                has_own_memory.then(|| MOST_BYTES.store(lower(), Relaxed));
+                limit.as_the_programs(old)
+            }
+            None => farside_shelter::change_file_limit(|| exchange(resource, Some(self.new)))?,
+        };
+        let is_told = old_address == 0 || write_memory(old_address, old.map(u64::to_ne_bytes).as_flattened());
+        if is_told { Ok(0) } else { Err(libc::EFAULT) }
+    }
+}
+
+/// Returns the kernel's old limits.
+fn exchange(resource: Resource, new: Option<Limits>) -> Result<Limits, c_int> {
+    let (mut old, new) = ([0; 2], new.as_ref().map_or(0, |new| new.as_ptr().expose_provenance()));
+    let arguments = [0, resource as usize, new, old.as_mut_ptr().expose_provenance()];
+    // SAFETY: each is an `rlimit`, or null.
+    unsafe { bypass(&Call::new(libc::SYS_prlimit64, &arguments)) }.map(|_| old)
+}

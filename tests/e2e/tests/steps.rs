@@ -1,0 +1,94 @@
+//! A process sees its own limits, and one that has no far memory yet may do all that a stock one may.
+
+use farside_e2e::{Cluster, Program, Run, command, scratch};
+use farside_launch::Stats;
+
+const FIRST: &str = "exec $0";
+const STEP: &str = "$0";
+const WORKER: &str = "exec $0 fork";
+
+/// Compares `steps.c` with its plain run, after the script's `prelude`. Returns the least far memory that any of the jobs had.
+fn as_in_a_plain_run(prelude: &str, positions: &[&str], deeds: &str) -> u64 {
+    let program = Program::compile("steps.c", &["-pthread"]).stock;
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
+    let far_bytes = |position| {
+        let script = format!("{prelude}\n{position} {deeds}; exit");
+        let plain = command("bash").args(["-ec", &script]).arg(&program).success();
+        let mut job = cluster.run(&["--local-memory=96MiB", "--stats=stats.json"], "bash");
+        assert_eq!(job.args(["-ec", &script]).arg(&program).current_dir(&folder).success(), plain, "{script}");
+        let stats: Stats = serde_json::from_slice(&std::fs::read(folder.path().join("stats.json")).unwrap()).unwrap();
+        stats.peak_reserved_bytes
+    };
+    positions.iter().map(far_bytes).min().unwrap()
+}
+
+/// The same, for deeds after which the process is still far.
+fn and_then_far(prelude: &str, positions: &[&str], deeds: &str) {
+    assert!(as_in_a_plain_run(prelude, positions, &format!("{deeds} fill=120")) >= 120 << 20, "{deeds}");
+}
+
+#[test]
+fn a_process_has_its_own_soft_limit_on_files_and_can_open_that_many() {
+    and_then_far("ulimit -Sn 1024", &[FIRST, STEP, WORKER], "files open_all fill=120 files open_all local");
+    let (cluster, script) =
+        (Cluster::start(3, "64MiB"), "ulimit -Sn 1000; farside run --local-memory 64MiB sh -c 'ulimit -Sn'");
+    assert_eq!(cluster.command("sh").args(["-c", script]).success(), "1000\n");
+}
+
+#[test]
+fn it_may_set_any_usual_limit_on_files() {
+    for deeds in ["soft_files=4096", "files=2048", "files=1024 exec files"] {
+        and_then_far("ulimit -Sn 1024", &[FIRST, STEP, WORKER], deeds);
+    }
+}
+
+#[test]
+fn a_small_child_has_all_the_numbers_under_a_hard_limit() {
+    and_then_far("ulimit -n 1024", &[STEP], "files open_all");
+    as_in_a_plain_run("", &[STEP], "files=10 open_all fill=120");
+}
+
+#[test]
+fn limits_on_memory_count_the_programs_own() {
+    for limit in ["addresses", "data"] {
+        let deeds = format!("{limit}=300 share=20 thread fill=301 map=301 local exec {limit} fill=301");
+        and_then_far("", &[FIRST, STEP, WORKER], &deeds);
+    }
+    and_then_far("ulimit -v 300000", &[FIRST, STEP], "addresses share=2000 local");
+    and_then_far("ulimit -v 300000", &[WORKER], "addresses fill=301 local");
+}
+
+#[test]
+fn a_small_child_may_enter_namespaces() {
+    and_then_far("", &[STEP, WORKER], "mounts thread");
+    and_then_far("", &[STEP, WORKER], "thread mounts own_files exec");
+    for deeds in ["users thread fill=120", "users=1 exec fork fill=120"] {
+        as_in_a_plain_run("", &[STEP, WORKER], deeds);
+    }
+}
+
+#[test]
+fn or_map_where_it_likes() {
+    for first in ["fixed", "fixed=1", "unless_taken"] {
+        let positions = if first == "fixed=1" { &[STEP][..] } else { &[STEP, WORKER] };
+        as_in_a_plain_run("", positions, &format!("{first} touch unless_taken fill=120 touch fork fill=20 touch"));
+    }
+}
+
+#[test]
+fn or_confine_itself_or_fork_by_a_bare_instruction() {
+    for deeds in ["no_network thread fill=120", "bare_fork fill=120"] {
+        as_in_a_plain_run("", &[STEP, WORKER], deeds);
+    }
+}
+
+#[test]
+fn a_step_with_far_memory_is_told_why_it_cannot_enter_a_namespace() {
+    let (program, cluster) = (Program::compile("steps.c", &["-pthread"]).stock, Cluster::start(3, "64MiB"));
+    if command(&program).arg("users").success() != "users: 0\n" {
+        return farside_e2e::skip("user namespaces are forbidden");
+    }
+    let outcome =
+        cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", "$0 fill=20 users; exit"]).arg(program).finish();
+    assert!(outcome.stdout.ends_with("users: 22\n") && outcome.stderr.contains("several threads"), "{outcome:?}");
+}

@@ -1,0 +1,106 @@
+// What a small program may do. Each argument is one deed, and prints what a stock process would see.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <sched.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define MIB (1L << 20)
+#define SHOW(call) printf("%s: %d\n", deed, (long)(call) == -1 ? errno : 0)
+#define IS(name) !strncmp(deed, name, sizeof name - 1)
+
+static long bare(long number, long a, long b, long c, long d) {
+  register long r10 asm("r10") = d, r8 asm("r8") = -1, r9 asm("r9") = 0;
+  asm volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9) : "rcx", "r11", "memory");
+  return number < 0 ? (errno = -number, -1) : number;
+}
+
+static void *nothing(void *unused) { return unused; }
+
+static void await(long child) {
+  int status;
+  if (child) exit(child < 0 || waitpid(child, &status, 0) < 0 || status);
+}
+
+static void limit(const char *deed, int resource, rlim_t soft, rlim_t hard) {
+  struct rlimit now;
+  getrlimit(resource, &now);
+  if (soft) SHOW(setrlimit(resource, &(struct rlimit){soft, hard ?: now.rlim_max}));
+  getrlimit(resource, &now);
+  printf("%lu %lu\n", now.rlim_cur, now.rlim_max);
+}
+
+int main(int count, char **deeds) {
+  setvbuf(stdout, NULL, _IONBF, 0);
+  char *far = (char *)(4L << 44) + (8L << 40);
+  const int access = PROT_READ | PROT_WRITE, anonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+  for (int i = 1; i < count; i++) {
+    char *deed = deeds[i];
+    long n = atol(strchr(deed, '=') ? strchr(deed, '=') + 1 : "0");
+    if (IS("fill")) {
+      long *volatile words = malloc(n * MIB), sum = 0;
+      for (long at = 0; words && at < n * MIB / 8; at += 512) words[at] = at;
+      for (long at = 0; words && at < n * MIB / 8; at += 512) sum += words[at];
+      printf("%s: %ld\n", deed, sum);
+    } else if (IS("map")) {
+      SHOW(mmap(NULL, n * MIB, access, anonymous, -1, 0));
+    } else if (IS("share")) {
+      SHOW(mmap(NULL, n * MIB, access, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    } else if (IS("fork")) {
+      await(fork());
+    } else if (IS("bare_fork")) {
+      await(bare(SYS_fork, 0, 0, 0, 0));
+    } else if (IS("exec")) {
+      execv("/proc/self/exe", deeds + i);
+    } else if (IS("local")) {
+      SHOW(system("FARSIDE_CHILDREN=local grep 'address\\|data\\|open files' /proc/self/limits"));
+    } else if (IS("thread")) {
+      pthread_t thread;
+      printf("%d\n", pthread_create(&thread, NULL, nothing, NULL) ?: pthread_join(thread, NULL));
+      SHOW(setgid(getgid()));
+    } else if (IS("soft_files")) {
+      limit(deed, RLIMIT_NOFILE, n, 0);
+    } else if (IS("files")) {
+      limit(deed, RLIMIT_NOFILE, n, n);
+    } else if (IS("addresses")) {
+      limit(deed, RLIMIT_AS, n * MIB, n * MIB);
+    } else if (IS("data")) {
+      limit(deed, RLIMIT_DATA, n * MIB, 0);
+    } else if (IS("open_all")) {
+      int last = -1, opened = 0;
+      closefrom(3);
+      for (int file; (file = dup(0)) >= 0; opened++) last = file;
+      closefrom(3);
+      printf("%d files, up to %d\n", opened, last);
+    } else if (IS("users")) {
+      SHOW(n ? syscall(SYS_unshare, CLONE_NEWUSER) : unshare(CLONE_NEWUSER));
+    } else if (IS("mounts")) {
+      SHOW(setns(open("/proc/self/ns/mnt", O_RDONLY), 0));
+    } else if (IS("own_files")) {
+      SHOW(unshare(CLONE_FILES));
+    } else if (IS("no_network")) {
+      struct sock_filter rows[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_connect, 0, 1),
+                                   BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+      SHOW(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ?: prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rows}));
+    } else if (IS("fixed")) {
+      SHOW(n ? bare(SYS_mmap, (long)far, MIB, access, anonymous | MAP_FIXED) : (long)mmap(far, MIB, access, anonymous | MAP_FIXED, -1, 0));
+    } else if (IS("unless_taken")) {
+      SHOW(mmap(far, MIB, access, anonymous | MAP_FIXED_NOREPLACE, -1, 0));
+    } else if (IS("touch")) {
+      printf("%d\n", ++*far);
+    } else {
+      return 2;
+    }
+  }
+}
