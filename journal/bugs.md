@@ -17,6 +17,11 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [On two hosts, a lender's orderly restart ended a job with a forked child](bugs/restart-ends-a-forked-job-before-its-timeout.md)
+- [An accepted drain stood still beside a suspended job](bugs/drain-never-ends-beside-a-suspended-job.md)
+- [The drain of a lender without etcd moved nothing](bugs/lender-without-etcd-cannot-be-drained.md)
+- [An ended heap stayed on a lender that had not been told](bugs/ended-heap-stays-where-etcd-is-out-of-reach.md)
+- [A lender without etcd was taken for lost, and one crash then ended jobs](bugs/unlisted-lender-makes-one-crash-fatal.md)
 - [A sync that could not succeed waited six times its timeout](bugs/sync-outwaits-its-timeout.md)
 - [The loss of a lender that was alone on its host ended the job](bugs/lone-lenders-loss-ends-the-job.md)
 - [A sync failed for a lost copy of local memory, which it could have made again](bugs/sync-fails-on-a-copy-that-it-could-remake.md)

@@ -19,5 +19,7 @@
 - **Cost:** in a full cluster, a dead job keeps a lender from shrinking until `farside cancel --forget`. So it does a request that needs moves for which only its own room would do. The protocol changed.
 - **Not chosen:** placing on the cleared books with no moves at all. A dead job would then block every request for which a running neighbour has to move, as in the test's second half.
 - **An attempt to break it** found a reservation that took a heap at its last try before `--reserve-timeout`, and ended with status 75. It now tries again at once: `a_reservation_that_takes_a_heap_at_its_last_try_starts`, seen to fail. Nor does a quota take anything while a lender is silent, as the job would still count.
-- **What is left:** the forfeit and the request are not one step. A rival may get the room first, or a lender die between them. A drain's standbys are not placed beforehand.
+- **The race with a rival** was real: in the simulator, a request that came between the survey and the forfeit left the heap taken and the taker refused. An allocation now *locks* all lenders' books, surveys again, and sends the forfeit,
+  its requests and the unlocking in one go. Rivals wait, and a lock ends with its session or after two seconds of silence. See `an_abandoned_heap_is_taken_only_for_a_request_that_is_granted…`, seen to fail without the lock.
+- **What is left:** a lender may die between the forfeit and the request, which no protocol can rule out. A reservation, a drain and a repair take no lock; after a rival's win they wait on, and a drain may then be refused.
 - **A relative:** caretakers were not told that a heap had gone with its whole job, as the stock looked only for the heap's own id. They went on cloning a forfeited job among the other lenders. That wasted room, and lost nothing. See `caretakers_learn_that_a_heap_has_gone_with_its_job`.

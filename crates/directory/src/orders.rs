@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use etcd_client::TxnOp;
 use farside_wire::LenderId;
+pub use farside_wire::Orders;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -17,36 +18,40 @@ use crate::mirror::Mirror;
 use crate::records::{self, Entries};
 use crate::{access, signed};
 
-/// What operators have asked of a lender.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Orders {
-    /// It is to be emptied.
-    pub is_draining: bool,
-    /// It is to lend no more than this.
-    pub capacity_bytes: Option<u64>,
-}
-
 /// A lender's [`Orders`], kept current.
 pub struct OrderWatch {
     task: JoinHandle<()>,
     orders: watch::Receiver<Option<Orders>>,
+    mirror: Mirror,
 }
 
 impl OrderWatch {
     pub(crate) fn new(runtime: &Handle, connection: Connection, mirror: Mirror, lender: LenderId) -> Self {
         let (sender, orders) = watch::channel(None);
-        Self { task: runtime.spawn(follow(connection, mirror, lender, sender)), orders }
+        Self { task: runtime.spawn(follow(connection, mirror.clone(), lender, sender)), orders, mirror }
     }
 
     /// `None` while etcd is out of reach.
     pub fn orders(&self) -> Option<Orders> {
         *self.orders.borrow()
     }
+
+    /// Likewise, what etcd has for another lender.
+    pub fn orders_for(&self, lender: LenderId) -> Option<Orders> {
+        self.mirror.borrow().as_ref().map(|entries| decode(entries, lender))
+    }
 }
 
 impl Drop for OrderWatch {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+fn decode(entries: &Entries, lender: LenderId) -> Orders {
+    Orders {
+        is_draining: records::decode_order(entries, &records::drain_key(lender)).unwrap_or(false),
+        capacity_bytes: records::decode_order(entries, &records::capacity_key(lender)),
     }
 }
 
@@ -62,9 +67,7 @@ async fn follow(connection: Connection, mut mirror: Mirror, lender: LenderId, or
                     None => lost.extend(heard.get(key).map(|value| (key.clone(), value.clone()))),
                 }
             }
-            let [drain_key, capacity_key] = &keys;
-            let is_draining = records::decode_order(&heard, drain_key).unwrap_or(false);
-            Orders { is_draining, capacity_bytes: records::decode_order(&heard, capacity_key) }
+            decode(&heard, lender)
         }));
         for (key, value) in lost {
             write_back(&connection, &key, &value, &replaced).await;

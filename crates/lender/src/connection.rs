@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use farside_transport::Stream;
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES, Outcome, PIECE_BYTES};
 use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
-use farside_wire::{Class, FrameError, JobId};
+use farside_wire::{Class, FrameError, JobId, Member};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
@@ -29,6 +29,8 @@ use crate::{pull, reach, rounds};
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
 /// A command takes about as long as copying this many bytes.
 const COMMAND_WORK_BYTES: usize = 4 << 10;
+/// Of [hearsay](crate::hearsay).
+const MOST_LENDERS: usize = 4096;
 const SCRAP_BYTES: usize = 4 << 10;
 const COMMAND_BATCH_BYTES: usize = 4 << 10;
 
@@ -39,8 +41,8 @@ enum Phase {
         session: u64,
     },
     Data(Service),
-    /// Another lender's errands.
-    Errands,
+    /// Another lender's errands, with the lenders that it has named so far.
+    Errands(Vec<Member>),
     /// All has been said. The connection closes when that is sent.
     Leaving,
 }
@@ -94,7 +96,7 @@ impl Connection {
     pub fn job(&self) -> Option<JobId> {
         match &self.phase {
             Phase::Control { job, .. } | Phase::Data(Service { job, .. }) => Some(*job),
-            Phase::Greeting(_) | Phase::Errands | Phase::Leaving => None,
+            Phase::Greeting(_) | Phase::Errands(_) | Phase::Leaving => None,
         }
     }
 
@@ -165,7 +167,7 @@ impl Connection {
                 Phase::Data(service) => service.step(&mut self.socket, &mut self.inbox, &mut self.outbox, turn)?,
                 &mut Phase::Greeting(challenge) => self.greet(&challenge, turn)?,
                 &mut Phase::Control { job, session } => self.obey(job, session, turn)?,
-                Phase::Errands => self.run_errand(turn)?,
+                Phase::Errands(_) => self.run_errand(turn)?,
                 Phase::Leaving => false,
             };
             if !has_worked {
@@ -243,7 +245,7 @@ impl Connection {
                 (Verdict::Accepted, Phase::Control { job, session })
             }
             Role::Control(..) => (Verdict::Reclaimed, Phase::Leaving),
-            Role::Caretaker => (Verdict::Accepted, Phase::Errands),
+            Role::Caretaker => (Verdict::Accepted, Phase::Errands(Vec::new())),
             Role::Observer | Role::Misdirected => (Verdict::Accepted, Phase::Leaving),
         };
         self.phase = phase;
@@ -275,8 +277,17 @@ impl Connection {
         };
         let answer = match word {
             Word::Errand(errand) => control::encode(&rounds::run_here(turn.state, errand)),
-            Word::Lenders(lenders) => {
-                *turn.state.hearsay.lock() = lenders;
+            Word::Orders(orders) => {
+                *turn.state.heard_orders.lock() = Some(orders);
+                control::encode(&None::<Stock>)
+            }
+            Word::Lender(lender, is_last) => {
+                if let Phase::Errands(lenders) = &mut self.phase {
+                    lenders.extend((lenders.len() < MOST_LENDERS).then_some(lender));
+                    if is_last {
+                        *turn.state.hearsay.lock() = std::mem::take(lenders);
+                    }
+                }
                 control::encode(&None::<Stock>)
             }
             Word::Probe(padding) => control::encode(&padding),

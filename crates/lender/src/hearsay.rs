@@ -1,6 +1,5 @@
-//! How a lender that is cut off from the directory learns of new lenders: those that can read it call, and say who there is.
-//!
-//! Its caretaker would otherwise know only the old ones, and have nowhere to move a silent job's copies once those have been replaced.
+//! A lender that is cut off from the directory is still a lender. Those that can read the directory call it, and tell it who there is
+//! and what operators have ordered. Their caretakers count on it unless such a call has failed.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -8,11 +7,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use farside_wire::handshake::Role;
-use farside_wire::{Member, control};
+use farside_wire::{Member, Orders, control};
 use serde::{Deserialize, Serialize};
 
 use crate::caretaker::{Errand, PATIENCE, Stock};
-use crate::dial::dial;
+use crate::dial::dial_by;
 use crate::report::receive;
 use crate::state::State;
 
@@ -23,7 +22,9 @@ const REST: Duration = Duration::from_millis(100);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Word {
     Errand(Errand),
-    Lenders(Vec<Member>),
+    Orders(Orders),
+    /// One of the lenders, which come one after another, and whether it is the last.
+    Lender(Member, bool),
     /// This alone is answered otherwise: in kind.
     Probe(control::Padding),
 }
@@ -41,20 +42,41 @@ pub(crate) fn spawn(state: &Arc<State>) -> io::Result<()> {
     std::thread::Builder::new().name("lender-hearsay".into()).spawn(run).map(drop)
 }
 
+/// Whom the caretaker visits, given the `listed` members: none if the directory is out of reach, and no other lender has called.
+pub(crate) fn lenders(state: &State, listed: &[Member]) -> Vec<Member> {
+    let mut hearsay = state.hearsay.lock();
+    if listed.is_empty() {
+        return hearsay.clone();
+    }
+    hearsay.clear();
+    let absentees = state.absentees.lock();
+    let answering =
+        absentees.values().filter(|it| !it.is_mute && listed.iter().all(|member| member.id != it.member.id));
+    listed.iter().chain(answering.map(|it| &it.member)).cloned().collect()
+}
+
 /// Returns how long to rest.
-fn call_absentees(state: &State) -> Duration {
+fn call_absentees(state: &Arc<State>) -> Duration {
+    let lenders = Arc::new(lenders(state, &state.ledger.read().members));
     let absentees = state.absentees.lock().clone();
-    let lenders = [&state.ledger.read().members[..], &absentees].concat();
-    let (rest, word) = (REST.mul_f64(lenders.len().max(10) as f64), control::encode(&Word::Lenders(lenders)));
-    for Member { id, address, .. } in absentees.into_iter().filter(|absentee| absentee.id != state.id) {
-        let (secret, word) = (state.config.secret.clone(), word.clone());
+    for (id, absentee) in absentees.into_iter().filter(|&(id, _)| id != state.id) {
+        let (secret, bridge) = (state.config.secret.clone(), state.ways.bridge_to(id));
+        let (state, lenders) = (Arc::downgrade(state), Arc::clone(&lenders));
+        let call = move || {
+            let mut stream = dial_by(bridge, id, absentee.member.address, &secret, Role::Caretaker, PATIENCE)?;
+            let others = lenders.iter().filter(|it| it.id != id).map(|it| Word::Lender(it.clone(), false));
+            let words = absentee.orders.map(Word::Orders).into_iter().chain(others);
+            let words = Vec::from_iter(words.chain([Word::Lender(absentee.member, true)]));
+            stream.write_all(&words.iter().flat_map(control::encode).collect::<Vec<_>>())?;
+            stream.flush()?;
+            let mut received = Vec::new();
+            words.iter().try_for_each(|_| receive::<Option<Stock>>(&mut stream, &mut received).map(drop))
+        };
         // Most absentees are dead, and some of those are silent.
         let _ = std::thread::Builder::new().spawn(move || {
-            let mut stream = dial(id, address, &secret, Role::Caretaker, PATIENCE)?;
-            stream.write_all(&word)?;
-            stream.flush()?;
-            receive::<Option<Stock>>(&mut stream, &mut Vec::new())
+            let is_mute = call().is_err();
+            state.upgrade()?.absentees.lock().get_mut(&id).map(|it| it.is_mute = is_mute)
         });
     }
-    rest
+    REST.mul_f64(lenders.len().max(10) as f64)
 }

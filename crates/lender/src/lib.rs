@@ -58,7 +58,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use farside_transport::tcp;
-use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret};
+use farside_wire::{JobId, LenderId, Member, Orders, SLAB_UNIT_BYTES, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -69,7 +69,7 @@ pub use reach::unreached;
 pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, query, reclaim};
 pub use slack::Promise;
 pub use state::Config;
-use state::State;
+use state::{Absentee, State};
 
 /// After this much silence the kernel asks whether a peer's machine is still there. A paused job's kernel says yes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
@@ -201,9 +201,19 @@ impl Lender {
         self.state.ledger.write().members = members;
     }
 
-    /// The lenders that the directory knows, and does not hear from. They are told of the members.
-    pub fn set_absentees(&self, absentees: Vec<Member>) {
-        *self.state.absentees.lock() = absentees;
+    /// The lenders that the directory knows, and does not hear from. They are told of the members, and each of its orders.
+    /// Call this before [`Self::set_members`], or one that has just lost its lease would be missed for a moment.
+    pub fn set_absentees(&self, absentees: impl Iterator<Item = (Member, Option<Orders>)>) {
+        let mut known = self.state.absentees.lock();
+        let entry = |(member, orders): (Member, _)| {
+            (member.id, Absentee { is_mute: known.get(&member.id).is_some_and(|it| it.is_mute), member, orders })
+        };
+        *known = absentees.map(entry).collect();
+    }
+
+    /// Its own orders, if another lender has passed them on since the last call.
+    pub fn heard_orders(&self) -> Option<Orders> {
+        self.state.heard_orders.lock().take()
     }
 
     /// The ports of jobs' agents, through which it may reach lenders that it cannot call.
@@ -241,6 +251,13 @@ impl Lender {
     /// Names the jobs whose memory may be taken when its room is needed, in place of those named before.
     pub fn set_abandoned(&self, jobs: BTreeSet<JobId>) {
         self.state.ledger.write().set_abandoned(jobs);
+    }
+
+    /// Like [`Self::reclaim`], for a job that has ended. Other lenders' caretakers then learn of that.
+    pub fn end(&self, job: JobId) -> u64 {
+        let bytes = self.state.ledger.write().end(job);
+        self.state.mailboxes[0].ring();
+        bytes
     }
 
     /// Frees all of a job's slabs, and returns their size in bytes. If it had any, the job is refused from then on.

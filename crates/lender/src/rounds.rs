@@ -13,7 +13,7 @@ use farside_wire::{JobId, Member, control};
 
 use crate::caretaker::{self, Caretaker, Errand, PATIENCE, Stock, Task};
 use crate::dial::dial_by;
-use crate::hearsay::Word;
+use crate::hearsay::{self, Word};
 use crate::report::receive;
 use crate::state::State;
 use crate::{bridges, pull};
@@ -46,12 +46,15 @@ fn run(state: &Arc<State>) {
     let (mut caretaker, started_at) = (Caretaker::new(state.id), Instant::now());
     while !state.is_stopping.load(Ordering::Acquire) {
         let mut ledger = state.ledger.write();
-        let jobs = ledger.silent_jobs(started_at.elapsed(), state.config.job_silence);
+        let mut jobs = ledger.silent_jobs(started_at.elapsed(), state.config.job_silence);
         let is_leaving = ledger.owed_bytes().is_some();
-        let mut hearsay = state.hearsay.lock();
-        hearsay.retain(|_| ledger.members.is_empty());
-        caretaker.handle_members(if hearsay.is_empty() { &ledger.members } else { &hearsay });
-        drop((hearsay, ledger));
+        let lenders = hearsay::lenders(state, &ledger.members);
+        if ledger.members.is_empty() && !lenders.is_empty() {
+            // Only the others can say that a job has ended for which this one holds a reservation.
+            jobs = Vec::from_iter(BTreeSet::from_iter(jobs.into_iter().chain(ledger.holders())));
+        }
+        caretaker.handle_members(&lenders);
+        drop(ledger);
         if let Some(members) = caretaker.begin_round(&jobs, is_leaving, started_at.elapsed()) {
             let stocks = take_stock(state, &members, &jobs);
             let errands = caretaker.end_round(&stocks, started_at.elapsed());
@@ -66,8 +69,8 @@ fn run(state: &Arc<State>) {
 /// The size of the copies here that may be the last of their slabs, for all that the `members` in reach can tell.
 pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
     let jobs = Vec::from_iter(BTreeSet::from_iter(state.ledger.read().complete_copies().map(|(job, ..)| job)));
-    let hearsay = state.hearsay.lock().clone();
-    let stocks = take_stock(state, if hearsay.is_empty() || jobs.is_empty() { members } else { &hearsay }, &jobs);
+    let lenders = hearsay::lenders(state, &state.ledger.read().members);
+    let stocks = take_stock(state, if lenders.is_empty() || jobs.is_empty() { members } else { &lenders }, &jobs);
     let of_job = |(index, &job): (usize, &JobId)| {
         let others = stocks.iter().filter(|(member, _)| member.id != state.id).map(|(_, stocks)| &stocks[index]);
         let own = state.ledger.read().stock(job);

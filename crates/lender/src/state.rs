@@ -1,12 +1,13 @@
 //! What all of a lender's threads share.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, random_bytes};
+use farside_wire::{JobId, LenderId, Member, Orders, SLAB_UNIT_BYTES, Secret, random_bytes};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
@@ -54,14 +55,24 @@ pub struct Config {
     pub regenerates: bool,
 }
 
+/// A lender that the directory knows, and does not hear from.
+#[derive(Clone)]
+pub(crate) struct Absentee {
+    pub member: Member,
+    pub orders: Option<Orders>,
+    /// The latest call to it has failed.
+    pub is_mute: bool,
+}
+
 pub(crate) struct State {
     pub id: LenderId,
     pub config: Config,
     pub pool: Arc<Pool>,
     pub ledger: RwLock<Ledger<Region>>,
     /// The lenders to give [hearsay](crate::hearsay) to, and the latest that has come while the directory was out of reach.
-    pub absentees: Mutex<Vec<Member>>,
+    pub absentees: Mutex<BTreeMap<LenderId, Absentee>>,
     pub hearsay: Mutex<Vec<Member>>,
+    pub heard_orders: Mutex<Option<Orders>>,
     pub ways: Ways,
     /// How many connections each job has open.
     pub connected: Mutex<FxHashMap<JobId, usize>>,
@@ -153,6 +164,7 @@ impl State {
             is_stopping: AtomicBool::new(false),
             absentees: Mutex::default(),
             hearsay: Mutex::default(),
+            heard_orders: Mutex::default(),
             ways: Ways::default(),
             config,
         })

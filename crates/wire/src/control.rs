@@ -193,6 +193,9 @@ pub enum Command {
     ListMembers,
     /// Asks for the lender's [`Books`].
     Survey,
+    /// Whether other heaps get no more room here for now, except for repairs. A job says so before it [forfeits](Self::Forfeit) another, so that
+    /// its request will still fit. It has no effect while another heap has said so, and none once this one is silent. It is answered as a ping.
+    Lock(bool),
     /// Has the lender ask every other job that has copies or promises there to make room. It is answered as a ping.
     Appeal(Help),
     /// Says that the job has done what it could about the appeals so far. It is answered as a ping.
@@ -264,6 +267,10 @@ pub struct Books {
     pub kept: Vec<(LenderId, u64)>,
     /// The other jobs that have not yet answered an appeal. Each has the count of its commands, which shows whether it lives.
     pub helpers: Vec<(JobId, u64)>,
+    /// All that is held for this job, taken or not.
+    pub own_hold_bytes: u64,
+    /// See [`Command::Lock`].
+    pub locked_by: Option<JobId>,
     /// The jobs whose memory could be had.
     pub abandoned: Vec<Abandoned>,
     /// All jobs for which it keeps anything.
@@ -371,6 +378,8 @@ pub struct Room {
     pub held_bytes: Option<u64>,
     /// The capacity that it should have, if that is none, or less than is still in use.
     pub shrinks_to_bytes: Option<u64>,
+    /// It is to be emptied. A job that has no entry for it from the directory goes by this.
+    pub is_draining: bool,
     /// Another job needs room, and this one has not yet said that it has helped.
     pub appeal: Option<Help>,
     /// It has [`News`] for the job.

@@ -104,3 +104,12 @@ pub struct Member {
     /// It gets no new slabs, and jobs move their copies off it.
     pub draining: bool,
 }
+
+/// What operators have asked of a lender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// It is to be emptied.
+    pub is_draining: bool,
+    /// It is to lend no more than this.
+    pub capacity_bytes: Option<u64>,
+}

@@ -114,6 +114,26 @@ fn by_default_an_allocation_waits_for_a_second_host_too() {
     ledger.run(&["write", "check"]);
 }
 
+#[test]
+fn a_job_with_a_forked_child_outlasts_the_orderly_restart_of_one_of_two_hosts() {
+    const JOB: &str = "import os, time
+kept = bytearray(b'x') * (96 << 20)
+child = os.fork() or time.sleep(3600)
+print('ready', flush=True); input()
+kept[::4096] = b'y' * (96 << 8)
+os.kill(child, 9); os.wait()";
+    let mut cluster = Cluster::with_options(2, &["--capacity=320MiB", "--stop-timeout=15s"], false);
+    let options = ["--local-memory=64MiB", "--unreachable-timeout=10min"];
+    let mut job = cluster.run(&options, "/usr/bin/python3").args(["-c", JOB]).start();
+    job.wait_for_output("ready");
+    cluster.process(0).signal(Signal::TERM);
+    wait_until("its drain", || cluster.status().lenders[0].draining);
+    job.send_line("");
+    wait_until("it to leave", || !cluster.process(0).is_running());
+    cluster.restart(0);
+    job.finish().success();
+}
+
 /// All that the job has is local, and the lenders had only the copy that its first sync made.
 #[test]
 fn a_sync_that_begins_with_both_copies_of_local_memory_lost_succeeds_once_there_are_new_lenders() {

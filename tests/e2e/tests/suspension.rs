@@ -89,6 +89,22 @@ fn lenders_are_drained_and_resized_beside_a_suspended_job_and_its_moved_copies_e
     wait_until("the memory to come back", || cluster.status().used_bytes() == 0);
 }
 
+/// The others have room, but so much of it is promised that no caretaker finds any that is not.
+#[test]
+fn each_drain_that_is_accepted_ends_beside_a_suspended_job_on_nearly_full_shared_hosts() {
+    for drained in 0..6 {
+        let mut cluster = Cluster::start(0, "0");
+        ["a", "a", "b", "b", "c", "c"].into_iter().for_each(|host| _ = cluster.add_lender_on(host, "64MiB"));
+        let mut ledger = Ledger::start(&cluster, &[]);
+        ledger.run(&["allocate 124", "write"]);
+        signal_job(&cluster, &ledger, Signal::STOP);
+        cluster.farside(&["drain", &cluster.address(drained).to_string()]).success();
+        [drained, (drained + 2) % 6].into_iter().for_each(|lender| cluster.kill(lender));
+        signal_job(&cluster, &ledger, Signal::CONT);
+        ledger.run(&["check"]);
+    }
+}
+
 #[test]
 fn a_lender_that_has_nowhere_to_move_its_copies_exits_with_an_error_and_status_counts_them() {
     let mut cluster = Cluster::with_options(2, &["--capacity=160MiB", "--stop-timeout=1s"], false);

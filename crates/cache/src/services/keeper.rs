@@ -83,7 +83,7 @@ impl Keeper {
 
     /// If the lenders are out of reach and a sync hears of that, the line is left as it is.
     fn keep(&mut self, id: LineId, since_ns: u64) {
-        let (mut wait, mut refused_since) = (SpinWait::default(), None);
+        let (mut wait, mut refused_since, began) = (SpinWait::default(), None, Instant::now());
         loop {
             let line = self.lines.line(id);
             if !line.lacks_copy() {
@@ -116,6 +116,9 @@ impl Keeper {
                         && self.failures.report(&refused, since_ns) =>
                 {
                     return;
+                }
+                Err(refused) if is_outage(&refused) && began.elapsed() < self.store.unreachable_timeout() => {
+                    std::thread::sleep(RETRY_PAUSE);
                 }
                 Err(refused) if refused_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE => {
                     if is_outage(&refused) {

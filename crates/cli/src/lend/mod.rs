@@ -267,7 +267,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
     let mut calls = Calls::new(options.job_grace);
     let mut agents = BTreeMap::<JobId, SocketAddr>::new();
     let (mut turn, mut goodbyes) = (0, Vec::new());
-    let (mut last_listed, mut is_staying) = (Vec::new(), false);
+    let (mut last_listed, mut absentees, mut is_staying) = (Vec::new(), Vec::new(), false);
     loop {
         for signal in signals.pending() {
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
@@ -292,7 +292,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
         let Sweep { gone, abandoned } = reclaimer.sweep(jobs, Instant::now());
         lender.set_abandoned(abandoned);
         for (job, reason) in gone {
-            let bytes = lender.reclaim(job);
+            let bytes = if reason == Reason::HoldsNothing { lender.reclaim(job) } else { lender.end(job) };
             tracing::info!(%job, bytes, ?reason, "took a job's memory back");
             goodbyes.extend((reason == Reason::SaidGoodbye).then(|| (job, Instant::now())));
         }
@@ -303,13 +303,17 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
             }
         }
         watch.keep_listed(&lender.holders());
-        if let Some(listed) = members.news() {
+        let news = members.news().map(<[_]>::to_vec);
+        if news.is_some() {
+            absentees = members.absentees();
+        }
+        lender.set_absentees(absentees.iter().map(|it| (it.clone(), sizing.orders_for(it.id))));
+        if let Some(listed) = news {
             turn = listed.iter().filter(|member| member.id < lender.id()).count();
-            lender.set_members(listed.to_vec());
+            lender.set_members(listed.clone());
             if !listed.is_empty() {
-                last_listed = listed.to_vec();
+                last_listed = listed;
             }
-            lender.set_absentees(members.absentees());
         }
         let counters = lender.counters();
         let stage = match deadline {

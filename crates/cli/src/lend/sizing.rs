@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use farside_directory::{LenderRecord, OrderWatch, Orders, Registration};
 use farside_lender::{Counters, Lender};
+use farside_wire::LenderId;
 
 use super::pressure::Pressure;
 use crate::host;
@@ -68,10 +69,14 @@ impl Sizing {
         Self { limits, pressure, watch, orders, registration, record, progress: None, was_stuck: false, warnings }
     }
 
+    pub fn orders_for(&self, other: LenderId) -> Option<Orders> {
+        self.watch.orders_for(other)
+    }
+
     /// Resizes the lender, and returns its counters after that.
     pub fn adjust(&mut self, lender: &Lender, stage: Stage) -> Counters {
         let (heard, now) = (self.watch.orders(), Instant::now());
-        self.orders = heard.unwrap_or(self.orders);
+        self.orders = heard.or(lender.heard_orders()).unwrap_or(self.orders);
         let ordered_bytes = self.orders.capacity_bytes.unwrap_or(u64::MAX).min(self.limits.capacity_bytes);
         let wanted_bytes = if stage == Stage::Leaving { 0 } else { ordered_bytes };
         let is_draining = self.orders.is_draining || stage != Stage::Lending;

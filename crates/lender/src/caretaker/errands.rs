@@ -38,6 +38,8 @@ pub enum Task {
     StandDown(SlabId, LenderId),
     /// Passes on the start and the end of a run of [`Stock::released`].
     Release(u64, u64),
+    /// Passes on [`Stock::has_ended`].
+    End,
 }
 
 /// What a lender has of one job.
@@ -47,6 +49,8 @@ pub struct Stock {
     pub is_heard: bool,
     /// It has taken the job's memory back.
     pub was_reclaimed: bool,
+    /// It has been told that the job has ended. Other lenders may have missed that.
+    pub has_ended: bool,
     /// How much it has to be rid of, of all jobs, because it drains or shrinks. `None` if it does neither.
     pub owed_bytes: Option<u64>,
     /// What it could grant the job.

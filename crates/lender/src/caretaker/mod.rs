@@ -19,6 +19,7 @@
 //!    therefore counts two copies that remain. The job, for its part, drops a complete copy only if it is below the floor.
 //! 4. **An older copy is refreshed where it lies,** if no lender has room for a clone. It stays complete in its own epoch until that is done.
 //! 5. **A slab that any lender knows to be released is dropped,** and not repaired. Its id is never used again.
+//!    So is a whole heap that any lender knows to have ended.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -95,6 +96,10 @@ impl Caretaker {
                 .collect();
             let Some(own) = sites.iter().position(|site| site.member.id == self.id) else { continue };
             if sites.iter().all(|site| site.stock.is_heard) {
+                continue;
+            }
+            if sites.iter().any(|site| site.stock.has_ended) {
+                errands.entry(self.id).or_default().push(Errand { job, task: Task::End });
                 continue;
             }
             let released = released(sites.iter().map(|site| site.stock));

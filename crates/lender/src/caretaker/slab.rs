@@ -258,6 +258,11 @@ impl<'a> Planner<'a> {
                 Some((1, Claim::Unpromised))
             } else if is_repair || self.site().stock.is_out_of_time() {
                 Some((2, Claim::Repair(lost)))
+            } else if self.site().room.is_draining {
+                // Nobody moves other slabs out of the way. The room that was promised against this lender's loss is there for certain.
+                let own = self.id(self.own);
+                let is_standby = seen.promises.iter().any(|&(index, promise)| index == site && promise.against == own);
+                Some(if is_standby { (2, Claim::Repair(own)) } else { (3, Claim::Shortfall(own)) })
             } else {
                 // Its promise to this slab is not in the way.
                 seen.promises.iter().any(|&(index, _)| index == site).then_some((2, Claim::Unpromised))
@@ -271,7 +276,7 @@ impl<'a> Planner<'a> {
         let offers = self.candidates(bytes, seen).filter(is_eligible).filter_map(|site| Some((site, offer(site)?)));
         let is_older = |&site: &usize| seen.newest().all(|(newest, _)| newest != site) && self.may_ask(site, seen);
         let older = seen.complete().map(|(site, _)| site).filter(is_older).filter(is_eligible);
-        let offers: Vec<_> = offers.chain(older.map(|site| (site, (3, Claim::Unpromised)))).collect();
+        let offers: Vec<_> = offers.chain(older.map(|site| (site, (4, Claim::Unpromised)))).collect();
         let best = offers.into_iter().min_by_key(|&(site, (rank, _))| {
             let site = &self.sites[site];
             (site.is_leaving(), rank, !site.is_partner, Reverse(site.room.bytes), self.rng.u32(..))

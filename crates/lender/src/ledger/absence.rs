@@ -14,6 +14,9 @@ use rangemap::RangeSet;
 use super::{Account, Ledger, Replica};
 use crate::caretaker::{Condition, Errand, Held, Stock, Task};
 
+/// So many ends are remembered, for the caretakers of lenders that have missed them.
+const REMEMBERED_ENDS: usize = 1 << 14;
+
 /// One job's part.
 #[derive(Debug, Default)]
 pub(super) struct Absence {
@@ -122,6 +125,13 @@ impl<M> Ledger<M> {
         self.accounts.iter().filter(|(_, it)| needs_care(it)).map(|(&job, _)| job).collect()
     }
 
+    /// [Reclaims](Self::reclaim) a heap or a job that has ended.
+    pub fn end(&mut self, ended: JobId) -> u64 {
+        self.ended.truncate(REMEMBERED_ENDS - 1);
+        self.ended.push_front(ended);
+        self.reclaim(ended)
+    }
+
     /// Notes that slabs are gone for good, and drops what is left of any such.
     pub(super) fn release(&mut self, job: JobId, runs: impl IntoIterator<Item = Range<u64>>) {
         let Some(Account { absence, copies, promises, .. }) = self.accounts.get_mut(&job) else { return };
@@ -150,6 +160,7 @@ impl<M> Ledger<M> {
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),
             was_reclaimed: self.was_reclaimed(job),
+            has_ended: account.is_none() && self.ended.iter().any(|&it| it == job || it == job.job()),
             owed_bytes: self.owed_bytes(),
             room: self.room(job),
             copies: copies.map(held).collect(),
@@ -194,6 +205,10 @@ impl<M> Ledger<M> {
                 copy_in(slab, epoch).filter(|copy| copy.is_doomed() || copy.is_half_made())?;
                 self.discard(job, slab);
                 slab
+            }
+            Task::End => {
+                self.end(job);
+                return None;
             }
             Task::Release(start, end) => {
                 self.release(job, std::iter::once(start..end));

@@ -178,6 +178,10 @@ pub struct Ledger<M> {
     abandoned: BTreeSet<JobId>,
     reclaimed: BTreeSet<JobId>,
     reclaimed_in_order: VecDeque<JobId>,
+    /// The latest heaps and jobs that are known to have ended, and were not just given up.
+    ended: VecDeque<JobId>,
+    /// The heap that has sent a [`Command::Lock`], and in which session.
+    lock: Option<(JobId, u64)>,
     /// The answer to [`Command::ListMembers`].
     pub members: Vec<Member>,
     /// It has to be rid of all that it holds.
@@ -203,6 +207,8 @@ impl<M> Ledger<M> {
             abandoned: BTreeSet::new(),
             reclaimed,
             reclaimed_in_order,
+            ended: VecDeque::new(),
+            lock: None,
             members: Vec::new(),
             is_draining: false,
             max_notes_bytes: usize::MAX,
@@ -336,6 +342,7 @@ impl<M> Ledger<M> {
             let is_for_anyone = matches!(command, Command::Reclaim | Command::Forfeit(_) | Command::Probe(_));
             account.session == session || is_for_anyone
         };
+        let is_locked_out = self.locked_by().is_some_and(|locker| locker != job);
         let Some(account) = self.accounts.get_mut(&job).filter(is_heard) else { return Step::Close };
         account.commands += 1;
         account.appeal.take_if(|_| command == Command::Helped);
@@ -344,6 +351,18 @@ impl<M> Ledger<M> {
                 return Step::Answer(self.answer(job, Outcome::Pong));
             }
             Command::Survey => return Step::Answer(self.answer(job, Outcome::Books(self.books(job).into()))),
+            Command::Lock(locks) => {
+                if !is_locked_out {
+                    self.lock = locks.then_some((job, session));
+                }
+                Outcome::Pong
+            }
+            Command::Reserve { slab, .. } if is_locked_out => Outcome::Refused(slab),
+            Command::StandBy { slab, ticket, .. } if is_locked_out => Outcome::Declined(slab, ticket),
+            Command::Hold { bytes: 1.. } if is_locked_out => Outcome::NotHeld,
+            Command::Pull(pull) if is_locked_out && !matches!(pull.claim, Claim::Repair(_)) => {
+                Outcome::NoRoomToPull(pull.slab, pull.epoch)
+            }
             Command::Appeal(help) => {
                 let others = self.accounts.iter_mut().filter(|(other, it)| **other != job && it.has_slabs());
                 others.for_each(|(_, other)| other.appeal = other.appeal.max(Some(help)));
@@ -363,7 +382,7 @@ impl<M> Ledger<M> {
                 Outcome::Pong
             }
             Command::Reclaim => {
-                self.reclaim(job);
+                self.end(job);
                 Outcome::Pong
             }
             Command::Forfeit(silent) => {
@@ -481,6 +500,11 @@ impl<M> Ledger<M> {
         }
     }
 
+    fn locked_by(&self) -> Option<JobId> {
+        let (heap, session) = self.lock?;
+        self.accounts.get(&heap).is_some_and(|it| it.session == session && !it.is_silent()).then_some(heap)
+    }
+
     fn free_bytes(&self) -> u64 {
         self.capacity_bytes - self.used_bytes
     }
@@ -511,6 +535,8 @@ impl<M> Ledger<M> {
             others_covered_bytes: others.filter(|it| *it.0 != job.job()).map(|(_, it)| it.covered.bytes()).sum(),
             kept: self.kept_for(job).collect(),
             helpers: helpers.map(|(&other, account)| (other, account.commands)).collect(),
+            own_hold_bytes: self.accounts.get(&job.job()).map_or(0, |account| account.held_bytes),
+            locked_by: self.locked_by(),
             abandoned: self.abandoned(),
             holders: self.holders().collect(),
             silent: self.silent_holders(),
@@ -528,6 +554,7 @@ impl<M> Ledger<M> {
             is_overpromised: self.slack_bytes() > free_bytes,
             held_bytes: self.unfilled_bytes_of(job),
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
+            is_draining: self.is_draining,
             appeal,
             has_news: self.accounts.get(&job).is_some_and(|account| account.absence.has_news()),
         }

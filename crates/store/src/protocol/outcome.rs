@@ -74,7 +74,7 @@ impl fmt::Display for Refused {
             );
         }
         if self.answering_hosts == 1 {
-            write!(f, "two copies need two hosts, and the lenders that answer are on one: ")?;
+            write!(f, "two copies need two hosts, and the lenders that answer, and are not draining, are on one: ")?;
             return match self.silent_lenders {
                 0 => write!(f, "start a lender on another machine, with a --host of its own"),
                 silent => write!(

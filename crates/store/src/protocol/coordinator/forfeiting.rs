@@ -2,6 +2,7 @@
 //!
 //! Such a job may only be suspended, so nothing is taken in hope. Sums suppose that every copy can move, and a stopped job's do not.
 //! So the request is first placed, slab by slab, on the books as they would be. Whatever has to move for that moves beforehand.
+//! Then it is placed once more, with the books locked against all rivals until it has its slabs.
 
 use farside_wire::control::{Books, Command};
 use farside_wire::{JobId, can_place_copies};
@@ -13,26 +14,25 @@ use super::shortfall::Shortfall;
 use super::survey::Survey;
 use crate::protocol::view::Peer;
 
-/// A rule by which an allocation may be granted, with the bound on all heaps that comes with it.
-type Terms = (Rule, Option<u64>);
-
 impl Coordinator {
     /// Asks for a reservation's slabs in the place of abandoned jobs', or takes a step towards that. False if it must be refused.
     pub(super) fn forfeit_for(&mut self, reservation: &mut Reservation, survey: &Survey) -> bool {
         let Some(prospect) = self.prospect(reservation.bytes(), survey) else { return false };
-        if let Some((jobs, (spots, (rule, most_heap_bytes)))) =
-            survey.fewest_to_forfeit(|cleared| self.place_on(cleared, reservation))
-        {
+        if let Some((jobs, (spots, rule))) = survey.fewest_to_forfeit(|cleared| self.place_on(cleared, reservation)) {
+            if !survey.has_locked {
+                self.rearranging.needs_lock = true;
+                return true;
+            }
             self.forfeit(&jobs, survey);
             reservation.take(&spots, rule.lost(), &mut self.peers);
-            reservation.most_heap_bytes = most_heap_bytes;
+            reservation.most_heap_bytes = None;
             return true;
         }
         if self.give_up_on(|lender, _| lender.lingers()) {
             self.rearranging.begin(self.peers.now);
             return true;
         }
-        let Some((rule, _)) = self.terms(reservation.bytes(), &prospect).pop() else { return false };
+        let Some(rule) = self.rules(reservation.bytes(), &prospect).pop() else { return false };
         !reservation.is_overdue(self.peers.now)
             && self.strive(Some(reservation.ticket), &survey.with_prospect(prospect), rule, &reservation.sizes(), true)
     }
@@ -67,22 +67,21 @@ impl Coordinator {
         (2 * bytes <= free_bytes && cleared.heap_bytes(&self.peers) + bytes <= most_bytes).then_some(cleared)
     }
 
-    /// The strictest come first.
-    fn terms(&self, bytes: u64, survey: &Survey) -> Vec<Terms> {
+    /// The rules by which an allocation may be granted. The strictest comes first.
+    fn rules(&self, bytes: u64, survey: &Survey) -> Vec<Rule> {
         let (peers, shortfall) = (&self.peers, &self.shortfall);
         let usual = if shortfall.expects_standbys(peers) { Rule::Standbys } else { Rule::CopiesOnly(None) };
         let allowance = shortfall.allowance(bytes, survey, peers);
         let waived = Rule::CopiesOnly(shortfall.lost(peers).filter(|_| shortfall.applies(peers)));
-        let usual = allowance.is_repairable.then_some((usual, allowance.most_heap_bytes(false)));
-        usual.into_iter().chain(allowance.may_waive.then_some((waived, allowance.most_heap_bytes(true)))).collect()
+        allowance.is_repairable.then_some(usual).into_iter().chain(allowance.may_waive.then_some(waived)).collect()
     }
 
-    fn place_on(&mut self, survey: &Survey, reservation: &Reservation) -> Option<(Vec<Spot>, Terms)> {
+    fn place_on(&mut self, survey: &Survey, reservation: &Reservation) -> Option<(Vec<Spot>, Rule)> {
         let sizes = reservation.sizes();
-        self.terms(reservation.bytes(), survey).into_iter().find_map(|terms| {
-            let layout = Layout::new(&survey.books, terms.0, |peer| reservation.is_barred(peer), &self.peers);
+        self.rules(reservation.bytes(), survey).into_iter().find_map(|rule| {
+            let layout = Layout::new(&survey.books, rule, |peer| reservation.is_barred(peer), &self.peers);
             let striped = layout.stripe(&sizes, &mut reservation.placement.clone(), &mut self.rng);
-            Some((striped.or_else(|| layout.place(&sizes, &mut self.rng))?, terms))
+            Some((striped.or_else(|| layout.place(&sizes, &mut self.rng))?, rule))
         })
     }
 

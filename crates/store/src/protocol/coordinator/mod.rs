@@ -31,7 +31,7 @@ use std::time::Duration;
 use backlog::Backlog;
 use events::Events;
 use farside_wire::control::{Answer, Command, Outcome};
-use farside_wire::{Member, Risks, SilentJobs, SlabId};
+use farside_wire::{JobId, Member, Risks, SilentJobs, SlabId};
 use heat::Heat;
 use pace::Pace;
 pub(crate) use peers::{Action, Loss};
@@ -66,6 +66,7 @@ pub(crate) type Grant = Result<(Vec<Slab>, Placement), Refused>;
 pub(crate) struct Coordinator {
     view: Arc<View>,
     unreachable_timeout: Duration,
+    heap: JobId,
     is_child: bool,
     limit_bytes: Option<u64>,
     count_reserved: fn(u64, bool) -> u64,
@@ -112,6 +113,7 @@ impl Coordinator {
             peers: Peers::new(Arc::clone(&view), config),
             view,
             unreachable_timeout: config.unreachable_timeout,
+            heap: config.job,
             is_child: config.is_child,
             limit_bytes: config.limit_bytes,
             count_reserved: config.count_reserved,

@@ -593,6 +593,9 @@ impl Peers {
             HEARTBEAT_PERIOD / 2,
         );
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
+        if !lender.is_listed && !lender.is_stranger {
+            lender.is_listed_as_draining = answer.room.is_draining;
+        }
         let has_changed = lender.update_member();
         let slowest_request = round_up(answer.slowest_request);
         if std::mem::replace(&mut lender.slowest_request, slowest_request) != slowest_request || was_suspect {

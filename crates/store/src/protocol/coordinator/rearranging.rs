@@ -73,6 +73,8 @@ struct Request {
 pub(super) struct Rearranging {
     pub survey: Option<Survey>,
     survey_at: Duration,
+    /// The next one is to be [locked](Survey::begin_locked).
+    pub needs_lock: bool,
     effort: Option<Effort>,
     round_ends: Duration,
     appealed_at: Option<Duration>,
@@ -147,19 +149,24 @@ impl Coordinator {
             self.rearranging.listened_at = now;
             self.peers.probe(peer);
         }
-        if let Some(survey) = self.rearranging.survey.take_if(|survey| survey.has_ended())
-            && survey.is_complete(&self.peers)
-        {
-            self.rearranging.survey_at = now + BRISK_PERIOD;
-            self.act_on(&survey);
-            self.recount(&survey);
+        if let Some(survey) = self.rearranging.survey.take_if(|survey| survey.has_ended()) {
+            if survey.is_locked_against(self.heap) {
+                self.rearranging.survey_at = now + SLOW_PERIOD.mul_f64(self.rng.f64());
+            } else if survey.is_complete(&self.peers) {
+                self.rearranging.survey_at = now + BRISK_PERIOD;
+                self.act_on(&survey);
+                self.recount(&survey);
+            }
+            survey.unlock(&mut self.peers);
         }
         let ticket = self.reservations.iter().find(|it| it.is_waiting_for_room).map(|it| it.ticket);
         let has_cause = ticket.is_some() || self.rearranging.are_slabs_waiting || !self.appealing_lenders().is_empty();
         let recounts: Vec<u64> = self.reservations.iter().filter(|it| it.awaits_recount).map(|it| it.ticket).collect();
         let is_due = !recounts.is_empty() || (has_cause && now >= self.rearranging.survey_at);
         if is_due && self.rearranging.survey.is_none() {
-            self.rearranging.survey = Some(Survey::begin(ticket, recounts, &mut self.peers));
+            let begin =
+                if std::mem::take(&mut self.rearranging.needs_lock) { Survey::begin_locked } else { Survey::begin };
+            self.rearranging.survey = Some(begin(ticket, recounts, &mut self.peers));
         }
         has_cause || is_due
     }

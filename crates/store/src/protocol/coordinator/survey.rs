@@ -18,6 +18,8 @@ pub(super) struct Survey {
     pub ticket: Option<u64>,
     /// The reservations that had all their slabs by then, and were waiting to hear that all heaps are still within bounds.
     pub recounts: Vec<u64>,
+    /// It has asked each lender for a [`Command::Lock`].
+    pub has_locked: bool,
 }
 
 impl Survey {
@@ -26,6 +28,22 @@ impl Survey {
         let awaited: BTreeSet<Peer> = peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
         awaited.iter().for_each(|&peer| peers.send(peer, Command::Survey));
         Self { awaited, ticket, recounts, ..Self::default() }
+    }
+
+    /// The books stay as it finds them, until [`Self::unlock`].
+    pub fn begin_locked(ticket: Option<u64>, recounts: Vec<u64>, peers: &mut Peers) -> Self {
+        let up = Vec::from_iter(peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer));
+        up.into_iter().for_each(|peer| peers.send(peer, Command::Lock(true)));
+        Self { has_locked: true, ..Self::begin(ticket, recounts, peers) }
+    }
+
+    pub fn unlock(&self, peers: &mut Peers) {
+        self.books.keys().filter(|_| self.has_locked).for_each(|&peer| peers.send(peer, Command::Lock(false)));
+    }
+
+    /// Whether another heap than this is about to change the books.
+    pub fn is_locked_against(&self, heap: JobId) -> bool {
+        self.books.values().any(|books| books.locked_by.is_some_and(|locker| locker != heap))
     }
 
     pub fn handle_books(&mut self, peer: Peer, books: &Books) {

@@ -152,3 +152,24 @@ fn the_room_for_repair_returns_although_a_job_has_used_up_its_hold_in_a_full_clu
         (3..5).for_each(|index| cluster.replace(index));
     }
 }
+
+/// The rival fits beside the abandoned job, and the other request only without that and without the rival.
+#[test]
+fn an_abandoned_heap_is_taken_only_for_a_request_that_is_granted_whenever_a_rival_comes() {
+    let mut takings = 0;
+    for seed in 0..2000 {
+        let mut cluster = Cluster::new(seed, &[(0, 60), (1, 60), (2, 60)], 3, 1);
+        assert!(cluster.take(2, &[4; 5]));
+        let abandoned = cluster.jobs.pop().unwrap().id;
+        cluster.lenders.iter_mut().for_each(|it| it.ledger.as_mut().unwrap().set_abandoned([abandoned].into()));
+        cluster.jobs[0].coordinator.handle_reserve(0, &[5 * SLAB_UNIT_BYTES; 10], Placement::new(0));
+        cluster.jobs[0].is_reserving = true;
+        (0..seed % 500).for_each(|_| cluster.step());
+        let has_rival_won = cluster.take(1, &[5; 4]);
+        cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+        let was_taken = cluster.living().any(|(_, ledger)| ledger.stock(abandoned).was_reclaimed);
+        assert_eq!([was_taken, !has_rival_won], [cluster.jobs[0].refusals == 0; 2], "seed {seed}");
+        takings += u32::from(was_taken);
+    }
+    assert!((1..2000).contains(&takings), "{takings}");
+}
