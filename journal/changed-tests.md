@@ -354,3 +354,5 @@ Three of the tests that kept children local run under the default options again.
 |---|---|
 | The outside case `writes-stand-still-behind-copies-to-a-bad-lender` demanded writes on hosts `a b b` with `a` bad, which takes two copies on one host. `writes_wait_for_a_second_host…` stands for it | The same fault, which lasts throughout. Writes must wait and not fail, go on once a host joins, and pass a drain without one copy being sent to the bad lender. It counts copies where the old one measured a rate |
 | `a_crash_is_repaired_while_the_job_is_suspended…` lost its `should_panic`, and has an agent | It plays 100 seeds and goes on through a restart of all. The story without an agent is still an expected failure |
+
+`a_job_that_tracks_its_writes_by_soft_dirty_bits…` demanded status 78. It now demands the stock build's output, that no page was missed. It awaits a second reader, and a kernel with those bits.

@@ -1,6 +1,6 @@
 # Eviction hid writes from a collector that uses soft-dirty bits
 
-**Status:** open, as the job ends with status 78.
+**Status:** mended for a program that clears the bits by `write` or a stream of `fopen`. Otherwise the job ends with status 78.
 
 - **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** by reading. Boehm's collector uses those bits in its incremental mode. The test machine's kernel has none.
@@ -11,7 +11,10 @@
 - **A third fix:** stores to lines that were in the shared cache before the bits were cleared stayed unseen until a write-back, and an exit writes nothing back. While the shared cache
   holds lines, the runtime now also looks every 25 ms, and before an exit or an `exec`. Tracking cannot be undone, and a store is either mapped, sent or in a sector.
   So a job that has hidden a store cannot end with status 0. `crates/cache/tests/unsent_stores.rs` tests the hook; **this fix was not run on a kernel with those bits.**
-- **Test:** `a_job_that_tracks_its_writes_by_soft_dirty_bits_ends_before_it_misses_one` in `references.rs`, which skips on a kernel without those bits. Its program was run by hand on
+- **A fourth fix:** the program's own write to `clear_refs` succeeds and clears nothing, with a message. Every page then stays dirty, and none can be missed. Failing the write would abort Boehm's collector.
+  A worker may have cleared them while it was small, so `pagemap` also shows all far pages that hold bytes as dirty. `since_it_cannot_clear_them` checks on any kernel that the write is caught;
+  **the rest was not run on a kernel with those bits.** What follows describes the first three fixes, which remain for other ways to clear them.
+- **Test:** `a_job_that_tracks_its_writes_by_soft_dirty_bits…` in `references.rs`, which skips on a kernel without those bits. Its program was run by hand on
   Debian's 6.12.107 under qemu's emulation. Without the second fix the tuned build missed 1,000 written pages of 1,000 with status 0, in 3 runs of 3. With it, all 3 ended with status 78.
   `crates/cache/tests/before_write.rs` checks on any kernel that a drain is announced.
 - **Cost:** one read of `/proc/self/pagemap`, 0.7 µs, for each of those events, on kernels with those bits. With the reads forced on, on a kernel without them, 20 million tuned scattered stores took

@@ -35,7 +35,9 @@ pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory};
 pub use filter::install;
 pub use job::{Gate, entrust_child, is_behind_gate};
-pub use rules::{DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, REQUEST_ADVICE, RULES, When, is_gated};
+pub use rules::{
+    DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
+};
 pub use trial::run_filter;
 
 use std::ffi::{c_int, c_long};

@@ -57,6 +57,8 @@ pub const MIN_FAR_BYTES: usize = 256 << 10;
 
 /// Advice to `madvise`, since Linux 6.13.
 pub const MADV_GUARD_INSTALL: i32 = 102;
+/// The `ioctl` on `/proc/PID/pagemap`.
+pub const PAGEMAP_SCAN: i32 = 0xc060_6610_u32.cast_signed();
 const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
 
 const FAR: When = When::Far { address: 0, bytes: Some(1) };
@@ -113,6 +115,10 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_munlockall, When::InJobsCode),
     (libc::SYS_mlockall, When::Unwrapped),
     (libc::SYS_mlockall, When::InJobsCode),
+    // These may concern far memory by way of `/proc`.
+    (libc::SYS_pread64, When::All(&[far_pointer(3), When::Bare])),
+    (libc::SYS_pwrite64, When::All(&[far_pointer(3), When::Bare])),
+    (libc::SYS_ioctl, When::Is { argument: 1, value: PAGEMAP_SCAN }),
     // The calls of code that these place could pass for a descendant's.
     (libc::SYS_mmap, When::All(&[USUAL_CODE, When::Bare])),
     (libc::SYS_mprotect, When::All(&[USUAL_CODE, When::Bare])),

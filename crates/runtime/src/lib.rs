@@ -61,6 +61,7 @@ mod symbols;
 mod syscall_function;
 mod syscalls;
 mod thread;
+mod transfers;
 mod uncancellable;
 mod usual_addresses;
 mod wires;

@@ -63,7 +63,8 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
             crate::imitated::find();
             allocators::without_the_programs(|| start_job(admission))
         })?;
-        symbols::redirect(&allocators::replacements())?;
+        bindings::rebind_from_glibc(&crate::transfers::replacements());
+        symbols::redirect(&[allocators::replacements(), crate::transfers::replacements()].concat())?;
         on_exit(after_destructors, std::ptr::null_mut());
         crate::retreat::if_descriptors_are_scarce();
     } else if farside_profiler::start() {

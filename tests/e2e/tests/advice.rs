@@ -73,6 +73,11 @@ fn a_heap_may_go_on_from_the_programs_data() {
 }
 
 #[test]
+fn the_files_in_proc_know_of_evicted_pages() {
+    check_everywhere("advice/proc_files.c", &[]);
+}
+
+#[test]
 fn small_reservations_take_no_more_than_their_size() {
     let (program, cluster) = (Program::compile("advice/small_reservations.c", &[]), Cluster::start(4, "192MiB"));
     assert_eq!(cluster.run(&["--local-memory=96MiB"], &program.stock).success(), "128\n");

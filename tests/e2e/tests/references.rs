@@ -149,7 +149,7 @@ fn rewritten_loops_see_what_the_kernel_sees() {
 }
 
 #[test]
-fn a_job_that_tracks_its_writes_by_soft_dirty_bits_ends_before_it_misses_one() {
+fn a_job_that_tracks_its_writes_by_soft_dirty_bits_misses_none() {
     let program = Program::compile("soft_dirty.c", &[]);
     match program.stock_output(&["128", "1000"]).as_str() {
         UNAVAILABLE => return skip("this kernel has no soft-dirty bits"),
@@ -157,12 +157,20 @@ fn a_job_that_tracks_its_writes_by_soft_dirty_bits_ends_before_it_misses_one() {
     }
     let cluster = Cluster::start(3, "256MiB");
     for (build, stores) in [(&program.stock, "8000"), (&program.tune(&["128", "200000"]), "200000")] {
-        cluster
-            .run(&["--local-memory", "64MiB"], build)
-            .args(["128", stores])
-            .finish()
-            .failure(78, &["soft-dirty bits"]);
+        assert_eq!(
+            cluster.run(&["--local-memory", "64MiB"], build).args(["128", stores]).success(),
+            "missed 0
+"
+        );
     }
+}
+
+#[test]
+fn since_it_cannot_clear_them() {
+    let (cluster, script) = (Cluster::start(3, "64MiB"), "open('/proc/self/clear_refs', 'wb', 0).write(b'4')");
+    let outcome = cluster.run(&["--local-memory", "96MiB"], "python3").args(["-c", script]).finish();
+    assert!(outcome.stderr.contains("every page counts as written"), "{outcome:#?}");
+    outcome.success();
 }
 
 macro_rules! cases {

@@ -160,6 +160,12 @@ pub(crate) fn populate(range: &Range<usize>) -> io::Result<()> {
     unsafe { advise(range, libc::MADV_POPULATE_WRITE) }
 }
 
+/// Takes a read fault on each page.
+pub(crate) fn populate_readable(range: &Range<usize>) -> io::Result<()> {
+    // SAFETY: populating changes no byte.
+    unsafe { advise(range, libc::MADV_POPULATE_READ) }
+}
+
 /// Has the kernel break up what is left of a huge page in a line, unless something refers to it. It does not say whether it has.
 pub(crate) fn split_pieces(line: &Range<usize>) {
     for half in [line.start..line.start + LINE_BYTES / 2, line.start + LINE_BYTES / 2..line.end] {
@@ -365,9 +371,9 @@ fn scan(
         // SAFETY: the other fields are integers.
         ..unsafe { std::mem::zeroed() }
     };
-    // SAFETY: the request and its argument match, and the kernel fills at most `runs`.
-    let count = checked(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) })?;
-    Ok((count.unsigned_abs() as usize, scan.walk_end))
+    // SAFETY: the request and its argument match, and the kernel fills at most `runs`. The gate would stop `ioctl`.
+    let count = checked(unsafe { libc::syscall(libc::SYS_ioctl, pagemap.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) })?;
+    Ok((usize::try_from(count).unwrap_or(0), scan.walk_end))
 }
 
 /// A type for which all zero bytes are a value.

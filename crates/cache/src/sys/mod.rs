@@ -21,7 +21,7 @@ pub(crate) use huge_pages::are_huge_pages_forbidden;
 pub use huge_pages::{do_without_huge_page_switch, may_borrow_huge_page_switch, with_huge_page_switch};
 pub(crate) use mapped_files::mappings_of;
 pub(crate) use memory::{
-    PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, page_out, populate, visit_present,
+    PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, page_out, populate, populate_readable, visit_present,
 };
 pub(crate) use memory::{allow_huge_pages, resists_collapse, resists_migration, split_huge_page, take_page};
 pub(crate) use memory::{

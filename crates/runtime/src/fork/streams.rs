@@ -30,9 +30,8 @@ macro_rules! open_locally {
     )*};
 }
 
+// `fopen` is in `transfers`.
 open_locally! {
-    fopen = c"fopen"(path: Text, mode: Text);
-    fopen64 = c"fopen64"(path: Text, mode: Text);
     fdopen = c"fdopen"(descriptor: c_int, mode: Text);
     popen = c"popen"(command: Text, mode: Text);
     tmpfile = c"tmpfile"();

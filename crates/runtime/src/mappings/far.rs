@@ -71,7 +71,7 @@ pub(super) fn refuse(call: &'static str, why: &str, error: c_int) -> c_int {
 }
 
 /// Reads one of a call's arguments from the program's memory, as the kernel would.
-pub(super) fn read<T: Copy>(address: usize) -> Result<T, c_int> {
+pub(crate) fn read<T: Copy>(address: usize) -> Result<T, c_int> {
     let mut bytes = vec![0; size_of::<T>()];
     read_memory(address, &mut bytes).filter(|&read_bytes| read_bytes == size_of::<T>()).ok_or(libc::EFAULT)?;
     // SAFETY: the callers' types are plain integers.

@@ -145,7 +145,7 @@ fn remap(call: &Call) -> Result<usize, c_int> {
 }
 
 /// The protection of `range`, if the program would see it as one private anonymous mapping. Call it between forks.
-fn protection_if_anonymous(range: &Range<usize>) -> Result<Option<usize>, c_int> {
+pub(super) fn protection_if_anonymous(range: &Range<usize>) -> Result<Option<usize>, c_int> {
     uniform_protection(range).or_else(|_| fork::with_spare_descriptors(|| uniform_protection(range)))
 }
 

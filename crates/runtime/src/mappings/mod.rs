@@ -13,6 +13,7 @@ mod growth;
 mod hints;
 mod io_uring;
 mod placement;
+pub(crate) mod proc_files;
 pub(crate) mod reservations;
 
 use std::ffi::c_int;
@@ -23,6 +24,7 @@ use farside_gate::{Call, MADV_GUARD_INSTALL, MIN_FAR_BYTES, Verdict, bypass};
 use farside_heap::PAGE_BYTES;
 use libc::PROT_READ;
 
+pub(crate) use self::far::read;
 use self::far::{change, holds, pages, refuse};
 pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
@@ -36,6 +38,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     let [address, bytes, new_bytes, ..] = call.arguments;
     let is_heap = || is_far(address) || local_ranges::contains(address);
     match call.number {
+        _ if let Some(verdict) = proc_files::serve(call) => verdict,
         _ if !address.is_multiple_of(PAGE_BYTES) => decide(call),
         libc::SYS_munmap => {
             local_ranges::remove(address, bytes);

@@ -4,6 +4,7 @@
 //! are ceded where need be. Only then is the kernel told. Last, what is no longer called for is lifted.
 
 mod ceded;
+mod forced;
 
 use std::ffi::c_int;
 use std::ops::Range;

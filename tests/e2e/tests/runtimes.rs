@@ -1,0 +1,68 @@
+//! Real runtimes do things with their memory that no small test has thought of. Each must give its plain result, as a job's first
+//! process and as a script's step. One that is not on the `PATH` is skipped.
+
+use farside_e2e::{Cluster, Run, command, root, scratch, skip};
+
+/// Open MPI keeps to this machine.
+const VARIABLES: [(&str, &str); 6] = [
+    ("OMPI_ALLOW_RUN_AS_ROOT", "1"),
+    ("OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1"),
+    ("OMPI_MCA_pml", "ob1"),
+    ("OMPI_MCA_btl", "self,vader"),
+    ("OMPI_MCA_oob_tcp_if_include", "lo"),
+    ("OPENBLAS_NUM_THREADS", "1"),
+];
+
+fn is_installed(program: &str) -> bool {
+    let is_there = command("sh").args(["-c", r#"command -v "$0""#, program]).finish().status == 0;
+    if !is_there {
+        skip(&format!("{program} is not installed"));
+    }
+    is_there
+}
+
+fn check(budget: &str, words: &[&str]) {
+    if !is_installed(words[0]) {
+        return;
+    }
+    let (cluster, folder) = (Cluster::start(4, "2GiB"), scratch());
+    let plain = command(words[0]).args(&words[1..]).envs(VARIABLES).current_dir(&folder).success();
+    for script in [r#"exec "$@""#, r#""$@"; exit $?"#] {
+        let mut job = cluster.run(&["--local-memory", budget], "sh");
+        assert_eq!(job.args(["-c", script, "sh"]).args(words).envs(VARIABLES).current_dir(&folder).success(), plain);
+    }
+}
+
+fn source(name: &str) -> String {
+    root().join("tests/programs/runtimes").join(name).display().to_string()
+}
+
+#[test]
+#[ignore = "it needs Open MPI"]
+fn open_mpi() {
+    if is_installed("mpicc") {
+        let folder = scratch();
+        let program = folder.path().join("ranks").display().to_string();
+        command("mpicc").args(["-O2", &source("ranks.c"), "-o", &program]).success();
+        check("384MiB", &["mpirun", "--oversubscribe", "-n", "2", &program]);
+    }
+}
+
+#[test]
+#[ignore = "it needs Julia"]
+fn julia() {
+    check("512MiB", &["julia", &source("tables.jl")]);
+}
+
+#[test]
+#[ignore = "it needs SBCL"]
+fn sbcl() {
+    check("256MiB", &["sbcl", "--dynamic-space-size", "1GB", "--script", &source("tables.lisp")]);
+}
+
+/// Its heap is local.
+#[test]
+#[ignore = "it needs Maxima"]
+fn maxima() {
+    check("512MiB", &["maxima", "--very-quiet", "--batch-string=print(length(expand((x+y+z+1)^40)))$"]);
+}
