@@ -75,6 +75,8 @@ pub fn run(options: &Options) -> Result<i32> {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     examination.note("kernel", kernel(&release))?;
     page_moves(&release).into_iter().try_for_each(|finding| examination.note("kernel", finding))?;
+    examination.note("addresses", addresses())?;
+    examination.note("seccomp", seccomp())?;
     examination.note("huge pages", huge_pages(&std::fs::read_to_string(HUGE_PAGES).unwrap_or_default()))?;
     examination.note("file limit", descriptors())?;
     examination.note("stack limit", stack_limit())?;
@@ -103,6 +105,26 @@ fn kernel(release: &str) -> Finding {
     match farside_cache::check(usize::MAX) {
         Ok(()) => Good(format!("Linux {release}; userfaultfd is allowed, and moves pages")),
         Err(error) => Failure(format!("Linux {release}: {error}")),
+    }
+}
+
+fn judge(result: Result<impl ToString, impl ToString>) -> Finding {
+    result.map_or_else(|error| Failure(error.to_string()), |text| Good(text.to_string()))
+}
+
+fn addresses() -> Finding {
+    judge(host::check_addresses().map(|()| "a job can reserve those of far memory"))
+}
+
+/// The filter goes with the thread that tries it.
+fn seccomp() -> Finding {
+    let try_filter = || farside_gate::install().map(|listener| listener.is_some());
+    match std::thread::spawn(try_filter).join().expect("it does not panic") {
+        Ok(false) if !farside_gate::is_behind_gate() => Failure(
+            "this sandbox or container has a seccomp listener, and a job needs its own. Start jobs outside it".into(),
+        ),
+        Ok(_) => Good("a job can see its own system calls".into()),
+        Err(error) => Failure(format!("a job could not install its filter ({error}). Allow the `seccomp` call")),
     }
 }
 
@@ -157,7 +179,7 @@ fn stack_limit() -> Finding {
 fn runtime(has_tuner: bool) -> Result<Finding> {
     let path = tools::beside_us(RUNTIME_LIBRARY)?;
     Ok(match path.exists() {
-        true => Good(path.display().to_string()),
+        true => judge(crate::run::program::runtime().map(|_| path.display())),
         false if has_tuner => Failure(format!("{} is missing. Install Farside again", path.display())),
         // A lender needs none.
         false => Warning(format!("{} is missing, so no job can start here", path.display())),

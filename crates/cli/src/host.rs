@@ -53,3 +53,19 @@ pub fn raise_descriptor_limit() -> u64 {
     let raised = current < wanted && setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum }).is_ok();
     if raised { wanted } else { current }
 }
+
+/// Fails if a job that starts here could not reserve far memory's addresses. It would raise its soft limits for that.
+pub fn check_addresses() -> Result<(), farside_cache::StartError> {
+    use rustix::mm::{MapFlags, ProtFlags};
+    let limits = [Resource::As, Resource::Data].map(|resource| (resource, getrlimit(resource)));
+    limits.iter().for_each(|&(resource, limit)| _ = setrlimit(resource, Rlimit { current: limit.maximum, ..limit }));
+    // The runtime's tables and its own heap take less than the sixteenth.
+    let (bytes, flags) = (farside_abi::FAR_RANGE.len() / 16 * 17, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    // SAFETY: it replaces nothing, and nobody uses it.
+    let tried = unsafe {
+        rustix::mm::mmap_anonymous(std::ptr::null_mut(), bytes, ProtFlags::READ | ProtFlags::WRITE, flags)
+            .and_then(|trial| rustix::mm::munmap(trial, bytes))
+    };
+    limits.into_iter().for_each(|(resource, limit)| _ = setrlimit(resource, limit));
+    tried.map_err(|error| farside_cache::StartError::NoAddresses(error.into()))
+}

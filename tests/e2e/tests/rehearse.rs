@@ -95,3 +95,23 @@ fn each_run_gets_all_of_an_input_that_is_a_pipe() {
     let said = command("bash").args(["-c", "farside rehearse --stdin <(seq 1000) -- wc -l"]).success();
     assert!(said.contains("outputs are the same"), "{said}");
 }
+
+#[test]
+fn a_job_whose_globals_exceed_the_budget_fails() {
+    let folder = scratch();
+    let script =
+        "echo 'volatile char all[200 << 20]; int main() { for (int i = 0; i < sizeof all; i += 4096) all[i] = 1; }' |
+                  clang-22 -xc - -o job; farside rehearse --local-memory=100MiB ./job";
+    command("sh").args(["-ec", script]).current_dir(&folder).finish().failure(1, &["exceeded its budget", "globals"]);
+}
+
+#[test]
+fn a_hang_in_a_smaller_budget_has_a_status_of_its_own() {
+    let job = "import os, time
+open('runs', 'a').write('.')
+runs = os.path.getsize('runs')
+kept = b'x' * (150 << 20 if runs == 1 else 0)
+time.sleep([10, 0, 1000][runs - 1])";
+    let outcome = rehearse(&["--time-limit=30s", "/usr/bin/python3", "-c", job]);
+    assert!(outcome.status == 3 && outcome.stdout.contains("did not end in time"), "{outcome:#?}");
+}

@@ -32,6 +32,8 @@ const MOST_SLOWDOWN: f64 = 10.0;
 const LEAST_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Children as small as a shell and its tools fit beside any budget.
 const HARMLESS_CHILDREN_BYTES: u64 = 32 << 20;
+/// The status if a run had to be stopped, after others had passed in larger budgets.
+const EXIT_STOPPED: i32 = 3;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -39,7 +41,8 @@ Examples:
   farside rehearse --local-memory 512MiB --compare scores.csv -- python3 job.py
 
 The job runs up to seven times, and the lenders take three times the memory that it maps. The exit status is 0 only if
-a far run ends in time, and all that do so succeed, stay within their budget, and give the local run's output.";
+every far run ends in time, succeeds, stays within its budget, and gives the local run's output. It is 3 if all did so
+but the last, which was stopped at the time limit.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -72,6 +75,8 @@ pub fn run(options: &Options) -> Result<i32> {
     // What would stop the far run should not have to wait for the local one.
     crate::run::program::find(name)?;
     farside_cache::check(options.local_memory.map_or(Ok(MIN_BUDGET_BYTES), usize::try_from)?)?;
+    crate::run::program::runtime()?;
+    crate::host::check_addresses()?;
     end_runs_with_us()?;
     let folder = crate::scratch::folder_in(&std::env::temp_dir(), "farside-rehearsal-")?;
     let input = options.stdin.as_deref().map(|path| rereadable(path, folder.path())).transpose()?;
@@ -118,6 +123,11 @@ pub fn run(options: &Options) -> Result<i32> {
         "no far run ended in time, so no output was compared. Raise --local-memory or --time-limit"
     );
     let Some(difference) = difference else {
+        if let Some(stopped) = points.iter().find(|point| point.was_stopped) {
+            let budget = show_size(stopped.budget_bytes);
+            println!("\nIn {budget} the job did not end in time. In the larger budgets its outputs are the same.");
+            return Ok(EXIT_STOPPED);
+        }
         println!("\nThe outputs are the same.");
         return Ok(0);
     };
@@ -157,6 +167,14 @@ fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
          See docs/limits/processes.md",
         show_size(budget_bytes),
         show_size(sizes.childrens_bytes)
+    );
+    let peak_bytes = far.peak_bytes.max(sizes.data_bytes);
+    ensure!(
+        peak_bytes <= budget_bytes,
+        "the job exceeded its budget of {}: it took {} of local memory. Its globals, stacks and some mappings cannot be \
+         far; see docs/limits/memory.md. Rehearse with a --local-memory that holds them",
+        show_size(budget_bytes),
+        show_size(peak_bytes)
     );
     Ok(())
 }

@@ -26,7 +26,7 @@ pub struct Take {
     pub was_stopped: bool,
     pub sizes: Sizes,
     /// The peak resident size of its largest process, which no look can miss.
-    peak_bytes: u64,
+    pub peak_bytes: u64,
     /// What the user calls each output, and where its copy is.
     outputs: Vec<(String, PathBuf)>,
 }
