@@ -14,7 +14,8 @@ spec:
       labels: {app: farside-lender}
     spec:
       nodeSelector: {farside/lends: "true"}
-      terminationGracePeriodSeconds: 610
+      # A week. A lender outstays its --stop-timeout only while it may have the last copy of a job's data.
+      terminationGracePeriodSeconds: 604800
       automountServiceAccountToken: false
       # These would be variables that begin with FARSIDE_, of which `farside` warns.
       enableServiceLinks: false

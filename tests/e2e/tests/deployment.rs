@@ -99,3 +99,12 @@ fn a_running_lender_takes_the_certificates_of_a_new_authority() {
     let status = || command("farside").envs(&variables).arg("status").finish().stdout;
     wait_until("the lender to register again", || status().contains("1 of 1 lenders"));
 }
+
+#[test]
+fn the_shipped_files_let_a_lender_with_a_last_copy_stay() {
+    let read = |name| std::fs::read_to_string(root().join("deploy").join(name)).unwrap();
+    assert!(read("farside-lender.service").contains("\nTimeoutStopSec=infinity\n"));
+    let pods = read("kubernetes/lenders.yaml");
+    let grace = pods.lines().find_map(|line| line.trim().strip_prefix("terminationGracePeriodSeconds: ")).unwrap();
+    assert!(grace.parse::<u64>().unwrap() >= 24 * 3600);
+}
