@@ -15,6 +15,11 @@ def warn(reason: str) -> None:
         sys.stderr.write(f"farside: warning: {reason}. The tuned one is not used; run `farside tune --packages` again.\n")
 
 
+def are_same(one: str, other: str) -> bool:
+    with open(one, "rb") as first, open(other, "rb") as second:
+        return all(piece == second.read(len(piece)) for piece in iter(lambda: first.read(1 << 16), b"")) and not second.read(1)
+
+
 class TunedLoader(ExtensionFileLoader):
     """Gives way to the installed extension if the tuned one cannot be loaded."""
 
@@ -39,8 +44,8 @@ class TunedLoader(ExtensionFileLoader):
 class TunedPackage:
     """A finder for the extensions of one distribution."""
 
-    def __init__(self, name: str, version: str, info: str, records: "list[str]", files: "list[str]") -> None:
-        self.name, self.version, self.info, self.records = name, version, info, set(records)
+    def __init__(self, name: str, version: str, files: "list[str]", bundled: "list[str]") -> None:
+        self.name, self.version, self.bundled = name, version, bundled
         self.files = {file.split(".")[0].replace("/", "."): file for file in files}
         self.verdicts: dict[str, bool] = {}
 
@@ -51,17 +56,26 @@ class TunedPackage:
         site = stock.origin.rsplit("/", module.count(".") + 1)[0]
         if site not in self.verdicts:
             self.verdicts[site] = isinstance(stock.loader, ExtensionFileLoader) and self.is_installed_in(site)
-            if not self.verdicts[site]:
-                warn(f"{os.path.dirname(TREE)} was tuned for {self.name} {self.version}, and {site} has another version or build")
+            if self.verdicts[site]:
+                self.load_bundled(site)
+            else:
+                warn(f"{TREE} was tuned for {self.name} {self.version}, and {site} has another version or build")
         tuned = f"{TREE}/{self.files[module]}"
         return spec_from_file_location(module, tuned, loader=TunedLoader(module, tuned, stock.origin)) if self.verdicts[site] else None
 
     def is_installed_in(self, site: str) -> bool:
         try:
-            with open(f"{site}/{self.info}/RECORD", encoding="utf-8") as record:
-                return self.records.issubset(record.read().splitlines())
+            return all(are_same(f"{site}/{file}", f"{TREE}/.stock/{file}") for file in self.files.values())
         except OSError:
             return False
+
+    def load_bundled(self, site: str) -> None:
+        """The loader then gives those to the tuned extensions, and not their copies, which would have a state of their own."""
+        for path in self.bundled:
+            try:
+                ExtensionFileLoader("none", path).create_module(ModuleSpec("none", None, origin=f"{site}/{path}"))
+            except ImportError:
+                continue  # It has no such module, and stays loaded.
 
 
 # Its lists and strings are Python's too. To import `json` here would hide a script's own module of that name.

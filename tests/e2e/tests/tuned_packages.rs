@@ -20,10 +20,10 @@ const PRELUDE: &str = r#"
     pose() (
         tar czf index/scipy-$1.tar.gz source
         for tool in cython numpy; do
-            mkdir -p $tool-1.dist-info; touch $tool-1.dist-info/RECORD
-            printf 'Metadata-Version: 2.1\nName: %s\nVersion: 1\n' $tool > $tool-1.dist-info/METADATA
-            echo 'Wheel-Version: 1.0' > $tool-1.dist-info/WHEEL
-            python3 -m zipfile -c index/$tool-1-py3-none-any.whl $tool-1.dist-info
+            mkdir -p $tool-2.4.6.dist-info; touch $tool-2.4.6.dist-info/RECORD
+            printf 'Metadata-Version: 2.1\nName: %s\nVersion: 2.4.6\n' $tool > $tool-2.4.6.dist-info/METADATA
+            echo 'Wheel-Version: 1.0' > $tool-2.4.6.dist-info/WHEEL
+            python3 -m zipfile -c index/$tool-2.4.6-py3-none-any.whl $tool-2.4.6.dist-info
         done
         cd environment/lib/*/site-packages
         mv $(dirname $(grep -l lookup/ */RECORD)) scipy-$1.dist-info
@@ -123,6 +123,32 @@ fn a_job_keeps_its_tuning_and_an_extension_that_cannot_be_loaded_gives_way() {
         user.shell(&format!("truncate -s0 our*/tuned/lookup/busy.so; PYTHONPATH='our packages' {SMALL_RUN}")).finish();
     assert!(run.stderr.contains("the tuned lookup.busy cannot be loaded"), "{}", run.stderr);
     assert_eq!(run.success(), expected);
+}
+
+#[test]
+fn an_upgrade_that_leaves_the_old_record_behind_is_noticed() {
+    let user = User::new();
+    user.shell(&format!("{TUNE}; PIP_IGNORE_INSTALLED=1; export PIP_IGNORE_INSTALLED; release 2")).success();
+    let with_folder = user.shell(&format!("PYTHONPATH='our packages' {SMALL_RUN}")).success();
+    assert_eq!(with_folder, user.shell(SMALL_RUN).success());
+}
+
+#[test]
+fn no_library_of_a_package_is_loaded_twice() {
+    let user = User::new();
+    let linking = r#"echo 'int rate;' | clang-22 -xc - -shared -Wl,-soname,librate.so -o librate.so
+        printf '#!/bin/sh\nexec farside-cc "$@" %s -Wl,-rpath,\\$ORIGIN/../lookup.libs' $PWD/librate.so > cc; chmod +x cc
+        COMPILER=$PWD/cc release 2; site=$(echo environment/lib/*/site-packages)
+        install -Dt $site/lookup.libs librate.so; echo lookup.libs/librate.so,, >> $site/farside_test_lookup-2.dist-info/RECORD"#;
+    let tuning = user.shell(&format!("{linking}; {TUNE}")).finish();
+    assert!(tuning.stderr.contains("would not share its state"), "{tuning:?}");
+
+    // A recipe may copy such a library, as numpy's does.
+    let as_by_a_recipe = r#"tree='our packages/tuned'; cp -r environment/lib/*/*/lookup* "$tree"; ln -s . "$tree/.stock"
+        echo '[{"name": "", "version": "", "files": ["lookup/busy.so"], "bundled": ["lookup.libs/librate.so"]}]' > "$tree/packages.json"
+        PYTHONPATH='our packages' python3 -c 'import lookup; print(open("/proc/self/maps").read())' | grep -o 'our packages.*' | sort -u"#;
+    let from_the_folder = user.shell(as_by_a_recipe).success();
+    assert!(from_the_folder.contains("busy.so") && !from_the_folder.contains("librate"), "{from_the_folder}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use super::survey::Use;
+use crate::link::Interface;
 
 /// An installed distribution of which the run has loaded some library.
 pub struct Installed {
@@ -28,7 +29,8 @@ impl Installed {
         let folders: BTreeSet<_> = files.keys().flat_map(|file| file.ancestors().skip(1)).collect();
         let entries = folders.into_iter().flat_map(fs::read_dir).flatten().flatten();
         let mut all: Vec<_> = entries.filter_map(|entry| Self::read(&entry.path(), files)).collect();
-        all.sort_by(|a, b| a.name.cmp(&b.name));
+        // An upgrade may leave the old version's folder behind.
+        all.sort_by_key(|it| (it.name.clone(), !it.is_as_recorded()));
         all.dedup_by(|a, b| a.name == b.name);
         all
     }
@@ -57,7 +59,24 @@ impl Installed {
 
     /// The published wheels are. What a user, a system or conda has built from source is not.
     pub fn is_manylinux_wheel(&self) -> bool {
-        fs::read_to_string(self.site.join(&self.info).join("WHEEL")).is_ok_and(|tags| tags.contains("-manylinux"))
+        let tags = fs::read_to_string(self.site.join(&self.info).join("WHEEL"));
+        tags.is_ok_and(|tags| tags.contains("-manylinux")) && self.is_as_recorded()
+    }
+
+    fn is_as_recorded(&self) -> bool {
+        self.records.iter().all(|line| {
+            let recorded_bytes = line.rsplit(',').next().and_then(|bytes| bytes.parse().ok());
+            recorded_bytes.is_none()
+                || recorded_bytes == self.site.join(path_in(line)).metadata().ok().map(|it| it.len())
+        })
+    }
+
+    /// Whether one of its libraries is imported by Python, and links to none of the others.
+    pub fn is_lone_extension(&self, path: &str) -> bool {
+        let contents = fs::read(self.site.join(path)).unwrap_or_default();
+        let is_own = |name: &String| self.libraries().any(|other| other.rsplit('/').next() == Some(name));
+        memchr::memmem::find(&contents, b"\0PyInit_").is_some()
+            && Interface::of(&contents).is_ok_and(|it| !it.needed.iter().any(is_own))
     }
 }
 

@@ -78,7 +78,7 @@ impl<'a> Packages<'a> {
             let tree = overlay.add(&choice.package, &from)?;
             libraries.extend(choice.libraries.iter().map(|path| tree.join(path)));
         }
-        overlay.redirect(choices.iter().map(|choice| &choice.package))?;
+        overlay.redirect(choices.iter().map(|choice| (&choice.package, &*choice.libraries)))?;
         Ok(Self { overlay, choices, libraries })
     }
 
@@ -102,7 +102,7 @@ impl<'a> Packages<'a> {
             );
             Ok(())
         })?;
-        self.overlay.redirect(choices.iter().map(|choice| &choice.package))?;
+        self.overlay.redirect(choices.iter().map(|choice| (&choice.package, &*choice.libraries)))?;
         self.overlay.publish()?;
         Ok(choices.iter().map(|choice| choice.package.to_string()).collect())
     }

@@ -6,6 +6,7 @@
 //! tuned/finder.py        redirects imports, if the installed package is still the same
 //! tuned/packages.json    what it redirects
 //! tuned/numpy/...        what the recipes made, laid out as in site-packages
+//! tuned/.stock/numpy/... the installed extensions that those stand for
 //! .farside-trees/        the trees
 //! ```
 
@@ -95,19 +96,24 @@ impl Overlay {
         Ok(tree)
     }
 
-    /// Has the draft stand in for just these packages.
-    pub fn redirect<'a>(&self, packages: impl Iterator<Item = &'a Installed>) -> Result<()> {
-        let entry = |package: &Installed| {
-            let is_rebuilt = |path: &&str| self.draft.join(TUNED).join(path).exists() && !path.contains(".libs/");
-            serde_json::json!({
+    /// Has the draft stand in for just these extensions of these packages.
+    pub fn redirect<'a>(&self, packages: impl Iterator<Item = (&'a Installed, &'a [String])>) -> Result<()> {
+        let (tree, mut entries) = (self.draft.join(TUNED), Vec::new());
+        for (package, files) in packages {
+            for (file, copy) in files.iter().map(|file| (file, tree.join(".stock").join(file))) {
+                if !copy.exists() {
+                    fs::create_dir_all(copy.with_file_name(""))?;
+                    fs::copy(package.site.join(file), copy)?;
+                }
+            }
+            let is_copied = |path: &&str| path.contains(".libs/") && tree.join(path).exists();
+            entries.push(serde_json::json!({
                 "name": package.name,
                 "version": package.version,
-                "info": package.info,
-                "records": package.records,
-                "files": package.libraries().filter(is_rebuilt).collect::<Vec<_>>(),
-            })
-        };
-        let entries: Vec<_> = packages.map(entry).collect();
+                "files": files,
+                "bundled": package.libraries().filter(is_copied).collect::<Vec<_>>(),
+            }));
+        }
         Ok(fs::write(self.draft.join(MANIFEST), serde_json::to_vec_pretty(&entries)?)?)
     }
 

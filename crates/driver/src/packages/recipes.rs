@@ -31,7 +31,7 @@ pub struct Recipe {
     versions: &'static [&'static str],
     /// The modules to build, of those that the run has loaded.
     modules: &'static [&'static str],
-    /// What pip installs for the build.
+    /// What pip installs for the build, in the versions that were checked. Cython's is the wheel's own.
     pub tools: &'static [&'static str],
     /// Files that the script finds in the unpacked source, by name.
     pub aids: &'static [(&'static str, &'static str)],
@@ -57,21 +57,21 @@ const RECIPES: [Recipe; 3] = [
         "numpy",
         versions: ["2.4.6"],
         modules: ["_multiarray_umath"],
-        tools: ["cython", "ninja"],
+        tools: ["cython", "ninja==1.13.2"],
         aids: by_name!("graft.py", "numpy_nans.h", "numpy_orders.hpp")
     ),
     recipe!(
         "scipy",
         versions: ["1.17.1"],
         modules: ["_sparsetools", "_traversal", "_min_spanning_tree"],
-        tools: ["cython", "numpy"],
+        tools: ["cython", "numpy==2.4.6"],
         aids: by_name!("graft.py", "scipy_methods.cpp")
     ),
     recipe!(
         "pandas",
         versions: ["3.1.2"],
         modules: ["algos", "groupby", "hashtable", "join"],
-        tools: ["cython", "meson", "ninja", "numpy", "versioneer[toml]"],
+        tools: ["cython", "meson==1.13.1", "ninja==1.13.2", "numpy==2.4.6", "versioneer[toml]==0.30"],
         aids: by_name!("pandas_arithmetic.py", "pandas_tables.py")
     ),
 ];
@@ -84,6 +84,12 @@ pub fn choose(package: &Installed) -> Result<(Vec<String>, Option<&'static Recip
     };
     let own: Vec<_> = busy.iter().copied().filter(has_bitcode).cloned().collect();
     if !own.is_empty() {
+        if let Some(path) = own.iter().find(|path| !package.is_lone_extension(path)) {
+            bail!(
+                "a copy of {path} would not share its state with the package's other libraries. Tune it in place, by \
+                 `farside tune --library`"
+            );
+        }
         return Ok((own, None));
     }
     if let Some(recipe) = RECIPES.iter().find(|recipe| recipe.name == package.name) {
