@@ -8,6 +8,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Tuned Python packages
 
+- [scipy could not be tuned on Python 3.12](bugs/recipes-tools-were-not-pinned.md)
+- [A tuned package's library was loaded twice](bugs/tuned-package-loads-its-library-twice.md)
+- [A tuned folder ran a replaced version's code](bugs/old-tuned-package-runs-after-an-upgrade.md)
 - [Scripts could tell tuned pandas, pyarrow and numpy from the installed ones](bugs/python-stand-ins-can-be-told-from-their-libraries.md)
 - [A rebuilt Python package computed other bits than its wheel](bugs/rebuilt-python-package-rounds-otherwise.md)
 - [A tuned extension that could not be loaded ended the job](bugs/tuned-igraph-needs-llvm-on-compute-nodes.md)
@@ -17,6 +20,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [The shipped unit killed a lender that stayed for a last copy](bugs/systemd-kills-a-lender-with-the-last-copy.md)
 - [On two hosts, a lender's orderly restart ended a job with a forked child](bugs/restart-ends-a-forked-job-before-its-timeout.md)
 - [An accepted drain stood still beside a suspended job](bugs/drain-never-ends-beside-a-suspended-job.md)
 - [The drain of a lender without etcd moved nothing](bugs/lender-without-etcd-cannot-be-drained.md)
@@ -272,6 +276,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## A tuned program was not the program that was built
 
+- [Tuning a library undid its rebuild, opened it to all, and broke its other users](bugs/tuning-a-library-in-place.md)
+- [A program that 0.3.0 had tuned gave its old wrong answers](bugs/last-releases-tuning-is-not-refused.md)
 - [The handler of a fault in a tuned loop did not see its own thread's stores](bugs/fault-handler-reads-old-values.md)
 - [Stores that another thread had buffered changed pages that were read-only](bugs/write-barrier-misses-buffered-stores.md)
 - [Sums that the compiler may reorder depended on the budget and on timing](bugs/float-sums-differ-from-run-to-run.md)
@@ -337,6 +343,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [`rehearse` and `doctor` passed what would fail](bugs/rehearse-and-doctor-pass-what-fails.md)
 - [A growth log kept freed blocks from the heap, until allocations were refused](bugs/growth-log-hoards-freed-blocks.md)
 - [Threads that had finished their rounds kept their sockets for good](bugs/sleeping-threads-keep-their-sockets.md)
 - [The room for repair did not return to a full cluster while a job was suspended](bugs/suspended-job-keeps-promises-without-room.md)

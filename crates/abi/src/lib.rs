@@ -9,9 +9,9 @@
 //!
 //! # Versions
 //!
-//! A tuned program has all of this compiled in, and meets whichever runtime its machine has. So the number in the name of
-//! `farside_enter_2` moves on whenever an address, a layout or a call's meaning changes. The runtime keeps each earlier name, and
-//! refuses those who call it.
+//! A tuned program has all of this compiled in, and meets whichever runtime its machine has. So each tuned file first calls
+//! `farside_load_3`, whose number moves on whenever an address, a layout or a call's meaning changes, or earlier tunings are known to be
+//! wrong. The runtime keeps each earlier name, and refuses those who call it.
 //!
 //! # Calls of a nest
 //!

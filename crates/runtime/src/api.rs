@@ -98,16 +98,19 @@ unsafe extern "C" fn farside_sites(table: *const SiteRow, count: u32) -> Tag {
     Thread::current().inside(|| heap.add_sites(sites))
 }
 
-/// What a program calls at its start if an earlier release has inlined its arithmetic between files, which can lose a rounding mode.
-#[unsafe(no_mangle)]
-extern "C" fn farside_check_rounding() -> ! {
-    farside_enter()
+/// What is called by code that [an earlier release](farside_abi#versions) has tuned.
+macro_rules! withdrawn {
+    ($($name:ident)*) => {$(
+        #[unsafe(no_mangle)]
+        extern "C" fn $name() -> ! {
+            crate::glibc::end_job(
+                "this program, or a library of it, was tuned by an earlier release of Farside. Build and tune it again",
+            )
+        }
+    )*};
 }
 
-/// What loops call that were tuned for an earlier [layout](farside_abi#versions).
-#[unsafe(no_mangle)]
-extern "C" fn farside_enter() -> ! {
-    crate::glibc::end_job(
-        "this program, or a library of it, was tuned by an earlier release of Farside. Build and tune it again",
-    )
+withdrawn! {
+    farside_enter farside_check_rounding farside_grow_stacks farside_budget_bytes farside_qsort_is_left_to_caller
+    farside_sort_begin farside_sort_depth_first farside_sort_end farside_sort_next
 }

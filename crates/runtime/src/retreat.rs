@@ -45,7 +45,7 @@ pub(crate) fn retreat() -> bool {
 pub(crate) fn if_descriptors_are_scarce() {
     let [soft, hard] = farside_shelter::file_limits();
     let are_scarce = soft < farside_shelter::USUAL_FLOOR as u64 && !farside_shelter::has_room_above(soft, hard);
-    let is_tuned = || Library::executable().bindings_of(c"farside_grow_stacks").next().is_some();
+    let is_tuned = || Library::executable().bindings_of(c"farside_load_3").next().is_some();
     descriptors::ARE_SCARCE.store(are_scarce && !is_tuned() && retreat(), SeqCst);
 }
 

@@ -85,3 +85,32 @@ fn a_loop_over_memory_that_the_untuned_caller_has_allocated_is_rewritten() {
     let stats = std::fs::read_to_string(folder.path().join("stats.json")).unwrap();
     assert!(stats.contains("\"stream\"") || stats.contains("\"tile\""), "{stats}");
 }
+
+#[test]
+fn a_library_keeps_its_mode_and_any_program_can_load_it_meanwhile() {
+    let folder = built();
+    let run = "./host 500000 chase lib/one.so";
+    let meanwhile = format!("env -i {run} > seen && stat -c %a lib/one.so >> seen && {run}");
+    let script = format!("chmod 750 lib/one.so; farside tune -l lib/one.so -- sh -c '{meanwhile}' >&2; cat seen");
+    let expected = shell(folder.path(), run).success() + "750\n750\n";
+    assert_eq!(shell(folder.path(), &format!("{script}; stat -c %a lib/one.so")).success(), expected);
+}
+
+#[test]
+fn a_library_that_is_built_again_during_its_tuning_stays() {
+    let folder = built();
+    let script = "farside tune -l lib/one.so -- sh -c './host 500000 chase lib/one.so; install lib/two.so lib/one.so'";
+    shell(folder.path(), script).finish().failure(1, &["again during the tuning"]);
+    shell(folder.path(), "cmp lib/one.so lib/two.so").success();
+}
+
+#[test]
+fn what_an_earlier_release_has_tuned_is_refused() {
+    let (folder, cluster) = (scratch(), Cluster::start(2, "16MiB"));
+    for name in ["farside_grow_stacks", "farside_sort_begin"] {
+        let script = format!(
+            "echo 'void {name}(void); int main() {{ {name}(); }}' | farside-cc -xc - -o job; farside run --local-memory=48MiB ./job"
+        );
+        cluster.command("sh").args(["-ec", &script]).current_dir(&folder).finish().failure(78, &["earlier release"]);
+    }
+}

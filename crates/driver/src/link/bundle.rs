@@ -12,8 +12,8 @@ use super::member;
 const LARGE_TOTAL_BYTES: usize = 32 << 20;
 const LARGE_MODULE_BYTES: usize = 3 << 20;
 
-/// Starts a stored bundle. Its number moves on whenever [`Part`] changes.
-const MAGIC: &[u8] = b"farside bundle 3\n";
+/// Starts a stored bundle. Its number moves on whenever [`Part`] changes, or what an object records of its flags.
+const MAGIC: &[u8] = b"farside bundle 4\n";
 
 /// Every link pays for compression and few are tuned, so it is the fastest.
 const COMPRESSION_LEVEL: i32 = 1;

@@ -26,9 +26,9 @@ const INLINE: &str = "always-inline,cgscc(inline,function(sroa,early-cse,simplif
 const STACK_GROWER: &str = r#"
     target triple = "x86_64-unknown-linux-gnu"
     @slot = private global ptr @farside.grow_stacks, section ".init_array.0", align 8
-    declare void @farside_grow_stacks() nonlazybind
+    declare void @farside_load_3() nonlazybind
     define internal void @farside.grow_stacks() nounwind {
-      call void @farside_grow_stacks()
+      call void @farside_load_3()
       ret void
     }"#;
 
@@ -329,7 +329,7 @@ impl<'a> Image<'a> {
 
     /// Links an image that is run only during tuning, and returns its path.
     pub fn link_instrumented(&self, objects: &[Unit]) -> Result<PathBuf> {
-        self.relink.link_temporary(objects.iter().chain(&self.cold_objects), &self.search_path)
+        self.relink.link_temporary(objects.iter().chain(&self.cold_objects), &self.search_path, self.program.is_library)
     }
 
     /// Links the tuned image, with `sections` in it, and returns its path in a temporary folder.

@@ -329,8 +329,10 @@ impl Tune {
             let sections = [(Bundle::SECTION, image.program.bundle()?), (Report::ELF_SECTION, &stored)];
             image.link_tuned(&objects, &sections)
         })?;
-        for (path, tuned) in outputs.zip(linked) {
-            replace(path, &tuned).with_context(|| format!("cannot write {}", path.display()))?;
+        for ((path, tuned), Image { program, .. }) in outputs.zip(linked).zip(images) {
+            let is_in_place = program.is_library && path == program.path;
+            if is_in_place { program.replace_by(&tuned) } else { replace(path, &tuned).map_err(Into::into) }
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(report)
     }

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
-use crate::link::{Bundle, Interface};
+use crate::link::{Bundle, Interface, Relink, replace};
 use crate::{seal, section, toolchain};
 
 /// The x86-64 ABI fixes this path.
@@ -60,6 +61,20 @@ impl Program {
             );
         }
         Ok(found.into_values().collect())
+    }
+
+    /// Puts the file `new` in a library's place, with the same owners and mode.
+    pub fn replace_by(&self, new: &Path) -> Result<()> {
+        ensure!(
+            std::fs::read(&self.path)? == self.contents,
+            "it has been built or installed again during the tuning; tune the new one"
+        );
+        let old = self.path.metadata()?;
+        std::fs::set_permissions(new, old.permissions())?;
+        replace(&self.path, new)?;
+        // Only root may give a file away, and others only to their own groups.
+        let _ = (chown(&self.path, None, Some(old.gid())), chown(&self.path, Some(old.uid()), None));
+        Ok(())
     }
 
     /// The name of its file.
@@ -131,16 +146,9 @@ pub fn restore(library: &Path) {
         return;
     }
     match std::fs::read(library) {
-        Ok(contents) if !is_stand_in(&contents) => {
+        Ok(contents) if section::find(&contents, Relink::TEMPORARY_SECTION).is_none() => {
             drop(std::fs::remove_file(original(library)));
         }
         _ => drop(std::fs::rename(original(library), library)),
     }
-}
-
-/// No other library of ours needs the runtime, or lacks a bundle.
-fn is_stand_in(contents: &[u8]) -> bool {
-    section::find(contents, Bundle::SECTION).is_none()
-        && section::find(contents, seal::IN_PROGRAM).is_some()
-        && Interface::of(contents).is_ok_and(|it| it.needed.iter().any(|name| name == farside_abi::RUNTIME_LIBRARY))
 }

@@ -50,18 +50,18 @@ pub enum Output {
 
 /// The instrumented files for one round of runs.
 #[derive(Default)]
-pub struct Instrumented {
+pub struct Instrumented<'a> {
     /// The program's own path, and what to run in its place.
     program: Option<(PathBuf, PathBuf)>,
-    /// Each library's own path, and what stands in for it there.
-    libraries: Vec<(PathBuf, PathBuf)>,
+    /// Each library, and what stands in for it there.
+    libraries: Vec<(&'a Program, PathBuf)>,
 }
 
-impl Instrumented {
+impl<'a> Instrumented<'a> {
     /// Has the file at `path` stand in for `original`.
-    pub fn add(&mut self, original: &Program, path: PathBuf) {
+    pub fn add(&mut self, original: &'a Program, path: PathBuf) {
         if original.is_library {
-            self.libraries.push((original.path.clone(), path));
+            self.libraries.push((original, path));
         } else {
             self.program = Some((original.path.clone(), path));
         }
@@ -163,13 +163,14 @@ fn copy_beside(original: &Path, stand_in: &Path) -> std::io::Result<tempfile::Te
 struct StandIn<'a>(&'a Path);
 
 impl<'a> StandIn<'a> {
-    fn put(library: &'a Path, stand_in: &Path) -> Result<Self> {
+    fn put(real: &'a Program, stand_in: &Path) -> Result<Self> {
+        let library = &real.path;
         let cannot = || format!("cannot replace {}; tune a copy that you may write to", library.display());
         fs::hard_link(library, original(library))
             .or_else(|_| replace(&original(library), library))
             .with_context(cannot)?;
         let guard = Self(library);
-        replace(library, stand_in).with_context(cannot)?;
+        real.replace_by(stand_in).with_context(|| format!("cannot replace {}", library.display()))?;
         Ok(guard)
     }
 }

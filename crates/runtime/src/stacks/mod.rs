@@ -57,7 +57,7 @@ pub(crate) fn restore_default_size() {
 
 /// A constructor of every tuned executable and library.
 #[unsafe(no_mangle)]
-extern "C" fn farside_grow_stacks() {
+extern "C" fn farside_load_3() {
     IS_TUNED.store(true, Relaxed);
     let errno = crate::glibc::errno();
     crate::usual_addresses::explain_to_tuned_code();

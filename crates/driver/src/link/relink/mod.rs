@@ -399,15 +399,26 @@ impl Relink {
         }))
     }
 
+    /// Marks what [`Self::link_temporary`] has made.
+    pub const TEMPORARY_SECTION: &'static str = ".gnu.warning_farside_temporary";
+
     /// The second half, for a file that is only run here and now. It also looks for libraries in `folders`.
     pub fn link_temporary<'a>(
         &self,
         objects: impl IntoIterator<Item = &'a Unit>,
         folders: &[String],
+        is_library: bool,
     ) -> Result<PathBuf> {
         let runtime = toolchain::runtime_folder()?.display().to_string();
         let library_path = [&[runtime], &self.first.library_path[..], folders].concat();
-        self.link_as("instrumented", &self.second_line(objects, &[], &library_path, true)?)
+        let mut line = self.second_line(objects, &[(Self::TEMPORARY_SECTION, b"\n")], &library_path, !is_library)?;
+        if is_library {
+            use farside_abi::profile::{ACCESS, BULK, ENTER};
+            let probes = Module::parse(include_bytes!("library_probes.ll"))?.into_object()?;
+            line.push(self.write("probes.o", &probes)?.into());
+            line.extend([ENTER, ACCESS, BULK].map(|name| format!("--wrap={name}").into()));
+        }
+        self.link_as("instrumented", &line)
     }
 
     fn link_as(&self, name: &str, line: &[OsString]) -> Result<PathBuf> {
