@@ -8,6 +8,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Tuned Python packages
 
+- [Tuned scipy turned the GIL on](bugs/tuned-scipy-turns-the-gil-on.md)
+- [A tuned extension read old data files](bugs/tuned-extension-reads-old-data-files.md)
+- [A tuning's samples hung `runuser`, and hung up a background job](bugs/survey-stops-are-seen.md)
 - [scipy could not be tuned on Python 3.12](bugs/recipes-tools-were-not-pinned.md)
 - [A tuned package's library was loaded twice](bugs/tuned-package-loads-its-library-twice.md)
 - [A tuned folder ran a replaced version's code](bugs/old-tuned-package-runs-after-an-upgrade.md)

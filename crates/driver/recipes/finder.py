@@ -44,8 +44,8 @@ class TunedLoader(ExtensionFileLoader):
 class TunedPackage:
     """A finder for the extensions of one distribution."""
 
-    def __init__(self, name: str, version: str, files: "list[str]", bundled: "list[str]") -> None:
-        self.name, self.version, self.bundled = name, version, bundled
+    def __init__(self, name: str, version: str, files: "list[str]", bundled: "list[str]", is_copy: int) -> None:
+        self.name, self.version, self.bundled, self.is_copy = name, version, bundled, is_copy
         self.files = {file.split(".")[0].replace("/", "."): file for file in files}
         self.verdicts: dict[str, bool] = {}
 
@@ -64,8 +64,14 @@ class TunedPackage:
         return spec_from_file_location(module, tuned, loader=TunedLoader(module, tuned, stock.origin)) if self.verdicts[site] else None
 
     def is_installed_in(self, site: str) -> bool:
+        pairs = [(f"{site}/{file}", f"{TREE}/.stock/{file}") for file in self.files.values()]
+        # An extension may read the data that lies beside it.
+        for top in {file.split("/")[0] for file in self.files.values() if self.is_copy}:
+            for folder, _, names in os.walk(f"{site}/{top}"):
+                data = [f"{folder}/{name}" for name in names if not name.endswith((".py", ".so")) and ".pyc" not in name]
+                pairs += [(path, TREE + path[len(site) :]) for path in data]
         try:
-            return all(are_same(f"{site}/{file}", f"{TREE}/.stock/{file}") for file in self.files.values())
+            return all(are_same(*pair) for pair in pairs)
         except OSError:
             return False
 

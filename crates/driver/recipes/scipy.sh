@@ -42,7 +42,7 @@ build() {
         finish
         python -c 'import graft, sys; graft.link(sys.argv[2:], "", sys.argv[1])' "$1" ./*.o
     else
-        cython -3 --line-directives --cplus -I . "$module.pyx" -o "$module.cpp"
+        cython -3 -Xfreethreading_compatible=True --line-directives --cplus -I . "$module.pyx" -o "$module.cpp"
         "$CXX" $flags -shared "$module.cpp" -o "$OUT/$1"
     fi
 }

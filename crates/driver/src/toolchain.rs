@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
+use rustix::event::{PollFd, PollFlags};
+use rustix::process::{Pid, PidfdFlags};
 
 /// One of LLVM's programs, by the name that Debian gives it.
 pub fn llvm_tool(name: &str) -> Command {
@@ -57,6 +59,9 @@ pub fn run_in_our_place(command: &mut Command) -> Result<Output> {
 pub fn run(command: &mut Command) -> Result<ExitStatus> {
     let mut child = command.spawn().with_context(|| cannot_start(command))?;
     CHILD.store(child.id().cast_signed(), Relaxed);
+    // A wait would also return when another of our threads stops the child to sample it.
+    let end = rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+    rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&end, PollFlags::IN)], None))?;
     let status = child.wait();
     CHILD.store(0, Relaxed);
     Ok(status?)

@@ -145,7 +145,7 @@ fn no_library_of_a_package_is_loaded_twice() {
 
     // A recipe may copy such a library, as numpy's does.
     let as_by_a_recipe = r#"tree='our packages/tuned'; cp -r environment/lib/*/*/lookup* "$tree"; ln -s . "$tree/.stock"
-        echo '[{"name": "", "version": "", "files": ["lookup/busy.so"], "bundled": ["lookup.libs/librate.so"]}]' > "$tree/packages.json"
+        echo '[{"name": "", "version": "", "files": ["lookup/busy.so"], "is_copy": 0, "bundled": ["lookup.libs/librate.so"]}]' > "$tree/packages.json"
         PYTHONPATH='our packages' python3 -c 'import lookup; print(open("/proc/self/maps").read())' | grep -o 'our packages.*' | sort -u"#;
     let from_the_folder = user.shell(as_by_a_recipe).success();
     assert!(from_the_folder.contains("busy.so") && !from_the_folder.contains("librate"), "{from_the_folder}");
@@ -160,14 +160,12 @@ fn the_folder_hides_none_of_a_scripts_own_modules() {
 
 #[test]
 fn a_command_that_is_costly_to_sample_is_sampled_less_often() {
-    let job = "import mmap, signal, time
-stops = []
-signal.signal(signal.SIGCONT, lambda *_: stops.append(0))
+    let job = "import mmap, resource, time
+stops = lambda: resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
 maps = [mmap.mmap(-1, 1) for _ in range(40_000)]
-stops.clear()
-end = time.process_time() + 1
+before, end = stops(), time.process_time() + 1
 while time.process_time() < end: pass
-print(len(stops), file=open('stops', 'w'), flush=True)";
+print(stops() - before, file=open('stops', 'w'), flush=True)";
     let user = User(scratch());
     let stops =
         user.shell("farside tune --packages tuned -- python3 -c \"$0\" > log || true; cat stops").arg(job).success();
@@ -210,7 +208,8 @@ fn a_tuning_that_is_killed_leaves_no_process_stopped() {
     let job = "setsid sh -c 'echo $$ > pid; while test -e pid; do :; done'";
     let mut tuning = user.shell(&format!("exec farside tune --packages tuned -- {job}")).start();
     let job = user.pid();
-    let is_stopped = |pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    let is_stopped =
+        |pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().to_lowercase().contains(") t ");
     loop {
         // A sample is too short to be met by a wait that sleeps.
         while !is_stopped(job) {}
@@ -225,6 +224,25 @@ fn a_tuning_that_is_killed_leaves_no_process_stopped() {
     tuning.wait();
     user.shell("rm pid").success();
     wait_until("the job's end", || !is_alive(job));
+}
+
+#[test]
+fn no_parent_sees_its_child_being_sampled() {
+    let job = "import os, time
+if not os.fork():
+    while time.process_time() < 1: pass
+    os._exit(0)
+print(os.waitpid(-1, os.WUNTRACED | os.WCONTINUED)[1], file=open('status', 'w'), flush=True)";
+    let (user, script) = (User(scratch()), "farside tune --packages tuned -- python3 -c \"$0\" > log; cat status");
+    assert_eq!(user.shell(script).arg(job).success(), "0\n");
+}
+
+#[test]
+fn a_copy_whose_data_has_changed_is_not_used() {
+    let user = User::new();
+    let change = |rate| format!("echo {rate} > $(echo environment/lib/*/*/lookup)/rate");
+    let run = "PYTHONPATH='our packages' python3 -c 'import lookup; print(open(lookup.busy.__file__[:-7] + \"rate\").read())'";
+    assert_eq!(user.shell(&format!("{}; {TUNE} >&2; {}; {run}", change(1), change(2))).success().trim(), "2");
 }
 
 #[test]

@@ -38,6 +38,10 @@ struct Choice {
 }
 
 impl Choice {
+    fn redirection(&self) -> (&Installed, &[String], bool) {
+        (&self.package, &self.libraries, self.recipe.is_none())
+    }
+
     fn build(&self) -> Result<Option<Build<'_>>> {
         self.recipe.map(|recipe| Build::new(&self.package, recipe, &self.libraries)).transpose()
     }
@@ -78,7 +82,7 @@ impl<'a> Packages<'a> {
             let tree = overlay.add(&choice.package, &from)?;
             libraries.extend(choice.libraries.iter().map(|path| tree.join(path)));
         }
-        overlay.redirect(choices.iter().map(|choice| (&choice.package, &*choice.libraries)))?;
+        overlay.redirect(choices.iter().map(Choice::redirection))?;
         Ok(Self { overlay, choices, libraries })
     }
 
@@ -102,7 +106,7 @@ impl<'a> Packages<'a> {
             );
             Ok(())
         })?;
-        self.overlay.redirect(choices.iter().map(|choice| (&choice.package, &*choice.libraries)))?;
+        self.overlay.redirect(choices.iter().map(Choice::redirection))?;
         self.overlay.publish()?;
         Ok(choices.iter().map(|choice| choice.package.to_string()).collect())
     }

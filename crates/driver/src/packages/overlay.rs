@@ -96,10 +96,10 @@ impl Overlay {
         Ok(tree)
     }
 
-    /// Has the draft stand in for just these extensions of these packages.
-    pub fn redirect<'a>(&self, packages: impl Iterator<Item = (&'a Installed, &'a [String])>) -> Result<()> {
+    /// Has the draft stand in for just these extensions of these packages. The flag says that a package was copied from its site.
+    pub fn redirect<'a>(&self, packages: impl Iterator<Item = (&'a Installed, &'a [String], bool)>) -> Result<()> {
         let (tree, mut entries) = (self.draft.join(TUNED), Vec::new());
-        for (package, files) in packages {
+        for (package, files, is_copy) in packages {
             for (file, copy) in files.iter().map(|file| (file, tree.join(".stock").join(file))) {
                 if !copy.exists() {
                     fs::create_dir_all(copy.with_file_name(""))?;
@@ -111,6 +111,7 @@ impl Overlay {
                 "name": package.name,
                 "version": package.version,
                 "files": files,
+                "is_copy": u8::from(is_copy),
                 "bundled": package.libraries().filter(is_copied).collect::<Vec<_>>(),
             }));
         }

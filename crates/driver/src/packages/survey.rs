@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use procfs::process::{ClearRefs, MMPermissions, MMapPath, Process, Task};
-use rustix::process::{Pid, Signal, kill_process};
 
-use super::survivor::Survivor;
 use crate::toolchain;
 
 /// The least time between samples.
@@ -33,7 +31,6 @@ pub struct Use {
 pub fn survey(command: &mut Command, files: &mut BTreeMap<PathBuf, Use>) -> Result<ExitStatus> {
     // This passes a request to end on to the command.
     let _held = toolchain::HeldInterrupts::begin();
-    let waker = Survivor::start("kill -CONT $last")?;
     let mut samples = Samples::default();
     let status = std::thread::scope(|scope| {
         let run = scope.spawn(|| toolchain::run(command));
@@ -44,7 +41,7 @@ pub fn survey(command: &mut Command, files: &mut BTreeMap<PathBuf, Use>) -> Resu
             std::thread::sleep(pause);
             ran += pause;
             let start = Instant::now();
-            samples.take_below(&Process::myself()?, &waker);
+            samples.take_below(&Process::myself()?);
             stopped = start.elapsed();
         }
         run.join().expect("waiting does not panic")
@@ -64,25 +61,15 @@ struct Samples {
 
 impl Samples {
     /// A process may end at any moment, and then yields no sample.
-    fn take_below(&mut self, parent: &Process, waker: &Survivor) {
+    fn take_below(&mut self, parent: &Process) {
         let tasks = parent.tasks().into_iter().flatten().flatten();
         for child in tasks.flat_map(|task| task.children().unwrap_or_default()).map(u32::cast_signed) {
-            let (Ok(process), Some(pid)) = (Process::new(child), Pid::from_raw(child)) else { continue };
-            let tasks = process.tasks().into_iter().flatten().flatten();
-            let is_running = |task: &Task| task.stat().is_ok_and(|stat| stat.state == 'R');
-            let running: Vec<_> = tasks.filter(is_running).collect();
-            waker.tell(&child.to_string());
-            // The kernel shows where a thread is only while it stands still.
-            if !running.is_empty() && kill_process(pid, Signal::STOP).is_ok() {
-                while running.iter().any(is_running) && kill_process(pid, Signal::STOP).is_ok() {
-                    std::thread::yield_now();
-                }
-                let places = running.iter().filter_map(program_counter);
-                let _ = self.take(&process, &places.collect::<Vec<_>>());
-                let _ = kill_process(pid, Signal::CONT);
+            let Ok(process) = Process::new(child) else { continue };
+            let running: Vec<_> = process.tasks().into_iter().flatten().flatten().filter(is_running).collect();
+            if !running.is_empty() {
+                let _ = self.take(&process, &Vec::from_iter(running.iter().filter_map(program_counter)));
             }
-            waker.tell("");
-            self.take_below(&process, waker);
+            self.take_below(&process);
         }
     }
 
@@ -103,9 +90,23 @@ impl Samples {
     }
 }
 
-/// `Task::syscall` cannot read the short form that a thread has outside system calls.
+fn is_running(task: &Task) -> bool {
+    task.stat().is_ok_and(|stat| stat.state == 'R')
+}
+
+/// The kernel shows where a thread is only while it stands still. No parent sees a tracer's stop, and it ends with the tracer's thread.
 fn program_counter(task: &Task) -> Option<u64> {
-    let registers = std::fs::read_to_string(format!("/proc/{}/task/{}/syscall", task.pid, task.tid)).ok()?;
+    let trace = || {
+        // SAFETY: neither request takes a pointer.
+        let ask = |request| unsafe { libc::ptrace(request, task.tid, 0_usize, 0_usize) } == 0;
+        ask(libc::PTRACE_SEIZE).then_some(())?;
+        while is_running(task) && ask(libc::PTRACE_INTERRUPT) {
+            std::thread::yield_now();
+        }
+        // `Task::syscall` cannot read the short form that a thread has outside system calls.
+        std::fs::read_to_string(format!("/proc/{}/task/{}/syscall", task.pid, task.tid)).ok()
+    };
+    let registers = std::thread::scope(|scope| scope.spawn(trace).join()).ok()??;
     u64::from_str_radix(registers.trim_end().rsplit_once(" 0x")?.1, 16).ok()
 }
 

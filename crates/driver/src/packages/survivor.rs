@@ -1,6 +1,5 @@
 //! A process that outlives us, however we end, and sets right what we leave behind.
 
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -10,18 +9,12 @@ use anyhow::{Context, Result};
 pub struct Survivor(Child);
 
 impl Survivor {
-    /// `task` finds what it was last [told](Self::tell) in `$last`.
     pub fn start(task: &str) -> Result<Self> {
         let mut shell = Command::new("/bin/sh");
-        shell.args(["-c", &format!("last=; while read line; do last=$line; done; {task}")]);
+        shell.args(["-c", &format!("read nothing; {task}")]);
         // In a group of its own, it is spared the signals that are sent to ours.
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         shell.spawn().map(Self).context("cannot start /bin/sh")
-    }
-
-    pub fn tell(&self, line: &str) {
-        // One that has been killed is only missed if we are killed too.
-        let _ = self.0.stdin.as_ref().map(|mut input| input.write_all(format!("{line}\n").as_bytes()));
     }
 
     /// Its process group, which other commands may join.
