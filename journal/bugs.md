@@ -23,6 +23,18 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [An ended step still counted against the quota](bugs/ended-step-still-counts-against-the-quota.md)
+- [The history called a job killed that had never started](bugs/history-calls-a-refused-job-killed.md)
+- [A job that reached only one host was started](bugs/job-starts-with-one-host-in-reach.md)
+- [`--max-thrashing 25s` ended a job that was 15 s old](bugs/max-thrashing-ends-job-early.md)
+- [One silent lender delayed every later step](bugs/silent-lender-delays-every-step-for-good.md)
+- [The next step of a job without etcd knew only lenders that had left](bugs/next-step-knows-only-departed-lenders.md)
+- [A script's next step was refused what the job was due](bugs/next-step-refused-after-a-loss-or-drain.md)
+- [A rolling restart erased every reservation](bugs/rolling-restart-voids-reservations.md)
+- [With `--metrics`, a rerun never replaced a living job](bugs/rerun-with-metrics-never-replaces.md)
+- [A suspended script vanished from the list, and ran beside its rerun](bugs/suspended-script-vanishes.md)
+- [`cancel --forget NAME` took the heap of a stopped job that had no agent](bugs/forget-takes-a-connected-jobs-heap.md)
+- [An agent that died was not replaced](bugs/dead-agent-is-not-replaced.md)
 - [The shipped unit killed a lender that stayed for a last copy](bugs/systemd-kills-a-lender-with-the-last-copy.md)
 - [On two hosts, a lender's orderly restart ended a job with a forked child](bugs/restart-ends-a-forked-job-before-its-timeout.md)
 - [An accepted drain stood still beside a suspended job](bugs/drain-never-ends-beside-a-suspended-job.md)

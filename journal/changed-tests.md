@@ -356,3 +356,8 @@ Three of the tests that kept children local run under the default options again.
 | `a_crash_is_repaired_while_the_job_is_suspended…` lost its `should_panic`, and has an agent | It plays 100 seeds and goes on through a restart of all. The story without an agent is still an expected failure |
 
 `a_job_that_tracks_its_writes_by_soft_dirty_bits…` demanded status 78. It now demands the stock build's output, that no page was missed. It awaits a second reader, and a kernel with those bits.
+
+## An agent that is replaced
+
+Tests in `leases.rs`, `deputy.rs`, `suspension.rs` and `endings.rs` killed a job's agent in order to have a job without one. They now pass the hidden `--only-one-agent`, so the fault is the same as before.
+Nothing else in them has changed. Two expected failures now also kill or stop the gatekeeper, and their old cases are ordinary tests. No second reader has seen this.

@@ -1,6 +1,6 @@
 # `farside cancel` could not end a container's first process
 
-**Status:** mended in part.
+**Status:** mended.
 
 - **How it showed:** the job said that it was cancelled, and ran on. Where a wrapper came first, the job did end, but `cancel` failed and the
   memory stayed.
@@ -12,8 +12,8 @@
 - **Test:** `tests/e2e/tests/scheduling.rs`, `the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs` and
   `a_cancelled_job_is_gone_although_its_agent_dies_with_the_container`; both seen to fail without the fix.
 - **Cost:** in a container, `cancel` may take the whole grace.
-- **Left:** a first process that has become another `farside run` no longer hears its first agent, so only the inner job's
-  name ends it (`tests/bugs/cancel-misses-a-nested-job-in-a-container`).
+- **Mended later:** a first process that has become another `farside run` no longer hears its first agent. That one now finds the inner job by its mark, and passes the order on
+  (`and_by_the_name_of_its_outer_job…`).
 - **Attempts to break it:** a second engineer cancelled first processes that sleep, handle SIGTERM, or call `exec` in a loop, and found the nested job.
   A tester's notes: First processes that sleep, handle SIGTERM, or `exec` in a loop were ended. One with a full pipe as its standard error was not at 7d2fd86, but is at
   efdd73c. One that has done `exec farside run` again is not, by its outer name (cancel-misses-a-nested-job-in-a-container).

@@ -66,7 +66,10 @@ pub fn run(options: &Options) -> Result<()> {
                 bail!("{wanted} is alive: it has lost only its lease. It is process {} on {}", job.pid, job.host)
             }
             Some(Presence::Stopped) if job.name == wanted => {
-                bail!("{wanted} is alive, but suspended. To take its memory all the same, give its id, {}", job.id)
+                bail!(
+                    "{wanted} is still connected, and may only be suspended. To take its memory all the same, give its id, {}",
+                    job.id
+                )
             }
             Some(_) => {}
         }
@@ -120,6 +123,8 @@ fn presence(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<O
         Some(agent)
     } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {
         Some(Presence::Running)
+    } else if reports().any(|report| report.connected.contains(&job.id)) {
+        Some(Presence::Stopped)
     } else {
         (answers.is_empty() || reports().next().is_some()).then_some(Presence::Unknown)
     })

@@ -1,7 +1,7 @@
 //! Which jobs a cluster has.
 //!
 //! A lease shows that a job lives, but its lapse shows nothing: the job may be suspended, or cut off from etcd. So a job
-//! without a lease counts for as long as some lender keeps anything for it.
+//! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found stopped.
 
 use farside_directory::{Directory, Error, JobRecord, Jobs};
 use farside_lender::Report;
@@ -9,8 +9,9 @@ use farside_wire::control::Abandoned;
 use farside_wire::{JobId, Member, Secret};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
+use crate::roll_call::{self, Presence};
 
-/// The directory's jobs, less those that have no lease and hold nothing. It removes the entries of those.
+/// The directory's jobs, less those without a lease that all lenders have given up. It removes the entries of those.
 pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let mut jobs = directory.jobs()?;
     if jobs.lapsed.is_empty() {
@@ -18,8 +19,10 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     }
     let answers = cluster::query_all(directory.members()?.iter(), secret);
     let have_all_answered = !answers.is_empty() && answers.iter().all(Result::is_ok);
-    let holds_memory = |job: &JobRecord| answers.iter().flatten().any(|report| report.holders.contains(&job.id));
-    for job in jobs.lapsed.extract_if(.., |job| have_all_answered && !holds_memory(job)) {
+    let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
+    // The lenders that knew it may all have been restarted.
+    let is_stopped = |job: &JobRecord| job.agent_address.map(roll_call::call) == Some(Presence::Stopped);
+    for job in jobs.lapsed.extract_if(.., |job| have_all_answered && !is_known(job) && !is_stopped(job)) {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);
     }
@@ -28,7 +31,8 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
 
 /// The jobs whose memory could be had, by these `reports`.
 pub fn abandoned<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<JobId> {
-    Abandoned::agreed(reports.into_iter().map(|report| (&report.abandoned[..], &report.holders[..])))
+    let lists = Vec::from_iter(reports.into_iter().map(|report| (&report.abandoned, report.jobs())));
+    Abandoned::agreed(lists.iter().map(|(abandoned, known)| (&abandoned[..], &known[..])))
 }
 
 /// Has the lenders take the memory of the fewest of those without which a request of `job` `is_granted`. False if none is taken.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use etcd_client::{Client, PutOptions, TxnOp};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -34,6 +35,19 @@ impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
         let mut holder = Holder { connection, record, entries, settles_at: watch::Sender::new(Some(Instant::now())) };
         let (lease, settles_at) = (holder.grant().await?, holder.settles_at.subscribe());
         Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at })
+    }
+
+    /// The same for a record that another process has held until now. It does not wait for etcd.
+    pub(crate) fn resume(runtime: &Handle, connection: Connection, record: R, entries: fn(&R) -> Vec<Entry>) -> Self {
+        let ((sender, record), settled) = (watch::channel(record), watch::Sender::new(None));
+        let settles_at = settled.subscribe();
+        let mut holder = Holder { connection, record, entries, settles_at: settled };
+        let task = runtime.spawn(async move {
+            let lease = holder.await_grant().await;
+            holder.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
+            holder.hold(lease).await;
+        });
+        Self { task, record: sender, settles_at }
     }
 
     /// The record as it is now.

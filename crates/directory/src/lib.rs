@@ -216,6 +216,25 @@ impl Directory {
         self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), job_entries))
     }
 
+    /// The same for a job whose agent has died. It registers as soon as etcd can be reached.
+    pub fn resume_job(&self, record: &JobRecord) -> Registration<JobRecord> {
+        Registration::resume(self.runtime.handle(), self.connection.clone(), record.clone(), job_entries)
+    }
+
+    /// Leaves word of a job with `--replaces`, for those that it replaces and that are out of touch.
+    pub fn note_rerun(&self, rerun: &JobRecord) -> Result<(), Error> {
+        const KEEPING_TIME: Duration = Duration::from_hours(90 * 24);
+        let [name, account] = [&rerun.replaces, &rerun.account].map(|it| it.as_deref().unwrap_or_default());
+        let key = format!("{}{}/{}", records::reruns_prefix(name), printable(&rerun.owner), printable(account));
+        self.put(&key, &records::encode(rerun), Some(KEEPING_TIME))
+    }
+
+    /// Each owner's latest job with `--replaces NAME`.
+    pub fn reruns(&self, name: &str) -> Result<Vec<JobRecord>, Error> {
+        let entries = records::entries(&self.connection.secret, &self.get(&records::reruns_prefix(name))?);
+        Ok(entries.keys().filter_map(|key| records::decode(&entries, key)).collect())
+    }
+
     /// Tells all lenders that a job has ended, so that they take its memory back at once.
     pub fn announce_exit(&self, job: JobId) -> Result<(), Error> {
         self.runtime.block_on(announce_exit(self.connection.clone(), job))

@@ -12,6 +12,7 @@
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
+//! | `reruns/NAME/OWNER/ACCOUNT` | the [`JobRecord`] of that owner's latest job with `--replaces NAME` | 90 days |
 //! | `history/COUNTDOWN-ID` | [`EndedJob`](crate::EndedJob), under a key by which the latest comes first | a week |
 //! | `settling` | [`MARK`] | a few seconds after anyone has had to register again |
 //! | `trial` | [`MARK`] | a few seconds after someone has tried whether etcd takes writes |
@@ -148,6 +149,10 @@ pub(crate) fn started_key(job: JobId) -> String {
 
 pub(crate) fn cancel_key(job: JobId) -> String {
     format!("{JOBS}cancel/{job}")
+}
+
+pub(crate) fn reruns_prefix(name: &str) -> String {
+    format!("/farside/1/reruns/{}/", printable(name))
 }
 
 pub(crate) fn obeyed_key(job: JobId) -> String {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use farside_shelter::Ending;
 use rustix::fs::MemfdFlags;
 use rustix::mm::{MapFlags, ProtFlags};
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Enquiry;
@@ -79,6 +80,10 @@ pub struct Seat {
 impl Commons {
     /// Makes the file for a new job.
     pub fn create() -> io::Result<OwnedFd> {
+        // The kernel would send a fatal signal.
+        if getrlimit(Resource::Fsize).current.is_some_and(|bytes| bytes < size_of::<Self>() as u64) {
+            return Err(rustix::io::Errno::FBIG.into());
+        }
         let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&file, size_of::<Self>() as u64)?;
         Ok(file)
@@ -123,9 +128,16 @@ impl Commons {
     }
 
     /// Notes what one heap has on the lenders or is about to ask for, and returns the sum of all. Of two that race, one sees the other's.
-    pub fn count_reserved(&self, seat: &Seat, bytes: u64) -> u64 {
+    ///
+    /// A process that has been waited for does not count, as its parent may run before the agent has cleared its seat.
+    /// To find those out takes system calls, which are saved if the sum is at most `harmless_bytes` anyway.
+    pub fn count_reserved(&self, seat: &Seat, bytes: u64, harmless_bytes: u64) -> u64 {
         seat.reserved_bytes.store(bytes, SeqCst);
-        self.seats.iter().map(|seat| seat.reserved_bytes.load(SeqCst)).sum()
+        let heaps = || self.seats.iter().map(|seat| (seat, seat.reserved_bytes.load(SeqCst))).filter(|it| it.1 > 0);
+        match heaps().map(|it| it.1).sum() {
+            sum if sum <= harmless_bytes => sum,
+            _ => heaps().filter(|it| std::ptr::eq(it.0, seat) || it.0.is_alive()).map(|it| it.1).sum(),
+        }
     }
 
     /// Call it before a fork, and before a child's `exec`.
@@ -186,6 +198,17 @@ fn now_ms() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_heap_of_a_process_that_has_been_waited_for_counts_no_more() {
+        let commons = Commons::map(Commons::create().unwrap()).unwrap();
+        let mut step = std::process::Command::new("cat").stdin(std::process::Stdio::piped()).spawn().unwrap();
+        commons.seats[1].pid.store(step.id(), SeqCst);
+        commons.count_reserved(&commons.seats[1], 100, 0);
+        assert_eq!(commons.count_reserved(&commons.seats[0], 60, 0), 160);
+        step.wait().unwrap();
+        assert_eq!(commons.count_reserved(&commons.seats[0], 60, 0), 60);
+    }
 
     #[test]
     fn a_job_never_ends_under_a_process_that_has_entered() {

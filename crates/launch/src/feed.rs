@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use farside_wire::{Outlook, Whole};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Event {
     /// The whole membership, after a change.
     Members(Vec<Member>),
+    /// What the job is due, if that has changed between the start of a child and its first use of the lenders.
+    Whole(Whole),
     /// The job answers with a [`Report`].
     ReportWanted,
     /// The answer to a [`Report`].
@@ -40,6 +43,8 @@ pub struct Report {
     pub samples: Samples,
     /// Its status, if the job is exiting.
     pub exit_status: Option<u8>,
+    /// If it has changed since the last report.
+    pub outlook: Option<Outlook>,
     /// If this is there, the rest means nothing.
     pub hold: Option<Hold>,
 }

@@ -29,6 +29,8 @@ pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
 const HANDOVER_VERSION: u32 = 9;
 
+const MOST_CALLS: usize = 16;
+
 /// What the agent gives each program.
 pub struct Admission {
     /// How it is to run.
@@ -134,6 +136,11 @@ impl Handover {
     /// Announces this program to the agent, which gives it a new heap's identity and ends the previous program's.
     pub fn connect(&self) -> io::Result<Admission> {
         self.withdraw()?;
+        // An agent may die while it answers. Its successor takes the next call.
+        (1..MOST_CALLS).fold(self.call(), |answer, _| answer.or_else(|_| self.call()))
+    }
+
+    fn call(&self) -> io::Result<Admission> {
         // Otherwise one of the new sockets would get its number.
         let standard_error = rustix::io::fcntl_getfd(io::stderr()).map(|_| io::stderr());
         // The previous program may have left half a message, so each program has a stream of its own.

@@ -4,9 +4,7 @@
 //! token. The agent answers with the cluster's secret, so each end also requires the other to be the same user.
 
 use std::ffi::{CStr, CString};
-use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
@@ -25,7 +23,7 @@ const MARK: &str = "child";
 pub struct Invitation {
     socket_name: String,
     token: String,
-    /// The runtime's own path, and one that leads to the agent's open file, should another version be installed meanwhile.
+    /// The runtime's own path, and one that leads to the gatekeeper's open file, should another version be installed meanwhile.
     runtime_paths: [CString; 2],
     /// Its device and inode.
     runtime: (u64, u64),
@@ -37,20 +35,20 @@ pub struct Door {
     pub listener: UnixListener,
     /// For the job's settings.
     pub invitation: Invitation,
-    _runtime: File,
 }
 
 impl Door {
-    /// For a job with this runtime library.
-    pub fn open(runtime: &Path) -> io::Result<Self> {
+    /// For a job with this runtime library, which stays open at `open_file`.
+    pub fn open(runtime: &Path, open_file: &Path) -> io::Result<Self> {
         let random = || farside_wire::random_bytes().map(|bytes| format!("{:x}", u128::from_ne_bytes(bytes)));
-        let (socket_name, token, file) = (format!("farside-{}", random()?), random()?, File::open(runtime)?);
+        let (socket_name, token) = (format!("farside-{}", random()?), random()?);
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&socket_name)?)?;
         listener.set_nonblocking(true)?;
-        let open_file = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
-        let runtime_paths = [CString::new(runtime.as_os_str().as_bytes())?, CString::new(open_file)?];
-        let invitation = Invitation { socket_name, token, runtime_paths, runtime: identity(rustix::fs::fstat(&file)?) };
-        Ok(Self { listener, invitation, _runtime: file })
+        let runtime_paths =
+            [CString::new(runtime.as_os_str().as_bytes())?, CString::new(open_file.as_os_str().as_bytes())?];
+        let invitation =
+            Invitation { socket_name, token, runtime_paths, runtime: identity(rustix::fs::stat(runtime)?) };
+        Ok(Self { listener, invitation })
     }
 
     /// The next caller that is of our own user, if any is waiting. [Hear](Self::hear) it once it is readable.
@@ -118,7 +116,7 @@ mod tests {
 
     #[test]
     fn only_a_caller_with_the_token_is_heard() {
-        let door = Door::open(&std::env::current_exe().unwrap()).unwrap();
+        let door = Door::open("/".as_ref(), "/".as_ref()).unwrap();
         let call = |invitation: &Invitation| {
             let mut value = Vec::new();
             invitation.write(&mut value).unwrap();

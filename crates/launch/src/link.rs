@@ -1,15 +1,21 @@
-//! Length-prefixed JSON messages on a Unix socket.
+//! JSON messages on a Unix socket, framed as in RFC 7464.
+//!
+//! An agent may die in the middle of a message, either way, and its successor goes on with the same socket. The marks around each
+//! message occur in no JSON, so a reader skips one that lacks its start or its end.
 
 use std::io::{self, BufWriter, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Mutex, PoisonError};
 
-use rustix::net::SendFlags;
+use rustix::net::{RecvFlags, SendFlags};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const MAX_MESSAGE_BYTES: u32 = 16 << 20;
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const PIECE_BYTES: usize = 8 << 10;
+const START: u8 = 0x1e;
+const END: u8 = b'\n';
 
 /// One end of the socket between a job and its agent.
 ///
@@ -29,39 +35,70 @@ impl Link {
 
     /// Sends one message. A closed peer is an error, never a `SIGPIPE`: the job's signals are its own.
     ///
-    /// A job's report may be a megabyte of text, which would come out of its budget. So the message is written twice, to
-    /// learn its length and to send it, and is never held whole.
+    /// A job's report may be a megabyte of text, which would come out of its budget. So the message is never held whole.
     pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
-        let mut bytes = 0;
-        let count = |piece: &[u8]| {
-            bytes += piece.len();
-            Ok(piece.len())
-        };
-        serde_json::to_writer(Sink(count), message)?;
-        let length = u32::try_from(bytes).ok().filter(|&length| length <= MAX_MESSAGE_BYTES);
         let _alone = self.sending.lock().unwrap_or_else(PoisonError::into_inner);
         let mut writer =
             BufWriter::new(Sink(|piece: &[u8]| Ok(rustix::net::send(&self.socket, piece, SendFlags::NOSIGNAL)?)));
-        writer.write_all(&length.ok_or(ErrorKind::InvalidInput)?.to_le_bytes())?;
+        writer.write_all(&[START])?;
         serde_json::to_writer(&mut writer, message)?;
+        writer.write_all(&[END])?;
         writer.flush()
     }
 
     /// Waits for the next message.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
-        let mut length = [0; 4];
-        (&self.socket).read_exact(&mut length)?;
-        let length = u32::from_le_bytes(length);
-        if length > MAX_MESSAGE_BYTES {
-            return Err(ErrorKind::InvalidData.into());
+        let (mut body, mut has_start) = (Wiped(Vec::new()), false);
+        loop {
+            let piece = self.next_piece()?;
+            let start = piece.0.iter().rposition(|&byte| byte == START);
+            if start.is_some() {
+                (body, has_start) = (Wiped(Vec::new()), true);
+            }
+            if has_start {
+                body.append(&piece.0[start.map_or(0, |at| at + 1)..])?;
+            }
+            if body.0.last() == Some(&END) {
+                return Ok(serde_json::from_slice(&body.0)?);
+            }
         }
-        let mut body = vec![0; length as usize];
-        (&self.socket).read_exact(&mut body)?;
-        let message = serde_json::from_slice(&body);
-        // It may hold the secret, which a forked child must not find in freed memory.
-        body.fill(0);
-        std::hint::black_box(&body);
-        Ok(message?)
+    }
+
+    /// Reads what has come, up to the end of a message.
+    fn next_piece(&self) -> io::Result<Wiped> {
+        let mut piece = Wiped(vec![0; PIECE_BYTES]);
+        let (come, _) =
+            rustix::io::retry_on_intr(|| rustix::net::recv(&self.socket, &mut piece.0[..], RecvFlags::PEEK))?;
+        let bytes = piece.0[..come].iter().position(|&byte| byte == END).map_or(come, |at| at + 1);
+        piece.0[bytes..].fill(0);
+        piece.0.truncate(bytes);
+        (&self.socket).read_exact(&mut piece.0)?;
+        if bytes == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(piece) }
+    }
+}
+
+/// Bytes that may hold the secret, which a forked child must not find in freed memory.
+struct Wiped(Vec<u8>);
+
+impl Wiped {
+    fn append(&mut self, more: &[u8]) -> io::Result<()> {
+        let bytes = self.0.len() + more.len();
+        if bytes > MAX_MESSAGE_BYTES {
+            return Err(ErrorKind::InvalidData.into());
+        } else if bytes > self.0.capacity() {
+            let mut larger = Vec::with_capacity(bytes + self.0.len() / 2);
+            larger.extend_from_slice(&self.0);
+            *self = Self(larger);
+        }
+        self.0.extend_from_slice(more);
+        Ok(())
+    }
+}
+
+impl Drop for Wiped {
+    fn drop(&mut self) {
+        self.0.fill(0);
+        std::hint::black_box(&self.0);
     }
 }
 
@@ -102,6 +139,14 @@ mod tests {
         agent.send(&[1, 2, 3]).unwrap();
         assert_eq!(Link::new(job.try_clone().unwrap()).receive::<String>().unwrap(), "for the launcher");
         assert_eq!(Link::new(job).receive::<Vec<u8>>().unwrap(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_message_that_lacks_its_start_or_its_end_is_skipped() {
+        let ((mut agent, job), long) = (UnixStream::pair().unwrap(), "\x1e\n".repeat(PIECE_BYTES));
+        agent.write_all(b"rest of one\"\n\x1e\"start of another").unwrap();
+        Link::new(agent).send(&long).unwrap();
+        assert_eq!(Link::new(job).receive::<String>().unwrap(), long);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use farside_wire::{JobId, Member, Secret};
+use farside_wire::{JobId, Member, Secret, Whole};
 use serde::{Deserialize, Serialize};
 
 /// Everything that a job needs to start.
@@ -39,6 +39,8 @@ pub struct Settings {
     pub unseen_offsets: Vec<usize>,
     /// The lenders at the job's start.
     pub members: Vec<Member>,
+    /// What the job was due when this program started.
+    pub whole: Whole,
 }
 
 /// How a job chooses among the ways of running each loop.

@@ -73,6 +73,8 @@ pub struct Report {
     pub holders: Vec<JobId>,
     /// Those of them whose memory could be had.
     pub abandoned: Vec<Abandoned>,
+    /// The jobs that it has not given up, whether or not it keeps anything for them.
+    pub accounts: Vec<AccountReport>,
     /// The jobs that have a connection to it.
     pub connected: Vec<JobId>,
     /// The holders that have sent nothing lately. A dead machine's connections last for minutes.
@@ -87,6 +89,17 @@ pub struct Report {
     pub standbys: Vec<(JobId, SlabId, LenderId)>,
     /// All that it was to keep room for. If both copies of a slab are out of reach, this is the only sign of it.
     pub promises: Vec<(JobId, SlabId, Promise)>,
+}
+
+/// One job at one lender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccountReport {
+    /// The job.
+    pub job: JobId,
+    /// Its [hold](Command::Hold), filled or not.
+    pub held_bytes: u64,
+    /// The largest hold that it would be granted.
+    pub most_held_bytes: u64,
 }
 
 /// One complete copy of a slab.
@@ -113,7 +126,7 @@ pub fn query(lender: LenderId, address: SocketAddr, secret: &Secret, timeout: Du
     receive(&mut stream, &mut Vec::new())
 }
 
-/// Asks a lender to keep `bytes` for a job that has not started yet, and says whether it does. See [`Command::Hold`].
+/// Asks a lender to keep `bytes` for a job, and says whether it does. See [`Command::Hold`].
 pub fn hold(lender: &Member, secret: &Secret, job: JobId, bytes: u64, timeout: Duration) -> io::Result<bool> {
     Ok(tell(lender.id, lender.address, secret, job, Command::Hold { bytes }, timeout)? == Outcome::Held)
 }
@@ -169,6 +182,11 @@ pub(crate) fn receive<T: DeserializeOwned>(stream: &mut impl Read, received: &mu
 }
 
 impl Report {
+    /// Those that have an account.
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.accounts.iter().map(|account| account.job).collect()
+    }
+
     /// The room, copies and promises that it would show if those of its jobs that are among the `gone` had been forfeited.
     #[must_use]
     pub fn without(&self, gone: &[JobId]) -> Self {
@@ -278,6 +296,7 @@ mod tests {
     /// Each copy is a slab's number, which is also its size, and an epoch.
     fn report(copies: &[(u64, u32)]) -> Report {
         Report {
+            accounts: Vec::new(),
             descriptor_limit: 0,
             id: LenderId(0),
             tls: false,

@@ -224,6 +224,7 @@ impl State {
             counters,
             holders,
             abandoned: ledger.abandoned(),
+            accounts: ledger.account_reports(),
             connected,
             silent: ledger.silent_holders(),
             slowed_jobs: ledger.slowed_jobs(),

@@ -39,8 +39,8 @@ use std::sync::atomic::Ordering;
 pub use channel::Channel;
 use control::{Control, Order};
 pub use farside_wire::{
-    Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, SLAB_UNIT_BYTES,
-    Secret,
+    Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, Outlook,
+    SLAB_UNIT_BYTES, Secret, Whole,
 };
 pub use pool::{MOST_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
@@ -88,6 +88,16 @@ impl Store {
     pub fn set_members(&self, members: Vec<Member>) {
         self.control.shared.admit(members.clone());
         self.control.shared.post(Order::Members(members));
+    }
+
+    /// What it has learnt of the cluster. That is the same allocation until it changes.
+    pub fn outlook(&self) -> Arc<Outlook> {
+        Arc::clone(&self.control.shared.view.read().outlook)
+    }
+
+    /// Lets this heap have what its job was due before the latest losses, by another heap's [outlook](Self::outlook). Set the members first.
+    pub fn inherit(&self, whole: Whole) {
+        self.control.shared.post(Order::Whole(whole));
     }
 
     /// Reserves two copies of each slab, and room for its repair if there is a third lender: all or nothing. They read as zeros.

@@ -16,6 +16,7 @@ pub mod data;
 mod fields;
 pub mod handshake;
 mod ids;
+mod outlook;
 pub mod packing;
 mod partners;
 mod risks;
@@ -25,6 +26,7 @@ pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_l
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Member, Orders, SlabId};
+pub use outlook::{Outlook, Whole};
 pub use partners::partners;
 pub use risks::Risks;
 pub use secret::{Secret, random_bytes};

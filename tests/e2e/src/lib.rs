@@ -37,6 +37,9 @@ pub use rustix::process::Signal;
 /// The limit on any one wait. It only turns a hang into a failure, and says nothing of speed.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
+/// The option of `farside run` for a job that is to stay without an agent, once that has been killed.
+pub const ONLY_ONE_AGENT: &str = "--only-one-agent";
+
 /// The repository's root.
 pub fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("this crate is two folders down")

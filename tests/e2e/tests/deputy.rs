@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Ledger, Run, Signal, signal, wait_until};
+use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Run, Signal, signal, wait_until};
 
 /// Each of the first three makes way for one at another address.
 fn replace_every_lender(cluster: &mut Cluster) {
@@ -15,7 +15,7 @@ fn replace_every_lender(cluster: &mut Cluster) {
 
 fn wake_without_an_agent(without_etcd: bool) {
     let mut cluster = Cluster::start(3, "128MiB");
-    let mut ledger = Ledger::filled(&cluster, &["--unreachable-timeout=5s"]);
+    let mut ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT, "--unreachable-timeout=5s"]);
     signal(cluster.agents()[0], Signal::KILL);
     ledger.process.signal(Signal::STOP);
     std::thread::sleep(Duration::from_secs(2));
@@ -68,7 +68,10 @@ fn an_ended_steps_heap_comes_back_although_the_agent_is_dead_or_stopped() {
         "import subprocess, sys; subprocess.run([sys.executable, '-c', sys.argv[1]]); input(); bytes(80 << 20)";
     for for_the_agent in [Signal::KILL, Signal::STOP] {
         let cluster = Cluster::start(2, "128MiB");
-        let mut job = cluster.run(&["--local-memory=128MiB"], "/usr/bin/python3").args(["-c", SCRIPT, STEP]).start();
+        let mut job = cluster
+            .run(&[ONLY_ONE_AGENT, "--local-memory=128MiB"], "/usr/bin/python3")
+            .args(["-c", SCRIPT, STEP])
+            .start();
         job.wait_for_output("ready");
         let agent = cluster.agents()[0];
         signal(agent, for_the_agent);

@@ -13,8 +13,14 @@ struct Night {
 impl Night {
     /// In the script, `$JOB` is `endings.py`.
     fn start(script: &str) -> (Self, Running) {
+        Self::with_options(script, &[])
+    }
+
+    fn with_options(script: &str, options: &[&str]) -> (Self, Running) {
         let night = Self { cluster: Cluster::start(2, "256MiB"), folder: scratch() };
-        let mut job = night.cluster.run(&["--local-memory=96MiB", "--unreachable-timeout=3s", "--name=night"], "bash");
+        let mut job = night
+            .cluster
+            .run(&[&["--local-memory=96MiB", "--unreachable-timeout=3s", "--name=night"], options].concat(), "bash");
         job.env("JOB", format!("/usr/bin/python3 {}", root().join("tests/programs/endings.py").display()));
         let job = job.args(["-c", script]).env("NIGHT", night.folder.path()).current_dir(&night.folder).start();
         wait_until("the job to be ready", || night.folder.path().join("ready").exists() || !job.is_running());
@@ -73,8 +79,20 @@ fn the_reason_reaches_the_jobs_standard_error_although_a_steps_own_is_captured()
 }
 
 #[test]
+fn no_subshell_goes_on_although_the_agent_has_died_or_is_stopped_with_the_first_process() {
+    for which in [Signal::KILL, Signal::STOP] {
+        let (night, job) = Night::start(r#"(count=$($JOB alone); echo "total $count"); true"#);
+        signal(night.cluster.agents()[0], which);
+        job.signal(if which == Signal::STOP { which } else { Signal::CONT });
+        let outcome = night.lose_data(job);
+        outcome.failure(69, &[LOST]);
+        assert_eq!(outcome.stdout, "");
+    }
+}
+
+#[test]
 fn a_job_ends_as_a_whole_without_its_agent() {
-    let (night, job) = Night::start(&format!("$JOB alone | {SUM}; echo next"));
+    let (night, job) = Night::with_options(&format!("$JOB alone | {SUM}; echo next"), &[farside_e2e::ONLY_ONE_AGENT]);
     night.cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::KILL));
     let outcome = night.lose_data(job);
     outcome.failure(69, &[LOST]);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farside_directory::LEASE_TIME;
-use farside_e2e::{Cluster, Ledger, Run, Signal, signal, wait_until};
+use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Run, Signal, signal, wait_until};
 
 /// Long enough for a lease to lapse and for the grace of [`impatient_cluster`] to pass.
 const WELL_PAST_THE_GRACE: Duration = LEASE_TIME.saturating_add(Duration::from_secs(5));
@@ -61,7 +61,7 @@ fn a_stopped_job_keeps_its_lease_and_its_memory() {
 #[test]
 fn a_job_without_a_lease_keeps_its_memory_while_it_is_connected_and_loses_it_after_its_death() {
     let cluster = impatient_cluster();
-    let mut ledger = Ledger::filled(&cluster, &[]);
+    let mut ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT]);
     signal(cluster.agents()[0], Signal::KILL);
     ledger.process.signal(Signal::STOP);
     wait_until_silent(&cluster);
@@ -77,7 +77,7 @@ fn a_job_without_a_lease_keeps_its_memory_while_it_is_connected_and_loses_it_aft
 #[test]
 fn a_suspended_job_keeps_its_memory_when_its_connections_break_and_loses_it_after_its_death() {
     let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=5s"], true);
-    let doomed = Ledger::filled(&cluster, &[]);
+    let doomed = Ledger::filled(&cluster, &[ONLY_ONE_AGENT]);
     let doomed_agent = cluster.agents()[0];
     let mut resumed = Ledger::filled(&cluster, &[]);
     let processes = [cluster.agents(), vec![resumed.process.pid(), doomed.process.pid()]].concat();
@@ -111,7 +111,7 @@ fn a_suspended_job_that_is_killed_gives_its_memory_back_although_its_agent_is_st
 
 /// A suspended job whose agent cannot be called, as behind a firewall, well past its grace.
 fn abandoned_job(cluster: &Cluster, lenders: usize, options: &[&str]) -> Ledger {
-    let ledger = Ledger::filled(cluster, options);
+    let ledger = Ledger::filled(cluster, &[&[ONLY_ONE_AGENT], options].concat());
     signal(cluster.agents()[0], Signal::KILL);
     ledger.process.signal(Signal::STOP);
     (0..lenders).for_each(|lender| cluster.proxy(lender).hang_up());
@@ -291,7 +291,7 @@ fn a_lender_that_must_shrink_keeps_an_abandoned_jobs_copies() {
 fn a_job_that_outlives_its_agent_gives_its_memory_back_at_its_exit() {
     for kills_etcd in [false, true] {
         let mut cluster = Cluster::start(3, "192MiB");
-        let ledger = Ledger::filled(&cluster, &["--reserve=96MiB"]);
+        let ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT, "--reserve=96MiB"]);
         signal(cluster.agents()[0], Signal::KILL);
         if kills_etcd {
             cluster.etcd.kill();
@@ -328,7 +328,7 @@ fn a_suspended_job_keeps_its_reservation_and_its_part_of_the_quota() {
 #[test]
 fn a_job_without_a_lease_is_not_taken_for_cancelled() {
     let cluster = Cluster::start(2, "128MiB");
-    let mut ledger = Ledger::filled(&cluster, &["--name=quiet"]);
+    let mut ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT, "--name=quiet"]);
     cluster.farside(&["cancel", "--forget", "quiet"]).finish().failure(1, &["is alive"]);
     signal(cluster.agents()[0], Signal::KILL);
     cluster.farside(&["cancel", "--grace=0", "quiet"]).finish().failure(1, &["not known to have ended"]);
@@ -356,6 +356,17 @@ fn a_suspended_job_is_forgotten_only_by_its_id() {
 }
 
 #[test]
+fn so_is_one_that_has_no_agent_and_is_still_connected() {
+    let cluster = Cluster::start(2, "128MiB");
+    let ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT, "--name=quiet"]);
+    signal(cluster.agents()[0], Signal::KILL);
+    ledger.process.signal(Signal::STOP);
+    wait_until_silent(&cluster);
+    cluster.farside(&["cancel", "--forget", "quiet"]).finish().failure(1, &["suspended"]);
+    assert_is_whole(&cluster, ledger);
+}
+
+#[test]
 fn a_lender_that_has_lost_only_its_lease_is_not_forgotten() {
     let mut cluster = Cluster::start(2, "8MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();
@@ -371,7 +382,10 @@ fn nor_is_a_job_whose_agent_is_lost_in_the_grace() {
     let cluster = Cluster::start(2, "64MiB");
     let program = "import signal, sys; kept = bytearray(32 << 20)\nsignal.signal(15, lambda *_: print('term', flush=True))\n\
                    print('ready', flush=True); sys.stdin.read()";
-    let job = cluster.run(&["--name=it", "--local-memory=48MiB"], "/usr/bin/python3").args(["-c", program]).start();
+    let job = cluster
+        .run(&[ONLY_ONE_AGENT, "--name=it", "--local-memory=48MiB"], "/usr/bin/python3")
+        .args(["-c", program])
+        .start();
     job.wait_for_output("ready");
     let cancel = cluster.farside(&["cancel", "--grace=20s", "it"]).start();
     job.wait_for_output("term");
@@ -383,7 +397,7 @@ fn nor_is_a_job_whose_agent_is_lost_in_the_grace() {
 #[test]
 fn a_silent_job_is_listed_again_after_etcd_has_lost_its_data() {
     let mut cluster = Cluster::start(2, "128MiB");
-    let mut ledger = Ledger::filled(&cluster, &["--name=quiet"]);
+    let mut ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT, "--name=quiet"]);
     signal(cluster.agents()[0], Signal::KILL);
     wait_until_silent(&cluster);
     cluster.etcd.kill();
@@ -458,7 +472,7 @@ fn so_does_a_job_whose_agent_is_stopped() {
 
 fn replace_every_lender(for_the_agent: Signal) {
     let mut cluster = Cluster::start(3, "128MiB");
-    let mut ledger = Ledger::filled(&cluster, &[]);
+    let mut ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT]);
     let agent = cluster.agents()[0];
     signal(agent, for_the_agent);
     for old in 0..3 {

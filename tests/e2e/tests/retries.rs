@@ -48,6 +48,48 @@ fn a_job_that_thrashes_for_too_long_ends_and_frees_its_memory() {
 }
 
 #[test]
+fn steps_that_thrash_side_by_side_count_once() {
+    let cluster = Cluster::start(3, "1GiB");
+    let mut job = cluster.run(&["--local-memory=160MiB", "--max-thrashing=16s", "--name=crowd"], "sh");
+    job.args(["-c", r#""$0" & "$0" & "$0" & wait"#]).arg(Program::compile("endless_chase.c", &[]).stock);
+    job.finish().failure(EXIT_THRASHED, &["--max-thrashing"]);
+    let entry = ended(&cluster, "crowd");
+    assert!(entry.thrashing_seconds <= entry.seconds as f64, "{entry:?}");
+}
+
+#[test]
+fn waiting_for_lenders_that_are_away_is_not_thrashing() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut ledger = Ledger::start(&cluster, &["--max-thrashing=1s"]);
+    ledger.run(&["check"]);
+    (0..2).for_each(|lender| cluster.pause(lender));
+    ledger.begin("allocate 16");
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    (0..2).for_each(|lender| cluster.resume(lender));
+    let outcome = ledger.finish();
+    assert!(outcome.status == 0 && !outcome.stderr.contains("thrash"), "{outcome:?}");
+}
+
+#[test]
+fn a_job_that_reaches_only_one_host_is_worth_a_retry() {
+    let cluster = Cluster::proxied(3, "64MiB");
+    (1..3).for_each(|lender| cluster.partition(lender));
+    cluster.run(&["--local-memory=64MiB"], "true").finish().failure(EXIT_TRY_AGAIN, &["two hosts"]);
+}
+
+#[test]
+fn a_job_that_never_starts_is_no_part_of_the_history() {
+    use std::os::unix::fs::PermissionsExt;
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    let script = folder.path().join("job");
+    std::fs::write(&script, "#!/no/such/python\n").unwrap();
+    std::fs::set_permissions(&script, PermissionsExt::from_mode(0o755)).unwrap();
+    cluster.run(&["--local-memory=64MiB"], script).finish().failure(78, &[]);
+    wait_until("the agent's end", || cluster.agents().is_empty());
+    assert_eq!(cluster.directory().history().unwrap(), []);
+}
+
+#[test]
 fn an_automatic_budget_is_less_than_the_limit() {
     let cluster = Cluster::start(2, "64MiB");
     cluster.run(&["--local-memory=auto"], "true").success();

@@ -317,6 +317,18 @@ fn the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs() {
 }
 
 #[test]
+fn and_by_the_name_of_its_outer_job_if_it_has_become_another() {
+    if !has_containers() {
+        return;
+    }
+    let (cluster, run) = (Cluster::start(2, "64MiB"), "farside run --local-memory=48MiB --name");
+    let job = contained(&cluster, &format!("exec {run} outer -- {run} inner -- sh -c 'echo ready; exec cat'"));
+    job.wait_for_output("ready");
+    cluster.farside(&["cancel", "--grace=1s", "outer"]).success();
+    assert_eq!(job.finish().status, 137);
+}
+
+#[test]
 fn a_cancelled_job_is_gone_although_its_agent_dies_with_the_container() {
     if !has_containers() {
         return;

@@ -45,7 +45,7 @@ fn a_job_that_is_suspended_in_the_middle_of_its_writes_outlives_two_rolling_rest
 #[test]
 fn a_suspended_job_outlives_a_crash_of_each_lender_and_finds_their_successors_without_its_agent() {
     let mut cluster = Cluster::start(3, "160MiB");
-    let ledger = Ledger::filled(&cluster, &[]);
+    let ledger = Ledger::filled(&cluster, &[farside_e2e::ONLY_ONE_AGENT]);
     signal(cluster.agents()[0], Signal::KILL);
     ledger.process.signal(Signal::STOP);
     for lender in 0..3 {

@@ -166,7 +166,7 @@ pub fn run(options: &Options) -> Result<()> {
     let readiness = Readiness::default();
     if let Some(address) = options.metrics {
         let (own_address, lender, warnings) = (lender.address(), Arc::clone(&lender), Arc::clone(&warnings));
-        let (id, host) = (lender.id(), member.host.clone());
+        let (id, host, secret) = (lender.id(), member.host.clone(), secret.clone());
         let check = move || match farside_lender::query(id, own_address, &secret, cluster::QUERY_TIMEOUT) {
             Ok(_) => health::Health::Serving(warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()),
             Err(error) => health::Health::Failing(format!("the lender does not answer at {own_address}: {error}")),
@@ -185,6 +185,8 @@ pub fn run(options: &Options) -> Result<()> {
     if options.metrics.is_some() {
         readiness.watch(options.cluster.directory()?, cluster::secret()?);
     }
+    let (own_directory, own_secret) = (options.cluster.directory()?, secret.clone());
+    std::thread::spawn(move || crate::run::restore_for_silent_jobs(&own_directory, &own_secret));
     tracing::info!(id = %member.id, address = %member.address, capacity_bytes = member.capacity_bytes, "lending");
     let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
     let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
@@ -200,6 +202,7 @@ pub fn run(options: &Options) -> Result<()> {
     // Without the note, a job that needs this lender is refused and not kept waiting.
     let _ = directory.note_departure(&record);
     directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));
+    crate::run::restore_for_silent_jobs(&directory, &secret);
     tracing::info!("stopped");
     Ok(())
 }
@@ -302,7 +305,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
                 directory.announce_exit_later(job);
             }
         }
-        watch.keep_listed(&lender.holders());
+        watch.keep_listed(&lender.jobs().into_iter().collect());
         let news = members.news().map(<[_]>::to_vec);
         if news.is_some() {
             absentees = members.absentees();

@@ -1,46 +1,43 @@
 //! A job's agent: the process that speaks to the directory for it.
 //!
-//! It is nobody's child, has a session of its own, and holds none of the job's descriptors but its standard error. So it renews the lease while
-//! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit.
+//! It is the gatekeeper's child, in another session than the job's, and holds none of the job's descriptors but its standard error. So it renews the lease while
+//! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](super::succession).
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Door, Link, Settings};
 use farside_shelter::passing;
-use farside_wire::{Member, Secret};
-use rustix::process::{PTracer, Pid, set_ptracer};
+use farside_wire::{JobId, LenderId, Member};
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use serde::{Deserialize, Serialize};
 
 use super::admission::{self, Turn, Waiter};
+use super::budget::Budget;
 use super::cores::Cores;
-use super::detached::spawn_detached;
 use super::freeing::Freer;
 use super::listing::Listing;
 use super::mark::Mark;
+use super::monitoring::Port;
+use super::notebook::{Key, Notebook, Pages};
 use super::processes::{handle_of, has_ended, resume_on_news};
+use super::replacing::Vigil;
 use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
-use super::{cancellation, replacing};
+use super::{cancellation, reach, replacing};
 use crate::bridge::Bridge;
-use crate::metrics::{self, JobMetrics};
 use crate::transient::{is_transient, transient};
 use crate::values::show_size;
-use crate::{cluster, health, host, roll_call};
+use crate::{cluster, host, roll_call};
 
-/// How long a lender has to answer before the next one is asked too.
-const QUERY_STAGGER: Duration = Duration::from_millis(20);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// What `farside run` asks of the agent. It goes over their socket, so the secret is on no command line.
+/// What `farside run` asks of the agent. It goes over a socket, so the secret is on no command line.
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     pub cluster: Cluster,
@@ -50,8 +47,11 @@ pub struct Request {
     pub metrics: Option<SocketAddr>,
     pub reserve_timeout: Option<Duration>,
     pub max_thrashing: Option<Duration>,
-    /// The library to load into the job's children.
-    pub childrens_runtime: PathBuf,
+    /// The budget is what the machine can spare once the jobs that this one replaces have ended.
+    pub is_budget_pending: bool,
+    pub is_agent_replaced: bool,
+    /// The reruns that came before this job, and so do not end it. The agent fills them in.
+    pub earlier_reruns: Vec<JobId>,
 }
 
 /// The agent's answers.
@@ -59,180 +59,258 @@ pub struct Request {
 enum Verdict {
     /// A line for the user. Another answer follows.
     Waiting(String),
-    /// By the agent with this process id.
-    Admitted(u32),
+    Admitted,
     Refused {
         reason: String,
         is_transient: bool,
     },
 }
 
-/// Starts an agent, and waits until it has admitted the job. Returns the socket for the job's handover, and the file of its commons.
-pub fn start(request: &Request) -> Result<(OwnedFd, OwnedFd)> {
-    let (ours, theirs) = UnixStream::pair()?;
-    spawn_detached("agent", theirs.into()).context("cannot start the job's agent")?;
+/// The files that come with a request.
+pub struct Files {
+    pub commons: OwnedFd,
+    /// The agent's end of the first process's socket.
+    pub socket: OwnedFd,
+    /// Where children call.
+    pub door: Option<OwnedFd>,
+}
 
-    let link = Link::new(ours);
-    let ended = |error| anyhow!("the job's agent ended unexpectedly: {error}");
-    link.send(request).map_err(ended)?;
+impl Request {
+    /// What the first agent starts from. The caller is to become the job.
+    pub fn into_pages(self, Files { commons, socket, door }: Files) -> Result<Pages> {
+        let (process, mut pages) =
+            (handle_of(self.record.pid).context("cannot watch the job's process")?, Pages::default());
+        pages.insert(Key::Request, &self, [commons, socket, process].into_iter().chain(door).collect())?;
+        Ok(pages)
+    }
+}
+
+/// Waits until the agent at the other end of `link` has admitted the job.
+pub fn await_admission(link: &Link) -> Result<()> {
+    let ended = |error| transient(format!("the job's agent ended unexpectedly: {error}"));
+    // If this fails, the refusal can still be read.
+    let _ = passing::send(link, io::stderr());
     loop {
         match link.receive().map_err(ended)? {
             Verdict::Waiting(line) => eprintln!("farside: {line}"),
-            Verdict::Admitted(agent) => {
-                // Where Yama lets only ancestors read a process, the agent needs leave to read Python's frames. Elsewhere this fails.
-                let _ = Pid::from_raw(agent.cast_signed()).map(|agent| set_ptracer(PTracer::ProcessID(agent)));
-                break;
-            }
+            Verdict::Admitted => return Ok(()),
             Verdict::Refused { reason, is_transient: true } => return Err(transient(reason)),
             Verdict::Refused { reason, .. } => bail!(reason),
         }
     }
-    let commons = passing::receive(&link).map_err(ended)?.context("the job's agent ended unexpectedly")?;
-    Ok((link.as_fd().try_clone_to_owned()?, commons))
 }
 
-/// The agent's whole life. Its standard input is the socket.
+/// The agent's whole life. Its standard input is the socket to its parent.
 pub fn serve() -> Result<()> {
-    let link = Link::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
-    let request = link.receive().context("an agent is started only by `farside run`")?;
-    resume_on_news(&link);
-    let (agent, mut tree) = match Agent::admit(request, &link) {
-        Ok(admitted) => admitted,
-        Err(error) => {
-            return Ok(
-                link.send(&Verdict::Refused { reason: format!("{error:#}"), is_transient: is_transient(&error) })?
-            );
+    let parent = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut pages = Pages::receive(&parent).unwrap_or_default();
+    let (request, mut files) = pages.take(Key::Request).context("an agent is started only by `farside run`")?;
+    let is_successor = pages.has(Key::Admission);
+    let mut agent = Agent::new(pages.read(Key::Admission).unwrap_or(request), &pages, Notebook::new(parent))?;
+    // The files are closed at the job's end.
+    if let (Some(commons), Some(socket), Some(process)) = (files.next(), files.next(), files.next()) {
+        let (link, process) = (Link::from(socket), Arc::new(process));
+        resume_on_news(&link);
+        match agent.prepare(&link, &process, (commons, files.next()), &mut pages, is_successor) {
+            Ok((tree, listing)) => agent.serve(tree, &listing, &link),
+            Err(error) if is_successor => return Err(error),
+            Err(error) => {
+                let _ =
+                    link.send(&Verdict::Refused { reason: format!("{error:#}"), is_transient: is_transient(&error) });
+            }
         }
-    };
-
-    let mut cores = Cores::new(agent.request.record.pid);
-    // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
-    let _ = link.send(&Verdict::Admitted(std::process::id())).and_then(|()| passing::send(&link, tree.commons_file()));
-    agent.listing.publish_activity(agent.watch.scraper());
-    let (mut members, audience) = (agent.directory.watch_members(agent.audience.members()), agent.audience.clone());
-    thread::spawn(move || {
-        loop {
-            audience.set_members(members.next_change());
-        }
-    });
-    let printing = tree.serve_first(&link, |has_called| {
-        cores.follow_job();
-        if has_called && agent.has_begun.swap(true, Ordering::Relaxed) {
-            agent.note_program();
-        }
-    });
-    // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
-    let mending = thread::spawn(move || cores.mend());
-    let status = tree.serve_the_rest();
-    // The next job may want the port, while this agent still waits for etcd.
-    agent.stop_metrics.iter().for_each(|stop| _ = stop.send(()));
-    let ended_at = host::unix_seconds();
-    agent.listing.lock().end();
-    agent.report_exit();
-    // Nobody could be told of a failure.
-    let _ = agent.directory.remember(&agent.watch.outcome().ended_with(status).of(&agent.request.record, ended_at));
-    let _ = (mending.join(), printing.map(|printing| printing.recv()));
-    // The members are still being watched, so the directory must not be dropped.
+    } else {
+        agent.notebook.write(Key::Serving, &(), &[]);
+        agent.report_end(pages.read(Key::Ended).flatten());
+    }
+    agent.notebook.write(Key::Done, &(), &[]);
+    // Threads still watch the directory, so that must not be dropped.
     std::process::exit(0)
+}
+
+/// A file's device and inode.
+fn identity(file: &OwnedFd) -> Option<(u64, u64)> {
+    rustix::fs::fstat(file).ok().map(|it| (it.st_dev, it.st_ino))
 }
 
 struct Agent {
     request: Request,
     directory: Arc<Directory>,
-    listing: Listing,
+    notebook: Notebook,
     watch: Watch,
     audience: Audience,
     freer: Freer,
     has_begun: Arc<AtomicBool>,
-    stop_metrics: Option<mpsc::Sender<()>>,
+    metrics: Option<Port>,
+    /// What each lender has agreed to hold, if this agent has asked them.
+    held: BTreeMap<LenderId, u64>,
 }
 
 impl Agent {
-    /// Checks the cluster, takes out the job's lease, and waits for its reservation.
-    fn admit(mut request: Request, link: &Link) -> Result<(Self, Tree)> {
-        let pid = request.record.pid;
-        let (process, audience) =
-            (Arc::new(handle_of(pid).context("cannot watch the job's process")?), Audience::default());
-        audience.add_process(pid, Arc::clone(&process));
-        let (everyone, locals) = (audience.clone(), Locals::new(audience.clone(), Mark::of(request.record.id)));
-        let keeps_lines = request.settings.stats_path.is_some();
-        let watch = Watch::new(request.max_thrashing, keeps_lines, move |event| everyone.tell_all(event));
-        let door = Some(Door::open(&request.childrens_runtime))
-            .filter(|it| it.is_ok() || request.settings.has_far_children)
-            .transpose();
-        let door = door.context("cannot open a socket for the job's children. Try --children local")?;
-        let freer = Freer::new(request.settings.secret.clone());
-        let parts = (audience.clone(), Arc::clone(&locals), watch.clone(), freer.clone());
-        let mut tree = Tree::new(request.settings.clone(), (pid, Arc::clone(&process)), door, parts)?;
-        let (has_begun, mut stop_metrics) = (Arc::new(AtomicBool::new(false)), None);
-        if let Some(address) = request.metrics {
-            let scrape = watch.scraper();
-            let (sample, has_begun) = (watch.scraper(), Arc::clone(&has_begun));
-            let check = move || match has_begun.load(Ordering::Relaxed) {
-                true => health::of_job(sample().as_ref()),
-                false => health::Health::Serving(vec!["the job is waiting to start".to_owned()]),
-            };
-            let JobRecord { name, owner, .. } = request.record.clone();
-            let label = move |stats| JobMetrics { stats, name: name.clone(), owner: owner.clone() };
-            let server = metrics::serve(address, move || scrape().map(&label), check, || None)?;
-            let (stop, is_to_stop) = mpsc::channel();
-            thread::spawn(move || (is_to_stop.recv(), server.stop()));
-            stop_metrics = Some(stop);
-        }
-
-        let directory = Arc::new(Directory::new(request.cluster.clone(), request.settings.secret.clone())?);
-        let members = directory.members().map_err(cluster::with_cure)?;
-        let hosts: Vec<_> = members.iter().filter(|it| !it.draining).map(|member| member.host.as_str()).collect();
-        if let Some(obstacle) = crate::placement::obstacle(&hosts) {
-            return Err(transient(obstacle));
-        }
-        check_secret(&members, &request.settings.secret)?;
-        audience.set_members(members.clone());
-        // A job that may not listen runs all the same.
-        let listed = audience.clone();
-        let bridge = Bridge { secret: request.settings.secret.clone(), members: Arc::new(move || listed.members()) };
-        request.record.agent_address = members.iter().find_map(|it| roll_call::listen(it.address, bridge.clone()).ok());
-
-        admission::check(&request.record, &directory)?;
-
-        let say = |line| _ = link.send(&Verdict::Waiting(line));
-        let mut replaced = replacing::find(&mut request.record, &directory, say).map_err(cluster::with_cure)?;
-        let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
-        replacing::add_rivals(&mut replaced, &request.record, &directory).map_err(cluster::with_cure)?;
-        // Only now, or the next in the queue would get the memory.
-        replacing::fence(&replaced, &request.record, &directory).map_err(cluster::with_cure)?;
-        for old in &replaced {
-            freer.free_heap(old.id, &members);
-        }
-        let cancelled = cancellation::obey(Arc::clone(&directory), request.record.id, audience.clone(), locals);
-        let mut agent = Self { request, directory, listing, watch, audience, freer, has_begun, stop_metrics };
-        if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
-            agent.stop_metrics = None;
-            agent.listing.lock().end();
-            agent.report_exit();
-            // A thread still watches the directory.
-            std::mem::forget(agent);
-            return Err(error);
-        }
-        tree.limit_to(agent.request.settings.far_limit_bytes);
-        Ok((agent, tree))
+    fn new(request: Request, pages: &Pages, notebook: Notebook) -> Result<Self> {
+        let (audience, secret) = (Audience::new(pages, notebook.clone()), &request.settings.secret);
+        let (everyone, hearer, keeps_lines) =
+            (audience.clone(), audience.clone(), request.settings.stats_path.is_some());
+        let watch = Watch::new(
+            request.max_thrashing,
+            keeps_lines,
+            move |event| everyone.tell_all(event),
+            move |seat, it| hearer.set_outlook(seat, it),
+        );
+        watch.keep_figures(pages, notebook.clone());
+        Ok(Self {
+            directory: Arc::new(Directory::new(request.cluster.clone(), secret.clone())?),
+            freer: Freer::new(secret.clone(), notebook.clone()),
+            has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
+            metrics: None,
+            held: BTreeMap::new(),
+            request,
+            notebook,
+            watch,
+            audience,
+        })
     }
 
-    fn await_reservation(&mut self, link: &Link, process: &OwnedFd, cancelled: &cancellation::Reason) -> Result<()> {
+    /// Admits the job, or takes it over.
+    fn prepare(
+        &mut self,
+        link: &Link,
+        process: &Arc<OwnedFd>,
+        (commons, door): (OwnedFd, Option<OwnedFd>),
+        pages: &mut Pages,
+        is_successor: bool,
+    ) -> Result<(Tree, Listing)> {
+        let JobRecord { id, pid, .. } = self.request.record;
+        self.audience.add_process(pid, Arc::clone(process));
+        let locals = Locals::new(self.audience.clone(), Mark::of(id), pages, self.notebook.clone());
+        let listing = if is_successor {
+            // The gatekeeper keeps no copy of that, lest a reader wait for its end while the gatekeeper is stopped.
+            self.audience.set_standard_error(
+                pidfd_getfd(process, 2, PidfdGetfdFlags::empty())
+                    .ok()
+                    .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
+            );
+            self.take_over()
+        } else {
+            let standard_error = passing::receive(link)?;
+            self.notebook.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
+            self.audience.set_standard_error(standard_error);
+            locals.leave_out_the_callers();
+            self.admit(link)?
+        };
+        let Request { record, earlier_reruns, .. } = &self.request;
+        let mut vigil = Vigil::new(listing.clone(), Arc::clone(&self.directory), earlier_reruns.clone(), is_successor);
+        let cancelled =
+            cancellation::obey(Arc::clone(&self.directory), record, self.audience.clone(), Arc::clone(&locals));
+        let tree = self.await_reservation(&listing, link, process, &mut vigil, &cancelled).and_then(|()| {
+            let settings = self.request.settings.clone();
+            let door =
+                door.zip(settings.invitation.clone()).map(|(it, invitation)| Door { listener: it.into(), invitation });
+            let parts = (self.audience.clone(), locals, self.watch.clone(), self.freer.clone(), self.notebook.clone());
+            Tree::new(settings, (pid, Arc::clone(process)), commons, door, parts)
+        });
+        let mut tree = tree.inspect_err(|_| {
+            self.metrics = None;
+            listing.lock().end();
+            if !is_successor {
+                self.report_exit();
+            }
+        })?;
+        tree.take_over(pages);
+        vigil.keep(tree.commons());
+        if is_successor {
+            self.audience.say("this job's agent has ended, and another has taken its place".to_owned());
+        }
+        self.notebook.write(Key::Admission, &self.request, &[]);
+        self.notebook.write(Key::Serving, &(), &[]);
+        Ok((tree, listing))
+    }
+
+    /// Checks the cluster, takes out the job's lease, and ends the jobs that it replaces.
+    fn admit(&mut self, link: &Link) -> Result<Listing> {
+        self.open_metrics(self.request.record.replaces.is_some())?;
+        let members = self.directory.members().map_err(cluster::with_cure)?;
+        reach::check(&members, &self.request.settings.secret)?;
+        self.audience.set_members(members.clone());
+        self.listen(&members);
+        let (Request { record, settings, earlier_reruns, is_budget_pending, .. }, directory) =
+            (&mut self.request, &*self.directory);
+        admission::check(record, directory)?;
+
+        let say = |line| _ = link.send(&Verdict::Waiting(line));
+        let mut replaced = replacing::find(record, directory, say).map_err(cluster::with_cure)?;
+        let listing = Listing::new(directory.register_job(record).map_err(cluster::with_cure)?);
+        *earlier_reruns = replacing::earlier_reruns(record, directory).map_err(cluster::with_cure)?;
+        replacing::add_rivals(&mut replaced, record, directory).map_err(cluster::with_cure)?;
+        // Only now, or the next in the queue would get the memory.
+        replacing::fence(&replaced, record, directory).map_err(cluster::with_cure)?;
+        for old in &replaced {
+            self.freer.free_heap(old.id, &members);
+        }
+        self.freer.wait();
+        if *is_budget_pending {
+            let bytes = Budget::Auto.bytes().inspect_err(|_| _ = directory.announce_exit(record.id))?;
+            (settings.local_memory_bytes, record.local_memory_bytes) = (bytes, bytes);
+            listing.edit(|record| record.local_memory_bytes = bytes);
+        }
+        if self.metrics.as_ref().is_some_and(|port| port.is_awaited) {
+            say("the port of --metrics was in use. This job takes it as soon as it is free".to_owned());
+        }
+        Ok(listing)
+    }
+
+    /// A successor's part in place of that. It waits for nobody, as the job is running.
+    fn take_over(&mut self) -> Listing {
+        // The address was good once, and the job matters more than its metrics.
+        let _ = self.open_metrics(true);
+        self.listen(&self.audience.members());
+        let listing = Listing::new(self.directory.resume_job(&self.request.record));
+        self.note_program(&listing);
+        listing
+    }
+
+    fn open_metrics(&mut self, may_wait: bool) -> Result<()> {
+        let open = |address| Port::open(address, may_wait, &self.request.record, &self.watch, &self.has_begun);
+        self.metrics = self.request.metrics.map(open).transpose()?;
+        Ok(())
+    }
+
+    /// A job that may not listen runs all the same.
+    fn listen(&mut self, members: &[Member]) {
+        let listed = self.audience.clone();
+        let bridge =
+            Bridge { secret: self.request.settings.secret.clone(), members: Arc::new(move || listed.members()) };
+        self.request.record.agent_address =
+            members.iter().find_map(|it| roll_call::listen(it.address, bridge.clone()).ok());
+    }
+
+    fn await_reservation(
+        &mut self,
+        listing: &Listing,
+        link: &Link,
+        process: &OwnedFd,
+        vigil: &mut Vigil,
+        cancelled: &cancellation::Reason,
+    ) -> Result<()> {
         let Request { record, settings, reserve_timeout, .. } = &mut self.request;
         let (size, mut last_reason, began) = (show_size(record.reserved_bytes), None, Instant::now());
         let mut waiter = Waiter::new(settings.unreachable_timeout);
-        let mut vigil = replacing::Vigil::new();
         while record.is_waiting {
-            vigil.check(record, &self.directory)?;
+            vigil.check()?;
             if let Some(reason) = cancelled.get() {
                 bail!("{reason}");
             }
-            match waiter.try_reserve(&self.listing, &self.directory, &settings.secret)? {
-                Turn::Granted { limit_bytes } => {
-                    settings.far_limit_bytes = limit_bytes;
-                    self.listing.edit(|record| record.is_waiting = false);
-                    *record = self.listing.record();
+            let turn = match vigil.is_in_doubt() {
+                true => Turn::Wait("etcd does not answer".to_owned()),
+                false => waiter.try_reserve(listing, &self.directory, &settings.secret)?,
+            };
+            match turn {
+                Turn::Granted { limit_bytes, held } => {
+                    // It may have been suspended during the try.
+                    vigil.check()?;
+                    (settings.far_limit_bytes, self.held) = (limit_bytes, held);
+                    listing.edit(|record| record.is_waiting = false);
+                    *record = listing.record();
                 }
                 Turn::Wait(reason) if reserve_timeout.is_some_and(|timeout| began.elapsed() >= timeout) => {
                     return Err(transient(format!(
@@ -256,44 +334,61 @@ impl Agent {
         Ok(())
     }
 
-    fn note_program(&self) {
+    /// Returns when the job has ended, and that has been reported.
+    fn serve(&mut self, mut tree: Tree, listing: &Listing, link: &Link) {
+        let mut cores = Cores::new(self.request.record.pid);
+        // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
+        if !self.has_begun.load(Ordering::Relaxed) {
+            let _ = link.send(&Verdict::Admitted);
+        }
+        listing.publish_activity(self.watch.scraper());
+        let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
+        thread::spawn(move || {
+            loop {
+                audience.set_members(members.next_change());
+            }
+        });
+        if self.request.record.reserved_bytes > 0 {
+            let (Request { record, settings, .. }, audience) = (&self.request, self.audience.clone());
+            let (held, directory) = (std::mem::take(&mut self.held), Arc::clone(&self.directory));
+            admission::upkeep::keep(record.clone(), held, directory, settings.secret.clone(), move || {
+                audience.listed()
+            });
+        }
+        let printing = tree.serve_first(link, |has_called| {
+            cores.follow_job();
+            if has_called && self.has_begun.swap(true, Ordering::Relaxed) {
+                self.note_program(listing);
+            }
+        });
+        // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
+        let mending = thread::spawn(move || cores.mend());
+        let status = tree.serve_the_rest();
+        self.notebook.write(Key::Ended, &status, &[]);
+        // The next job may want the port, while this agent still waits for etcd.
+        self.metrics = None;
+        listing.lock().end();
+        self.report_end(status);
+        let _ = (mending.join(), printing.map(|printing| printing.recv()));
+    }
+
+    fn note_program(&self, listing: &Listing) {
         if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.record.pid)) {
-            self.listing.edit(|record| record.program = path.file_name().unwrap_or_default().to_string_lossy().into());
+            listing.edit(|record| record.program = path.file_name().unwrap_or_default().to_string_lossy().into());
+        }
+    }
+
+    /// `status` is the job's, if Farside has ended it. A job whose program has never started is no part of the history.
+    fn report_end(&self, status: Option<i32>) {
+        let entry = self.watch.outcome().ended_with(status).of(&self.request.record, host::unix_seconds());
+        self.report_exit();
+        if self.has_begun.load(Ordering::Relaxed) {
+            // Nobody could be told of a failure.
+            let _ = self.directory.remember(&entry);
         }
     }
 
     fn report_exit(&self) {
         self.freer.report_exit(self.request.record.id, &self.directory, &self.audience.members());
     }
-}
-
-/// Succeeds as soon as one lender accepts the secret. A silent or misconfigured lender delays that only by a moment.
-fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
-    let (sender, answers) = mpsc::channel();
-    let mut failures = Vec::new();
-    for member in members {
-        let (sender, member, secret) = (sender.clone(), member.clone(), secret.clone());
-        thread::spawn(move || {
-            // Nobody listens any more once another lender has answered.
-            let _ = sender.send(cluster::query(&member, &secret, QUERY_TIMEOUT).map_err(|error| (member, error)));
-        });
-        match answers.recv_timeout(QUERY_STAGGER) {
-            Ok(Ok(_)) => return Ok(()),
-            Ok(Err(failure)) => failures.push(failure),
-            Err(_) => {}
-        }
-    }
-    drop(sender);
-    for answer in answers {
-        let Err(failure) = answer else { return Ok(()) };
-        failures.push(failure);
-    }
-    if let Some(message) = failures.iter().find_map(|(member, error)| cluster::rejection(member, error)) {
-        bail!(message);
-    }
-    let example = failures.first().map(|(member, error)| format!(" ({}: {error})", member.address)).unwrap_or_default();
-    Err(transient(format!(
-        "none of the cluster's {} lenders answers{example}. `farside doctor` shows why",
-        members.len()
-    )))
 }

@@ -7,11 +7,12 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farside_directory::{Cancellation, Directory};
+use farside_directory::{Cancellation, Directory, JobRecord};
 use farside_launch::Event;
 use farside_wire::JobId;
 use rustix::process::Signal;
 
+use super::mark::Mark;
 use super::tree::{Audience, Locals};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,7 +25,8 @@ const CONFIRMING_TIME: Duration = Duration::from_secs(2);
 pub type Reason = Arc<OnceLock<String>>;
 
 /// Starts a thread that ends the job, when an operator asks for that.
-pub fn obey(directory: Arc<Directory>, job: JobId, audience: Audience, locals: Arc<Locals>) -> Reason {
+pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, locals: Arc<Locals>) -> Reason {
+    let JobRecord { id: job, pid, .. } = *record;
     let (mut watch, reason) = (directory.watch_cancellation(job), Reason::default());
     let shared_reason = Arc::clone(&reason);
     let signal = move |signal| locals.signal_with_the_others(signal);
@@ -56,9 +58,19 @@ pub fn obey(directory: Arc<Directory>, job: JobId, audience: Audience, locals: A
             signal(Signal::KILL);
             audience.tell_all(&Event::Kill);
             thread::sleep(POLL_INTERVAL);
+            obeyed.iter().for_each(|order| pass_on(&directory, job, pid, order));
         }
     });
     shared_reason
+}
+
+/// A first process that has become another `farside run` hears only that job's agent.
+fn pass_on(directory: &Directory, job: JobId, pid: u32, order: &Cancellation) {
+    if pid == 1 && !Mark::of(job).is_on(pid) {
+        let inner = directory.jobs().into_iter().flat_map(crate::jobs::all).find(|it| Mark::of(it.id).is_on(pid));
+        // If this fails, it is tried again.
+        let _ = inner.map(|it| directory.cancel_job(it.id, &Cancellation { grace: Duration::ZERO, ..order.clone() }));
+    }
 }
 
 /// Comes before any signal, since the end of the job may be the end of its container, and so of the agent.

@@ -1,25 +1,27 @@
 //! The agent's deputy: it does what a job cannot do without, while its agent is dead or stopped.
 //!
 //! It reads the directory for a process that has lost its lenders, and frees the heaps of processes that have ended. Neither does harm beside
-//! a working agent, so it need not know how that is. It is a thread of the gatekeeper's, which a job cannot outlive.
+//! a working agent, so it need not know how that is. For what only an agent can do, it continues one that is stopped.
+//! It is a thread of the gatekeeper's, which a job cannot outlive.
 
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use farside_directory::{Cluster, Directory};
-use farside_launch::{Commons, Link, Seat};
-use farside_shelter::passing;
+use farside_directory::{Cluster, Directory, JobRecord};
+use farside_launch::{Commons, Seat};
 use farside_wire::{JobId, Member, Secret};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
+use rustix::process::{Signal, pidfd_send_signal};
 
 use super::freeing::Freer;
+use super::notebook::Notebook;
 use super::processes::{await_any, handle_of, has_ended};
+use super::watch::stopping;
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A working agent has mostly seen to a process's end within this time.
@@ -27,50 +29,60 @@ const HEAD_START: Duration = Duration::from_millis(50);
 /// An answer is withdrawn after this long, lest a later question get it.
 const ANSWER_LIFE: Duration = Duration::from_secs(5);
 
-/// What `farside run` tells the deputy.
-#[derive(Serialize, Deserialize)]
-pub struct Brief {
-    pub cluster: Cluster,
-    pub secret: Secret,
-    pub job: JobId,
+pub struct Deputy {
+    cluster: Cluster,
+    secret: Secret,
+    job: JobId,
     /// The id of the job's first process.
-    pub pid: u32,
+    pid: u32,
+    commons: &'static Commons,
+    agent: Mutex<Option<(u32, OwnedFd)>>,
 }
 
-impl Brief {
-    /// `commons` is the file of the job's.
-    pub fn send(&self, commons: OwnedFd, link: &Link) -> std::io::Result<()> {
-        link.send(self).and_then(|()| passing::send(link, commons))
+impl Deputy {
+    pub fn new(cluster: Cluster, secret: Secret, job: &JobRecord, commons: &'static Commons) -> Self {
+        Self { cluster, secret, job: job.id, pid: job.pid, commons, agent: Mutex::default() }
+    }
+
+    /// The thread ends with the job.
+    pub fn start(self: Arc<Self>) -> std::io::Result<JoinHandle<()>> {
+        thread::Builder::new().name("deputy".into()).spawn(move || serve(&self, self.commons))
+    }
+
+    /// `agent` is a child of this process.
+    pub fn stand_in_for(&self, agent: u32) {
+        *self.agent.lock().unwrap_or_else(PoisonError::into_inner) = handle_of(agent).ok().map(|it| (agent, it));
     }
 
     fn lenders(&self) -> Option<Vec<Member>> {
         Directory::new(self.cluster.clone(), self.secret.clone()).ok()?.members().ok()
     }
+
+    /// Continues the agent if the job is to end, or if a process cannot stop without it. `was_stuck` says the latter of the last look.
+    fn rouse_agent(&self, was_stuck: &mut bool) {
+        let Some((pid, agent)) = &*self.agent.lock().unwrap_or_else(PoisonError::into_inner) else { return };
+        let is_stuck = |seat: &Seat| seat.is_far.load(SeqCst) && stopping::is_incomplete(seat.pid.load(SeqCst));
+        let is_stuck = stopping::is_stopped(*pid) && self.commons.seats.iter().any(is_stuck);
+        if std::mem::replace(was_stuck, is_stuck) && is_stuck || self.commons.ending.status().is_some() {
+            let _ = pidfd_send_signal(agent, Signal::CONT);
+        }
+    }
 }
 
-/// Takes a brief from `link`. The thread ends with the job.
-pub fn start(link: &Link) -> Result<Option<JoinHandle<()>>> {
-    let brief: Brief = link.receive()?;
-    let commons = Commons::map(passing::receive(link)?.ok_or(Errno::MFILE)?)?;
-    let deputy = thread::Builder::new().name("deputy".into()).spawn(move || {
-        // SAFETY: it uses only descriptors that it opens itself.
-        let _ = unsafe { farside_shelter::use_private_descriptors(&[libc::STDERR_FILENO]) };
-        serve(&brief, commons);
-    });
-    Ok(deputy.ok())
-}
-
-fn serve(brief: &Brief, commons: &Commons) {
-    let (freer, mut freed, mut answered_at) = (Freer::new(brief.secret.clone()), BTreeSet::new(), None);
-    let mut first = handle_of(brief.pid).ok();
+fn serve(deputy: &Deputy, commons: &Commons) {
+    let freer = Freer::new(deputy.secret.clone(), Notebook::default());
+    let (mut freed, mut answered_at, mut was_stuck) = (BTreeSet::new(), None, false);
+    let mut first = handle_of(deputy.pid).ok();
     loop {
         first.take_if(|first| has_ended(first, Some(Duration::ZERO)));
-        let (living, ended) = heaps(brief.job, commons);
-        if commons.is_closed() || first.is_none() && living.is_empty() {
+        let (living, ended) = heaps(deputy.job, commons);
+        let is_over = commons.is_closed() || first.is_none() && living.is_empty();
+        deputy.rouse_agent(&mut was_stuck);
+        if is_over {
             return;
         }
         if commons.enquiry.take_question()
-            && let Some(mut lenders) = brief.lenders()
+            && let Some(mut lenders) = deputy.lenders()
         {
             fastrand::shuffle(&mut lenders);
             commons.enquiry.answer(&lenders);
@@ -80,8 +92,8 @@ fn serve(brief: &Brief, commons: &Commons) {
         }
         if !ended.is_subset(&freed) {
             thread::sleep(HEAD_START);
-            let left = &(&ended & &heaps(brief.job, commons).1) - &freed;
-            if let Some(lenders) = left.first().and_then(|_| brief.lenders()) {
+            let left = &(&ended & &heaps(deputy.job, commons).1) - &freed;
+            if let Some(lenders) = left.first().and_then(|_| deputy.lenders()) {
                 left.iter().for_each(|&heap| freer.free_heap(heap, &lenders));
                 freed = ended;
             }

@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::TcpStream;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use farside_directory::Directory;
 use farside_wire::{JobId, LenderId, Member, Secret};
 
+use super::notebook::{Key, Notebook};
 use crate::cluster::QUERY_TIMEOUT;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// The longest that a silent lender delays the next program.
+/// The longest that a lender which falls silent delays the next program. It delays no later one.
 const FREEING_TIME: Duration = Duration::from_secs(1);
 /// How long to go on trying to report an end. After that, the lenders' grace takes over.
 const REPORT_TIME: Duration = Duration::from_secs(3600);
@@ -21,19 +22,41 @@ const REPORT_TIME: Duration = Duration::from_secs(3600);
 #[derive(Clone)]
 pub struct Freer {
     secret: Secret,
-    /// Each has a thread that works it off.
+    notebook: Notebook,
+    /// Each has one thread that works it off, unless it is empty.
     backlogs: Arc<Mutex<BTreeMap<LenderId, Backlog>>>,
+    progress: Arc<Condvar>,
 }
 
 #[derive(Default)]
 struct Backlog {
-    heaps: VecDeque<JobId>,
-    is_refused: bool,
+    heaps: VecDeque<Arc<Ended>>,
+    /// If the latest call has failed: whether that was a refusal.
+    failure: Option<bool>,
+}
+
+impl Backlog {
+    fn is_worth_waiting_for(&self) -> bool {
+        self.failure.is_none() && self.heaps.front().is_some_and(|it| it.at.elapsed() < FREEING_TIME)
+    }
+}
+
+/// It is dropped when every lender has heard of it.
+struct Ended {
+    heap: JobId,
+    at: Instant,
+    notebook: Notebook,
+}
+
+impl Drop for Ended {
+    fn drop(&mut self) {
+        self.notebook.erase(Key::Unfreed(self.heap));
+    }
 }
 
 impl Freer {
-    pub fn new(secret: Secret) -> Self {
-        Self { secret, backlogs: Arc::default() }
+    pub fn new(secret: Secret, notebook: Notebook) -> Self {
+        Self { secret, notebook, backlogs: Arc::default(), progress: Arc::default() }
     }
 
     fn backlogs(&self) -> MutexGuard<'_, BTreeMap<LenderId, Backlog>> {
@@ -44,51 +67,61 @@ impl Freer {
     pub fn report_exit(&self, job: JobId, directory: &Directory, members: &[Member]) {
         if directory.announce_exit(job).is_err() {
             self.free_heap(job, members);
+            self.wait();
             persist(members, || directory.announce_exit(job).is_ok());
         }
     }
 
     /// Whether the latest call to a lender found its address vacant, or another's.
     pub fn is_refused_by(&self, lender: LenderId) -> bool {
-        self.backlogs().get(&lender).is_some_and(|backlog| backlog.is_refused)
+        self.backlogs().get(&lender).is_some_and(|backlog| backlog.failure == Some(true))
     }
 
-    /// Returns when all have answered, or after a moment.
+    /// Whether the latest call to a lender has failed, in any way.
+    pub fn has_missed(&self, lender: LenderId) -> bool {
+        self.backlogs().get(&lender).is_some_and(|backlog| backlog.failure.is_some())
+    }
+
+    /// It does not wait.
     pub fn free_heap(&self, heap: JobId, members: &[Member]) {
-        let (done, are_done) = mpsc::channel::<()>();
+        self.notebook.write(Key::Unfreed(heap), &(), &[]);
+        let ended = Arc::new(Ended { heap, at: Instant::now(), notebook: self.notebook.clone() });
         for member in members {
-            let (done, member, freer) = (done.clone(), member.clone(), self.clone());
-            thread::spawn(move || {
-                let Err(error) = freer.tell(&member, heap) else { return };
-                let mut backlogs = freer.backlogs();
-                let backlog = backlogs.entry(member.id).or_default();
-                backlog.heaps.push_back(heap);
-                backlog.is_refused = is_refusal(&error);
-                if backlog.heaps.len() == 1 {
-                    drop((backlogs, done));
-                    freer.work_off(&member, heap);
-                }
-            });
+            let mut backlogs = self.backlogs();
+            let heaps = &mut backlogs.entry(member.id).or_default().heaps;
+            heaps.push_back(Arc::clone(&ended));
+            if heaps.len() == 1 {
+                drop(backlogs);
+                let (member, freer) = (member.clone(), self.clone());
+                thread::spawn(move || freer.work_off(&member, heap));
+            }
         }
-        drop(done);
-        let _ = are_done.recv_timeout(FREEING_TIME);
     }
 
-    fn tell(&self, member: &Member, heap: JobId) -> io::Result<()> {
-        farside_lender::reclaim(member, &self.secret, heap, QUERY_TIMEOUT)
+    /// Whether room is about to come free.
+    pub fn is_busy(&self) -> bool {
+        self.backlogs().values().any(Backlog::is_worth_waiting_for)
+    }
+
+    /// Waits a moment while it is.
+    pub fn wait(&self) {
+        let is_busy = |backlogs: &mut BTreeMap<_, _>| backlogs.values().any(Backlog::is_worth_waiting_for);
+        drop(self.progress.wait_timeout_while(self.backlogs(), FREEING_TIME, is_busy));
     }
 
     /// `heap` is the first of the lender's backlog.
     fn work_off(&self, member: &Member, mut heap: JobId) {
-        let mut pause = RETRY_PAUSE;
+        let mut pause = Duration::ZERO;
         loop {
             thread::sleep(pause);
-            let (answer, mut backlogs) = (self.tell(member, heap), self.backlogs());
+            let answer = farside_lender::reclaim(member, &self.secret, heap, QUERY_TIMEOUT);
+            let mut backlogs = self.backlogs();
             let backlog = backlogs.entry(member.id).or_default();
-            backlog.is_refused = answer.as_ref().is_err_and(is_refusal);
+            backlog.failure = answer.as_ref().err().map(is_refusal);
             backlog.heaps.pop_front_if(|_| answer.is_ok());
-            let Some(&next) = backlog.heaps.front() else { return };
-            (heap, pause) = (next, if answer.is_ok() { Duration::ZERO } else { longer(pause) });
+            self.progress.notify_all();
+            let Some(next) = backlog.heaps.front() else { return };
+            (heap, pause) = (next.heap, if answer.is_ok() { Duration::ZERO } else { longer(pause) });
         }
     }
 }
@@ -128,7 +161,7 @@ mod tests {
         vacant.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = vacant.local_addr().unwrap().as_socket().unwrap();
         let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
-        let freer = Freer::new(Secret::from_bytes(b"secret"));
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Notebook::default());
         freer.free_heap(JobId(1), &[member]);
         while !freer.is_refused_by(LenderId(1)) {
             thread::sleep(RETRY_PAUSE);

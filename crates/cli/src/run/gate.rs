@@ -1,33 +1,62 @@
-//! Putting the job behind the gate, and the process that keeps it.
+//! Putting the job behind the gate, and the process that keeps it. That process also [starts the job's agents](super::succession).
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use farside_gate::gatekeeper;
 use farside_launch::Link;
+use farside_shelter::passing;
+use rustix::process::{PTracer, Pid, set_ptracer};
 
-use super::deputy::{self, Brief};
 use super::detached::spawn_detached;
+use super::notebook::Pages;
+use super::succession;
 
-/// Starts a gatekeeper, and then installs the filter, which the gatekeeper must not inherit. The arguments are for the deputy.
-pub(super) fn enter(brief: &Brief, commons: OwnedFd) -> Result<()> {
-    let (ours, theirs) = UnixStream::pair()?;
-    spawn_detached("gatekeeper", OwnedFd::from(theirs)).context("cannot start the job's gatekeeper")?;
-    let ours = Link::new(ours);
-    brief.send(commons, &ours).context("the job's gatekeeper has ended")?;
-    let listener = farside_gate::install()
-        .context("cannot install the seccomp filter by which a job sees its own system calls on far memory")?;
-    // Without one the new process is only the deputy, and the job joins the gate that it has inherited.
-    listener.map_or(Ok(()), |listener| gatekeeper::hand_over(listener, &ours)).context("the job's gatekeeper has ended")
+const ENDED: &str = "the job's gatekeeper has ended";
+
+/// A gatekeeper that has no gate yet.
+pub(super) struct Keeper {
+    link: Link,
+    /// Leads to the runtime for as long as the job lasts, whatever is installed meanwhile.
+    pub runtime: PathBuf,
+}
+
+impl Keeper {
+    pub fn start(runtime: &Path) -> Result<Self> {
+        let (ours, theirs) = UnixStream::pair()?;
+        spawn_detached("gatekeeper", OwnedFd::from(theirs)).context("cannot start the job's gatekeeper")?;
+        let link = Link::new(ours);
+        passing::send(&link, std::fs::File::open(runtime)?).context(ENDED)?;
+        let (pid, file): (i32, i32) = link.receive().context(ENDED)?;
+        // Where Yama lets only ancestors trace a process, this gives leave to the gatekeeper's children, the agents. Elsewhere it fails.
+        let _ = Pid::from_raw(pid).map(|pid| set_ptracer(PTracer::ProcessID(pid)));
+        Ok(Self { link, runtime: format!("/proc/{pid}/fd/{file}").into() })
+    }
+
+    pub fn start_agent(&self, pages: &Pages) -> Result<()> {
+        pages.send(&self.link).context(ENDED)
+    }
+
+    /// Installs the filter, which neither the gatekeeper nor an agent may inherit.
+    pub fn enter(self) -> Result<()> {
+        let listener = farside_gate::install()
+            .context("cannot install the seccomp filter by which a job sees its own system calls on far memory")?;
+        // Without one the new process only keeps the agent, and the job joins the gate that it has inherited.
+        listener.map_or(Ok(()), |listener| gatekeeper::hand_over(listener, &self.link)).context(ENDED)
+    }
 }
 
 /// The gatekeeper's whole life. Its standard input is the socket.
 pub fn keep() -> Result<()> {
     let link = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let deputy = deputy::start(&link).context("a gatekeeper is started only by `farside run`")?;
-    gatekeeper::serve(link)?;
-    let _ = deputy.map(std::thread::JoinHandle::join);
-    Ok(())
+    let runtime = passing::receive(&link).ok().flatten().context("a gatekeeper is started only by `farside run`")?;
+    link.send(&(std::process::id(), runtime.as_raw_fd()))?;
+    let succession = succession::start(Pages::receive(&link)?)?;
+    // The socket of a `farside run` that has been refused may be reset.
+    let served = gatekeeper::serve(link);
+    let _ = succession.join();
+    Ok(served?)
 }

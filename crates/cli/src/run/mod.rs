@@ -15,15 +15,21 @@ pub mod gate;
 mod inherited;
 mod listing;
 mod mark;
+mod monitoring;
+mod notebook;
 mod processes;
 pub mod program;
+mod reach;
 mod replacing;
+mod succession;
 mod tree;
 mod watch;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -31,8 +37,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use farside_directory::{JobRecord, whole_name};
-use farside_launch::{Governing, Handover, PRELOAD_VARIABLE, Settings, Stats, Without};
+use farside_launch::{Commons, Door, Governing, Handover, Link, PRELOAD_VARIABLE, Settings, Stats, Without};
 
+pub use self::admission::upkeep::restore_for_silent_jobs;
 use self::budget::Budget;
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, values};
@@ -106,6 +113,11 @@ pub struct Options {
     // the governor. See journal/governor.md.
     #[arg(long, hide = true, env = crate::variables::GOVERNOR)]
     governor: Option<PathBuf>,
+    /// For tests: start no other agent if the first one dies
+    // It lets tests show what holds for a job whose machine can start no more processes. Off by default because such a job cannot
+    // `exec` or be cancelled. See journal/bugs/dead-agent-is-not-replaced.md.
+    #[arg(long, hide = true)]
+    only_one_agent: bool,
     /// Write the run's figures to this file as JSON: every second, and at exit
     // It gives `farside report` the lines at which a job waits, and the peak to `--reserve`; neither gain nor cost was
     // measured. Off by default because it needs a file to write. Turn it on to size a job, or to learn why it is slow.
@@ -154,7 +166,11 @@ enum Mechanism {
 }
 
 pub fn run(options: Options) -> Result<Infallible> {
-    let local_memory_bytes = options.local_memory.bytes()?;
+    let is_budget_pending = matches!(options.local_memory, Budget::Auto) && options.replaces.is_some();
+    let local_memory_bytes = match options.local_memory.bytes() {
+        Err(_) if is_budget_pending => farside_cache::MIN_BUDGET_BYTES as u64,
+        bytes => bytes?,
+    };
     farside_cache::check(usize::try_from(local_memory_bytes)?)?;
     let (name, arguments) = options.command.split_first().context("no program was given")?;
     let (program, (runtime_path, runtime)) = (program::find(name)?, program::runtime()?);
@@ -163,7 +179,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let first_stats = Stats { program: program_name.clone(), local_memory_bytes, cut_short: true, ..Stats::default() };
     let reserved_bytes = options.reserve.unwrap_or(0);
-    let settings = Settings {
+    let mut settings = Settings {
         job: farside_directory::new_job_id()?,
         seat: 0,
         has_far_children: options.children == Children::Far,
@@ -194,6 +210,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         stats_path: options.stats.as_deref().map(|path| prepare_stats_file(path, &first_stats)).transpose()?,
         unseen_offsets: farside_gate::CLibrary::locate().offsets_that_hide_handlers(),
         members: Vec::new(),
+        whole: farside_wire::Whole::default(),
     };
     let record = JobRecord {
         id: settings.job,
@@ -217,19 +234,29 @@ pub fn run(options: Options) -> Result<Infallible> {
     mark::Mark::of(record.id).wear();
 
     let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
-    let brief =
-        deputy::Brief { cluster: cluster.clone(), secret: settings.secret.clone(), job: record.id, pid: record.pid };
-    let (socket, commons) = agent::start(&agent::Request {
+    let keeper = gate::Keeper::start(&runtime_path)?;
+    let door = Some(Door::open(&runtime_path, &keeper.runtime)).filter(|it| it.is_ok() || settings.has_far_children);
+    let door = door.transpose().context("cannot open a socket for the job's children. Try --children local")?;
+    settings.invitation = door.as_ref().map(|door| door.invitation.clone());
+    let commons = Commons::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
+    let (ours, theirs) = UnixStream::pair()?;
+    let files = agent::Files { commons, socket: theirs.into(), door: door.map(|door| door.listener.into()) };
+    let request = agent::Request {
         cluster,
         settings,
         record,
         metrics,
         reserve_timeout,
         max_thrashing,
-        childrens_runtime: runtime_path,
-    })?;
-    gate::enter(&brief, commons)?;
-    let handover = Handover::new(socket, runtime);
+        is_budget_pending,
+        is_agent_replaced: !options.only_one_agent,
+        earlier_reruns: Vec::new(),
+    };
+    keeper.start_agent(&request.into_pages(files)?)?;
+    let link = Link::new(ours);
+    agent::await_admission(&link)?;
+    keeper.enter()?;
+    let handover = Handover::new(link.as_fd().try_clone_to_owned()?, runtime);
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
     handover.raise_stack_limit();
     // SAFETY: there is no fork, so the hook may do anything.

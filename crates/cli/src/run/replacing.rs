@@ -2,16 +2,24 @@
 //!
 //! Only the caller can know that a job is dead, since a lease outlasts its machine. So a job that lives is ended all the same.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use farside_abi::EXIT_UNREACHABLE;
 use farside_directory::{Cancellation, Directory, Error, JobRecord, Jobs, LEASE_TIME, printable};
+use farside_launch::Commons;
+use farside_wire::JobId;
 
+use super::listing::Listing;
 use crate::jobs;
 
 /// How long a rerun waits for a job that may be alive to end, before it takes its memory.
 const ENDING_TIME: Duration = Duration::from_secs(2);
+const VIGIL_PERIOD: Duration = Duration::from_millis(250);
 
 /// The jobs that `new` is to replace. It gets the best of their places. `say` is told of any that it names in vain.
+///
+/// It leaves word for any that is not listed. That comes before `new` registers, so it ends no job that registers later.
 pub fn find(new: &mut JobRecord, directory: &Directory, say: impl Fn(String)) -> Result<Vec<JobRecord>, Error> {
     if new.replaces.is_none() {
         return Ok(Vec::new());
@@ -21,6 +29,7 @@ pub fn find(new: &mut JobRecord, directory: &Directory, say: impl Fn(String)) ->
         say(format!("--replaces leaves the job {} alone, as it has another owner or account ({})", job.id, job.owner));
     }
     new.place = old.iter().filter_map(|job| job.place).min();
+    directory.note_rerun(new)?;
     Ok(old)
 }
 
@@ -73,28 +82,85 @@ pub fn fence(old: &[JobRecord], new: &JobRecord, directory: &Directory) -> Resul
     Ok(())
 }
 
-/// A job that is suspended in the queue has no entry once its lease has lapsed, so its rerun does not find it. It looks for that itself.
-pub struct Vigil {
-    checked_at: Instant,
+/// The reruns that name a job which has just registered. They came before it.
+pub fn earlier_reruns(job: &JobRecord, directory: &Directory) -> Result<Vec<JobId>, Error> {
+    Ok(directory.reruns(&job.name)?.iter().map(|rerun| rerun.id).collect())
 }
 
+/// A job that has been suspended or cut off may have been missing from the list, or have slept through an order. So it finds out
+/// for itself what has become of it.
+pub struct Vigil {
+    listing: Listing,
+    directory: Arc<Directory>,
+    earlier_reruns: Vec<JobId>,
+    checked_at: Instant,
+    is_in_doubt: bool,
+}
+
+enum Fate {
+    /// By whom.
+    Replaced(String),
+    /// It has been taken for dead, so the lenders have dropped its heaps.
+    Forgotten,
+}
+
+const FORGOTTEN: &str =
+    "this job was given up for dead while it was silent, and the lenders have taken its memory back";
+
 impl Vigil {
-    pub fn new() -> Self {
-        Self { checked_at: Instant::now() }
+    pub fn new(listing: Listing, directory: Arc<Directory>, earlier_reruns: Vec<JobId>, is_in_doubt: bool) -> Self {
+        Self { listing, directory, earlier_reruns, checked_at: Instant::now(), is_in_doubt }
     }
 
-    /// Fails if the job has slept since the last call, and a later one that replaces it is there.
-    pub fn check(&mut self, own: &JobRecord, directory: &Directory) -> anyhow::Result<()> {
-        if self.checked_at.elapsed() >= LEASE_TIME / 2 {
-            // Without etcd the job does not leave the queue either.
-            let Ok(listed) = directory.jobs() else { return Ok(()) };
-            if let Some(new) =
-                jobs::all(listed).iter().find(|new| new.submitted_at > own.submitted_at && is_meant(own, new))
-            {
-                anyhow::bail!("{} has cancelled this job", canceller(new));
-            }
+    /// Whether the job has been out of touch, and etcd has not answered since.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// For a job in the queue: fails if it is not to start.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        match self.look() {
+            Some(Fate::Replaced(by)) => anyhow::bail!("{by} has cancelled this job"),
+            Some(Fate::Forgotten) => anyhow::bail!(FORGOTTEN),
+            None => Ok(()),
         }
-        self.checked_at = Instant::now();
-        Ok(())
+    }
+
+    /// For a job that runs: starts a thread that ends it, if it is not to go on.
+    pub fn keep(mut self, commons: &'static Commons) {
+        let job = self.listing.record().id;
+        std::thread::spawn(move || {
+            loop {
+                // A job that has ended posts the notice of its exit itself.
+                match self.look().filter(|_| !commons.is_closed()) {
+                    Some(Fate::Replaced(by)) => {
+                        let order = Cancellation { by, grace: Duration::ZERO };
+                        self.is_in_doubt = self.directory.cancel_job(job, &order).is_err();
+                    }
+                    Some(Fate::Forgotten) => _ = commons.ending.decide(EXIT_UNREACHABLE, FORGOTTEN),
+                    None => {}
+                }
+                std::thread::sleep(VIGIL_PERIOD);
+            }
+        });
+    }
+
+    fn look(&mut self) -> Option<Fate> {
+        let has_slept = std::mem::replace(&mut self.checked_at, Instant::now()).elapsed() >= LEASE_TIME / 2;
+        self.is_in_doubt |= has_slept || !self.listing.lock().is_settled();
+        let fate = self.is_in_doubt.then(|| self.fate())?;
+        self.is_in_doubt = fate.is_err();
+        fate.ok()?
+    }
+
+    fn fate(&self) -> Result<Option<Fate>, Error> {
+        let own = self.listing.record();
+        let reruns = [self.directory.reruns(&own.name)?, self.directory.reruns(&own.id.to_string())?].concat();
+        // An etcd that is restored from a backup brings old reruns back. Only the clocks tell those.
+        let is_later = |new: &JobRecord| !self.earlier_reruns.contains(&new.id) && new.submitted_at >= own.submitted_at;
+        Ok(match reruns.iter().find(|new| is_later(new) && is_meant(&own, new)) {
+            Some(new) => Some(Fate::Replaced(canceller(new))),
+            None => self.directory.has_exited(own.id)?.then_some(Fate::Forgotten),
+        })
     }
 }

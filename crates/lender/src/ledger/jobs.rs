@@ -6,6 +6,7 @@ use farside_wire::JobId;
 use farside_wire::control::Abandoned;
 
 use super::{Account, Ledger};
+use crate::report::AccountReport;
 use crate::slack::Slack;
 
 /// How many reclaimed jobs and heaps are remembered. One that is forgotten still finds none of its slabs.
@@ -101,11 +102,23 @@ impl<M> Ledger<M> {
     }
 
     pub(super) fn hold(&mut self, job: JobId, bytes: u64) -> bool {
-        let fits = job == job.job() && bytes <= self.room(job).bytes;
+        let fits = job == job.job() && bytes <= self.most_held_bytes(job);
         if fits {
             self.set_hold(job, bytes);
         }
         fits
+    }
+
+    fn most_held_bytes(&self, job: JobId) -> u64 {
+        self.room(job).bytes + self.used_bytes_of(job)
+    }
+
+    /// What is held for each job, and could be.
+    pub fn account_reports(&self) -> Vec<AccountReport> {
+        let held_bytes = |job| self.accounts.get(&job).map_or(0, |account| account.held_bytes);
+        self.jobs()
+            .map(|job| AccountReport { job, held_bytes: held_bytes(job), most_held_bytes: self.most_held_bytes(job) })
+            .collect()
     }
 
     fn set_hold(&mut self, job: JobId, bytes: u64) {

@@ -125,6 +125,7 @@ pub(crate) fn start(
         stats_path,
         unseen_offsets: _,
         members,
+        whole,
     } = settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
@@ -149,9 +150,10 @@ pub(crate) fn start(
         log: |line| post(line),
         ..farside_store::Config::new(job, secret)
     })?;
-    let place = Place::new(commons, seat, has_far_children, invitation, members.clone());
+    let place = Place::new(commons, seat, has_far_children, invitation, (members.clone(), whole.clone()));
     if place.is_first() {
         store.set_members(members);
+        store.inherit(whole);
     }
 
     let config = farside_cache::Config {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
 use farside_launch::{Commons, Invitation, Member, Seat};
+use farside_store::Whole;
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
 
@@ -26,6 +27,8 @@ pub(crate) struct Place {
     pub(super) inherited_bytes: usize,
     /// The lenders, until the store has been told of any.
     members: Mutex<Option<Vec<Member>>>,
+    /// What the job is due, until this child wakes.
+    whole: Mutex<Whole>,
     /// Set when it wakes. False if its job had ended by then.
     is_far: OnceLock<bool>,
 }
@@ -36,7 +39,7 @@ impl Place {
         seat: usize,
         has_far_children: bool,
         invitation: Option<Invitation>,
-        members: Vec<Member>,
+        (members, whole): (Vec<Member>, Whole),
     ) -> Self {
         let resident =
             JOB.get().and_then(|_| farside_launch::memory::process_bytes(std::process::id(), "status", "RssAnon:"));
@@ -44,7 +47,16 @@ impl Place {
         let (inherited_bytes, members) =
             (resident.and_then(|it| it.try_into().ok()).unwrap_or(0), Mutex::new(Some(members)));
         let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
-        Self { commons, seat: &commons.seats[seat], has_far_children, invitation, inherited_bytes, members, is_far }
+        Self {
+            commons,
+            seat: &commons.seats[seat],
+            has_far_children,
+            invitation,
+            inherited_bytes,
+            members,
+            whole: Mutex::new(whole),
+            is_far,
+        }
     }
 
     /// Whether this is the process that `farside run` became.
@@ -87,6 +99,7 @@ impl Job {
             }
             commons.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
             members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
+            self.store.inherit(std::mem::take(&mut self.place.whole.lock()));
             self.cache.space.pool_room.expect_further(farside_cache::copy_bytes(&local_ranges::all()));
             let start = Instant::now();
             while seat.share_bytes.load(SeqCst) == 0 && start.elapsed() < SHARE_TIMEOUT {
@@ -136,7 +149,8 @@ pub(super) fn ask_for_members() -> Option<Vec<Member>> {
 /// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.
 pub(super) fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
     let Some(Job { place: Place { commons, seat, .. }, .. }) = JOB.get() else { return bytes };
-    let sum = commons.count_reserved(seat, bytes);
+    // As much as the job has had before is within its limit.
+    let sum = commons.count_reserved(seat, bytes, commons.peak_reserved_bytes.load(SeqCst));
     commons.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
     sum
 }

@@ -5,10 +5,12 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Hold, Report, Stats};
+use farside_store::Outlook;
 use rustix_futex_sync::{Condvar, Mutex};
 
 use super::{JOB, Job};
@@ -26,6 +28,8 @@ pub(super) struct Reporter {
     findings: Mutex<Findings>,
     /// The figures of the job's other processes.
     others: Mutex<Box<Stats>>,
+    /// As it was last reported.
+    outlook: Mutex<Arc<Outlook>>,
     new_findings: Condvar,
     has_finished: AtomicBool,
     /// Held while the file is written, so that the final version is the last.
@@ -34,8 +38,8 @@ pub(super) struct Reporter {
 
 impl Reporter {
     pub(super) fn new(feed: Feed, stats_path: Option<PathBuf>) -> Self {
-        let (findings, others, new_findings, has_finished, writing) = Default::default();
-        Self { feed, stats_path, findings, others, new_findings, has_finished, writing }
+        let (findings, others, outlook, new_findings, has_finished, writing) = Default::default();
+        Self { feed, stats_path, findings, others, outlook, new_findings, has_finished, writing }
     }
 
     pub(super) fn findings(&self) -> Findings {
@@ -57,6 +61,7 @@ impl Job {
         for event in reporter.feed.events() {
             match event {
                 Event::Members(members) => self.set_members(members),
+                Event::Whole(whole) => self.store.inherit(whole),
                 Event::Others(others) => *reporter.others.lock() = others,
                 Event::ReportWanted => _ = self.report(None),
                 Event::Findings(findings) => {
@@ -78,8 +83,9 @@ impl Job {
         if self.place.is_first() && !reporter.has_finished.load(Relaxed) {
             self.place.commons.ending.take(farside_shelter::Step::OthersAreStopped);
             post(
-                "this job's agent has ended. The job goes on, and learns of drains and new lenders from its lenders. \
-                 `farside status`, `farside cancel` and its metrics no longer reach it, and new child processes are local",
+                "this job's agent has ended, and no other could be started. The job goes on, and learns of drains and new \
+                 lenders from its lenders. `farside status`, `farside cancel` and its metrics no longer reach it, \
+                 and new child processes are local",
             );
         }
         reporter.findings.lock().are_final = true;
@@ -96,8 +102,15 @@ impl Job {
                 stats: stats(),
                 samples: farside_sampler::take_samples(),
                 exit_status,
+                outlook: self.new_outlook(),
                 hold: None,
             })
+    }
+
+    fn new_outlook(&self) -> Option<Outlook> {
+        let outlook = self.store.outlook();
+        let reported = std::mem::replace(&mut *self.reporter.outlook.lock(), Arc::clone(&outlook));
+        (!Arc::ptr_eq(&reported, &outlook)).then(|| Outlook::clone(&outlook))
     }
 
     pub(crate) fn ask_to_hold(&self, hold: Hold) {

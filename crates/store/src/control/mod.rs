@@ -40,6 +40,7 @@ const PROMPT_GOODBYE_TIME: Duration = Duration::from_millis(50);
 /// What other threads ask of the control thread.
 pub(crate) enum Order {
     Members(Vec<Member>),
+    Whole(farside_wire::Whole),
     Reserve(u64, Vec<u64>, Placement),
     ReserveSpare(u64, Vec<u64>, Placement),
     Sync(u64),
@@ -311,6 +312,7 @@ impl Driver {
             }
             for order in orders {
                 match order {
+                    Order::Whole(whole) => self.coordinator.handle_whole(whole),
                     Order::Members(members) => {
                         self.members.clone_from(&members);
                         let was_short = self.waiting.take().is_some();

@@ -107,6 +107,8 @@ pub(crate) struct Tables {
     pub is_unsure: bool,
     /// As of the coordinator's last review.
     pub risks: Risks,
+    /// It is replaced only when it has changed.
+    pub outlook: std::sync::Arc<farside_wire::Outlook>,
 }
 
 impl Tables {

@@ -2,9 +2,11 @@
 //!
 //! The directory only orders the queue. Each lender checks a hold against its own books, so nothing is overcommitted
 //! however jobs race, and a hold needs no etcd once it is made. It ends when the lender reclaims the job.
+//! One that is lost with its lender is [made again](upkeep).
 
 mod queue;
 mod shares;
+pub mod upkeep;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -33,8 +35,8 @@ const APPEAL_INTERVAL: Duration = Duration::from_secs(30);
 struct Holds(Vec<(Member, u64)>);
 
 pub enum Turn {
-    /// With the limit on the job's far memory, which only a quota imposes.
-    Granted { limit_bytes: Option<u64> },
+    /// With the limit on the job's far memory, which only a quota imposes, and what each lender holds.
+    Granted { limit_bytes: Option<u64>, held: BTreeMap<LenderId, u64> },
     /// With the reason.
     Wait(String),
 }
@@ -97,6 +99,8 @@ pub struct Waiter {
     appealed_at: Option<Instant>,
     /// The latest try took an abandoned job's memory.
     has_taken_a_heap: bool,
+    /// The jobs whose reservations come before its own.
+    earlier: Vec<JobRecord>,
 }
 
 impl Waiter {
@@ -110,6 +114,7 @@ impl Waiter {
             silent: Vec::new(),
             appealed_at: None,
             has_taken_a_heap: false,
+            earlier: Vec::new(),
         }
     }
 
@@ -187,8 +192,12 @@ impl Waiter {
                 has_silent_sibling && free_quota(&job, &jobs, &quotas, &[members, draining].concat(), secret);
             return Ok(Turn::Wait(reason));
         }
+        self.earlier = jobs;
         Ok(match self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) {
-            Some(_) => Turn::Granted { limit_bytes: quota.map(|_| job.reserved_bytes) },
+            Some(Holds(holds)) => Turn::Granted {
+                limit_bytes: quota.map(|_| job.reserved_bytes),
+                held: holds.into_iter().map(|(member, bytes)| (member.id, bytes)).collect(),
+            },
             None => Turn::Wait(format!("it is next, but the lenders have no room yet{silent}")),
         })
     }
@@ -254,11 +263,12 @@ fn forfeit_for(
     jobs::forfeit(jobs::abandoned(lenders.iter().filter_map(|it| it.1)), is_granted, job, answering, secret)
 }
 
+fn room_bytes(Report { counters, .. }: &Report) -> u64 {
+    counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes)
+}
+
 /// The shares of those lenders that do not drain, if they have room.
 fn divide(bytes: u64, lenders: &[(&Member, Option<&Report>)]) -> Option<Vec<u64>> {
-    let room_bytes = |Report { counters, .. }: &Report| {
-        counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes)
-    };
     let serving = lenders.iter().filter(|(it, _)| !it.draining);
     let rooms = serving.map(|(it, report)| (it.host.as_str(), report.map_or(0, room_bytes)));
     shares::divide(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
@@ -271,8 +281,9 @@ fn take_holds(
     members: &[Member],
     draining: &[Member],
     secret: &Secret,
-    Waiter { silent, has_taken_a_heap, .. }: &mut Waiter,
+    waiter: &mut Waiter,
 ) -> Option<Holds> {
+    let Waiter { silent, has_taken_a_heap, earlier, .. } = waiter;
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let reports = cluster::ask_all(members.iter().chain(draining), |member| {
         if silent.contains(&member.id) {
@@ -285,6 +296,9 @@ fn take_holds(
         members.iter().chain(draining).zip(&reports).map(|(it, report)| (it, report.as_ref())).collect();
     let serving = &lenders[..members.len()];
     *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
+    if std::mem::take(earlier).iter().filter(|job| upkeep::restore(job, &lenders, secret)).count() > 0 {
+        return take_holds(job, bytes, members, draining, secret, waiter);
+    }
     let Some(shares) = divide(bytes, &lenders) else {
         *has_taken_a_heap = forfeit_for(job, bytes, |_| true, &lenders, secret);
         return None;

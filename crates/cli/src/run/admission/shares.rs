@@ -1,6 +1,6 @@
 //! Dividing a reservation among the lenders.
 
-use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
+use farside_wire::{SLAB_UNIT_BYTES, can_repair_any_loss, most_heap_bytes};
 
 /// One part in this many more is held than was asked for, against a lender that leaves and for the larger slabs of huge objects.
 const MARGIN_DIVISOR: u64 = 8;
@@ -24,6 +24,52 @@ pub fn divide(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
         if is_enough(units) { enough = units } else { too_few = units }
     }
     Some(shares(enough).map(|(_, share)| if share > 0 { share + REMNANT_BYTES } else { 0 }).collect())
+}
+
+/// One lender's part in a running job's reservation.
+pub struct Share<'a> {
+    pub host: &'a str,
+    pub held_bytes: u64,
+    /// What it has room to hold.
+    pub most_bytes: u64,
+}
+
+/// Whether with these holds, each after its host, a job can allocate `bytes`.
+pub fn cover<'a>(bytes: u64, holds: impl Iterator<Item = (&'a str, u64)>) -> bool {
+    let usable = Vec::from_iter(holds.map(|(host, held_bytes)| (host, held_bytes.saturating_sub(REMNANT_BYTES))));
+    most_heap_bytes(&usable) >= bytes + bytes / MARGIN_DIVISOR
+}
+
+/// What each lender should hold, after some have left. None is to hold less than it does.
+///
+/// The shares allow for one loss, and the room beside them is then due to other jobs. So newcomers take the lost shares,
+/// and no share grows until so many have gone that not even two copies would fit.
+pub fn top_up(bytes: u64, shares: &[Share]) -> Vec<u64> {
+    let raised = |level: u64| shares.iter().map(move |it| (it.host, it.held_bytes.max(it.most_bytes.min(level))));
+    let (needed, largest) = (bytes + bytes / MARGIN_DIVISOR, shares.iter().map(|it| it.held_bytes).max().unwrap_or(0));
+    let has_two_copies = raised(largest).map(|it| it.1.saturating_sub(REMNANT_BYTES)).sum::<u64>() >= 2 * needed;
+    // A reservation on two lenders needs no room for repair, but one with a small part on a third would.
+    let holders = || raised(0).filter(|it| it.1 > 0);
+    let is_good_as_it_is = !can_repair_any_loss(holders().map(|it| it.0)) && cover(bytes, holders());
+    let mut holds = Vec::from_iter(raised(0));
+    if has_two_copies && (!is_good_as_it_is || cover(bytes, raised(largest))) {
+        let mut heirs = Vec::from_iter(raised(largest).enumerate());
+        heirs.sort_by_key(|&(at, (_, bytes))| bytes - shares[at].held_bytes);
+        while let Some((at, hold)) =
+            heirs.pop().filter(|&(at, hold)| hold != holds[at] && !cover(bytes, holds.iter().copied()))
+        {
+            holds[at] = hold;
+        }
+    }
+    if has_two_copies {
+        return holds.into_iter().map(|it| it.1).collect();
+    }
+    let (mut too_few, mut enough) = (0_u64, (needed + REMNANT_BYTES).div_ceil(SLAB_UNIT_BYTES));
+    while enough > too_few + 1 {
+        let units = too_few.midpoint(enough);
+        if cover(bytes, raised(units * SLAB_UNIT_BYTES)) { enough = units } else { too_few = units }
+    }
+    raised(enough * SLAB_UNIT_BYTES).map(|it| it.1).collect()
 }
 
 #[cfg(test)]
@@ -51,6 +97,28 @@ mod tests {
             Some(vec![20; 10])
         );
         assert_eq!(units(&[("a", 999), ("b", 999), ("c", 999), ("d", 20)]), Some(vec![80, 80, 80, 20]));
+    }
+
+    /// Tops up the same 80 units, given each lender's hold and room.
+    fn topped_up(lenders: &[(u64, u64)]) -> Vec<u64> {
+        let bytes = |units| if units > 0 { units * SLAB_UNIT_BYTES + REMNANT_BYTES } else { 0 };
+        let share = |(host, &(held, most))| Share { host, held_bytes: bytes(held), most_bytes: bytes(most) };
+        let shares = Vec::from_iter(["a", "b", "c", "d"].into_iter().zip(lenders).map(share));
+        top_up(80 * SLAB_UNIT_BYTES, &shares)
+            .iter()
+            .map(|it| it.saturating_sub(REMNANT_BYTES) / SLAB_UNIT_BYTES)
+            .collect()
+    }
+
+    #[test]
+    fn a_newcomer_takes_a_lost_share_and_the_others_grow_only_after_a_second_loss() {
+        assert_eq!(topped_up(&[(60, 999), (60, 999), (60, 999), (0, 999)]), [60; 4]);
+        assert_eq!(topped_up(&[(60, 999), (60, 999), (60, 999), (0, 20)]), [60, 60, 60, 20]);
+        assert_eq!(topped_up(&[(60, 999); 3]), [60; 3]);
+        assert_eq!(topped_up(&[(45, 999); 3]), [90; 3]);
+        assert_eq!(topped_up(&[(0, 999); 4]), [60; 4]);
+        assert_eq!(topped_up(&[(90, 999), (90, 999), (90, 999), (0, 999)]), [90, 90, 90, 0]);
+        assert_eq!(topped_up(&[(90, 999), (90, 999), (0, 20)]), [90, 90, 0]);
     }
 
     #[test]

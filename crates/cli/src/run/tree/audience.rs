@@ -1,28 +1,32 @@
 //! How the agent's threads reach the job's processes, with news and with signals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use farside_launch::{Event, Link};
-use farside_wire::Member;
+use farside_wire::{Member, Outlook, Whole, can_repair_any_loss};
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::run::freeing::Freer;
+use crate::run::notebook::{Key, Notebook, Pages};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Audience(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
+    notebook: Notebook,
     is_cancelled: bool,
     /// That of the first process, while it lives.
     standard_error: Option<Arc<File>>,
     members: Vec<Member>,
     /// Those that etcd no longer lists. They may only be cut off from it, and a running program goes on using them.
     unlisted: Vec<Member>,
+    /// That of the foremost program, which hears of lenders even while etcd is out of reach.
+    outlook: Outlook,
     /// The programs that use the lenders, by seat.
     listeners: BTreeMap<usize, mpsc::Sender<Event>>,
     /// All that have a seat, by process id.
@@ -31,11 +35,26 @@ struct State {
 
 impl State {
     fn likely_members(&self, freer: &Freer) -> Vec<Member> {
-        self.members.iter().chain(self.unlisted.iter().filter(|it| !freer.is_refused_by(it.id))).cloned().collect()
+        let has_enough = can_repair_any_loss(self.members.iter().filter(|it| !it.draining).map(|it| it.host.as_str()));
+        let is_away = |it: &Member| if has_enough { freer.has_missed(it.id) } else { freer.is_refused_by(it.id) };
+        let unlisted = self.unlisted.iter().filter(|it| !is_away(it));
+        let known = Vec::from_iter(self.members.iter().chain(unlisted));
+        let addresses = BTreeSet::from_iter(known.iter().map(|it| it.address));
+        let heard = self.outlook.lenders.iter().filter(|it| !addresses.contains(&it.address));
+        known.into_iter().chain(heard).cloned().collect()
+    }
+
+    fn note_members(&self) {
+        self.notebook.write(Key::Members, &(&self.members, &self.unlisted, &self.outlook), &[]);
     }
 }
 
 impl Audience {
+    pub fn new(pages: &Pages, notebook: Notebook) -> Self {
+        let (members, unlisted, outlook) = pages.read(Key::Members).unwrap_or_default();
+        Self(Arc::new(Mutex::new(State { notebook, members, unlisted, outlook, ..State::default() })))
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -45,26 +64,48 @@ impl Audience {
         state.listeners.values().for_each(|listener| _ = listener.send(Event::Members(members.clone())));
         state.unlisted.extend(std::mem::replace(&mut state.members, members));
         state.unlisted.retain(|old| state.members.iter().all(|new| new.address != old.address));
+        state.note_members();
+    }
+
+    /// Only the foremost program is believed, since a child may have given up its rights.
+    pub fn set_outlook(&self, seat: usize, outlook: Outlook) {
+        let mut state = self.state();
+        if state.listeners.keys().all(|&other| other >= seat) && !outlook.lenders.is_empty() {
+            state.outlook = outlook;
+            state.note_members();
+        }
+    }
+
+    /// What the job is due.
+    pub(super) fn whole(&self) -> Whole {
+        self.state().outlook.whole.clone()
+    }
+
+    pub fn listed(&self) -> Vec<Member> {
+        self.state().members.clone()
     }
 
     /// Every lender that a program may be using.
     pub fn members(&self) -> Vec<Member> {
         let state = self.state();
-        [&state.members[..], &state.unlisted].concat()
+        let (all, mut seen) =
+            (state.members.iter().chain(&state.unlisted).chain(&state.outlook.lenders), BTreeSet::new());
+        all.filter(|it| seen.insert(it.id)).cloned().collect()
     }
 
-    /// The same for a new program, less those that are unlisted and refuse for now.
+    /// The same for a new program, less those that are unlisted and refuse for now, or are silent and not needed.
     pub(super) fn likely_members(&self, freer: &Freer) -> Vec<Member> {
         self.state().likely_members(freer)
     }
 
-    /// A stopped program reads nothing, so each has a thread to write to it. It hears of the members unless they are as `known`.
-    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &[Member], freer: &Freer) {
+    /// A stopped program reads nothing, so each has a thread to write to it. It hears of the members and of its due, unless they are as `known`.
+    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &(Vec<Member>, Whole), freer: &Freer) {
         let ((listener, events), mut state) = (mpsc::channel(), self.state());
         std::thread::spawn(move || events.iter().try_for_each(|event| link.send(&event)));
         let members = state.likely_members(freer);
-        if members != known {
+        if (&members, &state.outlook.whole) != (&known.0, &known.1) {
             let _ = listener.send(Event::Members(members));
+            let _ = listener.send(Event::Whole(state.outlook.whole.clone()));
         }
         state.listeners.insert(seat, listener);
     }
@@ -101,7 +142,7 @@ impl Audience {
         let _ = self.state().listeners.values().next().map(|listener| listener.send(Event::Notice(line)));
     }
 
-    pub(super) fn set_standard_error(&self, file: Option<OwnedFd>) {
+    pub fn set_standard_error(&self, file: Option<OwnedFd>) {
         self.state().standard_error = file.map(|file| Arc::new(file.into()));
     }
 

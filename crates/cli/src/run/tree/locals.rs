@@ -1,7 +1,7 @@
 //! The job's processes that have no seat: static programs and the like. They are measured from outside, and count against its budget.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, test_kill_process};
 use super::audience::Audience;
 use crate::family::{self, family_of};
 use crate::run::mark::Mark;
+use crate::run::notebook::{Key, Notebook, Pages};
 use crate::run::processes::{handle_of, has_ended};
 use crate::values::show_size;
 
@@ -29,14 +30,29 @@ pub struct Locals {
     /// Those that have become jobs of their own, and the caller's: a shell may start a logger before it becomes `farside run`.
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>)>>,
     bytes: AtomicU64,
+    notebook: Notebook,
 }
 
 impl Locals {
+    pub fn new(audience: Audience, mark: Mark, pages: &mut Pages, notebook: Notebook) -> Arc<Self> {
+        let seceded = pages.keys().into_iter().filter_map(|key| match key {
+            Key::Seceded(pid) => Some((pid, Arc::new(pages.take::<()>(key)?.1.next()?))),
+            _ => None,
+        });
+        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes: AtomicU64::new(0), notebook })
+    }
+
     /// Call it before the program starts.
-    pub fn new(audience: Audience, mark: Mark) -> Arc<Self> {
-        let callers = family_of(audience.pids(), |_| true).split_off(audience.pids().len());
-        let callers = callers.into_iter().filter_map(|pid| Some((pid, Arc::new(handle_of(pid).ok()?))));
-        Arc::new(Self { audience, mark, seceded: Mutex::new(callers.collect()), bytes: AtomicU64::new(0) })
+    pub fn leave_out_the_callers(&self) {
+        for pid in family_of(self.audience.pids(), |_| true).split_off(self.audience.pids().len()) {
+            handle_of(pid).into_iter().for_each(|process| self.leave_out(pid, Arc::new(process)));
+        }
+    }
+
+    /// Leaves a process and its descendants out of the job.
+    pub(super) fn leave_out(&self, pid: u32, process: Arc<OwnedFd>) {
+        self.notebook.write(Key::Seceded(pid), &(), &[process.as_fd()]);
+        self.seceded().push((pid, process));
     }
 
     /// What they had at the last look.
@@ -44,7 +60,7 @@ impl Locals {
         self.bytes.load(Relaxed)
     }
 
-    pub fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>)>> {
+    fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>)>> {
         self.seceded.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -83,7 +99,9 @@ impl Locals {
 
     /// Those of `known` that belong here, and all that descend from them or from a process with a seat.
     fn find(&self, known: impl IntoIterator<Item = u32>) -> Vec<u32> {
-        self.seceded().retain(|(_, process)| !has_ended(process, Some(Duration::ZERO)));
+        for (pid, _) in self.seceded().extract_if(.., |(_, process)| has_ended(process, Some(Duration::ZERO))) {
+            self.notebook.erase(Key::Seceded(pid));
+        }
         // The first process of a container adopts its own agent.
         let belongs = |pid| {
             pid != std::process::id() && self.seceded().iter().all(|it| it.0 != pid) && !family::runs_farside(pid)

@@ -7,21 +7,21 @@ mod ending;
 mod locals;
 
 use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use farside_governor::processes::{Claim, divide};
 use farside_launch::{Commons, Door, Link, Seat, Settings};
-use farside_wire::{JobId, Member};
+use farside_wire::{JobId, Member, Whole};
 use rustix::event::{PollFd, PollFlags};
 
 use super::freeing::Freer;
+use super::notebook::{Key, Notebook, Pages};
 use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::watch::Watch;
 pub use audience::Audience;
@@ -43,7 +43,7 @@ struct Program {
     seat: &'static Seat,
     heap: JobId,
     /// The lenders that it was told of; `None` once it uses them.
-    first_members: Option<Vec<Member>>,
+    first_members: Option<(Vec<Member>, Whole)>,
     /// The seat's count, and when that last changed.
     activity: (u64, Instant),
 }
@@ -58,6 +58,13 @@ impl Program {
     }
 }
 
+/// Stands in for a link that has closed with its agent. It never hangs up, so the program keeps its seat until it ends or calls again.
+fn silent_socket() -> Option<OwnedFd> {
+    let (ours, theirs) = UnixStream::pair().ok()?;
+    std::mem::forget(theirs);
+    Some(ours.into())
+}
+
 pub struct Tree {
     settings: Settings,
     /// The process that `farside run` becomes.
@@ -70,8 +77,7 @@ pub struct Tree {
     /// By seat.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
-    /// The threads that are telling the lenders of a heap's end.
-    freeing: Vec<JoinHandle<()>>,
+    notebook: Notebook,
     audience: Audience,
     locals: Arc<Locals>,
     watch: Watch,
@@ -81,18 +87,17 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(
-        mut settings: Settings,
+        settings: Settings,
         first: (u32, Arc<OwnedFd>),
+        commons_file: OwnedFd,
         door: Option<Door>,
-        (audience, locals, watch, freer): (Audience, Arc<Locals>, Watch, Freer),
+        (audience, locals, watch, freer, notebook): (Audience, Arc<Locals>, Watch, Freer, Notebook),
     ) -> Result<Self> {
-        let commons_file = Commons::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
         let commons = Commons::map(&commons_file)?;
-        settings.invitation = door.as_ref().map(|door| door.invitation.clone());
         door.iter().for_each(|door| resume_on_news(&door.listener));
         Arc::clone(&locals).watch(commons, settings.local_memory_bytes);
         let ender = Ender::start(&commons.ending, first.clone(), Arc::clone(&locals));
-        let (callers, programs, heaps, freeing) = Default::default();
+        let (callers, programs, heaps) = Default::default();
         Ok(Self {
             settings,
             first,
@@ -102,7 +107,7 @@ impl Tree {
             callers,
             programs,
             heaps,
-            freeing,
+            notebook,
             audience,
             locals,
             watch,
@@ -111,13 +116,31 @@ impl Tree {
         })
     }
 
-    pub fn commons_file(&self) -> &OwnedFd {
-        &self.commons_file
+    pub fn commons(&self) -> &'static Commons {
+        self.commons
     }
 
-    /// Bounds the sum of the heaps.
-    pub fn limit_to(&mut self, bytes: Option<u64>) {
-        self.settings.far_limit_bytes = bytes;
+    /// Goes on where an earlier agent has left off, if there was one.
+    pub fn take_over(&mut self, pages: &mut Pages) {
+        self.heaps = pages.read(Key::Heaps).unwrap_or(0);
+        for key in pages.keys() {
+            if let Key::Unfreed(heap) = key {
+                self.freer.free_heap(heap, &self.audience.members());
+            } else if let Key::Seat(index) = key
+                && let Some(((pid, heap), mut files)) = pages.take(key)
+                && let Some(process) = files.next().or_else(|| handle_of(pid).ok()).map(Arc::new)
+                && let Some(link) = files.next().or_else(silent_socket)
+            {
+                self.audience.add_process(pid, Arc::clone(&process));
+                let (seat, link) = (&self.commons.seats[index], Arc::new(link.into()));
+                let (first_members, activity) = (Some(Default::default()), (0, Instant::now()));
+                self.programs.insert(index, Program { pid, process, link, seat, heap, first_members, activity });
+            }
+        }
+        if !self.programs.contains_key(&FIRST_SEAT) && has_ended(&self.first.1, Some(Duration::ZERO)) {
+            self.audience.remove(FIRST_SEAT, Some(self.first.0));
+        }
+        self.follow_far_programs();
     }
 
     /// Serves the first process until it has ended. It calls on `socket` with each program, and `look` is told whether it just has.
@@ -133,13 +156,13 @@ impl Tree {
                     self.audience.set_standard_error(standard_error);
                     // The new program may need the old one's room at once.
                     self.retire(FIRST_SEAT);
-                    self.freeing.drain(..).for_each(|thread| drop(thread.join()));
+                    self.freer.wait();
                     self.welcome(FIRST_SEAT, pid, Arc::clone(&process), link);
                 }
                 Some(Err(_)) => is_open = false,
                 _ => self.turn(call.into_iter().chain([PollFd::new(&*process, PollFlags::IN)]).collect()),
             }
-            look(has_call);
+            look(has_call && is_open);
         }
         let printing = self.ender.note_first_has_ended(&self.audience);
         self.audience.set_standard_error(None);
@@ -179,9 +202,8 @@ impl Tree {
         let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&seat, _)| seat).collect();
         ended.into_iter().for_each(|seat| self.retire(seat));
         self.answer_callers();
-        self.freeing.retain(|thread| !thread.is_finished());
         // A step may need the room of the one before.
-        if self.freeing.is_empty() {
+        if !self.freer.is_busy() {
             self.follow_far_programs();
         }
         self.divide_budget();
@@ -213,14 +235,20 @@ impl Tree {
         // A child may give up its rights.
         let secret = if index == FIRST_SEAT { secret.clone() } else { secret.for_heap(heap) };
         let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
+        self.notebook.write(Key::Heaps, &self.heaps, &[]);
+        self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd()]);
         seat.pid.store(pid, SeqCst);
         seat.heap.store(self.heaps, SeqCst);
         seat.is_far.store(index == FIRST_SEAT, SeqCst);
-        let settings = Settings { job: heap, seat: index, secret, members: members.clone(), ..self.settings.clone() };
+        let settings =
+            Settings { job: heap, seat: index, secret, members, whole: self.audience.whole(), ..self.settings.clone() };
         // If this fails, the process is about to end.
         let _ = farside_launch::send_admission(&link, &settings, &self.commons_file);
+        // Only now: a program whose answer is cut short must see its link close.
+        self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
         self.audience.add_process(pid, Arc::clone(&process));
-        let (link, first_members, activity) = (Arc::new(link), Some(members), (0, Instant::now()));
+        let (link, first_members, activity) =
+            (Arc::new(link), Some((settings.members, settings.whole)), (0, Instant::now()));
         self.programs.insert(index, Program { pid, process, link, seat, heap, first_members, activity });
         if index == FIRST_SEAT {
             self.follow_far_programs();
@@ -241,7 +269,7 @@ impl Tree {
     fn retire(&mut self, index: usize) {
         let Some(Program { pid, process, seat, heap, .. }) = self.programs.remove(&index) else { return };
         if seat.is_seceding.load(SeqCst) {
-            self.locals.seceded().push((pid, process));
+            self.locals.leave_out(pid, process);
         }
         // Between two of its programs, the first process is still the job's.
         let stays = index == FIRST_SEAT && !has_ended(&self.first.1, Some(Duration::ZERO));
@@ -249,10 +277,10 @@ impl Tree {
         self.watch.end(index);
         let job_goes_on = index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed();
         if seat.is_far.load(SeqCst) && job_goes_on {
-            let (members, freer) = (self.audience.members(), self.freer.clone());
-            self.freeing.push(std::thread::spawn(move || freer.free_heap(heap, &members)));
+            self.freer.free_heap(heap, &self.audience.members());
         }
         seat.clear(if stays { pid } else { 0 });
+        self.notebook.erase(Key::Seat(index));
     }
 
     fn divide_budget(&mut self) {

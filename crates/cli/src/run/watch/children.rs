@@ -10,7 +10,7 @@ pub struct Children {
     /// By the thread that watches each.
     living: HashMap<ThreadId, Stats>,
     /// The sum of the others. Its peaks are those of the whole job.
-    ended: Stats,
+    pub ended: Stats,
 }
 
 impl Children {

@@ -8,7 +8,7 @@ mod image;
 mod outcome;
 mod python;
 mod stacks;
-mod stopping;
+pub mod stopping;
 mod thrashing;
 mod threads;
 mod tracing;
@@ -20,7 +20,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use farside_launch::{Event, Findings, Hold, LineStats, Link, Report, Stats};
+use farside_wire::Outlook;
 
+use super::notebook::{Key, Notebook, Pages};
 use children::Children;
 use outcome::Outcome;
 use stacks::Program;
@@ -28,10 +30,13 @@ use thrashing::{Detector, Period};
 use threads::Threads;
 
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
+const NOTING_PERIOD: Duration = Duration::from_secs(1);
 const STOP_PERIOD: Duration = Duration::from_millis(200);
 /// How long a scrape waits for the job's figures.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const MOST_WAITING_SCRAPES: usize = 8;
+const GIVING_UP: &str =
+    "this job has thrashed for longer than --max-thrashing, and ends here. Try it with more --local-memory";
 
 enum Message {
     Report(Box<Report>),
@@ -47,6 +52,8 @@ pub struct Watch {
     /// The job writes statistics. Otherwise lines matter only while it may be thrashing.
     keeps_lines: bool,
     tell_all: Arc<dyn Fn(&Event) + Send + Sync>,
+    /// Is given each new outlook, after its seat.
+    hear: Arc<dyn Fn(usize, Outlook) + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -55,6 +62,25 @@ struct State {
     children: Children,
     /// Of the programs that have ended.
     outcome: Outcome,
+    /// The latest about the first process's program, if the job writes statistics.
+    findings: Findings,
+    /// Thrashing has been counted up to here.
+    thrashed_until: Option<Instant>,
+}
+
+impl State {
+    /// Keeps those of the first process, unless the program at `link` has ended. Its threads' times are read anew by each agent.
+    fn keep_findings(&mut self, link: &Link, findings: &Findings) {
+        if self.watched.get(&0).is_some_and(|first| std::ptr::eq(&*first.link, link)) {
+            self.findings.lines.clone_from(&findings.lines);
+        }
+    }
+
+    /// Notes that a program has thrashed for the last `seconds`. Time in which several have counts once.
+    fn count_thrashing(&mut self, seconds: f64) {
+        let uncounted = self.thrashed_until.replace(Instant::now()).map(|until| until.elapsed().as_secs_f64());
+        self.outcome.thrashing_seconds += seconds.min(uncounted.unwrap_or(seconds));
+    }
 }
 
 struct Watched {
@@ -69,12 +95,32 @@ impl Watch {
         max_thrashing: Option<Duration>,
         keeps_lines: bool,
         tell_all: impl Fn(&Event) + Send + Sync + 'static,
+        hear: impl Fn(usize, Outlook) + Send + Sync + 'static,
     ) -> Self {
-        Self { state: Arc::default(), max_thrashing, keeps_lines, tell_all: Arc::new(tell_all) }
+        Self { state: Arc::default(), max_thrashing, keeps_lines, tell_all: Arc::new(tell_all), hear: Arc::new(hear) }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Takes over the figures of an earlier agent, and starts a thread that notes them for the next.
+    pub fn keep_figures(&self, pages: &Pages, notebook: Notebook) {
+        let (mut noted, watch): ((Outcome, Stats, Findings), _) =
+            (pages.read(Key::Figures).unwrap_or_default(), self.clone());
+        let state = &mut *self.state();
+        (state.outcome, state.children.ended, state.findings) = noted.clone();
+        thread::spawn(move || {
+            loop {
+                thread::sleep(NOTING_PERIOD);
+                let state = watch.state();
+                if (state.outcome, &state.children.ended, &state.findings) != (noted.0, &noted.1, &noted.2) {
+                    noted = (state.outcome, state.children.ended.clone(), state.findings.clone());
+                    drop(state);
+                    notebook.write(Key::Figures, &noted, &[]);
+                }
+            }
+        });
     }
 
     /// What the programs that have [ended](Self::end) have reported.
@@ -99,29 +145,30 @@ impl Watch {
                 None if watch.state().watched.is_empty() => return None,
                 None => Stats { elapsed_seconds: began.elapsed().as_secs_f64(), ..Stats::default() },
             };
-            stats.add(&watch.state().children.sum());
-            Some(stats)
+            let state = watch.state();
+            stats.add(&state.children.sum());
+            Some(Stats { thrashing_seconds: state.outcome.thrashing_seconds, ..stats })
         }
     }
 
     /// Call it once a program's settings have been sent, for nothing may precede those on the socket.
     pub fn begin(&self, seat: usize, link: &Arc<Link>, pid: u32) {
-        let earlier_seconds = self.state().outcome.thrashing_seconds;
-        let patience_seconds = self.max_thrashing.map(|most| most.as_secs_f64() - earlier_seconds);
         let ((messages, inbox), [reader, writer, link]) = (mpsc::channel(), [link; 3].map(Arc::clone));
         let (sender, watch) = (messages.clone(), self.clone());
-        let (holds, hold) = mpsc::channel();
+        let ((holds, hold), hear) = (mpsc::channel(), Arc::clone(&self.hear));
         thread::spawn(move || trace_when_needed(pid, &hold));
         let reader = thread::spawn(move || {
             let reports = std::iter::from_fn(|| reader.receive::<Box<Report>>().ok());
             let reports = reports.filter(|report| report.hold.clone().map(|hold| holds.send(hold)).is_none());
+            let reports = reports.inspect(|report| report.outlook.iter().for_each(|it| hear(seat, it.clone())));
             let reports = reports.inspect(|report| _ = sender.send(Message::Report(Box::clone(report))));
             // An answer to a question can follow the report of the exit.
             reports.max_by_key(|report| report.exit_status.is_some()).unwrap_or_default()
         });
         self.state().watched.insert(seat, Watched { link, messages, reader });
+        let findings = if seat == 0 { self.state().findings.clone() } else { Findings::default() };
         thread::spawn(move || {
-            serve(&watch, seat == 0, &writer, &inbox, Analyst::new(pid, watch.keeps_lines, patience_seconds));
+            serve(&watch, seat == 0, &writer, &inbox, Analyst { findings, ..Analyst::new(pid, watch.keeps_lines) });
             watch.state().children.end(thread::current().id());
         });
     }
@@ -132,7 +179,11 @@ impl Watch {
         // A child may hold the other end. What has been sent can still be read.
         let _ = rustix::net::shutdown(&link, rustix::net::Shutdown::Both);
         let last = reader.join().unwrap_or_default();
-        self.state().outcome.add(&last, seat == 0);
+        let state = &mut *self.state();
+        state.outcome.add(&last, seat == 0);
+        if seat == 0 {
+            state.findings = Findings::default();
+        }
     }
 }
 
@@ -162,19 +213,23 @@ fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message
                     let _ = Sender::send(&scrape, report.stats.clone());
                 }
                 let was_final = analyst.findings.are_final;
-                analyst.study(&report);
+                let thrashed = analyst.study(&report).inspect(|&seconds| watch.state().count_thrashing(seconds));
+                let thrashing_seconds = watch.state().outcome.thrashing_seconds;
+                analyst.findings.thrashing_seconds = thrashing_seconds;
                 if let Some(notice) = analyst.detector.notice().filter(|_| report.exit_status.is_none()) {
                     tell(Event::Notice(notice));
                 }
                 if is_first && watch.keeps_lines {
+                    watch.state().keep_findings(link, &analyst.findings);
                     let others = watch.state().children.sum();
                     tell(Event::Others(others.into()));
                 } else if !is_first && !was_final {
                     watch.state().children.update(thread::current().id(), analyst.complete(report.stats));
                 }
                 tell(Event::Findings(analyst.findings.clone()));
-                if let Some(why) = analyst.reason_to_give_up() {
-                    (watch.tell_all)(&Event::GiveUp(why));
+                let is_too_long = watch.max_thrashing.is_some_and(|most| thrashing_seconds > most.as_secs_f64());
+                if thrashed.is_some() && is_too_long && !analyst.findings.are_final {
+                    (watch.tell_all)(&Event::GiveUp(GIVING_UP.into()));
                 }
                 continue;
             }
@@ -199,38 +254,28 @@ struct Analyst {
     findings: Findings,
     keeps_lines: bool,
     elapsed_seconds: f64,
-    /// How long this program may thrash.
-    patience_seconds: Option<f64>,
+    /// What it has fetched and written.
+    moved_bytes: u64,
 }
 
 impl Analyst {
-    fn new(pid: u32, keeps_lines: bool, patience_seconds: Option<f64>) -> Self {
-        let (detector, findings, elapsed_seconds) = Default::default();
+    fn new(pid: u32, keeps_lines: bool) -> Self {
+        let (detector, findings, elapsed_seconds, moved_bytes) = Default::default();
         let mut program = Program::new(pid);
         if keeps_lines {
             program.expect_changes();
         }
-        Self { program, threads: Threads::new(pid), detector, findings, keeps_lines, elapsed_seconds, patience_seconds }
+        Self { program, threads: Threads::new(pid), detector, findings, keeps_lines, elapsed_seconds, moved_bytes }
     }
 
-    /// Adds its findings to a child's own figures.
+    /// Adds its findings to a child's own figures. Thrashing is counted for the whole job.
     fn complete(&self, stats: Stats) -> Stats {
-        let Findings { program_seconds, thrashing_seconds, .. } = self.findings;
         let lines = self.findings.lines.iter().map(|(site, &costs)| LineStats::of(&(site, costs))).collect();
-        Stats { program_seconds, thrashing_seconds, lines, ..stats }
+        Stats { program_seconds: self.findings.program_seconds, thrashing_seconds: 0.0, lines, ..stats }
     }
 
-    /// It is given once.
-    fn reason_to_give_up(&mut self) -> Option<String> {
-        let seconds = self.findings.thrashing_seconds;
-        self.patience_seconds.take_if(|patience| seconds > *patience && !self.findings.are_final)?;
-        Some(
-            "this job has thrashed for longer than --max-thrashing, and ends here. Try it with more --local-memory"
-                .into(),
-        )
-    }
-
-    fn study(&mut self, Report { stats, samples, exit_status, .. }: &Report) {
+    /// Returns the seconds since the last report, if the program has thrashed in them.
+    fn study(&mut self, Report { stats, samples, exit_status, .. }: &Report) -> Option<f64> {
         let seconds = |ns| Duration::from_nanos(ns).as_secs_f64();
         let mut period = Period {
             wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
@@ -239,6 +284,8 @@ impl Analyst {
             ..Period::default()
         };
         self.elapsed_seconds += period.wall_seconds;
+        let moved_bytes = stats.fetched_bytes + stats.written_bytes;
+        let has_moved_data = std::mem::replace(&mut self.moved_bytes, moved_bytes) != moved_bytes;
         if self.keeps_lines || period.is_bad() {
             self.program.expect_changes();
             for sample in &samples.stacks {
@@ -252,9 +299,8 @@ impl Analyst {
         let wall_seconds = period.wall_seconds;
         self.findings.program_seconds += period.program_seconds;
         self.findings.are_final |= exit_status.is_some();
-        self.detector.add(period);
-        if self.detector.is_thrashing() {
-            self.findings.thrashing_seconds += wall_seconds;
-        }
+        // One that waits and moves nothing waits for lenders that are away, and more local memory would not help it.
+        self.detector.add(if has_moved_data { period } else { Period { wall_seconds, ..Period::default() } });
+        self.detector.is_thrashing().then_some(wall_seconds)
     }
 }

@@ -2,12 +2,14 @@
 
 use farside_directory::{EndedJob, JobRecord};
 use farside_launch::{Report, Stats};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
     status: Option<u8>,
     peak_local_bytes: u64,
     peak_reserved_bytes: u64,
+    /// The wall time in which any of them has thrashed.
     pub thrashing_seconds: f64,
 }
 
@@ -16,7 +18,6 @@ impl Outcome {
     pub fn add(&mut self, Report { stats, exit_status, .. }: &Report, is_first: bool) {
         *self = self.with_peaks(stats);
         self.status = if is_first { *exit_status } else { self.status };
-        self.thrashing_seconds += stats.thrashing_seconds;
     }
 
     /// With the `status` that Farside has given the job, if it has.

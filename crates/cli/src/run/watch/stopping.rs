@@ -46,10 +46,22 @@ impl Stops {
     }
 }
 
+pub fn is_stopped(pid: u32) -> bool {
+    state(pid, pid.cast_signed()) == Some(b'T')
+}
+
+/// Whether some of a process's threads have stopped, and others have not.
+pub fn is_incomplete(pid: u32) -> bool {
+    threads(pid).any(|id| state(pid, id) == Some(b'T')) && threads(pid).any(|id| has_yet_to_stop(pid, id))
+}
+
+fn has_yet_to_stop(pid: u32, id: c_int) -> bool {
+    matches!(state(pid, id), Some(b'R' | b'S' | b'D'))
+}
+
 fn complete(pid: u32) {
     let (mut own, programs): (Vec<_>, Vec<_>) = threads(pid).partition(|&id| is_runtimes(pid, id));
-    let (is_awaited, start) =
-        (|| programs.iter().any(|&id| matches!(state(pid, id), Some(b'R' | b'S' | b'D'))), Instant::now());
+    let (is_awaited, start) = (|| programs.iter().any(|&id| has_yet_to_stop(pid, id)), Instant::now());
     if !is_awaited() {
         return;
     }

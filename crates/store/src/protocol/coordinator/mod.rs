@@ -150,6 +150,17 @@ impl Coordinator {
         self.unsettle(|_| true);
     }
 
+    pub fn handle_whole(&mut self, whole: farside_wire::Whole) {
+        self.shortfall.inherit(whole, &mut self.peers);
+    }
+
+    fn publish_outlook(&self) {
+        let outlook = self.shortfall.outlook(&self.peers);
+        if *self.view.read().outlook != outlook {
+            self.view.change(|tables| tables.outlook = Arc::new(outlook));
+        }
+    }
+
     pub fn handle_reserve(&mut self, ticket: u64, sizes: &[u64], placement: Placement) {
         self.reserve(ticket, sizes, placement, false);
     }
@@ -370,7 +381,11 @@ impl Coordinator {
         for pair in self.relays.advance(&mut self.peers) {
             self.events.handle_stalled_relay(pair, &self.peers);
         }
+        let whole_bytes = self.shortfall.whole_bytes();
         self.shortfall.observe(&self.peers);
+        if self.shortfall.whole_bytes() != whole_bytes || self.peers.now >= self.review_at {
+            self.publish_outlook();
+        }
         self.has_waited_in_vain &= self.peers.is_cut_off();
         self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);
         if !self.peers.are_standbys_waived {

@@ -422,6 +422,20 @@ impl Peers {
         }
     }
 
+    /// Finds a lender that the job has had. If it is unknown, it has left, and is not called unless it is listed again.
+    pub fn remember(&mut self, member: Member) -> Peer {
+        if let Some((peer, _)) = self.iter().find(|(_, lender)| lender.member.id == member.id) {
+            return peer;
+        }
+        self.lenders.push(Lender {
+            health: Health::Suspect,
+            strikes: 1,
+            ..Lender::new(member.clone(), false, self.now)
+        });
+        self.publish();
+        self.remember(member)
+    }
+
     /// Calls a lender that is not listed, unless it is in a session or gone.
     pub fn introduce(&mut self, member: Member) {
         let id = member.id;

@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farside_wire::{SLAB_UNIT_BYTES, are_two_hosts, can_repair_any_loss, most_heap_bytes};
+use farside_wire::{Member, Outlook, SLAB_UNIT_BYTES, Whole, are_two_hosts, can_repair_any_loss, most_heap_bytes};
 
 use super::peers::{Lender, Peers};
 use super::survey::Survey;
@@ -115,6 +115,31 @@ impl Shortfall {
                 self.supposed_bytes = if self.whole_bytes == 0 { self.repairable_bytes(peers, is_listed) } else { 0 };
                 self.whole = those(peers, is_listed);
             }
+        }
+    }
+
+    /// Takes over what an earlier program of the job has seen, if that is more.
+    pub fn inherit(&mut self, whole: Whole, peers: &mut Peers) {
+        if whole.bytes > self.whole_bytes {
+            self.whole.clear();
+            for member in whole.lenders {
+                let (bytes, peer) = (member.capacity_bytes, peers.remember(member));
+                let offer = self.offers.entry(peer).or_default();
+                (offer.most_bytes, offer.last_bytes) = (offer.most_bytes.max(bytes), bytes);
+                self.whole.push(peer);
+            }
+            self.whole.sort_unstable();
+            (self.whole_bytes, self.supposed_bytes) = (whole.bytes, 0);
+        }
+    }
+
+    pub fn outlook(&self, peers: &Peers) -> Outlook {
+        let answering = peers.iter().filter(|(_, it)| it.is_listed && it.is_up() && it.served_bytes.is_some());
+        let offer =
+            |peer: &Peer| Member { capacity_bytes: self.offers[peer].last_bytes, ..peers[*peer].member.clone() };
+        Outlook {
+            lenders: answering.map(|(_, lender)| lender.member.clone()).collect(),
+            whole: Whole { bytes: self.whole_bytes, lenders: self.whole.iter().map(offer).collect() },
         }
     }
 

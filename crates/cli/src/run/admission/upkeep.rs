@@ -1,0 +1,90 @@
+//! Keeping a running job's reservation whole, while lenders come and go.
+//!
+//! What is missing follows from the lenders' reports alone, and holds are only ever raised. So anybody may [restore](restore) them,
+//! also several at once: the job's agent, a job that is about to take room, and a lender that joins or leaves while the agent is silent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farside_directory::{Directory, JobRecord};
+use farside_lender::Report;
+use farside_wire::{LenderId, Member, Secret};
+
+use super::shares::{self, Share};
+use super::{Holds, room_bytes};
+use crate::{cluster, jobs};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Between two tries for a reservation that stays short, unless the members change.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// Starts the agent's thread. `members` gives the listed lenders, and `held` is what they are known to hold.
+pub fn keep(
+    job: JobRecord,
+    mut held: BTreeMap<LenderId, u64>,
+    directory: Arc<Directory>,
+    secret: Secret,
+    members: impl Fn() -> Vec<Member> + Send + 'static,
+) {
+    let (mut before, mut pause, mut tried_at) = (Vec::new(), None::<Duration>, Instant::now());
+    thread::spawn(move || {
+        loop {
+            thread::sleep(POLL_INTERVAL);
+            let listed = members();
+            if listed != before {
+                let holds = listed
+                    .iter()
+                    .map(|it| (it.host.as_str(), held.get(&it.id).map_or(0, |&bytes| bytes.min(it.capacity_bytes))));
+                pause = (!shares::cover(job.reserved_bytes, holds)).then_some(Duration::ZERO);
+                before = listed;
+            }
+            let Some(time) = pause.filter(|&time| tried_at.elapsed() >= time) else { continue };
+            // One that has left in good order stays in the agent's list for a while.
+            let present = directory.members().unwrap_or_else(|_| before.clone());
+            let reports = cluster::query_all(present.iter(), &secret);
+            let lenders = Vec::from_iter(present.iter().zip(reports.iter().map(|it| it.as_ref().ok())));
+            let shares = shares_of(&job, &lenders);
+            let is_whole = shares::cover(job.reserved_bytes, shares.iter().map(|it| (it.host, it.held_bytes)));
+            held = present.iter().map(|it| it.id).zip(shares.iter().map(|it| it.held_bytes)).collect();
+            restore(&job, &lenders, &secret);
+            (pause, tried_at) = ((!is_whole).then(|| (2 * time + POLL_INTERVAL).min(LONGEST_PAUSE)), Instant::now());
+        }
+    });
+}
+
+/// A lender's part, for the jobs without a lease.
+pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
+    let silent = directory.jobs().into_iter().flat_map(|jobs| jobs.lapsed);
+    for job in silent.filter(|job| job.reserved_bytes > 0) {
+        let members = directory.members().unwrap_or_default();
+        let reports = cluster::query_all(members.iter(), secret);
+        restore(&job, &Vec::from_iter(members.iter().zip(reports.iter().map(|it| it.as_ref().ok()))), secret);
+    }
+}
+
+/// Raises a job's holds as far as is due, by these reports. Says whether any lender was asked, which outdates them.
+pub(super) fn restore(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
+    let reports = || lenders.iter().filter_map(|it| it.1);
+    if job.is_waiting || job.reserved_bytes == 0 || jobs::abandoned(reports()).contains(&job.id) {
+        return false;
+    }
+    let shares = shares_of(job, lenders);
+    let wanted = lenders.iter().zip(&shares).zip(shares::top_up(job.reserved_bytes, &shares));
+    let raised = wanted.filter(|((_, share), bytes)| *bytes > share.held_bytes);
+    let holds = Holds(raised.map(|((&(member, _), _), bytes)| (member.clone(), bytes)).collect());
+    holds.ask(job.id, secret);
+    !holds.0.is_empty()
+}
+
+/// A lender that drains keeps its share for as long as it has its memory, but gets no more.
+fn shares_of<'a>(job: &JobRecord, lenders: &[(&'a Member, Option<&Report>)]) -> Vec<Share<'a>> {
+    let share = |&(member, report): &(&'a Member, Option<&Report>)| {
+        let account = report.and_then(|report| report.accounts.iter().find(|it| it.job == job.id));
+        let held_bytes = account.map_or(0, |it| it.held_bytes.min(member.capacity_bytes));
+        let most_bytes = account.map_or(report.map_or(0, room_bytes), |it| it.most_held_bytes);
+        Share { host: &member.host, held_bytes, most_bytes: if member.draining { 0 } else { most_bytes } }
+    };
+    lenders.iter().map(share).collect()
+}

@@ -1,0 +1,113 @@
+//! A reservation, what a job is due after a loss, and its lenders belong to the whole job.
+
+use std::time::Duration;
+
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, signal, wait_until};
+
+fn held(cluster: &Cluster) -> Vec<u64> {
+    cluster.status().lenders.iter().filter(|it| it.up).map(|it| it.held_bytes).collect()
+}
+
+#[test]
+fn a_reservation_outlasts_a_rolling_restart() {
+    let mut cluster = Cluster::start(5, "192MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=214MiB"]);
+    ledger.run(&["check"]);
+    let before = held(&cluster);
+    for lender in 0..5 {
+        assert_eq!(cluster.stop(lender), 0);
+        cluster.restart(lender);
+        wait_until("the hold to be made again", || held(&cluster) == before);
+    }
+    let mut hoarder = Ledger::start(&cluster, &[]);
+    while hoarder.ask("allocate 8") == "ok" {}
+    ledger.run(&["allocate 192", "write", "check"]);
+}
+
+#[test]
+fn so_does_a_suspended_jobs_and_the_next_job_waits() {
+    let mut cluster = Cluster::start(3, "192MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=112MiB"]);
+    ledger.run(&["allocate 32", "write"]);
+    let processes = [ledger.process.pid(), cluster.agents()[0]];
+    processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    for lender in 0..3 {
+        cluster.add_lender();
+        assert_eq!(cluster.stop(lender), 0);
+        cluster.wait_for_repair();
+    }
+    let next = cluster.run(&["--local-memory=48MiB", "--reserve=112MiB", "--reserve-timeout=1s"], "true").finish();
+    processes.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    next.failure(75, &["--reserve-timeout"]);
+    ledger.run(&["allocate 64", "write", "check"]);
+}
+
+/// A script that reads a line, and then starts a ledger with that before its name.
+fn script(cluster: &Cluster, options: &[&str]) -> Ledger {
+    let mut job = cluster.run(&[&["--local-memory=96MiB"], options].concat(), "sh");
+    let job = job.args(["-c", r#"echo '#0 ok'; read how; $how "$0"; exit $?"#]);
+    let job = job.arg(Program::compile("cluster/ledger.c", &[]).far).start();
+    job.wait_for_output("#0");
+    Ledger::from(job)
+}
+
+/// `how` is `exec`, or nothing for a child.
+fn next_step_gets(mib: usize, how: &str, options: &[&str], event: impl Fn(&Cluster)) {
+    let cluster = Cluster::start(4, "256MiB");
+    let mut ledger = script(&cluster, options);
+    wait_until("the job's first figures", || cluster.status().jobs[0].bytes_per_second.is_some());
+    event(&cluster);
+    ledger.process.send_line(how);
+    ledger.run(&vec!["allocate 8"; mib / 8]);
+    ledger.run(&["write", "check"]);
+}
+
+#[test]
+fn the_next_step_gets_what_the_job_was_due_before_a_loss() {
+    for how in ["", "exec"] {
+        next_step_gets(296, how, &["--reserve=304MiB"], |cluster| cluster.kill(0));
+    }
+}
+
+#[test]
+fn and_before_a_drain_or_a_departure() {
+    next_step_gets(328, "", &[], |cluster| _ = cluster.farside(&["drain", &cluster.address(0).to_string()]).success());
+    next_step_gets(328, "", &[], |cluster| {
+        cluster.process(0).signal(Signal::TERM);
+        wait_until("it to leave", || cluster.status().lenders.len() == 3);
+    });
+}
+
+#[test]
+fn the_next_step_knows_the_lenders_that_have_come_while_the_job_was_cut_off_from_etcd() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let mut ledger = Ledger::filled(&cluster, &[&through_proxy, "--unreachable-timeout=5s"]);
+    proxy.set_cut(true);
+    for old in 0..2 {
+        cluster.add_lender();
+        std::thread::sleep(Duration::from_secs(2));
+        assert_eq!(cluster.stop(old), 0);
+    }
+    ledger.run(&["check", "exec"]);
+    assert!((0..5).any(|_| ledger.ask("allocate 96") == "ok"), "{}", ledger.process.stderr());
+    ledger.run(&["write", "check"]);
+}
+
+#[test]
+fn a_silent_lender_is_called_once_and_not_for_each_ended_step() {
+    let cluster = Cluster::start(3, "256MiB");
+    let step = "/usr/bin/python3 -c 'bytes(9 << 20)'";
+    let script = format!("echo ready; read _; seq 64 | xargs -P16 -n1 {step}; echo done; read _");
+    let mut job = cluster.run(&["--local-memory=1GiB"], "sh").args(["-c", &script]).start();
+    job.wait_for_output("ready");
+    cluster.pause(0);
+    job.send_line("");
+    let (sockets, mut most) = (format!("pid={},", cluster.agents()[0]), 0);
+    wait_until("the steps", || {
+        let calls = farside_e2e::command("ss").args(["-tnpH", "dst", &cluster.address(0).to_string()]).success();
+        most = most.max(calls.matches(&sockets).count());
+        job.stdout().contains("done")
+    });
+    assert!(most <= 2, "{most} calls at once");
+}

@@ -1,0 +1,66 @@
+//! An agent that dies is replaced, and one that is stopped is continued when its job needs it.
+
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, signal, wait_for, wait_until};
+
+fn kill_agent(cluster: &Cluster) {
+    signal(wait_for("an agent", || cluster.agents().pop()), Signal::KILL);
+}
+
+#[test]
+fn a_job_whose_agent_dies_can_exec_and_be_cancelled() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let mut ledger = Ledger::filled(&cluster, &["--name=it"]);
+    cluster.etcd.kill();
+    for _ in 0..3 {
+        kill_agent(&cluster);
+        ledger.run(&["exec"]);
+        wait_until("the old heap's room", || ledger.ask("allocate 96") == "ok");
+    }
+    kill_agent(&cluster);
+    ledger.process.wait_for_output("another has taken its place");
+    ledger.run(&["write", "check"]);
+    cluster.etcd.restart().unwrap();
+    cluster.farside(&["cancel", "it"]).success();
+    assert_eq!(ledger.finish().status, 128 + Signal::TERM.as_raw());
+    wait_until("all to be gone", || cluster.status().used_bytes() == 0 && cluster.agents().is_empty());
+}
+
+/// The cluster has room for only one of the steps.
+#[test]
+fn steps_and_workers_are_far_before_and_after_the_death_of_an_agent() {
+    const STEP: &str = "import os, sys\nif sys.argv[2] == 'worker' and os.fork(): os.wait(); os._exit(0)\n\
+                        while True:\n try: kept = bytes([1]) * (80 << 20); break\n except MemoryError: pass\n\
+                        input(sys.argv[1]); assert kept.count(1) == 80 << 20; print('right', flush=True); os._exit(0)";
+    let cluster = Cluster::start(2, "128MiB");
+    let script = r#"for it in 'a: step' 'b: worker' 'c: step'; do /usr/bin/python3 -c "$0" $it; done; exit 7"#;
+    let mut job = cluster.run(&["--local-memory=160MiB"], "sh").args(["-c", script, STEP]).start();
+    for prompt in ["a:", "b:", "c:"] {
+        wait_until(prompt, || job.stdout().contains(prompt));
+        assert!(cluster.status().used_bytes() >= 160 << 20);
+        kill_agent(&cluster);
+        job.send_line("");
+    }
+    let outcome = job.finish();
+    assert_eq!((outcome.status, outcome.stdout.matches("right").count()), (7, 3), "{outcome:?}");
+    assert_eq!(wait_for("the history", || cluster.directory().history().ok()?.pop()).status, Some(7));
+}
+
+#[test]
+fn a_job_that_is_killed_together_with_its_agent_gives_its_memory_back() {
+    let cluster = Cluster::start(2, "128MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    kill_agent(&cluster);
+    drop(ledger);
+    wait_until("its memory to come back", || cluster.status().used_bytes() == 0 && cluster.status().jobs.is_empty());
+}
+
+#[test]
+fn a_process_stops_although_the_agent_is_stopped() {
+    let (cluster, program) =
+        (Cluster::start(3, "256MiB"), Program::compile("process/stops.c", &["-DSTOPS=30", "-DWAITS"]));
+    let mut job = cluster.run(&["--local-memory=64MiB"], program.stock).start();
+    wait_until("the job to be ready", || !job.stdout().is_empty());
+    signal(cluster.agents()[0], Signal::STOP);
+    job.send_line("");
+    job.finish().success();
+}
