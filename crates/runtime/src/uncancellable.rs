@@ -7,6 +7,8 @@
 use std::arch::global_asm;
 use std::ffi::c_long;
 
+use farside_gate::{Call, bypass};
+
 use crate::glibc::set_errno;
 
 /// Turns what the kernel returned into what the C library would.
@@ -41,8 +43,26 @@ macro_rules! system_calls {
     )*};
 }
 
-system_calls!(with_errno, "": "read" SYS_read, "readv" SYS_readv, "pread64" SYS_pread64);
-system_calls!(with_errno, "": "write" SYS_write, "writev" SYS_writev, "pwrite64" SYS_pwrite64);
+/// The gate stops these at a far offset. An eviction reads `/proc/self/mem` there, under locks for which the gate's threads may be waiting.
+macro_rules! past_the_gate {
+    ($($name:ident $number:ident),*) => {$(
+        unsafe extern "C" fn $name(file: usize, buffer: usize, bytes: usize, offset: usize) -> isize {
+            // SAFETY: the caller's contract is passed on.
+            unsafe { bypass(&Call::new(libc::$number, &[file, buffer, bytes, offset])) }.map_err(set_errno).map_or(-1, usize::cast_signed)
+        }
+
+        global_asm!(
+            concat!(".globl ", stringify!($name)),
+            concat!(".hidden ", stringify!($name)),
+            concat!(stringify!($name), ": jmp {}"),
+            sym $name,
+        );
+    )*};
+}
+
+past_the_gate!(pread64 SYS_pread64, pwrite64 SYS_pwrite64);
+system_calls!(with_errno, "": "read" SYS_read, "readv" SYS_readv);
+system_calls!(with_errno, "": "write" SYS_write, "writev" SYS_writev);
 system_calls!(with_errno, "": "open" SYS_open, "open64" SYS_open, "getrandom" SYS_getrandom);
 system_calls!(with_errno, "": "connect" SYS_connect, "sendmsg" SYS_sendmsg);
 system_calls!(with_errno, "": "poll" SYS_poll, "epoll_wait" SYS_epoll_wait, "pause" SYS_pause);
