@@ -346,7 +346,7 @@ Three of the tests that kept children local run under the default options again.
 ## A parent that dies at its fork
 
 `no_pipeline_goes_on_without_a_child_whose_parent_died_at_the_fork` failed one run of four on busy cores. Its child had been served before its parent's death, and so met the open bug
-[`pipeline-goes-on-without-a-killed-steps-child`](../tests/bugs/pipeline-goes-on-without-a-killed-steps-child/run). A tracer now holds the child until the parent is dead. The assertions are the same. No second reader has seen this.
+`pipeline-goes-on-without-a-killed-steps-child`. A tracer now holds the child until the parent is dead. The assertions are the same. No second reader has seen this.
 
 ## Waiting for a second host, and bridges
 
@@ -361,3 +361,15 @@ Three of the tests that kept children local run under the default options again.
 
 Tests in `leases.rs`, `deputy.rs`, `suspension.rs` and `endings.rs` killed a job's agent in order to have a job without one. They now pass the hidden `--only-one-agent`, so the fault is the same as before.
 Nothing else in them has changed. Two expected failures now also kill or stop the gatekeeper, and their old cases are ordinary tests. No second reader has seen this.
+
+## A guardian serves forked children
+
+No second reader has seen these yet.
+
+| Change | Why |
+|---|---|
+| Tests in `forks.rs`, `addresses.rs`, `endings.rs`, `syncs.rs` and `workers.rs` demanded a refusal or a dead child. They demand the child's right output | That is what a stock run gives |
+| Four tests of children that were "too large to leave" are gone, and two lost their premise | Nothing is left to a child, and no pipe is closed early |
+| The tests of slow exits had a busy child make the exit wait. The child now stops the guardian | An exit waits 5 s for that, and no longer for a child |
+| `no_child_is_left_waiting_when_the_job_cannot_keep_its_files` takes the guardian's descriptors. Its old case must now succeed | The job keeps no files for its children |
+| `parking.rs` read a snapshot through the cache. It reads the same words from the lenders | The cache reads no snapshots |

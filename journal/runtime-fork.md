@@ -1,5 +1,7 @@
 # A forked child inherits what is mapped, and the job serves it the rest as it was
 
+This is the design up to 0e2a4fd6. [A guardian](fork-guardian.md) has since replaced the instant, the server and the end.
+
 ## The problem
 
 A child of `fork` must see the heap as it was at one instant, and most of the heap is not on the machine. Left to the
@@ -38,13 +40,13 @@ before the fork, and no thread has to stand still.
 the child has inherited all of it, or if it is being freed with the rest of its slabs, which then simply stay. Otherwise the event waits
 until [the keeper](../crates/cache/src/services/keeper.rs) has copied the line to a new place on the lenders. Versions go when the last process that sees them exits or calls `exec`.
 
-**The faults.** The child makes a userfaultfd, hands it to [the job's server](../crates/runtime/src/fork/server/mod.rs), and closes its own copy. Nobody can drop another
+**The faults.** The child makes a userfaultfd, hands it to the job's server, and closes its own copy. Nobody can drop another
 process's anonymous pages: `process_madvise` and `UFFDIO_MOVE` both refuse. So where the child has inherited nothing, it
 [maps a file in memory](../crates/runtime/src/fork/child.rs) privately, its *window*. The server writes pages into the file, maps them by `UFFDIO_CONTINUE`, and cuts the oldest
 out again. What the child writes becomes its own by the kernel's copy-on-write. A grandchild shares its parent's snapshot and window.
 
 **The end.** A userfaultfd that is closed gives zeros, and the job may be killed. So [the gatekeeper](../crates/gate/src/children.rs) keeps a copy, and kills all of a
-job's children if one faults after the job has gone. A job that exits first [waits for children that are at work](../crates/runtime/src/fork/server/parting.rs), and copies the rest of their
+job's children if one faults after the job has gone. A job that exits first waits for children that are at work, and copies the rest of their
 snapshots into those that stay. If the machine has no room for that, it ends with status 78. If a child cannot be served, the job ends with
 status 78, and only then are its children killed, so the program never sees a worker vanish.
 

@@ -1,6 +1,6 @@
 # Farside killed an orphaned forked child, and the job went on
 
-**Status:** open, but for exits from `MAP_32BIT`.
+**Status:** mended.
 
 - **Found by:** reading; the exit by generated code was a known bug.
 - **How it showed:** a step forked and was killed. Its child needed a page, and the gatekeeper killed it. `step | awk` printed `total 0`, with status 0. After an exit by code that a job had generated under `MAP_32BIT`, its child was killed too.
@@ -9,7 +9,5 @@
 - **Test:** `an_exit_by_code_in_a_low_mapping…` in `tests/e2e/tests/endings.rs`; seen to fail without the fix.
 - **An attempt that was undone** (f6c7da37): the gatekeeper ended the whole job with 78 before it killed such a child. A test from outside then had `timeout --foreground 5 step; fallback` end on a healthy cluster,
   and plain `timeout` in 3 of 54 runs. Nothing tells a script that waits for the orphan's work from one that has given it up, and the second is far more common. `a_script_goes_on_when_a_step…` holds that, and fails on the attempt.
-- **What is left:**
-  - `tests/bugs/pipeline-goes-on-without-a-killed-steps-child`. The step's status shows its own death, and the child's has a message.
-  - `tests/bugs/generated-exit-leaves-a-child`: an exit by code at an address that the program dictates. Stopping every exit would let a signal make a static program's fail.
-  - The cure for both is to serve snapshots from another process, which was not tried.
+- **Fix, of the cause:** [a guardian process](../fork-guardian.md) serves the child, which lives on. That page has the cost.
+- **Tests:** `tests/e2e/tests/orphans.rs`; and in `endings.rs`, `a_script_goes_on_when_a_step…` now demands the total, and `an_exit_by_code_in_a_low_mapping…` a dictated address too. Seen to fail without the fix.

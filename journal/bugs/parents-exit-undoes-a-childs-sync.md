@@ -1,6 +1,6 @@
 # A parent's exit undid its child's sync
 
-**Status:** mended in part.
+**Status:** mended.
 
 - **Found by:** a test from outside, of [the fix for children's syncs](childs-sync-saves-nothing.md).
 - **How it showed:** a process forked and exited while its child synced. The sync returned 0 with three quarters of the child's heap on no lender. No read was wrong.
@@ -8,5 +8,5 @@
 - **Fix:** a sync is repeated if an ancestor has left during its copy.
 - **Test:** `a_child_whose_parent_exits_during_its_sync…` in `tests/e2e/tests/syncs.rs`; without the fix 49,075 pages of 65,536 lacked their copies.
 - **Cost:** such a sync also sends what the ancestor has left.
-- **What is left:** a parent that exits *after* the sync still takes its copies along, until the child's next sync. The child has those bytes locally, so no lender's loss can touch them.
-  To keep the copies, slabs would have to pass from one process to another; that has not been tried. `tests/bugs/parents-exit-undoes-a-childs-sync` shows it.
+- **What was left:** a parent that exited *after* the sync still took its copies along.
+- **Second fix:** the snapshot stays on the lenders, where [a guardian process](../fork-guardian.md) reads it. The repeated sync has gone. `a_steps_heap_goes_with_its_last_child…` in `tests/e2e/tests/orphans.rs` was seen to fail without that.

@@ -8,7 +8,7 @@
   snapshot was too large; and a fork by another thread could follow the parting. The gatekeeper also killed only the child that had faulted.
 - **Fix:** every exit ends in [one function](../../crates/runtime/src/process.rs), to which the gate brings a raw `exit_group`. A job whose threads have all ended
   by the system call `exit`, which used to hang, is noticed within a second. If a child is too large to leave, the job
-  [feigns its end](../../crates/runtime/src/fork/feint.rs), for which the child may be waiting; if that does not help, it ends with status 78.
+  feigns its end, for which the child may be waiting; if that does not help, it ends with status 78.
   After a crash, [all the children](../../crates/gate/src/children.rs) are killed together, with one message.
 - **Test:** `forks.rs`: `a_child_that_outlives_the_job_keeps_its_snapshot`, `a_child_that_is_too_large_to_leave_*` and
   `the_children_of_a_killed_job_end_together_with_one_message`; seen to fail without the fix.
@@ -20,3 +20,5 @@
   ([static-child-hangs-at-exit](static-child-hangs-at-exit.md); a regression). While an exit waits for a child, the other threads run on and can change the status from 3
   to 0 ([threads-run-on-after-exit](threads-run-on-after-exit.md); a regression only for `syscall`). `daemon` twice in a row held. The path for a child that is too large
   to leave was only read.
+
+All this waiting at an exit has since gone: [a guardian process](../fork-guardian.md) serves the children.

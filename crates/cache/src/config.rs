@@ -2,7 +2,7 @@
 
 use std::io;
 
-use farside_store::Unreachable;
+use farside_store::{StoredLine, Unreachable};
 
 use crate::sys::Userfault;
 
@@ -29,6 +29,9 @@ pub struct Config {
     /// Called before each write to the lenders, before a line begins to take writes in sectors, and now and then while
     /// any does. Locks are held: it may end the job, and call nothing of the cache's.
     pub before_write: fn(),
+    /// Called when the snapshots that read a line at the first place must read it at the second. The first changes after the
+    /// return. Locks are held, as above.
+    pub redirect_snapshots: fn(StoredLine, StoredLine),
     /// Is told of each measure, and may name a new bound on the process, of at most `budget_bytes`. Eviction begins at once.
     pub share: fn(Standing) -> Option<usize>,
     /// Is called when as much as the whole budget has been evicted since the last call, but at most once a second. Whoever has kept memory
@@ -61,6 +64,7 @@ impl Config {
             pacing: true,
             before_exit: |_| (),
             before_write: || (),
+            redirect_snapshots: |_, _| (),
             share: |_| None,
             after_turnover: || (),
         }

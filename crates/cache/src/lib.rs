@@ -175,7 +175,7 @@ impl Cache {
             space,
             buffers: Buffers::new(evictor),
             protection: Protection::new(pager),
-            forks: Forks::new(pager),
+            forks: Forks::new(pager, store.clone()),
             saver: Saver::new(pager, &space.pool_room, &store),
             budget,
             lanes,
@@ -265,11 +265,6 @@ impl Cache {
     /// Like [`Self::sync`], and also saves the private pages in the ranges that `local` lists. Their copies last until a sync lists them no more.
     pub fn sync_with(&self, local: impl Fn() -> Vec<std::ops::Range<usize>>) -> Result<(), SyncError> {
         self.saver.sync(local)
-    }
-
-    /// Returns once two lenders hold all that [`Forks::read`] gives a child in place of a page that it has not inherited.
-    pub fn sync_snapshots(&self) -> Result<(), SyncError> {
-        self.saver.sync_snapshots()
     }
 
     /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.

@@ -98,7 +98,7 @@ fn drop_a_page(_: &'static Cache, far: &Far) {
 }
 
 fn write_beside_a_child(cache: &'static Cache, far: &Far) {
-    let fork = cache.forks.begin_fork();
+    cache.forks.begin_fork();
     // SAFETY: the child only waits.
     let child = unsafe { libc::fork() };
     if child == 0 {
@@ -108,7 +108,6 @@ fn write_beside_a_child(cache: &'static Cache, far: &Far) {
         }
     }
     cache.forks.end_fork();
-    cache.forks.release(fork);
     far.words()[7 * PAGE_WORDS].store(7, Relaxed);
     // SAFETY: no status is asked for.
     unsafe { (libc::kill(child, libc::SIGKILL), libc::waitpid(child, std::ptr::null_mut(), 0)) };

@@ -3,18 +3,24 @@
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod support;
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
-use farside_cache::{Cache, Home};
+use farside_cache::{Cache, Config, Home};
+use farside_lender::Reader;
+use farside_store::{JobId, StoredLine};
 use support::Far;
 
 const BUDGET_BYTES: usize = 192 << 20;
 const LINES: usize = BUDGET_BYTES / LINE_BYTES * 5 / 4;
 /// Of the one word that is used in each line. It is far from the edges, so the faults make no sweep.
 const OFFSET_BYTES: usize = 100 * PAGE_BYTES;
+
+static SNAPSHOT: Mutex<BTreeMap<usize, StoredLine>> = Mutex::new(BTreeMap::new());
 
 fn words(far: &Far) -> impl DoubleEndedIterator<Item = &AtomicU64> {
     far.words().iter().skip(OFFSET_BYTES / 8).step_by(LINE_BYTES / 8)
@@ -36,7 +42,9 @@ fn filled(cache: &'static Cache) -> Far {
 
 #[test]
 fn parked_lines_come_back_and_are_not_missed() {
-    let cache = support::start(BUDGET_BYTES);
+    let redirect_snapshots = |_, to: StoredLine| drop(SNAPSHOT.lock().unwrap().insert(to.start, to));
+    let config = Config { redirect_snapshots, ..Config::new(BUDGET_BYTES) };
+    let cache = Cache::start(config, support::store(|_| ())).unwrap();
     assert!((0..50).any(|_| a_line_that_has_just_left_comes_back_whole(cache)));
     a_sync_saves_them(cache);
     a_child_reads_them_as_they_were(cache);
@@ -63,13 +71,20 @@ fn a_sync_saves_them(cache: &'static Cache) {
 fn a_child_reads_them_as_they_were(cache: &'static Cache) {
     let far = filled(cache);
     let missed: Vec<_> = far.lines().filter(|&line| !matches!(cache.home(line), Home::Mapped | Home::Zero)).collect();
-    let (fork, time) = (cache.forks.begin_fork(), cache.forks.time());
+    cache.forks.begin_fork();
+    assert!(cache.forks.freeze());
+    let (fork, lines) = cache.forks.take_snapshot();
+    SNAPSHOT.lock().unwrap().extend(lines.map(|line| (line.start, line)));
+    let is_inherited = |line: &usize| !cache.lines.mapped_around(line + OFFSET_BYTES).is_empty();
+    let missed = Vec::from_iter(missed.into_iter().filter(|line| !is_inherited(line)));
     cache.forks.end_fork();
     words(&far).rev().for_each(|word| word.store(2, Relaxed));
     for line in missed {
-        let mut page = vec![0; PAGE_BYTES];
-        cache.forks.read(time, line + OFFSET_BYTES, &mut page);
-        assert_eq!(page[0], 1);
+        let (StoredLine { slab, offset, holes, .. }, mut byte) = (SNAPSHOT.lock().unwrap()[&line].clone(), [0]);
+        let mut reader =
+            Reader::connect(slab.copies[0], &support::secret(), JobId(1), Duration::from_secs(60)).unwrap();
+        reader.read(slab.id, slab.copies[0].epoch, offset + u32::try_from(OFFSET_BYTES).unwrap(), &mut byte).unwrap();
+        assert!(byte == [1] && holes.iter().all(|hole| !hole.contains(&(line + OFFSET_BYTES))));
     }
     cache.forks.release(fork);
     assert!(words(&far).all(|word| word.load(Relaxed) == 2));

@@ -91,6 +91,9 @@ enum Command {
     /// Pass a job its system calls on far memory; started by `farside run`
     #[command(hide = true)]
     Gatekeeper,
+    /// Serve a job's forked children; started by its agent
+    #[command(hide = true)]
+    Guardian,
 }
 
 /// The arguments of a command that another program parses.
@@ -144,6 +147,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         }
         Command::Agent => run::agent::serve()?,
         Command::Gatekeeper => run::gate::keep()?,
+        Command::Guardian => run::guardian::serve()?,
     }
     Ok(0)
 }

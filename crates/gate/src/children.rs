@@ -1,9 +1,8 @@
 //! The forked children of jobs, which the gatekeeper looks after because it outlives both.
 //!
-//! A job serves such a child's page faults. If the child's userfaultfd were closed with the job, the child would read zeros. So
-//! each child entrusts the gatekeeper with a copy, and with a *lifeline* whose other end only the job has. The children with
-//! one lifeline are a *family*. When it closes, they are killed together: at once if the job has written to it, and otherwise
-//! if any of them needs a page. So none goes on without another's work.
+//! A job's guardian serves such a child's page faults. If the child's userfaultfd were closed with that process, the child would read
+//! zeros. So each child entrusts the gatekeeper with a copy, and with a *lifeline* whose other end only the guardian has. The children
+//! with one lifeline are a *family*. Once it has closed, they are killed together if any of them needs a page.
 //!
 //! A process can do this only to itself and to a family that it was born into, so it gains no power over strangers.
 
@@ -17,7 +16,7 @@ use farside_shelter::{Kept, Poller};
 use rustix::event::epoll::EventFlags;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
+use rustix::net::SendFlags;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal};
 
 use crate::Call;
@@ -53,7 +52,7 @@ struct Child {
 }
 
 enum Family {
-    /// The job lives, and this is the lifeline.
+    /// The guardian lives, and this is the lifeline.
     Served(Kept),
     Orphaned,
     Condemned,
@@ -136,13 +135,11 @@ impl Children {
         Ok(())
     }
 
-    /// A family's job has gone.
+    /// A family's guardian has gone.
     pub fn hear_lifeline(&mut self, poller: &Poller, cookie: u64) {
         let Some(Family::Served(lifeline)) = self.families.get(&cookie) else { return };
         poller.remove(lifeline);
-        let peek = |lifeline: BorrowedFd| rustix::net::recv(lifeline, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-        let is_condemned = matches!(lifeline.with(peek), Ok(Ok((1.., _))));
-        self.set_fate(poller, cookie, if is_condemned { Family::Condemned } else { Family::Orphaned });
+        self.set_fate(poller, cookie, Family::Orphaned);
     }
 
     pub fn hear_userfault(&mut self, poller: &Poller, number: u64) {
@@ -208,21 +205,20 @@ impl Child {
         }
     }
 
-    /// Writes to the child's own standard error, if it may and can do so at once.
     fn explain(&self) {
-        const WHY: &[u8] = b"farside: the child of a `fork` has touched far memory after the job had crashed or been \
+        const WHY: &str = "farside: the child of a `fork` has touched far memory after its job's guardian had been \
             killed. It is killed too, with the job's other forked children, rather than read wrong data\n";
-        let borrow_stderr =
-            |handle: BorrowedFd| rustix::process::pidfd_getfd(handle, libc::STDERR_FILENO, PidfdGetfdFlags::empty());
-        if let Ok(Ok(stderr)) = self.handle.with(borrow_stderr)
-            && is_writable(stderr.as_fd())
-        {
-            let _ = rustix::io::write(stderr, WHY);
-        }
+        let _ = self.handle.with(|handle| tell_process(handle, WHY));
     }
 }
 
-/// The job may have read of a fault and not answered it. A thread that is woken faults anew.
+/// Writes to the standard error of the process with this `handle`, if it may and can do so at once. Says whether it has.
+pub fn tell_process(handle: BorrowedFd, text: &str) -> bool {
+    let stderr = rustix::process::pidfd_getfd(handle, libc::STDERR_FILENO, PidfdGetfdFlags::empty());
+    stderr.is_ok_and(|stderr| is_writable(stderr.as_fd()) && rustix::io::write(stderr, text.as_bytes()).is_ok())
+}
+
+/// The guardian may have read of a fault and not answered it. A thread that is woken faults anew.
 fn wake(userfault: BorrowedFd) {
     // SAFETY: that is a `uffdio_range`.
     unsafe { libc::ioctl(userfault.as_raw_fd(), UFFDIO_WAKE, &[FAR_BASE, FAR_RANGE.len()]) };

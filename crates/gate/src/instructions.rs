@@ -5,28 +5,6 @@ use iced_x86::{Decoder, DecoderOptions, Mnemonic};
 
 pub(crate) const MOVE_TO_EAX: u8 = 0xb8;
 pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
-const INT_0X80: [u8; 2] = [0xcd, 0x80];
-/// Decoding that starts in the middle of an instruction falls into step within this distance, and tables seldom decode so far.
-/// It is less than the start-up code that linkers put between a file's data and its own functions.
-pub const RUN_UP_BYTES: usize = 128;
-const LONGEST_INSTRUCTION_BYTES: usize = 15;
-
-/// Whether `code` has an instruction for any system call at `from` or later. The same bytes inside another instruction do not count.
-///
-/// One of any 15 places in a row begins an instruction, so each is tried. What follows bytes that do not decode is taken for
-/// data, such as OpenSSL keeps among its code.
-pub fn has_call(code: &[u8], from: usize) -> bool {
-    let ends_with_call = |code: &[u8]| {
-        let mut decoder = Decoder::new(64, code, DecoderOptions::NONE);
-        let last = decoder.iter().try_fold(Mnemonic::INVALID, |_, it| (!it.is_invalid()).then(|| it.mnemonic()));
-        matches!(last, Some(Mnemonic::Syscall | Mnemonic::Int))
-    };
-    let places = [&SYSCALL, &INT_0X80].into_iter().flat_map(|bytes| memchr::memmem::find_iter(code, bytes));
-    places.filter(|&at| at >= from).any(|at| {
-        let mut starts = (at.saturating_sub(RUN_UP_BYTES)..=at).take(LONGEST_INSTRUCTION_BYTES);
-        starts.any(|start| ends_with_call(&code[start..at + SYSCALL.len()]))
-    })
-}
 
 /// Whether `code`, which begins a page, has a `syscall` instruction that returns to this offset in any page. Other bytes can pass for one.
 pub fn has_call_returning_to(code: &[u8], offset: usize) -> bool {
@@ -49,16 +27,6 @@ pub fn movable_start(code: &[u8], least_bytes: usize) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_call_is_an_instruction_and_not_part_of_one() {
-        let after_nops = |code: &[u8]| has_call(&[&[0x90; 2 * RUN_UP_BYTES], code].concat(), 0);
-        for call in [SYSCALL, INT_0X80] {
-            assert!(has_call(&call, 0) && !has_call(&call, 1) && after_nops(&call));
-            assert!(!after_nops(&[MOVE_TO_EAX, call[0], call[1], 0, 0]));
-            assert!(!after_nops(&[0x06, 0x90, call[0], call[1]]), "the first byte is no instruction");
-        }
-    }
 
     #[test]
     fn only_whole_instructions_that_do_not_depend_on_their_address_can_move() {

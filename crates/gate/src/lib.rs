@@ -32,7 +32,7 @@ mod trial;
 pub use addresses::{LOW_ADDRESSES, main_stacks, usual_range_at};
 pub use bypass::bypass;
 pub use c_library::CLibrary;
-pub use children::{UNSEEN_ADVICE, has_memory};
+pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
 pub use job::{Gate, entrust_child, is_behind_gate};
 pub use rules::{

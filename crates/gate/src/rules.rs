@@ -197,8 +197,6 @@ pub const RULES: &[(c_long, When)] = &[
 const WRAPPER_RULES: &[(c_long, When)] = &[
     (libc::SYS_futex, far_pointer(0)),
     (libc::SYS_futex, far_pointer(4)),
-    // A forked child tells its job of this.
-    (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_PDEATHSIG }),
     // A small child's runtime makes way for these.
     (libc::SYS_unshare, When::Always),
     (libc::SYS_setns, When::Always),

@@ -14,12 +14,14 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::Enquiry;
+use crate::{Enquiry, Estates};
 
 /// Any further processes are local.
 const SEATS: usize = 256;
 /// A child that is left behind at once has this long to start and to grow, before its job ends without it.
 const YOUTH: Duration = Duration::from_secs(1);
+
+const NAME: &str = "farside-commons";
 
 const OPEN: u32 = 0;
 const CLOSED: u32 = u32::MAX;
@@ -43,9 +45,11 @@ pub struct Commons {
     pub seats: [Seat; SEATS],
     /// Where a process asks for the lenders.
     pub enquiry: Enquiry,
+    /// The heaps that forked children read.
+    pub estates: Estates,
 }
 
-/// One program's place. The agent writes the first three fields, and clears all when it has ended.
+/// One program's place. The agent writes the first four fields, and clears all when it has ended.
 #[repr(C)]
 #[derive(Default)]
 pub struct Seat {
@@ -53,6 +57,8 @@ pub struct Seat {
     pub pid: AtomicU32,
     /// The number of its heap, or 0. It is set after `pid`, and cleared before.
     pub heap: AtomicU32,
+    /// The id of the process that serves its forked children.
+    pub guardian: AtomicU32,
     /// Its part of the budget; 0 until it has one.
     pub share_bytes: AtomicU64,
     /// It uses the lenders, or is about to.
@@ -84,7 +90,7 @@ impl Commons {
         if getrlimit(Resource::Fsize).current.is_some_and(|bytes| bytes < size_of::<Self>() as u64) {
             return Err(rustix::io::Errno::FBIG.into());
         }
-        let file = rustix::fs::memfd_create(c"farside-commons", MemfdFlags::CLOEXEC)?;
+        let file = rustix::fs::memfd_create(NAME, MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&file, size_of::<Self>() as u64)?;
         Ok(file)
     }
@@ -94,6 +100,12 @@ impl Commons {
         let (access, bytes) = (ProtFlags::READ | ProtFlags::WRITE, size_of::<Self>());
         // SAFETY: the mapping replaces nothing, and all who share it use it as these atomics.
         Ok(unsafe { &*rustix::mm::mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0)?.cast() })
+    }
+
+    /// Whether the process with this id has mapped any job's.
+    pub fn is_mapped_by(pid: u32) -> bool {
+        let mappings = std::fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
+        memchr::memmem::find(&mappings, NAME.as_bytes()).is_some()
     }
 
     /// Gives this process zeros of its own in place of what it has shared.
@@ -114,12 +126,14 @@ impl Commons {
         is_open
     }
 
-    /// Ends the job, unless another living process has a seat that `matters`. Says whether it has ended.
+    /// Ends the job, unless another living process has a seat that `matters`, or there is an estate. Says whether it has ended.
     pub fn close(&self, matters: impl Fn(&Seat) -> bool) -> bool {
         let own = std::process::id();
         let is_in_the_way = |seat: &Seat| matters(seat) && seat.pid.load(SeqCst) != own && seat.is_alive();
         self.door.fetch_update(SeqCst, SeqCst, |door| (door != CLOSED).then_some(own)).is_err()
-            || !self.seats.iter().any(is_in_the_way) && self.door.compare_exchange(own, CLOSED, SeqCst, SeqCst).is_ok()
+            || !self.seats.iter().any(is_in_the_way)
+                && self.estates.is_empty()
+                && self.door.compare_exchange(own, CLOSED, SeqCst, SeqCst).is_ok()
     }
 
     /// Whether the job has ended.
@@ -134,10 +148,19 @@ impl Commons {
     pub fn count_reserved(&self, seat: &Seat, bytes: u64, harmless_bytes: u64) -> u64 {
         seat.reserved_bytes.store(bytes, SeqCst);
         let heaps = || self.seats.iter().map(|seat| (seat, seat.reserved_bytes.load(SeqCst))).filter(|it| it.1 > 0);
-        match heaps().map(|it| it.1).sum() {
+        let left_bytes = self.estates.left_bytes.load(SeqCst);
+        match left_bytes + heaps().map(|it| it.1).sum::<u64>() {
             sum if sum <= harmless_bytes => sum,
-            _ => heaps().filter(|it| std::ptr::eq(it.0, seat) || it.0.is_alive()).map(|it| it.1).sum(),
+            _ => {
+                left_bytes
+                    + heaps().filter(|it| std::ptr::eq(it.0, seat) || it.0.is_alive()).map(|it| it.1).sum::<u64>()
+            }
         }
+    }
+
+    /// Whether the program that has the heap with this number may still be running.
+    pub fn has_living_owner(&self, heap: u32) -> bool {
+        self.seats.iter().any(|seat| seat.heap.load(SeqCst) == heap && seat.is_alive())
     }
 
     /// Call it before a fork, and before a child's `exec`.
@@ -162,6 +185,7 @@ impl Seat {
         let Self {
             pid,
             heap,
+            guardian: _,
             share_bytes,
             is_far,
             is_leaving,

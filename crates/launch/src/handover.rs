@@ -38,6 +38,7 @@ pub struct Admission {
     /// What it shares with the job's other processes.
     pub commons: &'static Commons,
     link: Link,
+    guardian: OwnedFd,
 }
 
 impl Admission {
@@ -50,12 +51,13 @@ impl Admission {
         }
         let settings = link.receive().map_err(silence)?;
         let commons = Commons::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
-        Ok(Self { settings, commons, link })
+        let guardian = passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?;
+        Ok(Self { settings, commons, link, guardian })
     }
 
-    /// Call it once the shelter is open.
-    pub fn into_feed(self) -> io::Result<(Settings, Feed)> {
-        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?))
+    /// Call it once the shelter is open. The last is the socket to the job's guardian.
+    pub fn into_feed(self) -> io::Result<(Settings, Feed, OwnedFd)> {
+        Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?, farside_shelter::shelter(self.guardian)))
     }
 }
 
@@ -167,10 +169,11 @@ fn greeting() -> (String, u16, u32) {
 }
 
 /// Answers a program that has called. `commons` is the file of the job's [`Commons`].
-pub fn send_admission(link: &Link, settings: &Settings, commons: impl AsFd) -> io::Result<()> {
+pub fn send_admission(link: &Link, settings: &Settings, commons: impl AsFd, guardian: OwnedFd) -> io::Result<()> {
     link.send(&greeting())?;
     link.send(settings)?;
-    passing::send(link, commons)
+    passing::send(link, commons)?;
+    passing::send(link, guardian)
 }
 
 /// The descriptor and the limit on the stack in `value`, if it was meant for this process and the socket is still the same.

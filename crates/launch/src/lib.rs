@@ -9,7 +9,9 @@
 
 mod commons;
 mod enquiry;
+mod estates;
 mod feed;
+pub mod forks;
 mod handover;
 mod invitation;
 mod layout;
@@ -24,6 +26,7 @@ mod sums;
 
 pub use commons::{Commons, Seat};
 pub use enquiry::Enquiry;
+pub use estates::Estates;
 pub use farside_wire::Member;
 pub use feed::{Event, Feed, Hold, Report};
 pub use handover::{

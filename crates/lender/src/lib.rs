@@ -34,6 +34,7 @@ mod polling;
 mod pull;
 mod pull_queue;
 mod reach;
+mod reader;
 #[cfg(feature = "regenerating")]
 mod regenerating;
 mod relay;
@@ -66,6 +67,7 @@ pub use buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
 pub use dial::{BRIDGE_PASS_BYTES, bridge_pass};
 pub use job_link::JobBandwidth;
 pub use reach::unreached;
+pub use reader::{Reader, list_members, visit};
 pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, query, reclaim};
 pub use slack::Promise;
 pub use state::Config;

@@ -115,7 +115,11 @@ fn visit(state: &Arc<State>, member: &Member, errands: &[Errand]) -> io::Result<
 }
 
 fn visit_by(bridge: Option<SocketAddr>, state: &State, member: &Member, errands: &[Errand]) -> io::Result<Vec<Stock>> {
-    let mut stream = dial_by(bridge, member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?;
+    run_there(dial_by(bridge, member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?, errands)
+}
+
+/// Returns the answers to the questions among the errands.
+pub(crate) fn run_there(mut stream: farside_transport::Stream, errands: &[Errand]) -> io::Result<Vec<Stock>> {
     let (mut stocks, mut received) = (Vec::new(), Vec::new());
     for batch in errands.chunks(ERRANDS_IN_FLIGHT) {
         stream.write_all(&batch.iter().flat_map(|&it| control::encode(&Word::Errand(it))).collect::<Vec<_>>())?;

@@ -8,7 +8,7 @@ extern "C" {
 
 /* Returns 0 once every heap write that happened before the call is on two lenders. In a forked child that includes
  * the heap that it has inherited. Stacks, globals and mappings of under 256 KiB are not heap. Otherwise it returns -1, with errno:
- *   EIO      two lenders were not in reach, or a forked child's parent was killed;
+ *   EIO      two lenders were not in reach;
  *   ENOMEM   the lenders have no room for the copy of heap that is local, such as what a child has inherited;
  *   ENOTSUP  the caller is a job's child that runs in local memory.
  * Outside `farside run` there is no far memory, and it returns 0 at once. */

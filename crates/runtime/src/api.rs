@@ -30,24 +30,13 @@ extern "C" fn farside_sync() -> c_int {
 /// The error has an `errno`, and the reason.
 fn sync() -> Result<(), (c_int, String)> {
     const IS_LOCAL: &str = "this child of a job runs in local memory; docs/limits/processes.md says which children do";
-    const NOT_BY_ANCESTOR: &str =
-        "the process from which this one has inherited its heap has gone, or cannot reach two lenders";
+    const LACKS_COPIES: &str = "the heap that this process has inherited is not on two lenders that answer";
     let job = JOB.get().filter(|job| Mode::get() == Mode::Far && job.wake());
     let job = job.ok_or_else(|| (libc::ENOTSUP, IS_LOCAL.into()))?;
-    // An ancestor that exits leaves its part in this process's local memory, and frees its copies. So that memory is copied
-    // last, and again if one has left meanwhile.
-    loop {
-        crate::fork::sync_snapshots(job).map_err(|_| (libc::EIO, NOT_BY_ANCESTOR.into()))?;
-        let kept = crate::fork::kept_snapshots(job);
-        let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
-        let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited.clone()).collect());
-        saved.map_err(|why| {
-            (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string())
-        })?;
-        if crate::fork::kept_snapshots(job) == kept {
-            return Ok(());
-        }
-    }
+    crate::fork::sync_snapshots().map_err(|_| (libc::EIO, LACKS_COPIES.into()))?;
+    let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
+    let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited.clone()).collect());
+    saved.map_err(|why| (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string()))
 }
 
 /// For the Python module: the job's totals as JSON, in the manner of `snprintf`. Outside a job the length is 0.

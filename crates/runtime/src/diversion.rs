@@ -121,17 +121,18 @@ pub(crate) fn replace(name: &CStr, target: usize) {
     }
 }
 
-/// Like [`replace`], and the function can still be called, as [`wrapped`]. There can be only one such.
-pub(crate) fn wrap(name: &CStr, target: usize) {
+/// Like [`replace`], and the function can still be called, as [`wrapped`]. There can be only one such. Says whether it is wrapped.
+pub(crate) fn wrap(name: &CStr, target: usize) -> bool {
     const JUMP_TO_NEXT_WORD: &[u8] = &[0xff, 0x25, 0, 0, 0, 0];
     let (entry, room) = (symbols::in_glibc(name), (wrapped as *const ()).addr());
     let overwritten_bytes = MOVE_TO_RAX.len() + size_of::<usize>() + JUMP_TO_RAX.len();
-    let Some(code) = first_bytes(entry) else { return };
-    let Some(bytes) = farside_gate::instructions::movable_start(&code, overwritten_bytes) else { return };
+    let Some(code) = first_bytes(entry) else { return false };
+    let Some(bytes) = farside_gate::instructions::movable_start(&code, overwritten_bytes) else { return false };
     let moved = [&code[..bytes], JUMP_TO_NEXT_WORD, &(entry + bytes).to_ne_bytes()].concat();
     if overwrite(room - room % PAGE_BYTES..room + moved.len(), room % PAGE_BYTES, &moved) {
         replace(name, target);
     }
+    first_bytes(entry).is_some_and(|now| now != code)
 }
 
 /// Room for the first instructions of the function that is [wrapped](wrap), and for a jump to the rest.

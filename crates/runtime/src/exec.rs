@@ -47,20 +47,20 @@ unsafe fn replace(
     };
     let thread = Thread::current();
     let Some(handover) = HANDOVER.get().filter(|_| job.place.is_first()) else {
-        let parted = thread.inside(|| (wind_up(job), fork::part_from_children(None, || false)));
+        let turn = thread.inside(|| wind_up(job));
         // SAFETY: the caller gave a list of C strings, or null.
         let mut given = unsafe { environment::entries(environment) };
         job.place.seat.is_seceding.store(given.any(|it| environment::value(it, HANDOVER_VARIABLE).is_some()), SeqCst);
         job.place.seat.is_leaving.store(true, SeqCst);
         let (failure, error) = (exec(environment), errno());
         job.place.seat.is_leaving.store(false, SeqCst);
-        drop(parted);
+        drop(turn);
         set_errno(error);
         return failure;
     };
     // SAFETY: as above.
     let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
-    let (entries, parted, turn) = thread.inside(|| {
+    let (entries, turn) = thread.inside(|| {
         let turn = wind_up(job);
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
             let is_descriptor = program.starts_with("/proc/self/fd");
@@ -73,7 +73,7 @@ unsafe fn replace(
             with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
         });
         let entries = prepared.unwrap_or_else(|why| end_job(format_args!("refused an `exec`. {why}")));
-        (entries, fork::part_from_children(None, || false), turn)
+        (entries, turn)
     });
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
     if crate::pthread::is_only_thread() {
@@ -82,7 +82,7 @@ unsafe fn replace(
     let (failure, error) = (exec(pointers.as_ptr()), errno());
     // It cannot fail, as it has just succeeded.
     let _ = handover.withdraw();
-    drop((pointers, entries, parted, turn));
+    drop((pointers, entries, turn));
     set_errno(error);
     failure
 }
@@ -92,6 +92,7 @@ fn wind_up(job: &Job) -> impl Sized + use<> {
     let turn = crate::halting::take_turn_to_end();
     crate::signals::refuse_unseen_handlers();
     crate::job::refuse_hidden_stores();
+    fork::take_leave(|| ());
     job.report(None);
     farside_shelter::yield_to_ending();
     turn
@@ -100,7 +101,7 @@ fn wind_up(job: &Job) -> impl Sized + use<> {
 /// Decides an `exec` that has not come through the C library's functions, and so carries no handover.
 pub(crate) fn refuse_bare() -> Verdict {
     let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return Verdict::Proceed };
-    if !job.place.is_first() && job.cache.forks.is_wholly_inherited() {
+    if !job.place.is_first() {
         job.place.seat.is_leaving.store(true, SeqCst);
         return Verdict::Proceed;
     }

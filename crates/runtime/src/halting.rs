@@ -1,6 +1,6 @@
 //! Stops the program's other threads, and its timers, when one of them exits.
 //!
-//! The kernel would end them at once. But a job's exit may wait long for its children or a lender, and meanwhile a thread
+//! The kernel would end them at once. But a job's exit may wait for a lender or for its agent, and meanwhile a thread
 //! could write a result that its watchdog has just ruled out. So each is then sent into a handler, and stays there.
 //!
 //! The signal is glibc's own for `setuid`, which no program blocks. It is sent to the process, so that the threads need not be listed.
@@ -17,12 +17,10 @@
 //!
 //! **Invariant: to threads that are not halted, an exit is merely slow.** It then leaves the program's signals, timers and pipes alone.
 //! Otherwise a thread could outlive its `SIGPIPE` or its alarm, and write a result that no stock run can.
-//! As the halt takes a moment and may end, the exit changes nothing that a thread could see until it has [made it final](make_final).
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
@@ -31,7 +29,7 @@ use rustix::thread::futex;
 use rustix_futex_sync::ReentrantMutex;
 
 use crate::glibc::{end_job, read_text};
-use crate::pthread::{is_only_thread, is_own_thread, program_threads};
+use crate::pthread::{is_only_thread, is_own_thread};
 use crate::signals::{FIRST_QUEUED_SIGNAL, SIGSETXID};
 use crate::small_stacks;
 
@@ -43,17 +41,13 @@ const STALL_SECONDS: u32 = 10;
 static TURN: PerProcess<ReentrantMutex<ThreadAddress, ()>> = PerProcess::empty();
 /// The process whose threads are to halt, or 0.
 static EXITING: AtomicU32 = AtomicU32::new(0);
-/// How many times the exit has been seen to wait for its children.
+/// How many times the exit has been seen to wait.
 static TICKS: AtomicU32 = AtomicU32::new(0);
-/// How many of the program's threads have halted, or will before they next run its code.
-static REACHED: AtomicUsize = AtomicUsize::new(0);
-/// The threads may never go on.
-static IS_FINAL: AtomicBool = AtomicBool::new(false);
 static MAY_SEND: AtomicBool = AtomicBool::new(true);
 static MAY_SET_ACTIONS: AtomicBool = AtomicBool::new(true);
 static MAY_SET_TIMERS: AtomicBool = AtomicBool::new(true);
 
-thread_local!(static IS_COUNTED: Cell<bool> = const { Cell::new(false) });
+thread_local!(static IS_REACHED: Cell<bool> = const { Cell::new(false) });
 
 /// The first thread to exit or to call `exec` decides what becomes of the job. The others wait here, unless that `exec` fails.
 #[must_use]
@@ -112,11 +106,11 @@ fn block(signals: u64) {
     let _ = unsafe { bypass(&Call::new(libc::SYS_rt_sigprocmask, &arguments)) };
 }
 
-/// Call it many times a second while the exit waits, in a critical section that never ends. `listen` has [`on_signal`] called, or
-/// returns false. Returns whether no other thread of the program runs on.
-pub(crate) fn halt_the_program(listen: fn() -> bool) -> bool {
+/// Call it whenever the exit has to wait, in a critical section that never ends. `listen` has [`on_signal`] called, or
+/// returns false.
+pub(crate) fn halt_the_program(listen: fn() -> bool) {
     if TICKS.fetch_add(1, SeqCst) > 0 {
-        return is_halted();
+        return;
     }
     let is_allowed = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst);
     if has_other_threads() && is_allowed && !small_stacks::may_exist() && !small_stacks::is_any_full() && listen() {
@@ -125,12 +119,10 @@ pub(crate) fn halt_the_program(listen: fn() -> bool) -> bool {
     } else if has_other_threads() {
         ask_agent_to_hold();
     }
-    let is_halted = is_halted();
-    if is_halted {
+    if is_halted() {
         shut_out_signals();
         silence_timers();
     }
-    is_halted
 }
 
 fn ask_agent_to_hold() {
@@ -159,35 +151,8 @@ fn silence_timers() {
     }
 }
 
-/// Waits for the halt to reach every thread, and says whether it has. From then on a stall ends the job.
-pub(crate) fn make_final() -> bool {
-    const TURNS_A_SECOND: u32 = 100;
-    // The caller needs no halt, and its handler must not count it again.
-    let caller = usize::from(!is_own_thread() && !IS_COUNTED.replace(true));
-    for _ in 0..STALL_SECONDS * TURNS_A_SECOND {
-        let reached = REACHED.load(SeqCst) + caller;
-        if program_threads().is_some_and(|threads| threads <= reached) {
-            IS_FINAL.store(true, SeqCst);
-            return is_halted();
-        }
-        TICKS.fetch_add(1, SeqCst);
-        std::thread::sleep(Duration::from_secs(1) / TURNS_A_SECOND);
-    }
-    false
-}
-
-/// Counts the calling thread once, unless it is ours or about to be gone. Says whether it did so now.
-fn count_as_reached() -> bool {
-    let is_new = !is_own_thread() && !farside_critical::is_thread_ending() && !IS_COUNTED.replace(true);
-    REACHED.fetch_add(usize::from(is_new), SeqCst);
-    is_new
-}
-
 fn refuse_to_go_on() -> ! {
-    end_job(
-        "the job's exit has stalled, and the threads that it halted cannot safely go on. The whole job ends here. \
-         Have the program wait for its children, or end them",
-    )
+    end_job("the job's exit has stalled, and the threads that it halted cannot safely go on. The whole job ends here.")
 }
 
 fn send(process_id: u32) {
@@ -204,7 +169,7 @@ pub(crate) unsafe fn on_signal(context: *mut libc::ucontext_t) {
     }
     send(process_id);
     // One more for each thread, so that a signal is still pending however many leave the runtime at once.
-    if count_as_reached() {
+    if !is_own_thread() && !farside_critical::is_thread_ending() && !IS_REACHED.replace(true) {
         send(process_id);
     }
     // SAFETY: passed on to the caller. The kernel's mask is the first word of that field, and it restores it when the handler returns.
@@ -219,9 +184,6 @@ pub(crate) unsafe fn on_signal(context: *mut libc::ucontext_t) {
     block(u64::MAX);
     await_stall(|| EXITING.load(SeqCst) == 0);
     EXITING.store(0, SeqCst);
-    if IS_FINAL.load(SeqCst) {
-        refuse_to_go_on();
-    }
     // SAFETY: passed on to the caller.
     if !finish_interrupted_call(unsafe { &mut (*context).uc_mcontext.gregs }) {
         await_stall(|| false);

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::ffi::{c_int, c_void};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_gate::{Call, bypass};
@@ -108,7 +108,7 @@ fn admit_child(link: Link) -> Option<Admission> {
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
     fork::watch()?;
-    let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
+    let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
     let filters = crate::sandboxes::count_filters();
     commons.filters.fetch_max(filters, SeqCst);
     // One is the gate's.
@@ -120,7 +120,7 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
     pthread::locate_slots();
-    start_heap(settings, feed, commons, || {
+    start_heap(settings, (feed, guardian), commons, || {
         signals::stand_in_for_core_dumps();
         signals::divert_glibc();
         children::prepare();
@@ -145,9 +145,9 @@ fn start_worker(parent: &'static Job) {
             // SAFETY: nothing of the program's has ever been there.
             unsafe { bypass(&Call::new(libc::SYS_munmap, &[addresses.start, addresses.len()])) }
                 .map_err(std::io::Error::from_raw_os_error)?;
-            let (commons, (mut settings, feed)) = (admission.commons, admission.into_feed()?);
+            let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
             settings.without.sections = true;
-            start_heap(settings, feed, commons, signals::adopt_handlers)
+            start_heap(settings, (feed, guardian), commons, signals::adopt_handlers)
         };
         if let Err(error) = crate::limits::around_start(|| allocators::without_the_programs(start)) {
             end_job(format_args!("cannot give a forked child far memory: {error}"));
@@ -156,7 +156,12 @@ fn start_worker(parent: &'static Job) {
 }
 
 /// Starts the runtime's threads. `finish` runs once the heap is far, while files can still be opened in the usual way.
-fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish: fn()) -> Result<(), Box<dyn Error>> {
+fn start_heap(
+    settings: Settings,
+    (feed, guardian): (Feed, OwnedFd),
+    commons: &'static Commons,
+    finish: fn(),
+) -> Result<(), Box<dyn Error>> {
     let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
     let tidy = || {
         crate::wires::sweep();
@@ -167,11 +172,8 @@ fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish:
             leave(status);
         }
     };
-    let before_exit = |status| {
-        fork::condemn_children();
-        job::abandon(status);
-    };
-    job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker })?;
+    let (before_exit, redirect_snapshots) = (job::abandon, fork::redirect_snapshots);
+    job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker, redirect_snapshots })?;
     farside_shelter::follow_ending(before_exit)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
@@ -181,7 +183,7 @@ fn start_heap(settings: Settings, feed: Feed, commons: &'static Commons, finish:
         crate::direct_io::needs_test()
     };
     job::JOB.get().inspect(|job| job.cache.lines.test_references_if(after_each_move));
-    fork::start_server()?;
+    fork::start(guardian)?;
     finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_clerk(gate)?;
@@ -234,17 +236,17 @@ fn leave(status: c_int) {
         halting::shut_out_signals();
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
-        let _parted = fork::part_from_children(Some(halting::make_final), halt_the_program);
+        fork::take_leave(halt_the_program);
         farside_shelter::yield_to_ending();
-        job::finish(status, || _ = halt_the_program());
-        job::say_goodbye(|| _ = halt_the_program());
+        job::finish(status, halt_the_program);
+        job::say_goodbye(halt_the_program);
         farside_shelter::yield_to_ending();
         exit_now(status)
     })
 }
 
-fn halt_the_program() -> bool {
-    halting::halt_the_program(ids::wrap_handler)
+fn halt_the_program() {
+    halting::halt_the_program(ids::wrap_handler);
 }
 
 #[unsafe(no_mangle)]
@@ -261,7 +263,7 @@ extern "C" fn _Exit(status: c_int) -> ! {
     _exit(status)
 }
 
-/// The C library's would end the job by its private `_exit`, before the child has been given its snapshot.
+/// The C library's would end the job by its private `_exit`, without its last statistics.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn daemon(keeps_folder: c_int, keeps_files: c_int) -> c_int {
     // SAFETY: that is its signature, and the other calls are the ones that it is documented to make.

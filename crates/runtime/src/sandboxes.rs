@@ -88,10 +88,6 @@ const DISPENSABLE: [(c_long, &[c_int], DoWithout); 10] = [
 
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
 pub(crate) fn serve(call: &Call) -> Verdict {
-    if call.number == libc::SYS_prctl && call.int(0) == libc::PR_SET_PDEATHSIG {
-        crate::fork::expect_death_signal(call.int(1));
-        return Verdict::Proceed;
-    }
     if call.number == libc::SYS_prctl && matches!(call.int(0), libc::PR_GET_THP_DISABLE | libc::PR_SET_THP_DISABLE) {
         // SAFETY: the program has asked for it, and the switch is the whole process's.
         let make = || Verdict::Return(unsafe { bypass(call) });

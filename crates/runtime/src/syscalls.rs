@@ -77,7 +77,7 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
         while gate.serve_one(decide) {
             retreat::end_if_left_behind();
         }
-        farside_shelter::end_job_after(EXIT_REFUSED, FORSAKEN, |_| crate::fork::kill_children())
+        farside_shelter::end_job(EXIT_REFUSED, FORSAKEN)
     };
     // The threads come first. If the program has another C library than `farside run`, starting one is a stopped call.
     (0..GATE_THREADS)

@@ -1,6 +1,6 @@
 //! The job's code at addresses that its descendants use too, where the gate cannot stop every call that matters.
 //!
-//! That is an executable built with `-no-pie`; and the libraries that a program starts with, if it could not be given addresses of
+//! That is the libraries that a program starts with, if it could not be given addresses of
 //! its own, as under a hard limit on the stack. Such code is fixed, so it is searched once for the instructions that the gate would
 //! miss. The rest of the libraries' range is then reserved, and the kernel puts later code where the gate sees it. Only a program
 //! that dictates an address can still put code there, and that is noted.
@@ -29,8 +29,6 @@ const CURE: &str = "Start the job without a hard limit on the stack (`ulimit -Hs
 
 /// A file that may do so unseen.
 static MAY_SET_HANDLERS: OnceLock<String> = OnceLock::new();
-/// Why the job may exit unseen, and what to do about it.
-static MAY_EXIT: OnceLock<String> = OnceLock::new();
 /// The lowest address of a main stack from which the gate sees every handler being set.
 static WATCHED_STACK: OnceLock<usize> = OnceLock::new();
 static HAS_PLACED_CODE: AtomicBool = AtomicBool::new(false);
@@ -46,23 +44,10 @@ pub(crate) fn survey(unseen_offsets: &[usize]) -> io::Result<()> {
     let functions = [symbols::in_glibc(c"_exit"), symbols::next(c"__tls_get_addr"), (survey as *const ()).addr()];
     let known: Vec<_> = code.iter().filter(|code| functions.iter().any(|it| code.addresses.contains(it))).collect();
     for code in code.iter().filter(|code| known.iter().all(|known| known.path != code.path)) {
-        let is_executable = LOW_ADDRESSES.contains(&code.addresses.start);
-        if !is_executable && usual_range_at(&code.addresses).is_none() {
-            continue;
-        }
         // The gate stops every such call of an executable's.
-        let offsets = if is_executable { &[] } else { unseen_offsets };
-        let name = code.path.display();
-        // Any call may be an exit, as its number can be computed, or be loaded before a jump.
-        let (sets_handlers, may_exit) = code.search(offsets).unwrap_or((!is_executable, true));
-        if sets_handlers {
-            MAY_SET_HANDLERS.get_or_init(|| name.to_string());
-        }
-        if may_exit {
-            let cure = if is_executable { "Build it without `-no-pie`" } else { CURE };
-            MAY_EXIT.get_or_init(|| {
-                format!("{name} may exit by a bare instruction, which would lose the child's work unseen. {cure}")
-            });
+        let is_unseen = !LOW_ADDRESSES.contains(&code.addresses.start) && usual_range_at(&code.addresses).is_some();
+        if is_unseen && code.search(unseen_offsets).unwrap_or(true) {
+            MAY_SET_HANDLERS.get_or_init(|| code.path.display().to_string());
         }
     }
     WATCHED_STACK.get_or_init(|| main_stacks().start);
@@ -83,11 +68,6 @@ pub(crate) fn explain_to_tuned_code() {
              the usual addresses of libraries. {CURE}"
         )));
     }
-}
-
-/// Fails if the job could exit without parting from a forked child.
-pub(crate) fn check_exits() -> io::Result<()> {
-    MAY_EXIT.get().map_or(Ok(()), |why| Err(io::Error::other(why.as_str())))
 }
 
 /// Whether the program has put code at a usual address since its start.
@@ -180,12 +160,12 @@ impl<'a> Code<'a> {
         Some(Self { addresses: addresses_of(fields)?, offset, path: OsStr::from_bytes(path).as_ref() })
     }
 
-    /// Whether it has a call that returns to one of these offsets in its page, and whether it has any call.
-    fn search(&self, offsets: &[usize]) -> io::Result<(bool, bool)> {
+    /// Whether it has a call that returns to one of these offsets in its page.
+    fn search(&self, offsets: &[usize]) -> io::Result<bool> {
         // This finds the program even if it has been deleted.
         let program = Path::new("/proc/self/exe");
         let file = File::open(if program.read_link().is_ok_and(|it| it == self.path) { program } else { self.path })?;
-        let (mut buffer, mut has_call, mut has_any) = (vec![0; PIECE_BYTES + PAGE_BYTES], false, false);
+        let (mut buffer, mut has_call) = (vec![0; PIECE_BYTES + PAGE_BYTES], false);
         let bytes = usize::try_from(file.metadata()?.len().saturating_sub(self.offset)).map_err(io::Error::other)?;
         let bytes = bytes.min(self.addresses.len());
         // Pieces overlap, for the instructions that straddle their ends.
@@ -193,8 +173,7 @@ impl<'a> Code<'a> {
             let piece = &mut buffer[..(bytes - start).min(PIECE_BYTES + PAGE_BYTES)];
             file.read_exact_at(piece, self.offset + start as u64)?;
             has_call |= offsets.iter().any(|&offset| instructions::has_call_returning_to(piece, offset));
-            has_any = has_any || instructions::has_call(piece, start.min(instructions::RUN_UP_BYTES));
         }
-        Ok((has_call, has_any))
+        Ok(has_call)
     }
 }

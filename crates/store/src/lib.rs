@@ -40,8 +40,9 @@ pub use channel::Channel;
 use control::{Control, Order};
 pub use farside_wire::{
     Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, Outlook,
-    SLAB_UNIT_BYTES, Secret, Whole,
+    SLAB_UNIT_BYTES, Secret, StoredLine, Whole,
 };
+use farside_wire::{Holder, Whereabouts};
 pub use pool::{MOST_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
 pub use request::{Gather, Op, Request};
@@ -170,6 +171,15 @@ impl Store {
         let mut copies = route.map(|route| route.copies.clone()).unwrap_or_default();
         copies.sort_unstable();
         Holders(FxBuildHasher.hash_one(copies))
+    }
+
+    /// How another process can read what the slab holds now. `None` if it has been released.
+    pub fn whereabouts(&self, slab: Slab) -> Option<Whereabouts> {
+        let tables = self.control.shared.view.read();
+        let route = tables.routes.get(slab.index())?.as_ref()?;
+        let contacts = route.copies.iter().map(|copy| tables.contacts[copy.index()]);
+        let copies = contacts.map(|it| Holder { lender: it.id, address: it.address, epoch: route.epoch }).collect();
+        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, copies })
     }
 
     /// Whether no lender that holds the slab answered when it was last asked.

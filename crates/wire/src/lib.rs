@@ -21,6 +21,7 @@ pub mod packing;
 mod partners;
 mod risks;
 mod secret;
+mod whereabouts;
 
 pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, most_heap_bytes};
 pub use checksum::Checksum;
@@ -30,6 +31,7 @@ pub use outlook::{Outlook, Whole};
 pub use partners::partners;
 pub use risks::Risks;
 pub use secret::{Secret, random_bytes};
+pub use whereabouts::{Holder, StoredLine, Whereabouts};
 
 /// A slab's size is a multiple of this.
 pub const SLAB_UNIT_BYTES: u64 = 2 << 20;

@@ -131,22 +131,23 @@ fn a_bare_exit_loses_no_childs_output() {
     for layout in layouts(&[OWN, HARD_LIMIT, LEGACY]) {
         assert_eq!(jobs.run(layout, &program.stock, &["exit", &library]).success(), SUM, "{layout}");
         for way in ["exit", "exit-constant"] {
-            let linked = jobs.run(layout, &with_library().stock, &[way, "linked"]);
-            match layout {
-                OWN => assert_eq!(linked.success(), SUM, "{way}"),
-                _ => linked.failure(EXIT_REFUSED, &["may exit by a bare instruction", "ulimit -Hs"]),
-            }
+            assert_eq!(jobs.run(layout, &with_library().stock, &[way, "linked"]).success(), SUM, "{layout}: {way}");
         }
     }
 }
 
 #[test]
-fn an_executable_without_pie_that_may_exit_unseen_cannot_fork() {
+fn nor_does_that_of_an_executable_without_pie() {
     let (jobs, program) = (Jobs::new(), without_pie().stock);
-    for way in ["exit", "exit-constant", "exit-i386"] {
-        let outcome = jobs.run(OWN, &program, &[way, "linked"]);
-        outcome.failure(EXIT_REFUSED, &["may exit by a bare instruction", "-no-pie"]);
+    let has_i386 = command(&program).arg("foreign").finish().stdout
+        == "-22
+";
+    for way in ["exit", "exit-constant"].into_iter().chain(has_i386.then_some("exit-i386")) {
+        assert_eq!(jobs.run(OWN, &program, &[way, "linked"]).success(), SUM, "{way}");
     }
+    assert_eq!(jobs.run(OWN, &calls(&["-no-pie"]).stock, &["exit", "generated"]).success(), SUM);
+    let outcome = jobs.run(OWN, &program, &["other-exits", "linked"]);
+    assert_eq!((outcome.status, &*outcome.stdout), (7, SUM), "{outcome:#?}");
 }
 
 #[test]
@@ -162,13 +163,14 @@ fn a_bare_exit_works_in_children_and_in_older_threads() {
 fn a_child_that_starts_the_executable_anew_never_runs_past_its_exit() {
     let (jobs, build) = (Jobs::new(), |flags: &[&str]| Program::compile("addresses/anew.c", flags).stock);
     let program = build(&["-no-pie"]);
-    jobs.run(OWN, &program, &["128", "fork"]).failure(EXIT_REFUSED, &["may exit by a bare instruction", "-no-pie"]);
-    for (program, arguments) in
-        [(&program, ["1", "fork"]), (&program, ["128", "spawn"]), (&build(&[]), ["128", "fork"])]
-    {
+    for (program, arguments) in [
+        (&program, ["1", "fork"]),
+        (&program, ["128", "fork"]),
+        (&program, ["128", "spawn"]),
+        (&build(&[]), ["128", "fork"]),
+    ] {
         assert_eq!(jobs.run(OWN, program, &arguments).success(), "700\n", "{arguments:?}");
     }
-    assert_eq!(jobs.run(OWN, &build(&["-no-pie", "-DLOOKALIKE"]), &["128", "fork"]).success(), "700\n");
 }
 
 #[test]

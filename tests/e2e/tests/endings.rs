@@ -125,16 +125,18 @@ fn no_stranger_is_signalled_under_another_namespaces_proc() {
 
 #[test]
 fn a_script_goes_on_when_a_step_that_has_a_forked_child_is_killed() {
-    let (night, job) = Night::start("$JOB orphan | cat > /dev/null; echo next");
-    assert_eq!(night.let_go(job).success(), "next\n");
+    let (night, job) = Night::start(&format!("$JOB orphan | {SUM}; echo next"));
+    assert_eq!(night.let_go(job).success(), "total 150\nnext\n");
 }
 
 #[test]
 fn an_exit_by_code_in_a_low_mapping_leaves_a_child_its_snapshot() {
-    let program = Program::compile("../bugs/generated-exit-leaves-a-child/p.c", &[]);
+    let program = Program::compile("exits/generated.c", &[]);
     let cluster = Cluster::start(3, "256MiB");
-    let output = cluster.run(&["--local-memory=64MiB"], program.stock).output().unwrap();
-    assert!(output.status.success() && output.stdout == b"131072\n", "{output:?}");
+    for arguments in [&[][..], &["dictated"]] {
+        let output = cluster.run(&["--local-memory=64MiB"], &program.stock).args(arguments).output().unwrap();
+        assert!(output.status.success() && output.stdout == b"131072\n", "{output:?}");
+    }
 }
 
 #[test]

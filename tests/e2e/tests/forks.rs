@@ -1,13 +1,11 @@
-//! A forked child keeps its snapshot for as long as the job lives. If Farside has to end a child, the whole job ends.
+//! A forked child keeps its snapshot for as long as it lives. If Farside has to end a child, the whole job ends.
 //!
 //! Most cases are in `tests/programs/torture/snapshots.c`, and check themselves.
 
 use std::path::Path;
 use std::process::Command;
 
-use farside_e2e::{
-    Cluster, Outcome, Program, Run, Signal, command, processes_with, root, scratch, signal, skip, wait_until,
-};
+use farside_e2e::{Cluster, Outcome, Program, Run, Signal, command, processes_with, root, scratch, signal, wait_until};
 
 const PYTHON: &str = "/usr/bin/python3";
 
@@ -87,7 +85,11 @@ fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
 #[test]
 fn forks_need_no_descriptors_of_the_programs() {
     let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
-    for case in ["more_children_than_descriptors", "fork_with_no_descriptor_to_spare"] {
+    for case in [
+        "more_children_than_descriptors",
+        "more_children_than_descriptors_without_threads",
+        "fork_with_no_descriptor_to_spare",
+    ] {
         let mut job = cluster.command("prlimit");
         job.arg("--nofile=512");
         // Without these rights, the limit also bounds the files that wait in sockets.
@@ -101,39 +103,36 @@ fn forks_need_no_descriptors_of_the_programs() {
     }
 }
 
-/// Each child takes several of the job's descriptors, so each of these limits has it lack another.
-#[test]
-fn no_child_is_left_waiting_when_the_job_cannot_keep_its_files() {
-    let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
-    for limit in 512..515 {
-        let mut job = cluster.command("prlimit");
-        job.arg(format!("--nofile={limit}")).args(["farside", "run", "--local-memory", "48MiB", "--"]);
-        job.arg(compile().far).args(["more_children_than_descriptors_without_threads", "4", "48"]);
-        job.env("MARK", folder.path()).finish().failure(78, &["cannot reach its parent's far memory"]);
-        wait_until("the job's processes to go", || processes_with(folder.path().to_str().unwrap()).is_empty());
-    }
-}
-
-/// Likewise. Below a limit of 16 it keeps no file in its own table.
-#[test]
-fn no_child_is_left_waiting_when_the_gatekeeper_cannot_keep_its_files() {
+/// Each child takes several of their descriptors, so each of these limits has them lack another. Below 16 they keep none in their own tables.
+fn no_child_is_left_waiting_without_files(name: &str) {
     let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
     for spare in 0..4 {
         let running = job(&cluster, "children_when_the_input_ends").env("MARK", folder.path()).start();
         running.wait_for_output("ready");
-        let gatekeeper = gatekeeper(folder.path());
-        let is_free = |number: &u32| std::fs::read_link(format!("/proc/{gatekeeper}/fd/{number}")).is_err();
+        let process = named(name, folder.path());
+        let is_free = |number: &u32| std::fs::read_link(format!("/proc/{process}/fd/{number}")).is_err();
         let limit = (0..).filter(is_free).nth(spare).unwrap();
-        command("prlimit").args([format!("--pid={gatekeeper}"), format!("--nofile={limit}")]).success();
+        command("prlimit").args([format!("--pid={process}"), format!("--nofile={limit}")]).success();
         running.finish().failure(78, &["Too many open files"]);
         wait_until("the job's processes to go", || processes_with(folder.path().to_str().unwrap()).is_empty());
     }
 }
 
-fn gatekeeper(mark: &Path) -> u32 {
-    let is_gatekeeper =
-        |id: &u32| std::fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(b"gatekeeper\0"));
-    processes_with(mark.to_str().unwrap()).into_iter().find(is_gatekeeper).unwrap()
+#[test]
+fn no_child_is_left_waiting_when_the_guardian_cannot_keep_its_files() {
+    no_child_is_left_waiting_without_files("guardian");
+}
+
+#[test]
+fn no_child_is_left_waiting_when_the_gatekeeper_cannot_keep_its_files() {
+    no_child_is_left_waiting_without_files("gatekeeper");
+}
+
+fn named(name: &str, mark: &Path) -> u32 {
+    let is_it = |id: &u32| {
+        std::fs::read_to_string(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(&format!("\0{name}\0")))
+    };
+    processes_with(mark.to_str().unwrap()).into_iter().find(is_it).unwrap()
 }
 
 #[test]
@@ -161,7 +160,7 @@ fn a_child_that_outlives_the_job_keeps_its_snapshot() {
 }
 
 #[test]
-fn no_thread_runs_on_while_an_exit_waits_for_a_child() {
+fn no_thread_runs_on_while_an_exit_waits_for_the_guardian() {
     std::thread::scope(|scope| {
         for case in ["watchdog_exits", "watchdog_exits_at_once", "watchdog_exits_quickly", "watchdog_exits_by_syscall"]
         {
@@ -186,7 +185,13 @@ fn no_thread_runs_on_while_an_exit_waits_for_a_lender() {
 fn exit_cleanly(flags: &[&str], cases: &[&str], output: &str) {
     let program = Program::compile("exits/exits.c", flags).far;
     let (cluster, folder) = (Cluster::start(3, "512MiB"), scratch());
-    let start = |case| cluster.run(&["--local-memory", "48MiB"], &program).arg(case).env("MARK", folder.path()).start();
+    let start = |case: &&str| {
+        // Writing those is what needs the lock.
+        let stats =
+            flags.contains(&"-DLOCKED_FILES").then(|| format!("--stats={}", folder.path().join(case).display()));
+        let options = Vec::from_iter(stats.as_deref().into_iter().chain(["--local-memory=48MiB"]));
+        cluster.run(&options, &program).arg(case).env("MARK", folder.path()).start()
+    };
     let jobs: Vec<_> = cases.iter().map(start).collect();
     wait_until("the jobs' processes to go", || {
         jobs.iter().all(|job| !job.is_running()) && processes_with(folder.path().to_str().unwrap()).is_empty()
@@ -257,14 +262,15 @@ fn a_thread_that_runs_on_during_an_exit_outlives_no_fatal_signal() {
 }
 
 #[test]
-fn a_child_that_outlives_a_killed_job_reads_no_zeros() {
-    let outcome = run("child_outlives_a_kill", 256);
-    assert!(outcome.stdout == "outlived\n" && !outcome.stderr.contains("does not hold"), "{outcome:#?}");
-}
-
-#[test]
-fn a_child_does_not_wait_for_ever_for_a_page_from_a_killed_job() {
-    assert_eq!(run("child_reads_while_its_job_is_killed", 256).stderr.matches("`fork`").count(), 1);
+fn children_that_outlive_a_killed_job_finish_their_work() {
+    for (case, output) in [
+        ("child_outlives_a_kill", "outlived\nok\n"),
+        ("child_reads_while_its_job_is_killed", "ok\n"),
+        ("family_outlives_a_kill", "ok\n"),
+    ] {
+        let outcome = run(case, 256);
+        assert!(outcome.stdout == output && outcome.status == 128 + Signal::KILL.as_raw(), "{outcome:#?}");
+    }
 }
 
 #[test]
@@ -273,7 +279,7 @@ fn a_job_whose_gatekeeper_is_killed_ends_with_its_children_and_one_message() {
     let running = job(&cluster, "child_reads_for_ever").env("MARK", folder.path()).start();
     running.wait_for_output("ready");
     let processes = || processes_with(folder.path().to_str().unwrap());
-    signal(gatekeeper(folder.path()), Signal::KILL);
+    signal(named("gatekeeper", folder.path()), Signal::KILL);
     wait_until("the job's processes to go", || !running.is_running() && processes().is_empty());
     let outcome = running.finish();
     outcome.failure(78, &[]);
@@ -281,55 +287,9 @@ fn a_job_whose_gatekeeper_is_killed_ends_with_its_children_and_one_message() {
 }
 
 #[test]
-fn the_children_of_a_killed_job_end_together_with_one_message() {
-    let outcome = run("family_outlives_a_kill", 256);
-    assert!(outcome.stdout.is_empty() && outcome.stderr.matches("`fork`").count() == 1, "{outcome:#?}");
-}
-
-#[test]
-fn a_child_that_is_too_large_to_leave_ends_the_job_with_one_message() {
-    if !is_root() {
-        return skip("only root can call `chroot`");
-    }
-    let outcome = run("child_too_large_to_leave", 256);
-    outcome.failure(78, &["would outlive the job"]);
-    assert_eq!(outcome.stderr.matches("`fork`").count(), 1, "{outcome:#?}");
-}
-
-#[test]
-fn a_child_that_is_too_large_to_leave_may_wait_for_the_jobs_end() {
-    if !is_root() {
-        return skip("only root can call `chroot`");
-    }
-    assert_eq!(run("children_too_large_to_leave_wait_for_the_job", 256).success(), "ok\n");
-    assert_eq!(run("logger_too_large_to_leave_waits_for_the_jobs_output", 256).success(), "ok\n");
-}
-
-#[test]
-fn but_its_pipe_stays_open_while_a_thread_of_the_job_runs_on() {
-    if !is_root() {
-        return skip("only root can call `chroot`");
-    }
-    run("child_too_large_to_leave_waits_for_a_thread_that_runs_on", 256).failure(78, &["would outlive the job"]);
-}
-
-#[test]
-fn or_while_the_halt_has_not_reached_one() {
-    if !is_root() {
-        return skip("only root can call `chroot`");
-    }
-    run("child_too_large_to_leave_waits_for_a_thread_that_the_halt_misses", 256)
-        .failure(78, &["would outlive the job"]);
-}
-
-#[test]
-fn and_no_thread_goes_on_once_its_pipe_is_closed() {
-    if !is_root() {
-        return skip("only root can call `chroot`");
-    }
-    let outcome = run("exit_stalls_when_it_has_closed_its_pipes", 256);
-    assert!(!outcome.stdout.contains("went on"), "{outcome:#?}");
-    outcome.failure(78, &["exit has stalled"]);
+fn a_child_may_wait_for_the_jobs_end() {
+    assert_eq!(run("children_wait_for_the_job", 256).success(), "ok\n");
+    assert_eq!(run("logger_waits_for_the_jobs_output", 256).success(), "ok\n");
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn signals_to_all_of_a_jobs_processes_reach_only_the_program() {
     let job = cluster.run(&OPTIONS, interrupted().stock).arg("warned").env("MARK", mark).start();
     job.wait_for_output("ready");
     let processes = processes_with(mark);
-    assert_eq!(processes.len(), 3, "the job, its agent and its gatekeeper");
+    assert_eq!(processes.len(), 4, "the job, its agent, its gatekeeper and its guardian");
     for which in [Signal::USR1, Signal::USR2, Signal::QUIT, Signal::ALARM, Signal::XCPU, Signal::TERM, Signal::ABORT] {
         processes.iter().for_each(|&process| signal(process, which));
     }

@@ -154,13 +154,13 @@ fn a_small_childs_sync_fails_without_lenders() {
 }
 
 #[test]
-fn a_sync_fails_once_the_parent_that_kept_the_snapshot_has_been_killed() {
+fn a_sync_succeeds_once_the_parent_has_been_killed() {
     let cluster = Cluster::start(LENDERS, "256MiB");
     let mut job = family(&cluster, FIRST_PROCESS, "80 sg").env("ONLY_SYNC", "1").start();
     assert_eq!(sync(&mut job).0, "saved");
     job.signal(Signal::KILL);
     wait_until("the parent to end", || !job.is_running());
-    assert_eq!(sync(&mut job).0, "EIO");
+    assert_eq!(sync(&mut job).0, "saved");
 }
 
 #[test]

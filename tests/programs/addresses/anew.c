@@ -14,15 +14,9 @@ static void ignore(int signal) {}
 
 static void exit_with_7(void) {
     signal(SIGSYS, ignore);
-#ifdef LOOKALIKE
-    // Its operand has the bytes of both instructions.
-    __asm__ volatile("mov $0x80cd050f, %%eax" : : : "rax");
-    _exit(7);
-#else
     volatile long hidden = SYS_exit_group;
     long number = hidden;
     __asm__ volatile("syscall" : "+a"(number) : "D"(7) : "rcx", "r11", "memory");
-#endif
 }
 
 int main(int count, char **arguments) {

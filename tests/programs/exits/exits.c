@@ -1,5 +1,5 @@
 // usage: exits CASE
-// The job exits with status 0 at an awkward moment, and leaves a child that prints a line some seconds later.
+// The job exits with status 0 at an awkward moment, and leaves a child that makes the exit slow, and then prints a line.
 #define _GNU_SOURCE
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -16,6 +16,7 @@
 #include <unistd.h>
 
 #include "../divert.h"
+#include "../slow_exit.h"
 
 #define PAGE 4096
 #define STACK_BYTES (16 << 10)
@@ -44,7 +45,7 @@ static int locked_statx(int folder, const char *path, int flags, unsigned mask, 
     return syscall(SYS_statx, folder, path, flags, mask, status);
 }
 
-// The runtime calls this as it reads the state of a child.
+// The runtime calls this as it writes its statistics.
 __attribute__((constructor)) static void divert_statx(void) { divert("statx", locked_statx); }
 #endif
 
@@ -157,11 +158,7 @@ int main(int argc, char **argv) {
         for (int turn = 0; turn < 250; turn++) usleep(1000);
         dprintf(1, "committed\n"), pause();
     }
-    if (!fork()) {
-        // It stays busy, so that the job waits for it.
-        for (time_t end = time(NULL) + (strstr(name, "runs_on_alarm") ? 7 : strstr(name, "alarm") ? 5 : 2); time(NULL) < end;) {}
-        dprintf(1, "child %d\n", table[5]), _exit(0);
-    }
+    if (!fork_and_slow_the_exit()) dprintf(1, "child %d\n", table[5]), _exit(0);
     if (!strcmp(name, "lock")) start(hold_lock, NULL, large);
     if (!strcmp(name, "lock_and_timer")) {
         static timer_t timer;

@@ -10,16 +10,10 @@ enum { PAGE = 4096, BYTES = 256 << 20 };
 uint64_t *volatile table;
 
 int main(void) {
-  pid_t parent = getpid();
   if (getchar() == EOF || !(table = malloc(BYTES))) return 3;
   for (size_t word = 0; word < BYTES / 8; word++) table[word] = 0xfa751dUL << 40 | word * 8 / PAGE;
   if (fork()) return 0;
   int result = farside_sync();
-  // A parent that has outlasted the sync takes its copies along.
-  if (!result && getppid() == parent) {
-    while (getppid() == parent) usleep(1000);
-    result = farside_sync();
-  }
   printf("%s %d\n", result ? "failed" : "saved", BYTES / PAGE);
   fflush(stdout);
   return getchar() != EOF;

@@ -1,6 +1,6 @@
 // A forked child keeps its snapshot, whatever it and its parent do afterwards.
 #include "torture.h"
-#include "../divert.h"
+#include "../slow_exit.h"
 
 #include <alloca.h>
 #include <dirent.h>
@@ -15,7 +15,6 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
-#include <sys/sysinfo.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <ucontext.h>
@@ -480,11 +479,11 @@ static void *commit_late(void *is_busy) {
     exit(0);
 }
 
-// One thread ends the job with status 3. The others would go on seconds later, while the exit waits for a busy child.
+// One thread ends the job with status 3. The others would go on seconds later, as the exit is slow.
 static void end_by_a_watchdog(void (*end)(int)) {
     shared_data = filled(LARGE, 1), end_job = end;
-    if (!fork()) {
-        for (time_t start = time(NULL); time(NULL) < start + 5;) CHECK(is_filled(shared_data, LARGE, 1));
+    if (!fork_and_slow_the_exit()) {
+        CHECK(is_filled(shared_data, LARGE, 1));
         _exit(0);
     }
     CHECK(!pthread_create(&(pthread_t){0}, NULL, commit_late, "") && !pthread_create(&(pthread_t){0}, NULL, commit_late, NULL));
@@ -497,95 +496,23 @@ CASE(watchdog_exits_at_once) { end_by_a_watchdog(_exit); }
 CASE(watchdog_exits_quickly) { end_by_a_watchdog(quick_exit); }
 CASE(watchdog_exits_by_syscall) { end_by_a_watchdog(exit_by_syscall); }
 
-// The job asks this how much memory is to spare once it has lost `/proc`.
-static int sysinfo_of_a_full_machine(struct sysinfo *machine) {
-    int result = syscall(SYS_sysinfo, machine);
-    machine->freeram = 0;
-    return result;
-}
-
-static void lose_all_spare_memory(void) { divert("sysinfo", sysinfo_of_a_full_machine), CHECK(!chroot("/usr/share") && !chdir("/")); }
-
-CASE(child_too_large_to_leave) { lose_all_spare_memory(), leave_a_child(); }
-
 static void *sleep_for_ever(void *unused) { return pause(), unused; }
 
 // One child waits for the end of a pipe, and the other and its own child are to die with their parents.
-CASE(children_too_large_to_leave_wait_for_the_job) {
+CASE(children_wait_for_the_job) {
     uint8_t *data = evicted(1);
     int ends[2], ready[2];
     CHECK(!pipe(ready) && !pthread_create(&(pthread_t){0}, NULL, sleep_for_ever, NULL));
-    lose_all_spare_memory();
     if (!fork()) fork(), prctl(PR_SET_PDEATHSIG, SIGTERM), _exit(write(ready[1], "", 1) + pause());
     CHECK(read(ready[0], &(char){0}, 1) == 1 && read(ready[0], &(char){0}, 1) == 1 && !pipe(ends));
     if (fork()) exit(0);
     CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
 }
 
-// The thread cannot be halted, and could go on writing to the pipe. So the child must not be shown its end.
-CASE(child_too_large_to_leave_waits_for_a_thread_that_runs_on) {
-    uint8_t *data = evicted(1);
-    int ends[2];
-    pthread_attr_t small;
-    CHECK(!pthread_attr_init(&small) && !pthread_attr_setstacksize(&small, 64 << 10));
-    CHECK(!pipe(ends) && !pthread_create(&(pthread_t){0}, &small, sleep_for_ever, NULL));
-    lose_all_spare_memory();
-    if (fork()) exit(0);
-    CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
-}
-
-// It blocks the halt's signal, which only a bare instruction can do.
-static void *write_unhalted(void *ends) {
-    long result = SYS_rt_sigprocmask;
-    register long set_bytes __asm__("r10") = 8;
-    __asm__ volatile("syscall" : "+a"(result) : "D"(SIG_BLOCK), "S"(&(uint64_t){1ul << 32}), "d"(0), "r"(set_bytes) : "rcx", "r11", "memory");
-    CHECK(write(((int *)ends)[1], "", 1) == 1);
-    return sleep_for_ever(NULL);
-}
-
-CASE(child_too_large_to_leave_waits_for_a_thread_that_the_halt_misses) {
-    uint8_t *data = evicted(1);
-    static int ends[2];
-    CHECK(!pipe(ends) && !pthread_create(&(pthread_t){0}, NULL, write_unhalted, ends) && read(ends[0], &(char){0}, 1) == 1);
-    lose_all_spare_memory();
-    if (fork()) exit(0);
-    CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
-}
-
-static int watched_pipe[2], job_id;
-static volatile int *is_pipe_closed;
-static __thread int is_writer;
-
-// Once the child has seen the pipe's end, it holds up the runtime's threads for ever.
-static int clock_that_stalls(clockid_t clock, struct timespec *time) {
-    while (*is_pipe_closed && !is_writer && getpid() == job_id) sleep(1);
-    return syscall(SYS_clock_gettime, clock, time);
-}
-
-static void *write_once_closed(void *unused) {
-    is_writer = 1;
-    while (!*is_pipe_closed) usleep(1000);
-    if (write(watched_pipe[1], "", 1) == 1) CHECK(write(1, "went on\n", 8) == 8);
-    return kill(job_id, SIGKILL), unused;
-}
-
-// A thread that went on would write to the pipe with success, and nobody would get that.
-CASE(exit_stalls_when_it_has_closed_its_pipes) {
-    uint8_t *data = evicted(1);
-    is_pipe_closed = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0), job_id = getpid();
-    CHECK(!pipe(watched_pipe) && !pthread_create(&(pthread_t){0}, NULL, write_once_closed, NULL));
-    divert("clock_gettime", clock_that_stalls), lose_all_spare_memory();
-    if (fork()) exit(0);
-    CHECK(!close(watched_pipe[1]) && !read(watched_pipe[0], &(char){0}, 1));
-    for (*is_pipe_closed = 1; getppid() == job_id;) usleep(10000);
-    _exit(!is_filled(data, BYTES, 1));
-}
-
 // The job's standard output leads to this child, which has its last line to write when that ends.
-CASE(logger_too_large_to_leave_waits_for_the_jobs_output) {
+CASE(logger_waits_for_the_jobs_output) {
     uint8_t *data = evicted(1);
     int ends[2];
-    lose_all_spare_memory();
     CHECK(!pipe(ends));
     if (fork()) exit(dup2(ends[1], 1) != 1 || dup2(ends[1], 2) != 2);
     CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
@@ -613,7 +540,7 @@ CASE(more_children_than_descriptors) {
     await(child);
 }
 
-// Likewise. The job can start no thread to hold the files for which it has no room.
+// Likewise. The job can start no thread.
 CASE(more_children_than_descriptors_without_threads) {
     struct sock_filter filter[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
@@ -673,11 +600,13 @@ CASE(child_reads_for_ever) {
     for (dprintf(1, "ready\n");;) CHECK(is_filled(data, 2 * LARGE, 1));
 }
 
-// The job is nearly always in the middle of serving the child.
+// The child is nearly always in the middle of a fault.
 CASE(child_reads_while_its_job_is_killed) {
     uint8_t *data = filled(2 * LARGE, 1);
+    pid_t job = getpid();
     if (fork()) usleep(200000), raise(SIGKILL);
-    for (uint64_t state = 0;;) *(volatile uint8_t *)(data + next_random(&state) % (2 * LARGE));
+    for (uint64_t state = 0; getppid() == job;) *(volatile uint8_t *)(data + next_random(&state) % (2 * LARGE));
+    CHECK(is_filled(data, 2 * LARGE, 1));
 }
 
 static void kill_at(int number) {
@@ -709,7 +638,7 @@ CASE(fork_under_a_filter_against_its_needs) {
     wait(NULL);
 }
 
-// One worker needs far memory, and its parent must not go on without it.
+// The workers need far memory once the job has been killed.
 CASE(family_outlives_a_kill) {
     uint8_t *data = evicted(1);
     pid_t job = getpid();
@@ -722,8 +651,7 @@ CASE(family_outlives_a_kill) {
     }
     for (kill(job, SIGKILL); getppid() == job;) usleep(1000);
     close(go[1]);
-    while (wait(NULL) > 0) {}
-    _exit(write(1, "went on\n", 8) < 0);
+    for (int status; wait(&status) > 0;) CHECK(status == 0);
 }
 
 // Each may be refused, but must not bring back the bytes that it has discarded.

@@ -88,10 +88,6 @@ impl Evictor {
         oldest.map(|id| self.send_parked(id)).is_some()
     }
 
-    pub(crate) fn parked_lines(&self) -> Vec<LineId> {
-        self.parked.lock().lines.keys().map(|&(_, id)| id).collect()
-    }
-
     pub(super) fn parked_bytes(&self) -> usize {
         self.parked.lock().bytes
     }

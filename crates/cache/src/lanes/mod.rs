@@ -47,10 +47,8 @@ const NO_READS_AHEAD_NS: u64 = 5_000_000_000;
 
 /// The most threads that serve faults.
 pub(crate) const MAX_HANDLERS: usize = 24;
-/// The threads that read snapshots for forked children.
-pub(crate) const FORK_READERS: usize = 3;
 /// Those, the janitor, the keeper and the thread that tidies sectors.
-const MOST_OWN_THREADS: usize = MAX_HANDLERS + FORK_READERS + 3;
+const MOST_OWN_THREADS: usize = MAX_HANDLERS + 3;
 
 /// The most lanes that a job has on a machine with this many cores.
 pub const fn most_lanes(cores: usize) -> usize {

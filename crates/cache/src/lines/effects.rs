@@ -48,14 +48,6 @@ impl LineGuard<'_> {
         }
     }
 
-    /// Like `move_in`, for bytes that have moved out and that the lenders may lack.
-    pub(super) fn move_back_in(&mut self) {
-        let pages = self.record.pages.as_ref().map_or(PageSet::ALL, |split| split.writing);
-        let absence = self.begin_return(self.frame.as_ref().expect("the line is in a frame"), pages);
-        self.move_in(pages, Heat::default());
-        self.end_absence(absence);
-    }
-
     pub(super) fn copy_in(&mut self, pages: &Range<usize>, bytes: &[u8], intent: Intent, heat: Heat) {
         assert_eq!(bytes.len(), pages.len() * PAGE_BYTES);
         self.is_small |= self.record.pages.is_none();
@@ -107,7 +99,6 @@ impl LineGuard<'_> {
             return None;
         }
         let (lines, mut frame) = (self.lines, self.slot());
-        self.left_at = lines.forks.time();
         let pages = all_pages.without(&frozen.pages);
         // SAFETY: the pages are this line's, and the slot is empty.
         let first_unmoved = unsafe { self.move_to_frame(pages, &frozen, &mut frame) };
@@ -115,10 +106,8 @@ impl LineGuard<'_> {
         if first_unmoved.is_some() || !lines.is_let_go(&frame, pages) {
             let unmoved = PageSet::from(first_unmoved.unwrap_or(LINE_PAGES)..LINE_PAGES);
             sys::await_remote_copies();
-            let absence = self.begin_return(&frame, pages.without(&unmoved));
             // SAFETY: these pages have just left.
             unsafe { lines.undo_move(&frame, pages.without(&unmoved), &frozen, self.id) };
-            self.end_absence(absence);
             lines.budget.release(frame, 0);
             return None;
         }
@@ -149,11 +138,8 @@ impl LineGuard<'_> {
     /// Whether no device holds any of these dirty pages. They are moved out and back again to find out, so the caller
     /// [excludes](super::fork_clock::ForkClock::exclude) forks.
     pub fn would_move(&mut self, pages: PageSet) -> bool {
-        // Other pages may be on their way to the lenders, and would need that time if they had to come back.
-        let left_at = self.left_at;
         // A move also fails if a stray read has mapped zeros in the empty frame, and the failure clears those away.
         let frame = (0..2).find_map(|_| self.move_out(pages));
-        self.left_at = left_at;
         let Some(frame) = frame else { return false };
         // SAFETY: these pages have just left, and nothing else maps a locked line.
         unsafe { self.lines.move_from_frame(&frame, pages, self.id) };
@@ -168,7 +154,7 @@ impl LineGuard<'_> {
         let is_clean = Some(unsafe { fingerprint_of(frame.start()) }) == self.fingerprint;
         self.frame = Some(frame);
         if !is_clean {
-            self.move_back_in();
+            self.move_in(PageSet::ALL, Heat::default());
         }
         is_clean
     }

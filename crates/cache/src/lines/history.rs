@@ -7,7 +7,8 @@
 //! - Otherwise the event is refused until the [keeper](crate::services::keeper) has copied the line to another place on the
 //!   lenders. Its thread waits, or uses the memory in place.
 //!
-//! A snapshot sees the first version that is later than its time, or else the line as it is.
+//! A snapshot sees the first version that is later than its time, or else the line as it is. Its reader is told of each such
+//! place: at the fork, and then before the line changes.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,11 +18,10 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
-use farside_store::{Slab, Store};
+use farside_store::{Slab, Store, StoredLine};
 
 use super::LineGuard;
-use crate::address::{LineId, PAGE_BYTES, PageSet, page_range};
-use crate::budget::Frame;
+use crate::address::{LineId, page_range};
 use crate::protocol::{Backing, Event, State};
 use crate::sys::Lock;
 
@@ -63,31 +63,14 @@ struct Version {
     until: u64,
     /// `None` for zeros.
     spot: Option<Spot>,
-    holes: PageSet,
     /// While the line has this epoch, the lenders still hold the same.
     epoch: Option<u32>,
-}
-
-/// Dirty pages that were out of their place for some time, and were put back unsaved. A fork at that time has missed them.
-pub(super) struct Absence {
-    times: Range<u64>,
-    pages: PageSet,
-    bytes: Vec<u8>,
 }
 
 #[derive(Default)]
 pub(super) struct History {
     /// Oldest first.
     versions: Vec<Version>,
-    absences: Vec<Absence>,
-}
-
-/// Where to read a line.
-#[derive(Clone, Copy)]
-pub(crate) struct Source {
-    /// `None` for zeros.
-    pub place: Option<(Slab, u32)>,
-    pub holes: PageSet,
 }
 
 /// The keeper's work.
@@ -167,36 +150,24 @@ impl LineGuard<'_> {
 
     /// Takes a copy of what the lenders hold of the line. `None` says that what a child lacks of it is zeros.
     pub fn add_version(&mut self, spot: Option<Spot>) {
-        let (since, until, holes) = (self.current_since(), self.lines.forks.tick(), self.holes());
+        let (since, until) = (self.current_since(), self.lines.forks.tick());
         let epoch = spot.as_ref().map(|_| self.line.epoch);
-        self.history.get_or_insert_default().versions.push(Version { until, spot, holes, epoch });
+        self.history.get_or_insert_default().versions.push(Version { until, spot, epoch });
         self.enlist(since..until);
     }
 
-    /// Makes the line's own place its last version, if it needs one and can be decommitted. Nothing may use that place again.
-    pub fn bequeath_place(&mut self, shelf: impl FnOnce(Slab) -> Arc<Shelf>) {
-        if self.line.on(Event::Decommit).is_some() && self.lacks_copy() {
+    /// Decommits the line if it can, and makes its own place its last version, if it needs one. Nothing may use that place again.
+    pub fn bequeath_place(&mut self, shelf: impl FnOnce(Slab) -> Arc<Shelf>) -> bool {
+        let needs_version = self.line.on(Event::Decommit).is_some() && self.lacks_copy();
+        if needs_version {
             let place = self.place();
             self.add_version(Some(Spot { shelf: shelf(place.slab), offset: place.offset }));
         }
-    }
-
-    /// Copies pages that are in a frame, and are about to be put back. Pass the result to [`Self::end_absence`].
-    pub(super) fn begin_return(&self, frame: &Frame, pages: PageSet) -> Absence {
-        let mut bytes = Vec::with_capacity(pages.bytes());
-        for run in pages.runs().map(|run| page_range(frame.start(), &run)) {
-            // SAFETY: the frame is ours, and can be read anywhere.
-            bytes.extend_from_slice(unsafe { std::slice::from_raw_parts(run.start as *const u8, run.len()) });
+        let is_done = self.fire(Event::Decommit);
+        if needs_version && !is_done {
+            self.history.as_mut().map(|history| history.versions.pop());
         }
-        Absence { times: self.left_at..u64::MAX, pages, bytes }
-    }
-
-    pub(super) fn end_absence(&mut self, absence: Absence) {
-        let times = absence.times.start..self.lines.forks.tick();
-        if !absence.bytes.is_empty() && self.lines.forks.any_within(times.clone()) {
-            self.history.get_or_insert_default().absences.push(Absence { times: times.clone(), ..absence });
-            self.enlist(times);
-        }
+        is_done
     }
 
     /// Lets sweeps find what has just been kept for these times.
@@ -214,52 +185,35 @@ impl LineGuard<'_> {
         let is_needless =
             |version: &mut Version| !forks.any_within(std::mem::replace(&mut since, version.until)..version.until);
         free.extend(history.versions.extract_if(.., is_needless).filter_map(|version| version.spot));
-        history.absences.retain(|absence| forks.any_within(absence.times.clone()));
-        if self.history.take_if(|history| history.versions.is_empty() && history.absences.is_empty()).is_some() {
+        if self.history.take_if(|history| history.versions.is_empty()).is_some() {
             self.lines.errands.with_history.lock().remove(&self.id);
         }
     }
 
-    /// What the lenders hold now, unless a write to that is under way.
-    pub fn current_source(&self) -> Option<Source> {
-        let machine = self.machine();
-        let place = (machine.backing == Backing::Stored).then(|| (self.place().slab, self.place().offset));
-        (!machine.is_writing && machine.drains == 0 && !machine.has_sectors())
-            .then(|| Source { place, holes: self.holes() })
+    /// Whether no write to the line's place on the lenders is under way.
+    pub fn is_at_rest(&self) -> bool {
+        !self.line.is_writing && self.line.drains == 0 && !self.line.has_sectors()
     }
 
-    /// What the lenders held at a snapshot's time, if they have changed since.
-    pub fn version_at(&self, time: u64) -> Option<Source> {
-        let version = self.versions().iter().find(|version| time < version.until)?;
-        Some(Source { place: version.spot.as_ref().map(|spot| (spot.shelf.slab, spot.offset)), holes: version.holes })
-    }
-
-    /// Whether the child of a fork at `time` may lack anything of the line but zeros.
-    pub fn has_bytes_for(&self, time: u64) -> bool {
-        let is_inherited = matches!(self.state(), State::Clean | State::Dirty) && self.mapped_at <= time;
-        let has_absence = self.history.iter().flat_map(|history| &history.absences).any(|it| it.times.contains(&time));
-        has_absence
-            || match self.version_at(time) {
-                Some(version) => version.place.is_some(),
-                None => !is_inherited && self.current_source().is_none_or(|source| source.place.is_some()),
-            }
-    }
-
-    /// The bytes that only this process holds for its children, each with the time at which they were put back.
-    pub fn absences(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        self.history.iter().flat_map(|history| &history.absences).map(|it| (it.times.end, &it.bytes[..]))
-    }
-
-    /// Adds to the whole pages at `address` those that neither the child of a fork at `time` nor the lenders have.
-    pub fn add_absent_pages(&self, time: u64, address: usize, into: &mut [u8]) {
-        let absences = self.history.iter().flat_map(|history| &history.absences);
-        for absence in absences.filter(|absence| absence.times.contains(&time)) {
-            for (page, bytes) in absence.pages.runs().flatten().zip(absence.bytes.chunks(PAGE_BYTES)) {
-                let offset = (self.id.start() + page * PAGE_BYTES).checked_sub(address);
-                if let Some(place) = offset.and_then(|offset| into.get_mut(offset..offset + PAGE_BYTES)) {
-                    place.copy_from_slice(bytes);
-                }
-            }
+    /// Where the snapshot that is being taken finds the line, which is at rest. `None` if its child needs only zeros.
+    pub fn place_for_snapshot(&mut self) -> Option<(Slab, u32)> {
+        if self.line.backing != Backing::Stored || matches!(self.state(), State::Clean | State::Dirty) {
+            return None;
         }
+        let (forks, epoch, place) = (&self.lines.forks, self.line.epoch, self.place());
+        match self.history.as_mut().and_then(|history| history.versions.last_mut()) {
+            // No further copy is made before the line changes.
+            Some(Version { until, spot: Some(spot), epoch: Some(copied) }) if *copied == epoch => {
+                *until = forks.tick();
+                Some((spot.shelf.slab, spot.offset))
+            }
+            _ => Some((place.slab, place.offset)),
+        }
+    }
+
+    /// Describes a place that has what the lenders hold of the line now.
+    pub fn stored_at(&self, (slab, offset): (Slab, u32), store: &Store) -> StoredLine {
+        let (start, slab) = (self.id.start(), store.whereabouts(slab).expect("the line keeps that slab"));
+        StoredLine { start, slab, offset, holes: self.holes().runs().map(|run| page_range(start, &run)).collect() }
     }
 }

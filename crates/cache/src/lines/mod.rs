@@ -109,9 +109,8 @@ pub(crate) struct Record {
     is_kept_small: bool,
     /// The phase of the [forks](fork_clock) in which it last got memory.
     filled_in: u64,
-    /// By their clock: since when it has been mapped whole, and when its dirty pages last began to move out.
+    /// By their clock: since when it has been mapped whole.
     mapped_at: u64,
-    left_at: u64,
     history: Option<Box<History>>,
     /// Of the line as a whole: it rises when a fault takes the line back before its frame has gone.
     pub heat: Heat,
@@ -333,6 +332,12 @@ impl LineGuard<'_> {
             |is_on| pages.runs().for_each(|run| lines.userfault.set_protected(&page_range(start, &run), is_on));
         let was_whole = matches!(self.state(), State::Clean | State::Dirty);
         let (drains, was_writing) = (self.line.drains, self.line.is_writing);
+        // A line that is mapped clean may turn out to be dirty. One that is hollowed reads as zeros before and after.
+        let is_seen_by_a_fork =
+            next.epoch != self.line.epoch && event != Event::Hollow || was_whole && event == Event::Evict;
+        if is_seen_by_a_fork && lines.forks.is_frozen() {
+            return false;
+        }
         // Sectors are written without an event, so none may be there at a fork.
         if event == Event::Share && lines.forks.is_forking() || next.epoch != self.line.epoch && !self.leave_version() {
             return false;
@@ -351,7 +356,6 @@ impl LineGuard<'_> {
                 Effect::Publish => self.publish(next),
                 Effect::Bump => self.bump(),
                 Effect::Admit => lines.table.admit_sectors(self.id),
-                Effect::MoveIn if event == Event::WriteFailed => self.move_back_in(),
                 Effect::MoveIn => self.move_in(pages, heat),
                 Effect::MoveInChecked => {
                     self.take_fingerprint();

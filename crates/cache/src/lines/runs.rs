@@ -34,12 +34,10 @@ impl LineGuard<'_> {
 
     /// Maps the parked ones of these `pages` again, with this `heat`. A whole line comes back whole.
     pub fn unpark(&mut self, pages: PageSet, heat: Heat) -> bool {
-        let (forks, parked) = (&self.lines.forks, self.pages().writing);
+        let parked = self.pages().writing;
         let is_all = self.state() == State::WritingLine || parked.without(&pages).is_empty();
         let event = if is_all { Event::Unpark } else { Event::UnparkPages };
-        // The child of a fork that has missed them expects them from the lenders.
-        let no_fork = forks.try_exclude();
-        if no_fork.is_none() || forks.any_within(self.left_at..u64::MAX) || !self.may_move_back() {
+        if !self.may_move_back() {
             return false;
         }
         if self.state() == State::WritingLine {

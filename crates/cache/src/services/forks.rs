@@ -1,23 +1,22 @@
 //! What a forked child needs from the cache: far memory as it was at the fork.
 //!
 //! The kernel gives the child the pages that are mapped, copy-on-write, at the same instant as the rest of the process.
-//! Every other page is on the lenders or on its way there, and is read for the child when it touches it. Lines keep
-//! their [history](crate::lines::history) for that, until the fork's snapshot is released.
+//! Every other page is on the lenders, and a [snapshot](Forks::take_snapshot) lists where, so that another process can read it.
+//! Lines keep their [history](crate::lines::history) for that reader, until the snapshot is released.
 
-use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use farside_abi::{FAR_RANGE, LINE_BYTES};
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Rank;
-use farside_store::{Class, Op};
+use farside_store::{Store, StoredLine};
 
-use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, narrow, page_range};
+use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
 use crate::config::Config;
 use crate::eviction::Evictor;
-use crate::lanes::{FORK_READERS, Lanes};
+use crate::lanes::Lanes;
 use crate::lines::fork_clock::Fork;
-use crate::lines::holes::zero_holes;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::State;
@@ -28,7 +27,7 @@ use crate::table::{Home, Table};
 /// A child cannot give up what it reads of a line that it has inherited in part. Such lines may be this fraction of the budget.
 const SPLIT_LINES_DIVISOR: usize = 2;
 
-/// Prepares for `fork`, and serves the children's reads.
+/// Prepares for `fork`, and keeps the children's snapshots.
 pub struct Forks {
     config: &'static Config,
     table: Table,
@@ -36,27 +35,47 @@ pub struct Forks {
     lines: &'static Lines,
     evictor: &'static Evictor,
     sharing: &'static Sharing,
+    store: Arc<Store>,
 }
 
 impl Forks {
-    pub(crate) fn new(pager: &'static Pager) -> Self {
+    pub(crate) fn new(pager: &'static Pager, store: Arc<Store>) -> Self {
         let &Pager { config, table, lanes, lines, evictor, sharing, .. } = pager;
-        Self { config, table, lanes, lines, evictor, sharing }
+        Self { config, table, lanes, lines, evictor, sharing, store }
     }
 
-    /// Starts the threads that may call [`read`](Self::read). Each has a lane of its own.
-    pub fn start_readers(&self, reader: impl FnOnce() + Clone + Send + 'static) -> io::Result<()> {
-        (0..FORK_READERS).try_for_each(|_| sys::spawn("farside-reader", reader.clone()))
-    }
-
-    /// Prepares for the kernel to copy the process. The fork's snapshot is kept until it is [released](Self::release).
-    /// One thread at a time may be between this call and [`end_fork`](Self::end_fork).
-    pub fn begin_fork(&self) -> Fork {
+    /// Prepares for the kernel to copy the process. One thread at a time may be between this call and [`end_fork`](Self::end_fork).
+    pub fn begin_fork(&self) {
         self.evict_surplus_split_lines();
-        let fork = self.lines.forks.begin_fork();
+        self.lines.forks.begin_fork();
         self.sharing.recall_all();
         set_inherited(true);
-        fork
+    }
+
+    /// Fixes what the child of the fork that has begun will lack, and says whether that may be anything but zeros.
+    ///
+    /// No dirty page can be evicted from now until [`end_fork`](Self::end_fork). So the caller must not touch far memory
+    /// meanwhile, nor wait for a thread that does.
+    pub fn freeze(&self) -> bool {
+        self.lines.forks.freeze();
+        !self.is_wholly_inherited()
+    }
+
+    /// Keeps what the child of a frozen heap will lack, until that is [released](Self::release), and says where it is. Take all of
+    /// the lines before the kernel copies the process: it waits for their write-backs.
+    pub fn take_snapshot(&self) -> (Fork, impl Iterator<Item = StoredLine>) {
+        let at_rest = |id| {
+            let mut wait = SpinWait::default();
+            loop {
+                if let Some(line) = Some(self.lines.line(id)).filter(LineGuard::is_at_rest) {
+                    return line;
+                }
+                self.evictor.hurry(id);
+                self.lanes.help_writes(&mut wait);
+            }
+        };
+        let describe = |mut line: LineGuard| line.place_for_snapshot().map(|place| line.stored_at(place, &self.store));
+        (self.lines.forks.add_snapshot(), self.lines.recorded().map(at_rest).filter_map(describe))
     }
 
     /// Evicts whole dirty lines beyond `most_bytes`, as far as they will go. A child would keep them local for as long as it lives.
@@ -93,16 +112,6 @@ impl Forks {
         set_inherited(false);
         // SAFETY: it follows `begin_fork`.
         unsafe { self.lines.forks.end_fork() };
-    }
-
-    /// In the child: the time of its fork.
-    pub fn time(&self) -> u64 {
-        self.lines.forks.time()
-    }
-
-    /// Takes the [time](Self::time) that a fork's child has found.
-    pub fn set_time(&self, fork: Fork, time: u64) {
-        self.lines.forks.narrow(fork, time..time.saturating_add(1));
     }
 
     /// Nobody will read this fork's snapshot any more.
@@ -163,42 +172,6 @@ impl Forks {
                 }
             }
         });
-    }
-
-    /// The starts of the lines in which the child of a fork at `time` may lack anything but zeros.
-    pub fn lines_to_read(&self, time: u64) -> Vec<usize> {
-        self.lines.recorded().filter(|&id| self.lines.line(id).has_bytes_for(time)).map(LineId::start).collect()
-    }
-
-    /// Reads whole pages of one line as they were at the time of a fork that has not been released. Of the pages that were
-    /// mapped and writable then, it may read anything.
-    pub fn read(&self, time: u64, address: usize, into: &mut [u8]) {
-        let id = LineId::of(address).expect("only far memory has snapshots");
-        let mut wait = SpinWait::default();
-        loop {
-            let Some(line) = self.lines.line_if_ever_committed(id) else { return into.fill(0) };
-            let (version, current) = (line.version_at(time), line.current_source());
-            drop(line);
-            let Some(source) = version.or(current) else {
-                self.evictor.hurry(id);
-                self.lanes.help_writes(&mut wait);
-                continue;
-            };
-            match source.place {
-                None => into.fill(0),
-                Some((slab, offset)) => {
-                    let op = Op::Read { offset: offset + narrow(address - id.start()), into };
-                    // SAFETY: the buffer is borrowed until the ticket is done.
-                    unsafe { self.lanes.own().read(slab, Class::Demand, op) }.finish();
-                    zero_holes(source.holes, address, into);
-                }
-            }
-            // A change that has begun meanwhile has left a version.
-            let line = self.lines.line(id);
-            if version.is_some() || line.version_at(time).is_none() {
-                return line.add_absent_pages(time, address, into);
-            }
-        }
     }
 }
 

@@ -89,7 +89,7 @@ impl Keeper {
             if !line.lacks_copy() {
                 return;
             }
-            let (place, epoch) = (line.current_source().and_then(|source| source.place), line.machine().epoch);
+            let (place, epoch) = (line.is_at_rest().then(|| line.place()), line.machine().epoch);
             drop(line);
             let Some(place) = place else {
                 self.lanes.help_writes(&mut wait);
@@ -97,14 +97,18 @@ impl Keeper {
             };
             match self.take_spot() {
                 Ok(spot) => {
-                    if let Err(error) = self.copy(place, &spot) {
+                    if let Err(error) = self.copy((place.slab, place.offset), &spot) {
                         if !self.failures.report(&error, since_ns) {
                             self.config.end_job(&error);
                         }
                         return self.free.push(spot);
                     }
-                    let mut line = self.lines.line(id);
+                    // A fork that has listed the old place must have told of it first.
+                    let (_thawed, mut line) = (self.lines.forks.keep_thawed(), self.lines.line(id));
                     return if line.machine().epoch == epoch {
+                        let places = [(place.slab, place.offset), (spot.shelf.slab, spot.offset)];
+                        let [from, to] = places.map(|place| line.stored_at(place, &self.store));
+                        (self.config.redirect_snapshots)(from, to);
                         line.add_version(Some(spot))
                     } else {
                         self.free.push(spot)

@@ -491,7 +491,7 @@ impl AddressSpace {
             let line = self.when_possible(id, |line| {
                 if leaving.contains_key(&line.place().slab) {
                     let new = |slab| Shelf::new(slab, false, &self.store, &self.lines.errands);
-                    line.bequeath_place(|slab| Arc::clone(shelves.entry(slab).or_insert_with(|| new(slab))));
+                    return line.bequeath_place(|slab| Arc::clone(shelves.entry(slab).or_insert_with(|| new(slab))));
                 }
                 line.fire(Event::Decommit)
             });
@@ -536,19 +536,19 @@ impl AddressSpace {
             let mut wait = SpinWait::default();
             loop {
                 let strays = self.strays.lock();
-                let mut line = self.lines.line(from);
+                let (mut line, mut to) = (self.lines.line(from), self.lines.line(to));
                 let (machine, ticket) = (line.machine(), line.ticket);
                 if matches!(machine.state, State::Absent | State::Staged | State::Clean | State::Dirty)
                     && machine.drains == 0
+                    && !self.lines.forks.is_frozen()
                     && line.leave_version()
                 {
                     // SAFETY: the line is vacant; a stray read may have mapped zeros there.
-                    unsafe { sys::drop_pages(&to.range()) };
-                    let mut to = self.lines.line(to);
+                    unsafe { sys::drop_pages(&to.id.range()) };
                     assert!(to.leave_version(), "a vacant line needs no copy");
                     break line.relocate(&mut to);
                 }
-                drop((line, strays));
+                drop((line, to, strays));
                 self.sharing.recall(from);
                 self.evictor.hurry(from);
                 self.evictor.evict(from, |line| matches!(line.state(), State::CleanPages | State::DirtyPages));

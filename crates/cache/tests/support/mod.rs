@@ -14,7 +14,7 @@ const LENDERS: usize = 3;
 const LENDER_BYTES: u64 = 1 << 30;
 const CHILD_ARGUMENTS: [&str; 4] = ["--exact", "support::lenders", "--ignored", "--nocapture"];
 
-fn secret() -> Secret {
+pub fn secret() -> Secret {
     Secret::from_bytes(b"the cache's tests")
 }
 

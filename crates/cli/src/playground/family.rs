@@ -21,6 +21,7 @@ use signal_hook::iterator::exfiltrator::SignalOnly;
 
 /// What a keeper gets from the kernel when the process above it has been killed.
 const ORPHANED: Signal = Signal::USR1;
+const ORPHANS_TIME: Duration = Duration::from_secs(10);
 
 pub enum Event {
     /// The playground was told to stop.
@@ -31,6 +32,8 @@ pub enum Event {
 
 pub struct Family {
     signals: SignalDelivery<UnixStream, SignalOnly>,
+    /// It has been told to.
+    is_stopping: bool,
 }
 
 impl Family {
@@ -41,7 +44,7 @@ impl Family {
             [SIGINT, SIGTERM, SIGCHLD, ORPHANED.as_raw()].into_iter().chain((!ignores_hangups()).then_some(SIGHUP));
         let signals = SignalDelivery::with_pipe(read, write, SignalOnly, heeded)?;
         process::set_child_subreaper(Some(process::getpid()))?;
-        Ok(Self { signals })
+        Ok(Self { signals, is_stopping: false })
     }
 
     /// Passes signals on to `child` until it ends, or has outstayed the first of them by `patience`. Returns a status.
@@ -63,11 +66,26 @@ impl Family {
         }
     }
 
+    /// Gives the processes that jobs have left behind some time to finish, unless the playground is told to stop.
+    pub fn await_orphans(&mut self) -> Result<()> {
+        let is_a_jobs = |pid: u32| farside_launch::Commons::is_mapped_by(pid) && !crate::family::runs_farside(pid);
+        let began = Instant::now();
+        while !self.is_stopping && children().iter().any(|pid| is_a_jobs(pid.as_raw_pid().cast_unsigned())) {
+            if began.elapsed() >= ORPHANS_TIME {
+                eprintln!("farside: the playground stops, and with it the processes that its command has left behind");
+                break;
+            }
+            self.next_event(Some(ORPHANS_TIME / 100))?;
+        }
+        Ok(())
+    }
+
     /// Waits for the next event, for at most `patience` between wake-ups.
     pub fn next_event(&mut self, patience: Option<Duration>) -> Result<Option<Event>> {
         let timeout = patience.map(Timespec::try_from).transpose()?;
         loop {
             if let Some(signal) = self.signals.pending().find(|&signal| signal != SIGCHLD) {
+                self.is_stopping = true;
                 return Ok(Some(Event::Signalled(signal)));
             }
             if let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {

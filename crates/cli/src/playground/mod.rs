@@ -208,7 +208,7 @@ fn wait_for_lenders(lenders: &[(Pid, PathBuf)], directory: Directory, family: &m
 
 fn run_command(command: &mut Command, family: &mut Family) -> Result<i32> {
     match family::spawn(command) {
-        Ok(child) => family.attend(child, COMMAND_STOP_TIME),
+        Ok(child) => family.attend(child, COMMAND_STOP_TIME).and_then(|status| family.await_orphans().map(|()| status)),
         Err(error) => {
             eprintln!("farside: cannot run {}: {error}", command.get_program().display());
             Ok(if error.kind() == ErrorKind::NotFound { 127 } else { 126 })

@@ -76,7 +76,7 @@ fn serve(deputy: &Deputy, commons: &Commons) {
     loop {
         first.take_if(|first| has_ended(first, Some(Duration::ZERO)));
         let (living, ended) = heaps(deputy.job, commons);
-        let is_over = commons.is_closed() || first.is_none() && living.is_empty();
+        let is_over = commons.is_closed() || first.is_none() && living.is_empty() && commons.estates.is_empty();
         deputy.rouse_agent(&mut was_stuck);
         if is_over {
             return;
@@ -113,7 +113,7 @@ fn heaps(job: JobId, commons: &Commons) -> (Vec<OwnedFd>, BTreeSet<JobId>) {
             // No number is used twice, so the seat has not changed hands meanwhile.
             Ok(_) | Err(Errno::SRCH) if is_far.load(SeqCst) && number != 0 && heap.load(SeqCst) == number => {
                 reserved_bytes.store(0, SeqCst);
-                ended.insert(job.heap(number));
+                ended.extend((!commons.estates.has(number)).then(|| job.heap(number)));
             }
             _ => {}
         }

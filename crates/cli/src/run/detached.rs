@@ -44,7 +44,7 @@ fn detach() -> io::Result<()> {
 ///
 /// It takes no signal that can be blocked. A scheduler or a service manager signals all of a job's processes together, and the
 /// job needs these to its end. They end with it in any case.
-fn isolate() -> io::Result<()> {
+pub(super) fn isolate() -> io::Result<()> {
     // SAFETY: the kernel reads one word.
     unsafe { libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_BLOCK, &u64::MAX, 0_usize, size_of::<u64>()) };
     // SAFETY: marking descriptors close-on-exec closes none that Rust still owns.

@@ -12,6 +12,7 @@ mod deputy;
 mod detached;
 mod freeing;
 pub mod gate;
+pub mod guardian;
 mod inherited;
 mod listing;
 mod mark;

@@ -1,7 +1,7 @@
-//! What a forked child does before `fork` returns in it, so that the job can serve its faults from outside.
+//! What a forked child does before `fork` returns in it, so that the job's guardian can serve its faults from outside.
 //!
 //! Nobody can take an anonymous page away from another process, but anybody can cut a page out of a file. So wherever the
-//! child has inherited nothing that it needs, it puts a private mapping of a file in memory, its *window*. The job fills the
+//! child has inherited nothing that it needs, it puts a private mapping of a file in memory, its *window*. The guardian fills the
 //! window and empties it again. A page that the child writes becomes its own, and stays.
 //!
 //! After `_Fork` the C library's locks may be held by threads that no longer exist, and so may the cache's. Nothing here takes one.
@@ -15,19 +15,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_cache::{Cache, Userfault};
 use farside_gate::{Call, bypass};
+use farside_launch::forks::{Mapping, Message};
 use linux_raw_sys::general::{UFFD_FEATURE_EVENT_REMAP, UFFD_FEATURE_EVENT_REMOVE, UFFD_FEATURE_EVENT_UNMAP};
 use rustix::fs::MemfdFlags;
 use rustix::process::Resource;
 
 use super::filters::{FORBIDS_USERFAULTFD, FORBIDS_WINDOW};
-use super::messages::{Mapping, Message};
 
 pub(crate) const WINDOW_NAME: &CStr = c"farside-window";
 
 /// Each piece of the window costs the child two of the 65,530 mappings that Linux allows by default.
 const MOST_PIECES: usize = 16 << 10;
 
-/// Returns once the job serves this process. A later descendant has inherited its window, and the job knows where that is.
+/// Returns once the guardian serves this process. A later descendant has inherited its window, and the guardian knows where that is.
 pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) -> io::Result<()> {
     if is_jobs_child {
         describe_memory(cache, socket)?;
@@ -36,7 +36,7 @@ pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) ->
     let events = UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_UNMAP;
     let userfault = Userfault::open_with(events, !FORBIDS_USERFAULTFD.load(Relaxed), borrow_device)?;
     Message::Userfault.send(socket, Some(userfault.as_fd()))?;
-    Message::Ready(cache.forks.time(), None).send(socket, None)?;
+    Message::Ready(None).send(socket, None)?;
     let (answer, lifeline) = Message::receive(socket)?;
     farside_gate::entrust_child(userfault.as_fd(), lifeline.ok_or(rustix::io::Errno::MFILE)?.as_fd())?;
     if matches!(answer, Message::KeepUserfault) {

@@ -1,4 +1,4 @@
-//! A forked process's connections to the ancestors whose heaps it has inherited. Each serves the faults on its own addresses.
+//! A forked process's connections to the job's guardian: one for each ancestor whose heap it has inherited.
 
 use std::os::fd::{BorrowedFd, FromRawFd, IntoRawFd, OwnedFd};
 use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -24,7 +24,7 @@ pub(super) fn lineage() -> impl Iterator<Item = &'static Job> {
     std::iter::successors(JOB.get(), |job| job.older)
 }
 
-/// The ancestors that serve this process, each with the connection to it.
+/// The ancestors whose heaps are served to this process, each with the connection for it.
 pub(super) fn servers() -> impl Iterator<Item = (&'static Job, &'static Connection)> {
     lineage().map(|job| (job, Connection::to(job))).filter(|(_, connection)| connection.socket.load(Relaxed) >= 0)
 }
@@ -56,11 +56,6 @@ impl Connection {
             self.owner.load(Relaxed) == std::process::id() && spares::is_socket(socket, self.inode.load(Relaxed));
         // SAFETY: it is open, and the runtime closes it only in a new child.
         is_open.then(|| unsafe { BorrowedFd::borrow_raw(socket) })
-    }
-
-    /// The ancestor has left.
-    pub fn forget(&self) {
-        self.socket.store(-1, Relaxed);
     }
 
     pub fn close_parents(&self) {

@@ -7,16 +7,9 @@ use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-const FOR_WINDOW: [c_long; 4] = [libc::SYS_memfd_create, libc::SYS_ftruncate, libc::SYS_fallocate, libc::SYS_pwrite64];
-const NEEDED: [(&str, c_long); 7] = [
-    ("prlimit64", libc::SYS_prlimit64),
-    ("socketpair", libc::SYS_socketpair),
-    ("dup2", libc::SYS_dup2),
-    ("epoll_ctl", libc::SYS_epoll_ctl),
-    ("epoll_pwait2", libc::SYS_epoll_pwait2),
-    ("openat", libc::SYS_openat),
-    ("getdents64", libc::SYS_getdents64),
-];
+const FOR_WINDOW: [c_long; 2] = [libc::SYS_memfd_create, libc::SYS_ftruncate];
+const NEEDED: [(&str, c_long); 3] =
+    [("prlimit64", libc::SYS_prlimit64), ("socketpair", libc::SYS_socketpair), ("openat", libc::SYS_openat)];
 
 pub(super) static FORBIDS_WINDOW: AtomicBool = AtomicBool::new(false);
 /// The device can make a userfaultfd too.

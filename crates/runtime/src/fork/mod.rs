@@ -1,17 +1,15 @@
-//! `fork` in a job: the child sees far memory as it was at the fork, for as long as the job lives.
+//! `fork` in a job: the child sees far memory as it was at the fork, whatever becomes of its parent.
 //!
 //! The child inherits the pages that are mapped, as it inherits all other memory. If far memory has never left the
-//! machine, that is all. Otherwise the [`child`] hands its faults to the job's [`server`], which reads the rest from the
-//! cache's snapshot. If a child cannot be served, the whole job ends with status 78. A child that has grown has a heap too, so its own children may have a [`connection`] to each of several servers.
+//! machine, that is all. Otherwise the [`child`] hands its faults to the job's [`guardian`], which reads the rest from the
+//! lenders. If a child cannot be served, the whole job ends with status 78. A child that has grown has a heap too, so its own children have a [`connection`] for each of several heaps.
 //!
 //! `vfork`, `posix_spawn`, `system` and `popen` need none of this: their children share the job's memory until `exec`.
 
 mod child;
 mod connection;
-mod feint;
 mod filters;
-mod messages;
-mod server;
+mod guardian;
 mod spares;
 mod streams;
 
@@ -21,15 +19,14 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use farside_abi::{EXIT_REFUSED, PAGE_BYTES};
-use farside_cache::{Fork, SignalMask, Wire};
+use farside_cache::{SignalMask, Wire};
 use farside_gate::{Call, bypass};
-use farside_shelter::PerProcess;
+use farside_launch::forks::{Message, pair};
 use libc::pid_t;
-use rustix::net::SendFlags;
 
 use crate::glibc::{self, __clone, Start, exit_now, say};
 use crate::job::{JOB, Job, local_ranges};
@@ -41,11 +38,11 @@ use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use filters::expect_filter;
-use messages::{Alarm, Message};
-use server::Parting;
+pub(crate) use guardian::{redirect_snapshots, take_leave};
 use spares::Room;
 
-static SERVER: PerProcess<server::Handle> = PerProcess::empty();
+/// Whether the C library's `fork` goes through [`fork_and_serve`].
+static IS_DIVERTED: AtomicBool = AtomicBool::new(false);
 /// The id of this process, if it is a forked child.
 static FORKED: AtomicU32 = AtomicU32::new(0);
 /// Held during a fork.
@@ -53,7 +50,7 @@ static TURN: Mutex<()> = Mutex::new(());
 
 /// A fork that the kernel has not finished.
 struct Forking {
-    /// Why the child has no connection to this process's own server.
+    /// Why the child has no connection for this process's own heap.
     failure: Option<io::Error>,
     /// If the connection needed it.
     room: Option<Room>,
@@ -75,6 +72,9 @@ pub(crate) fn watch() -> io::Result<()> {
     extern "C" fn before() {
         streams::hold();
         prepare();
+        if !IS_DIVERTED.load(Relaxed) {
+            hand_over();
+        }
     }
     extern "C" fn after() {
         in_parent();
@@ -84,7 +84,7 @@ pub(crate) fn watch() -> io::Result<()> {
         in_child();
         crate::job::allow_worker();
     }
-    diversion::wrap(c"_Fork", (fork_and_serve as *const ()).addr());
+    IS_DIVERTED.store(diversion::wrap(c"_Fork", (fork_and_serve as *const ()).addr()), Relaxed);
     register(before, after, after_in_child)
 }
 
@@ -95,6 +95,7 @@ extern "C" fn fork_and_serve() -> pid_t {
     let fork = || unsafe { diversion::wrapped() };
     let Some(prepared) = FORKING.take() else { return around(0, fork) };
     FORKING.set(Some(prepared));
+    hand_over();
     let child = fork();
     if child == 0 {
         in_child();
@@ -142,82 +143,31 @@ fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Resul
     }
 }
 
-/// Call it once the job has started.
-pub(crate) fn start_server() -> io::Result<()> {
-    feint::prepare();
-    let server = server::Handle::start(JOB.get().expect("the job has started"))?;
-    Room::make().give_back(SERVER.get_or_init(|| server).births.as_fd());
+/// Call it once the job has started, with the socket to its guardian.
+pub(crate) fn start(socket: OwnedFd) -> io::Result<()> {
+    Room::make().give_back(guardian::start(JOB.get().expect("the job has started"), socket)?.socket.as_fd());
     Ok(())
 }
 
 /// Call it before this process sets its hard limit on open files.
 pub(crate) fn expect_file_limit(hard_limit: u64) {
-    if let Some(socket) = socket_to_server().filter(|_| !spares::are_under(hard_limit)) {
+    if let Some(socket) = socket_to_guardian().filter(|_| !spares::are_under(hard_limit)) {
         between_forks(|| Room::make().give_back_under(hard_limit, socket));
     }
 }
 
 /// Runs `work`, which closes what it opens, with the spare descriptors free. Call it [`between_forks`].
 pub(crate) fn with_spare_descriptors<T>(work: impl FnOnce() -> T) -> T {
-    let Some(socket) = socket_to_server() else { return work() };
+    let Some(socket) = socket_to_guardian() else { return work() };
     let room = Room::make();
     let result = work();
     room.give_back(socket);
     result
 }
 
-/// Call it before this process asks for a signal at its parent's end.
-pub(crate) fn expect_death_signal(signal: c_int) {
-    connection::servers()
-        .filter_map(|(_, it)| it.socket())
-        .for_each(|socket| _ = Message::DeathSignal(signal).send(socket, None));
-}
-
 /// One of the sockets on which this process announces its forks.
-fn socket_to_server() -> Option<BorrowedFd<'static>> {
-    server().map(|server| server.births.as_fd()).or_else(|| connection::servers().find_map(|(_, it)| it.socket()))
-}
-
-fn server() -> Option<&'static server::Handle> {
-    SERVER.get().filter(|_| JOB.get().is_some_and(Job::is_this_process))
-}
-
-/// Call it just before the job exits or becomes another program, which ends its snapshots. No child is served until the
-/// result is dropped. If a child can neither be awaited nor left, the job ends with status 78. `while_waiting` is called
-/// many times a second, and never if there is no child. It says whether the program's other threads are halted.
-/// Only an exit has `halt_for_good`, which says whether they can never go on.
-#[must_use]
-pub(crate) fn part_from_children(halt_for_good: Option<fn() -> bool>, while_waiting: fn() -> bool) -> impl Sized {
-    let (server, job) = server().zip(JOB.get()).filter(|(_, job)| !job.cache.forks.is_wholly_inherited())?;
-    let mut parting = server.await_descendants(halt_for_good.is_none(), while_waiting);
-    if let Some(halt_for_good) = halt_for_good
-        && let Parting::NoRoom(death_signals) = &parting
-    {
-        if while_waiting() && halt_for_good() {
-            feint::let_go_of_pipes();
-            feint::send_death_signals(death_signals);
-        }
-        parting = server.await_descendants(true, while_waiting);
-    }
-    if matches!(parting, Parting::NoRoom(_)) {
-        job.cache.forks.end_job(
-            "the child of a `fork` would outlive the job, and this machine has no room for its far memory. The whole job \
-             ends here rather than lose the child's work. Have the program wait for its children, or end them",
-        );
-    }
-    Some(parting)
-}
-
-/// Has the descendants that the job serves killed as it ends.
-pub(crate) fn condemn_children() {
-    if let Some(server) = server() {
-        let _ = rustix::net::send(&server.lifeline, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
-    }
-}
-
-/// Does what the gatekeeper would do as the job ends.
-pub(crate) fn kill_children() {
-    server().into_iter().for_each(server::Handle::kill_descendants);
+fn socket_to_guardian() -> Option<BorrowedFd<'static>> {
+    guardian::get().map(|it| it.socket.as_fd()).or_else(|| connection::servers().find_map(|(_, it)| it.socket()))
 }
 
 /// Call it in a forked child that has just become another user. It gives up all that lets it change or end the job.
@@ -232,37 +182,25 @@ pub(crate) fn estrange() {
     }
 }
 
-/// It returns only if this process no longer depends on that `ancestor`.
-fn raise(alarm: Alarm, ancestor: &Job) {
-    // SAFETY: the page is mapped. The ancestor never serves it, and this process is killed meanwhile.
-    unsafe { ptr::with_exposed_provenance::<u8>(alarm.page(ancestor.cache.addresses().start)).read_volatile() };
+/// Has the job ended, because this process cannot fork. That takes neither a descriptor nor a system call.
+fn raise_alarm(ancestor: &Job) -> ! {
+    // SAFETY: the page is mapped. The guardian never serves it, and this process is killed meanwhile.
+    unsafe { ptr::with_exposed_provenance::<u8>(ancestor.cache.addresses().start).read_volatile() };
+    exit_now(EXIT_REFUSED)
 }
 
-/// Returns once the ancestors that serve the `worker` have saved their snapshots, or have left them to it.
-pub(crate) fn sync_snapshots(worker: &Job) -> io::Result<()> {
+/// Returns once two lenders hold all that the guardian serves to this process.
+pub(crate) fn sync_snapshots() -> io::Result<()> {
     let ask = |connection: &Connection| {
-        let (ours, servers) = messages::pair()?;
-        Message::Sync.send(connection.socket().ok_or(io::ErrorKind::NotConnected)?, Some(servers.as_fd()))?;
+        let (ours, guardians) = pair()?;
+        Message::Sync.send(connection.socket().ok_or(io::ErrorKind::NotConnected)?, Some(guardians.as_fd()))?;
         Ok::<_, io::Error>(ours)
     };
-    let asked: Vec<_> = connection::servers().map(|(ancestor, it)| (ancestor, without_forks(|| ask(it)))).collect();
-    asked.into_iter().try_for_each(|(ancestor, socket)| match socket.and_then(|socket| Ok(Message::receive(socket)?)) {
-        Err(error) if !has_left(ancestor, worker) => Err(error),
-        _ => Ok(()),
-    })
+    let asked: Vec<_> = connection::servers().map(|(_, it)| without_forks(|| ask(it))).collect();
+    asked.into_iter().try_for_each(|socket| Ok(Message::receive(socket?).map(drop)?))
 }
 
-/// How many ancestors still keep a snapshot for the `worker`. It never rises.
-pub(crate) fn kept_snapshots(worker: &Job) -> usize {
-    connection::servers().filter(|(ancestor, _)| !has_left(ancestor, worker)).count()
-}
-
-/// A server fills the first page of its addresses only when it has delivered all others.
-fn has_left(ancestor: &Job, worker: &Job) -> bool {
-    worker.cache.lines.present_pages(ancestor.cache.addresses().start).contains(0)
-}
-
-/// Whether an ancestor serves some of this process's faults.
+/// Whether the guardian serves some of this process's faults.
 pub(crate) fn is_served() -> bool {
     connection::servers().next().is_some()
 }
@@ -289,10 +227,10 @@ pub(crate) fn without_forks<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// Runs a call that unmaps or discards far memory in a descendant. The server must know which side of a fork it is on.
+/// Runs a call that unmaps or discards far memory in a descendant. The guardian must know which side of a fork it is on.
 pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
     // In any other process a bare fork is let through, and its child could inherit the lock.
-    if is_served() || server().is_some() { without_forks(call) } else { call() }
+    if is_served() || guardian::get().is_some() { without_forks(call) } else { call() }
 }
 
 fn prepare() {
@@ -303,30 +241,20 @@ fn prepare() {
     Thread::current().inside(|| {
         let stack = [here - PAGE_BYTES, here, here + PAGE_BYTES].map(keep_writable);
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let (mut room, mut failure) = (None, None);
-        let mut pair = || {
-            filters::check()?;
-            messages::pair().or_else(|_| (room.get_or_insert_with(Room::make), messages::pair()).1)
-        };
+        let mut room = None;
         for (ancestor, connection) in connection::servers() {
-            let announced = pair().and_then(|pair| announce_grandchild(pair, connection));
-            let announced = announced.inspect_err(|_| raise(Alarm::CannotFork, ancestor));
+            let announced = new_connection(&mut room).and_then(|pair| announce_grandchild(pair, connection));
+            connection.keep_childs(announced.unwrap_or_else(|_| raise_alarm(ancestor)));
             farside_cache::set_inherited(true);
-            // Otherwise the ancestor has left, and has given this process all of its snapshot.
-            announced.map_or_else(|_| connection.forget(), |socket| connection.keep_childs(socket));
         }
-        if let (Mode::Far, Some(job), Some(server)) = (Mode::get(), JOB.get(), SERVER.get()) {
+        if Mode::get() == Mode::Far {
             job.cache.forks.lighten(job.bytes_for_forks());
             job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
-            let (pair, fork) =
-                (crate::usual_addresses::check_exits().and_then(|()| pair()), job.cache.forks.begin_fork());
-            let announced = pair.and_then(|pair| announce(fork, pair, server.births.as_fd()));
-            let announced = announced.inspect_err(|_| job.cache.forks.release(fork));
-            failure = announced.map(|socket| Connection::to(job).keep_childs(socket)).err();
+            job.cache.forks.begin_fork();
         }
         let (_ranges, withheld) = (local_ranges::hold(), Withheld::hold());
         FORKING.set(Some(ManuallyDrop::new(Forking {
-            failure,
+            failure: None,
             room,
             stack,
             withheld,
@@ -337,16 +265,34 @@ fn prepare() {
     });
 }
 
-/// Returns the child's end of its connection.
-fn announce(fork: Fork, (childs_end, servers_end): (OwnedFd, OwnedFd), to: BorrowedFd) -> io::Result<OwnedFd> {
-    Message::Birth(fork).send(to, Some(servers_end.as_fd())).map(|()| childs_end)
+/// The last step before the system call. Other threads may have to wait from here on, so this one must not wait for them.
+fn hand_over() {
+    Thread::current().inside(|| {
+        let Some(mut forking) = FORKING.take() else { return };
+        if let (Mode::Far, Some(job)) = (Mode::get(), JOB.get())
+            && job.cache.forks.freeze()
+        {
+            let connection = new_connection(&mut forking.room).and_then(|(childs_end, guardians_end)| {
+                guardian::hand_over_snapshot(guardians_end.as_fd()).map(|()| childs_end)
+            });
+            forking.failure = connection.map(|socket| Connection::to(job).keep_childs(socket)).err();
+        }
+        FORKING.set(Some(forking));
+    });
 }
 
-/// Returns once the server has noted how this process's memory is mapped.
-fn announce_grandchild(pair: (OwnedFd, OwnedFd), connection: &Connection) -> io::Result<OwnedFd> {
-    let socket = announce(Fork(0), pair, connection.socket().ok_or(io::ErrorKind::NotConnected)?)?;
-    Message::receive(&socket)?;
-    Ok(socket)
+/// The child's end, and the guardian's.
+fn new_connection(room: &mut Option<Room>) -> io::Result<(OwnedFd, OwnedFd)> {
+    filters::check()?;
+    pair().or_else(|_| (room.get_or_insert_with(Room::make), pair()).1)
+}
+
+/// Returns the child's end, once the guardian has noted how this process's memory is mapped.
+fn announce_grandchild((childs_end, guardians_end): (OwnedFd, OwnedFd), own: &Connection) -> io::Result<OwnedFd> {
+    Message::Birth.send(own.socket().ok_or(io::ErrorKind::NotConnected)?, Some(guardians_end.as_fd()))?;
+    drop(guardians_end);
+    Message::receive(&childs_end)?;
+    Ok(childs_end)
 }
 
 fn take_forking() -> Option<Forking> {
@@ -358,7 +304,7 @@ fn in_parent() {
         let (Some(forking), Some(job)) = (take_forking(), JOB.get()) else { return };
         if Mode::get() == Mode::Far {
             job.cache.forks.end_fork();
-            if let (Some(error), false) = (&forking.failure, job.cache.forks.is_wholly_inherited()) {
+            if let Some(error) = &forking.failure {
                 job.cache.forks.end_job(&format!("cannot give the child of a `fork` its far memory: {error}"));
             }
         } else if is_served() {
@@ -366,7 +312,7 @@ fn in_parent() {
         }
         connection::lineage().for_each(|job| drop(Connection::to(job).take_childs()));
         if let Some(room) = forking.room
-            && let Some(socket) = socket_to_server()
+            && let Some(socket) = socket_to_guardian()
         {
             room.give_back(socket);
         }
@@ -384,8 +330,12 @@ fn in_child() {
         };
         farside_shelter::note_fork();
         FORKED.store(std::process::id(), Relaxed);
+        if failure.is_some() {
+            // The parent ends the job.
+            exit_now(EXIT_REFUSED);
+        }
         // The wires are the parent's.
-        std::mem::forget((stack, failure));
+        std::mem::forget(stack);
         let is_jobs_child = Mode::get() == Mode::Far;
         if !is_jobs_child && !is_served() {
             return withheld.unmap_in_child();
@@ -397,16 +347,11 @@ fn in_child() {
         connection::servers().for_each(|(_, connection)| connection.close_parents());
         descriptors::close_sheltered(&Connection::all_childs());
         for ancestor in connection::lineage() {
-            let (socket, is_parent) = (Connection::to(ancestor).take_childs(), is_jobs_child && ptr::eq(ancestor, job));
-            match socket {
-                _ if ancestor.cache.forks.is_wholly_inherited() => {}
-                Some(socket) => connect(ancestor, socket, is_parent),
-                // The parent ends the job.
-                None if is_parent => exit_now(EXIT_REFUSED),
-                None => {}
+            if let Some(socket) = Connection::to(ancestor).take_childs() {
+                connect(ancestor, socket, is_jobs_child && ptr::eq(ancestor, job));
             }
         }
-        if let Some(socket) = socket_to_server() {
+        if let Some(socket) = socket_to_guardian() {
             room.give_back(socket);
         }
         withheld.unmap_in_child();
@@ -418,15 +363,12 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
     let connected =
         child::connect(job.cache, socket.as_fd(), is_jobs_child).and_then(|()| Ok(rustix::fs::fstat(&socket)?));
     let status = connected.unwrap_or_else(|error| {
-        // If this fails, the parent has gone.
+        // If this fails, the guardian has gone.
         let _ = Message::Failed(error.raw_os_error().unwrap_or(libc::EINVAL)).send(&socket, None);
         // The job must not see this child end.
         while Message::receive(&socket).is_ok() {}
-        // A parent that has heard has ended the job already, with its own message.
-        glibc::end_job(
-            "the child of a `fork` could not get its far memory, after its parent had crashed or been killed, or had exited during \
-             the fork. The whole job ends here rather than lose the child's work",
-        )
+        // A guardian that has heard has ended the job already, with its own message.
+        glibc::end_job(farside_launch::forks::WITHOUT_GUARDIAN)
     });
     farside_cache::set_inherited(false);
     Connection::to(job).set(socket, status.st_ino);
@@ -435,6 +377,7 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
 /// Makes a fork that the C library does not announce to its handlers. `fork` returns `in_the_child` there.
 fn around<T: PartialEq>(in_the_child: T, fork: impl FnOnce() -> T) -> T {
     prepare();
+    hand_over();
     let result = fork();
     if result == in_the_child {
         in_child();
@@ -449,7 +392,8 @@ unsafe extern "C" fn _Fork() -> pid_t {
     // SAFETY: that is its signature.
     let fork = unsafe { glibc::next!(c"_Fork" as unsafe extern "C" fn() -> pid_t) };
     // SAFETY: the caller's contract is passed on.
-    around(0, || unsafe { fork() })
+    let fork = || unsafe { fork() };
+    if IS_DIVERTED.load(Relaxed) { fork() } else { around(0, fork) }
 }
 
 /// The last three arguments are optional, and are not looked at unless `flags` say so.

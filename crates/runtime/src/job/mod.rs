@@ -20,7 +20,7 @@ use farside_cache::{Cache, MAX_POOL_BYTES, MIN_BUDGET_BYTES};
 use farside_heap::{Exhausted, Heap};
 use farside_launch::{Commons, Feed, Settings};
 use farside_shelter::Latest;
-use farside_store::Store;
+use farside_store::{Store, StoredLine};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::backing::FarMemory;
@@ -59,8 +59,6 @@ pub(crate) struct Job {
     pub(crate) older: Option<&'static Job>,
     start_worker: fn(&'static Job),
     store: Arc<Store>,
-    /// It has given its far memory back, so what is read from now on means nothing.
-    pub(crate) has_left: AtomicBool,
     pub(crate) has_forked: AtomicBool,
     process_mark: u32,
     pub(crate) program: String,
@@ -77,6 +75,7 @@ pub(crate) struct Hooks {
     pub(crate) before_exit: fn(i32),
     /// Tries to give a forked child of this process a heap of its own.
     pub(crate) start_worker: fn(&'static Job),
+    pub(crate) redirect_snapshots: fn(StoredLine, StoredLine),
 }
 
 impl Job {
@@ -108,7 +107,7 @@ pub(crate) fn start(
     commons: &'static Commons,
     hooks: Hooks,
 ) -> Result<(), Box<dyn Error>> {
-    let (Hooks { tidy, before_exit, start_worker }, older) = (hooks, JOB.get());
+    let (Hooks { tidy, before_exit, start_worker, redirect_snapshots }, older) = (hooks, JOB.get());
     let Settings {
         job,
         seat,
@@ -162,6 +161,7 @@ pub(crate) fn start(
         sections: !without.sections,
         pacing: !without.pacing,
         before_exit,
+        redirect_snapshots,
         share: place::exchange,
         after_turnover: farside_sections::give_back_unused,
         before_write: crate::soft_dirty::refuse_if_tracked,
@@ -210,7 +210,6 @@ pub(crate) fn start(
         budget_bytes,
         place,
         store,
-        has_left: AtomicBool::new(false),
         has_forked: AtomicBool::new(false),
         process_mark: farside_shelter::process_mark(),
         program: program.unwrap_or_default(),

@@ -6,7 +6,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Hold, Report, Stats};
@@ -156,7 +156,6 @@ pub(crate) fn abandon(status: i32) {
 /// A process's last act, if it is the job's last. Its agent may die with it, as in a container, and then nobody else would tell the lenders.
 pub(crate) fn say_goodbye(if_slow: fn()) {
     if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.end_job()) {
-        job.has_left.store(true, SeqCst);
         job.store.say_goodbye(if_slow);
     }
 }

@@ -68,6 +68,8 @@ pub(crate) struct Route {
     pub id: SlabId,
     pub bytes: u64,
     pub epoch: Epoch,
+    /// Any complete copy that is no older holds every completed write.
+    pub floor: Epoch,
     /// The complete ones. They are on two hosts, except while the job finds out where lenders have moved them in its absence.
     pub copies: Copies,
     /// A copy that is being filled. It gets every write, and is not read.

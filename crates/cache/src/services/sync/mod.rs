@@ -65,8 +65,6 @@ pub(crate) struct Saver {
     pool_copy: PoolCopy,
     /// By address.
     local_copy: Lock<ScatteredCopy<usize>>,
-    /// By line, by the end of the absence, and by the offset in its bytes.
-    absent_copy: Lock<ScatteredCopy<(LineId, u64, usize)>>,
     /// How many slabs of those copies have been replaced.
     replacements: Lock<u64>,
     store: Arc<Store>,
@@ -77,22 +75,8 @@ impl Saver {
         let &Pager { counters, budget, lanes, lines, evictor, sharing, .. } = pager;
         let pool_copy = PoolCopy::new(evictor);
         let local_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
-        let absent_copy = Lock::new(ScatteredCopy::new(Arc::clone(store)));
         let (replacements, store) = (Lock::default(), Arc::clone(store));
-        Self {
-            counters,
-            budget,
-            lanes,
-            lines,
-            evictor,
-            sharing,
-            pool_room,
-            pool_copy,
-            local_copy,
-            absent_copy,
-            replacements,
-            store,
-        }
+        Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy, local_copy, replacements, store }
     }
 
     pub fn sync(&self, local: impl Fn() -> Vec<Range<usize>>) -> Result<(), SyncError> {
@@ -137,7 +121,6 @@ impl Saver {
         if self.store.has_replaceable_slabs() {
             self.pool_room.replace_slabs(&mut replace);
             self.local_copy.lock().replace_slabs(&mut replace);
-            self.absent_copy.lock().replace_slabs(&mut replace);
             *replacements += lost.len() as u64;
             self.store.release(&lost);
         }
@@ -148,22 +131,6 @@ impl Saver {
     fn successor_if_out_of_reach(&self, slab: Slab) -> Option<Slab> {
         let reserve = || self.store.reserve_spare(&[LINE_BYTES as u64], &mut Placement::expendable()).ok()?.pop();
         self.store.is_out_of_reach(slab).then(reserve)?
-    }
-
-    /// Saves what forked children may read and have not inherited. That had left the cache at their fork. So it is on the lenders,
-    /// or parked, or in flight, or has been put back unsaved.
-    pub fn sync_snapshots(&self) -> Result<(), SyncError> {
-        self.save(|since_ns| {
-            for id in self.evictor.parked_lines() {
-                let mut wait = SpinWait::default();
-                while self.lines.line(id).parked_at.is_some() {
-                    self.evictor.hurry(id);
-                    self.lanes.help_writes(&mut wait);
-                }
-            }
-            self.lanes.finish_writes();
-            self.copy_absences(since_ns)
-        })
     }
 
     /// Calls `send` with the time, and then waits for all writes. Any that fails meanwhile fails the sync, and not the job.
@@ -199,23 +166,6 @@ impl Saver {
             }
         };
         send_changed(self.evictor, copy.arrange(runs)?, read, since_ns);
-        Ok(())
-    }
-
-    fn copy_absences(&self, since_ns: u64) -> Result<(), Refused> {
-        let (mut copy, mut sources) = (self.absent_copy.lock(), BTreeMap::new());
-        if self.evictor.failures.any_since(since_ns) {
-            return Ok(());
-        }
-        let lines = self.lines.errands.with_history.lock().clone();
-        for id in lines {
-            for (end, bytes) in self.lines.line(id).absences() {
-                let pieces = (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
-                sources.extend(pieces.map(|(offset, piece)| ((id, end, offset), piece.to_vec())));
-            }
-        }
-        let read = |(_, bytes): &(_, Vec<u8>), piece: &mut [u8]| piece[..bytes.len()].copy_from_slice(bytes);
-        send_changed(self.evictor, copy.arrange(sources)?, read, since_ns);
         Ok(())
     }
 

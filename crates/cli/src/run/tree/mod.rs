@@ -21,6 +21,7 @@ use farside_wire::{JobId, Member, Whole};
 use rustix::event::{PollFd, PollFlags};
 
 use super::freeing::Freer;
+use super::guardian::Guardian;
 use super::notebook::{Key, Notebook, Pages};
 use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::watch::Watch;
@@ -83,6 +84,7 @@ pub struct Tree {
     watch: Watch,
     ender: Ender,
     freer: Freer,
+    guardian: Guardian,
 }
 
 impl Tree {
@@ -113,6 +115,7 @@ impl Tree {
             watch,
             ender,
             freer,
+            guardian: Guardian::new(commons),
         })
     }
 
@@ -157,6 +160,9 @@ impl Tree {
                     // The new program may need the old one's room at once.
                     self.retire(FIRST_SEAT);
                     self.freer.wait();
+                    while self.guardian.is_busy() {
+                        std::thread::sleep(DIVIDING_PERIOD);
+                    }
                     self.welcome(FIRST_SEAT, pid, Arc::clone(&process), link);
                 }
                 Some(Err(_)) => is_open = false,
@@ -202,8 +208,9 @@ impl Tree {
         let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&seat, _)| seat).collect();
         ended.into_iter().for_each(|seat| self.retire(seat));
         self.answer_callers();
+        self.guardian.end_job_if_killed();
         // A step may need the room of the one before.
-        if !self.freer.is_busy() {
+        if !self.freer.is_busy() && !self.guardian.is_busy() {
             self.follow_far_programs();
         }
         self.divide_budget();
@@ -231,6 +238,10 @@ impl Tree {
     fn welcome(&mut self, index: usize, pid: u32, process: Arc<OwnedFd>, link: Link) {
         // No number is used twice, as its key may have been kept.
         self.heaps += 1;
+        let Ok((guardian, guardians_id)) = self.guardian.introduce(self.heaps, &self.settings, &self.commons_file)
+        else {
+            return;
+        };
         let (heap, secret) = (self.settings.job.heap(self.heaps), &self.settings.secret);
         // A child may give up its rights.
         let secret = if index == FIRST_SEAT { secret.clone() } else { secret.for_heap(heap) };
@@ -239,11 +250,12 @@ impl Tree {
         self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd()]);
         seat.pid.store(pid, SeqCst);
         seat.heap.store(self.heaps, SeqCst);
+        seat.guardian.store(guardians_id, SeqCst);
         seat.is_far.store(index == FIRST_SEAT, SeqCst);
         let settings =
             Settings { job: heap, seat: index, secret, members, whole: self.audience.whole(), ..self.settings.clone() };
         // If this fails, the process is about to end.
-        let _ = farside_launch::send_admission(&link, &settings, &self.commons_file);
+        let _ = farside_launch::send_admission(&link, &settings, &self.commons_file, guardian);
         // Only now: a program whose answer is cut short must see its link close.
         self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
         self.audience.add_process(pid, Arc::clone(&process));
@@ -276,7 +288,9 @@ impl Tree {
         self.audience.remove(index, Some(pid).filter(|_| !stays));
         self.watch.end(index);
         let job_goes_on = index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed();
-        if seat.is_far.load(SeqCst) && job_goes_on {
+        if self.commons.estates.has(seat.heap.load(SeqCst)) {
+            self.guardian.note_estate(seat.heap.load(SeqCst));
+        } else if seat.is_far.load(SeqCst) && job_goes_on {
             self.freer.free_heap(heap, &self.audience.members());
         }
         seat.clear(if stays { pid } else { 0 });

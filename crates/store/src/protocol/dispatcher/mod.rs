@@ -647,7 +647,16 @@ mod tests {
             Contact { id: LenderId(0), address, is_up: true, is_copying: false, relays: false, slowest_request: step };
         let route = |slab, epoch| {
             let (id, copies, writing) = (Slab(slab).id(1), peers.into_iter().collect(), Writing::Open);
-            Some(Route { id, bytes: 0, epoch: Epoch(epoch), copies, filling: None, writing, lacks_room: false })
+            Some(Route {
+                id,
+                bytes: 0,
+                epoch: Epoch(epoch),
+                floor: Epoch(0),
+                copies,
+                filling: None,
+                writing,
+                lacks_room: false,
+            })
         };
         let config = Config { unreachable_timeout: 10 * step, ..Config::new(JobId(1), Secret::from_bytes(b"")) };
         let (mut dispatcher, mut completions) = (Dispatcher::new(Arc::clone(&view), &config, 0), Vec::new());

@@ -119,7 +119,7 @@ mod tests {
         let (id, address, slowest_request) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
         let contact = Contact { id, address, is_up: true, is_copying: false, relays: false, slowest_request };
         let (id, epoch, copies, writing) = (Slab(0).id(1), Epoch(0), (0..2).map(Peer).collect(), Writing::Open);
-        let route = Route { id, bytes: 0, epoch, copies, filling: None, writing, lacks_room: false };
+        let route = Route { id, bytes: 0, epoch, floor: epoch, copies, filling: None, writing, lacks_room: false };
         view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));
         let mut dispatcher = Dispatcher::new(view, &Config::new(JobId(1), Secret::from_bytes(b"")), 0);
         dispatcher.handle_request(Slab(0), Class::Demand, 0, Read);

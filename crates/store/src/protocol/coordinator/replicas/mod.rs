@@ -164,7 +164,16 @@ impl Replicas {
             Writing::Held
         };
         let (copies, lacks_room) = (self.copies.clone(), self.awaits_room(peers));
-        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, filling, writing, lacks_room }
+        Route {
+            id: self.id,
+            bytes: self.bytes,
+            epoch: self.epoch,
+            floor: self.floor,
+            copies,
+            filling,
+            writing,
+            lacks_room,
+        }
     }
 
     fn awaits_second_host(&self, peers: &Peers) -> bool {

@@ -1,19 +1,22 @@
 //! One fork's snapshot, and the part of it that is in its window. The fork's child shares both with its own descendants.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Rc;
 
-use farside_abi::{FAR_BASE, FAR_RANGE};
-use farside_cache::{Cache, Fork};
+use farside_abi::FAR_BASE;
 use farside_shelter::Kept;
 use rangemap::RangeSet;
 use rustix::fs::FallocateFlags;
 
-pub(super) struct Snapshot {
-    cache: &'static Cache,
-    fork: Fork,
-    /// Unknown until the child is ready.
-    time: Option<u64>,
+use crate::heap::Heap;
+
+pub(crate) struct Snapshot {
+    heap: Rc<RefCell<Heap>>,
+    pub fork: u64,
+    /// The fork's own child has said how its memory is mapped.
+    pub is_described: bool,
     pub window: Option<Kept>,
     /// The addresses whose bytes are in the window, and the same in the order in which they came.
     present: RangeSet<usize>,
@@ -22,31 +25,19 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn new(cache: &'static Cache, fork: Fork) -> Self {
-        let (time, window, present, arrivals, present_bytes) = Default::default();
-        Self { cache, fork, time, window, present, arrivals, present_bytes }
+    pub fn new(heap: Rc<RefCell<Heap>>, fork: u64) -> Self {
+        let (is_described, window, present, arrivals, present_bytes) = Default::default();
+        heap.borrow_mut().add(fork, Vec::new());
+        Self { heap, fork, is_described, window, present, arrivals, present_bytes }
     }
 
-    pub fn time(&self) -> Option<u64> {
-        self.time
-    }
-
-    /// Only the first call counts, which is for the job's own child.
-    pub fn set_time(&mut self, time: u64) {
-        self.cache.forks.set_time(self.fork, *self.time.get_or_insert(time));
+    /// Its heap, and which of that one's forks it is.
+    pub fn origin(&self) -> (Rc<RefCell<Heap>>, u64) {
+        (Rc::clone(&self.heap), self.fork)
     }
 
     pub fn has(&self, range: &Range<usize>) -> bool {
         self.present.gaps(range).next().is_none()
-    }
-
-    /// Empties the window for good, so that all that is delivered from now on is copied, and stays. Says whether that worked.
-    pub fn close_window(&mut self) -> bool {
-        if self.window.as_ref().is_some_and(|window| !cut_out(window, &FAR_RANGE)) {
-            return false;
-        }
-        (self.window, self.present, self.arrivals, self.present_bytes) = Default::default();
-        true
     }
 
     /// Puts bytes in the window, after cutting out the oldest until it holds at most `most_bytes`. Says whether that worked.
@@ -74,14 +65,14 @@ impl Snapshot {
     }
 }
 
-fn cut_out(window: &Kept, range: &Range<usize>) -> bool {
+fn cut_out(window: &Kept, range: &Range<usize>) {
     let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
     let (offset, bytes) = ((range.start - FAR_BASE) as u64, range.len() as u64);
-    matches!(window.with(|window| rustix::fs::fallocate(window, flags, offset, bytes)), Ok(Ok(())))
+    let _ = window.with(|window| rustix::fs::fallocate(window, flags, offset, bytes));
 }
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
-        self.cache.forks.release(self.fork);
+        self.heap.borrow_mut().release(self.fork);
     }
 }

@@ -4,18 +4,18 @@ use std::io;
 use std::ops::Range;
 
 use farside_abi::{FAR_RANGE, LINE_BYTES, PAGE_BYTES};
+use farside_launch::forks::Mapping;
 use rangemap::RangeSet;
 
-use super::snapshot::Snapshot;
-use super::userfault::{Event, Filling, Userfault};
-use crate::fork::messages::{Alarm, Mapping};
+use crate::snapshot::Snapshot;
+use crate::userfault::{Event, Filling, Userfault};
 
 /// A fault gets this much, aligned. One that continues a sweep gets twice as much as the last, up to the second size.
 const CHUNK_BYTES: usize = 8 * PAGE_BYTES;
-pub(super) const MOST_READ_BYTES: usize = 8 * CHUNK_BYTES;
+pub(crate) const MOST_READ_BYTES: usize = 8 * CHUNK_BYTES;
 
 /// Why a child cannot go on.
-pub(super) struct Ending(pub String);
+pub(crate) struct Ending(pub String);
 
 impl Ending {
     pub fn because(what_it_did: impl std::fmt::Display) -> Self {
@@ -40,7 +40,7 @@ impl From<io::Error> for Ending {
 
 /// A child of this process starts with a copy.
 #[derive(Clone, Default)]
-pub(super) struct Memory {
+pub(crate) struct Memory {
     /// The addresses that are ours to serve, by how they are [mapped](Mapping). The first two do not overlap.
     inherited: RangeSet<usize>,
     windowed: RangeSet<usize>,
@@ -48,7 +48,7 @@ pub(super) struct Memory {
     /// A page that is missing there reads as zeros.
     discarded: RangeSet<usize>,
     last_read: Range<usize>,
-    /// Of our cache's addresses.
+    /// Of the heap's addresses. The page there is only for raising an alarm.
     start: usize,
 }
 
@@ -82,18 +82,6 @@ impl Memory {
         }
     }
 
-    /// Whether it would be right without us, once all of its snapshot has been delivered.
-    pub fn can_be_left(&self) -> bool {
-        self.premature.is_empty()
-    }
-
-    pub fn unwatch(&self, userfault: &Userfault) {
-        // This tells the process that it needs us no more.
-        let _ = userfault.fill(&(self.start..self.start + PAGE_BYTES), Filling::Copy(&[0; PAGE_BYTES]));
-        // What stays watched has the gatekeeper kill the process if it faults there.
-        self.inherited.iter().chain(self.windowed.iter()).for_each(|range| _ = userfault.unwatch(range));
-    }
-
     /// Returns the addresses that have to be read for it, and then [delivered](Self::deliver).
     pub fn on(
         &mut self,
@@ -122,13 +110,10 @@ impl Memory {
     ) -> Result<Option<Range<usize>>, Ending> {
         let start = page / CHUNK_BYTES * CHUNK_BYTES;
         let chunk = start..start + CHUNK_BYTES;
-        match Alarm::ALL.into_iter().find(|alarm| alarm.page(self.start) == page) {
-            Some(Alarm::CannotFork) => {
-                return Err(Ending::because(
-                    "cannot fork: it has closed the runtime's descriptors, or has set a seccomp filter that forbids what a fork needs",
-                ));
-            }
-            None => {}
+        if page == self.start {
+            return Err(Ending::because(
+                "cannot fork: it has closed the runtime's descriptors, or has set a seccomp filter that forbids what a fork needs",
+            ));
         }
         if let Some(discarded) = self.discarded.get(&page) {
             userfault.fill(&overlap(discarded, &chunk), Filling::Zeros).map_err(Ending::unserved)?;
@@ -150,26 +135,25 @@ impl Memory {
         Ok(None)
     }
 
-    /// Maps what has been read of the snapshot, through a window of at most `window_bytes`. Says whether all was mapped.
+    /// Maps what has been read of the snapshot, through a window of at most `window_bytes`.
     pub fn deliver(
         &self,
         (range, bytes): (Range<usize>, &[u8]),
         userfault: &Userfault,
         snapshot: &mut Snapshot,
         window_bytes: usize,
-    ) -> Result<bool, Ending> {
+    ) -> Result<(), Ending> {
         let mut to_copy = self.parts(&self.inherited, &range);
         let windowed = self.parts(&self.windowed, &range);
         let is_in_window = !windowed.is_empty() && snapshot.put(&range, bytes, window_bytes);
         to_copy
             .extend(windowed.into_iter().filter(|part| !is_in_window || userfault.fill(part, Filling::File).is_err()));
-        let mut is_complete = true;
         for part in to_copy {
             let copy = Filling::Copy(&bytes[part.start - range.start..]);
-            is_complete &= userfault.fill(&part, copy).map_err(Ending::unserved)?;
+            userfault.fill(&part, copy).map_err(Ending::unserved)?;
         }
         userfault.wake(&range);
-        Ok(is_complete)
+        Ok(())
     }
 
     /// The parts of `range` that are in `mapped`, and whose missing pages are the snapshot's.
@@ -177,8 +161,8 @@ impl Memory {
         let without = |parts: Vec<Range<usize>>, set: &RangeSet<usize>| {
             parts.iter().flat_map(|part| set.gaps(part)).collect::<Vec<_>>()
         };
-        let past_alarms = self.start + Alarm::ALL.len() * PAGE_BYTES..FAR_RANGE.end;
-        let parts = mapped.overlapping(range).map(|part| overlap(&overlap(part, range), &past_alarms));
+        let past_alarm = self.start + PAGE_BYTES..FAR_RANGE.end;
+        let parts = mapped.overlapping(range).map(|part| overlap(&overlap(part, range), &past_alarm));
         without(without(parts.filter(|part| !part.is_empty()).collect(), &self.discarded), &self.premature)
     }
 }

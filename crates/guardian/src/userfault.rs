@@ -5,22 +5,19 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 use farside_abi::PAGE_BYTES;
-use farside_gate::{Call, bypass};
 use farside_shelter::Kept;
 use linux_raw_sys::general::{
     UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_EVENT_UNMAP, UFFDIO_REGISTER_MODE_MINOR,
     UFFDIO_REGISTER_MODE_MISSING, uffd_msg,
 };
-use linux_raw_sys::ioctl::{
-    UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_ZEROPAGE,
-};
+use linux_raw_sys::ioctl::{UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_WAKE, UFFDIO_ZEROPAGE};
 
 /// The same bit for every way to fill a page.
 const DONT_WAKE: usize = 1;
 
-pub(super) struct Userfault(pub Kept);
+pub(crate) struct Userfault(pub Kept);
 
-pub(super) enum Event {
+pub(crate) enum Event {
     /// A thread is waiting for this page.
     Fault(usize),
     /// By `madvise`.
@@ -33,7 +30,7 @@ pub(super) enum Event {
 
 /// What to map at a page that has nothing.
 #[derive(Clone, Copy)]
-pub(super) enum Filling<'a> {
+pub(crate) enum Filling<'a> {
     Zeros,
     Copy(&'a [u8]),
     /// The page of the file that is mapped there.
@@ -52,10 +49,11 @@ impl Userfault {
     /// The words are the request's argument.
     unsafe fn request(&self, request: u32, words: &mut [usize]) -> Result<(), c_int> {
         let make = |userfault: BorrowedFd| {
-            let number = userfault.as_raw_fd().cast_unsigned() as usize;
-            let call = Call::new(libc::SYS_ioctl, &[number, request as usize, words.as_mut_ptr().expose_provenance()]);
             // SAFETY: passed on to the caller.
-            unsafe { bypass(&call) }.map(drop)
+            match unsafe { libc::ioctl(userfault.as_raw_fd(), request.into(), words.as_mut_ptr()) } {
+                0.. => Ok(()),
+                _ => Err(std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)),
+            }
         };
         self.0.with(make).unwrap_or(Err(libc::EMFILE))
     }
@@ -67,20 +65,14 @@ impl Userfault {
         unsafe { self.request(UFFDIO_REGISTER, &mut [range.start, range.len(), mode as usize, 0]) }
     }
 
-    /// Leaves the faults to the kernel, which fills missing pages with zeros.
-    pub fn unwatch(&self, range: &Range<usize>) -> Result<(), c_int> {
-        // SAFETY: that is a `uffdio_range`.
-        unsafe { self.request(UFFDIO_UNREGISTER, &mut [range.start, range.len()]) }
-    }
-
     pub fn wake(&self, range: &Range<usize>) {
         // SAFETY: that is a `uffdio_range`.
         let _ = unsafe { self.request(UFFDIO_WAKE, &mut [range.start, range.len()]) };
     }
 
-    /// Fills the pages of `range` that have nothing mapped. Returns false if it has stopped early for a reason that passes;
+    /// Fills the pages of `range` that have nothing mapped. It may stop early for a reason that passes;
     /// a thread that is woken then faults again.
-    pub fn fill(&self, range: &Range<usize>, filling: Filling) -> Result<bool, c_int> {
+    pub fn fill(&self, range: &Range<usize>, filling: Filling) -> Result<(), c_int> {
         let (mut start, mut step_bytes) = (range.start, range.len());
         while start < range.end {
             let bytes = step_bytes.min(range.end - start);
@@ -102,11 +94,11 @@ impl Userfault {
                     0
                 }
                 Err(libc::EEXIST | libc::ENOENT) => PAGE_BYTES,
-                Err(libc::EAGAIN | libc::EINTR | libc::ENOMEM | libc::ESRCH) => return Ok(false),
+                Err(libc::EAGAIN | libc::EINTR | libc::ENOMEM | libc::ESRCH) => break,
                 Err(error) => return Err(error),
             };
         }
-        Ok(true)
+        Ok(())
     }
 
     /// It never waits.

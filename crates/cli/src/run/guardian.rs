@@ -1,0 +1,86 @@
+//! Starting the job's [guardian](farside_guardian), and giving each program a socket to it.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use farside_launch::forks::{self, Message, WITHOUT_GUARDIAN};
+use farside_launch::{Commons, EXIT_REFUSED, Link, Settings};
+use farside_shelter::passing;
+use rustix::io::Errno;
+
+use super::detached::isolate;
+use super::processes::{handle_of, has_ended};
+
+/// The next program waits so long for the room of an estate. Most forked children soon call `exec`.
+const BRIEF_TIME: Duration = Duration::from_millis(500);
+
+/// The agent's end. A guardian outlives its agent, and goes on serving the programs that it knows.
+pub struct Guardian {
+    commons: &'static Commons,
+    /// The socket to the one that this agent has started, and its process id.
+    own: Option<(OwnedFd, u32)>,
+    /// The latest heap that has outlasted its program, and since when.
+    latest: Option<(u32, Instant)>,
+}
+
+impl Guardian {
+    pub fn new(commons: &'static Commons) -> Self {
+        Self { commons, own: None, latest: None }
+    }
+
+    /// Returns the socket for the program that has this heap, and the guardian's process id. One is started if there is none.
+    pub fn introduce(&mut self, heap: u32, settings: &Settings, commons_file: &OwnedFd) -> io::Result<(OwnedFd, u32)> {
+        let (programs_end, guardians_end) = forks::pair()?;
+        let tell = |(socket, id): &(OwnedFd, u32)| {
+            Message::NewHeap(heap).send(socket, Some(guardians_end.as_fd())).map(|()| *id)
+        };
+        let id = match self.own.as_ref().map(tell) {
+            Some(Ok(id)) => id,
+            _ => tell(self.own.insert(start(settings, commons_file)?))?,
+        };
+        Ok((programs_end, id))
+    }
+
+    /// This heap's program has ended, and a guardian will free it.
+    pub fn note_estate(&mut self, heap: u32) {
+        self.latest = Some((heap, Instant::now()));
+    }
+
+    /// Whether room may be about to come free.
+    pub fn is_busy(&self) -> bool {
+        self.latest.is_some_and(|(heap, since)| since.elapsed() < BRIEF_TIME && self.commons.estates.has(heap))
+    }
+
+    /// Ends the job if any guardian has gone that children need.
+    pub fn end_job_if_killed(&self) {
+        self.commons.estates.remove(|_, guardian| {
+            let has_gone = handle_of(guardian)
+                .map_or_else(|error| error == Errno::SRCH, |it| has_ended(&it, Some(Duration::ZERO)));
+            has_gone.then(|| self.commons.ending.decide(EXIT_REFUSED, WITHOUT_GUARDIAN)).is_some()
+        });
+    }
+}
+
+fn start(settings: &Settings, commons_file: &OwnedFd) -> io::Result<(OwnedFd, u32)> {
+    let ((link, its_link), (ours, theirs)) = (UnixStream::pair()?, forks::pair()?);
+    let (link, mut command) = (Link::new(link), crate::tools::ourselves());
+    // SAFETY: `isolate` makes only system calls that are allowed between `fork` and `exec`.
+    let mut guardian = unsafe { command.arg("guardian").stdin(OwnedFd::from(its_link)).pre_exec(isolate) }.spawn()?;
+    let id = guardian.id();
+    let _ = std::thread::Builder::new().spawn(move || guardian.wait());
+    link.send(settings)?;
+    [commons_file, &theirs].into_iter().try_for_each(|file| passing::send(&link, file)).map(|()| (ours, id))
+}
+
+/// The guardian's whole life. Its standard input is a socket to the agent.
+pub fn serve() -> Result<()> {
+    let link = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let settings = link.receive().context("a guardian is started only by `farside run`")?;
+    let receive = || passing::receive(&link)?.ok_or(io::Error::from(Errno::MFILE));
+    let (commons, agent) = (Commons::map(receive()?)?, receive()?);
+    Ok(farside_guardian::serve(settings, commons, agent.as_fd())?)
+}

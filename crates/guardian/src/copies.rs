@@ -1,0 +1,198 @@
+//! Finds and reads the copies of a heap's slabs, whether its process runs, is stopped or has gone.
+//!
+//! That process moves the copies while it runs, and the lenders' caretakers do while it is silent. Neither says so here. When the
+//! known lenders fail, all are asked for their stock, and any complete copy is good that is no older than the slab's floor.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use farside_launch::Enquiry;
+use farside_lender::caretaker::{Errand, Held, Stock, Task};
+use farside_lender::{Reader, list_members, visit};
+use farside_store::Unreachable;
+use farside_wire::{Holder, JobId, LenderId, Secret, SlabId, Whereabouts};
+use parking_lot::Mutex;
+
+/// A thread keeps so many connections.
+const MOST_CONNECTIONS: usize = 64;
+
+pub(crate) type Connections = HashMap<(JobId, LenderId), Reader>;
+
+pub(crate) struct Copies {
+    heap: JobId,
+    secret: Secret,
+    enquiry: &'static Enquiry,
+    /// It is never held while a lender is awaited.
+    known: Mutex<Known>,
+    /// Held while the lenders are asked, as that takes a thread for each.
+    turn: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Known {
+    slabs: BTreeMap<SlabId, Whereabouts>,
+    lenders: HashMap<LenderId, Lender>,
+}
+
+struct Lender {
+    address: SocketAddr,
+    /// `None` until a list of the members has named it.
+    host: Option<String>,
+    /// Unless it has answered since.
+    failed_at: Option<Instant>,
+}
+
+impl Known {
+    fn lender(&mut self, id: LenderId, address: SocketAddr) -> &mut Lender {
+        self.lenders.entry(id).or_insert(Lender { address, host: None, failed_at: None })
+    }
+}
+
+impl Copies {
+    pub fn new(heap: JobId, secret: Secret, enquiry: &'static Enquiry) -> Self {
+        Self { heap, secret, enquiry, known: Mutex::default(), turn: Mutex::default() }
+    }
+
+    /// Takes what the heap's process has said of a slab.
+    pub fn note(&self, slab: Whereabouts) {
+        let mut known = self.known.lock();
+        slab.copies.iter().for_each(|holder| _ = known.lender(holder.lender, holder.address));
+        known.slabs.insert(slab.id, slab);
+    }
+
+    /// Forgets all other slabs, and returns the size of these.
+    pub fn retain(&self, slabs: &BTreeSet<SlabId>) -> u64 {
+        let mut known = self.known.lock();
+        known.slabs.retain(|id, _| slabs.contains(id));
+        known.slabs.values().map(|slab| slab.bytes).sum()
+    }
+
+    /// Tries each known copy once. If none serves, it looks for others, for the next try.
+    pub fn read(
+        &self,
+        (slab, offset): (SlabId, u32),
+        into: &mut [u8],
+        connections: &mut Connections,
+        patience: Duration,
+    ) -> Result<(), Unreachable> {
+        let known = self.known.lock();
+        let mut holders = known.slabs.get(&slab).map(|slab| slab.copies.clone()).unwrap_or_default();
+        holders.sort_by_key(|holder| known.lenders[&holder.lender].failed_at);
+        drop(known);
+        for &holder in &holders {
+            let connect = || Reader::connect(holder, &self.secret, self.heap, patience);
+            let reader = connections.remove(&(self.heap, holder.lender)).map_or_else(connect, Ok);
+            match reader.and_then(|mut reader| reader.read(slab, holder.epoch, offset, into).map(|()| reader)) {
+                Ok(reader) => {
+                    if connections.len() >= MOST_CONNECTIONS {
+                        connections.extract_if(|_, _| true).next();
+                    }
+                    connections.insert((self.heap, holder.lender), reader);
+                    return Ok(());
+                }
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    self.known.lock().slabs.entry(slab).and_modify(|slab| slab.copies.retain(|it| *it != holder));
+                }
+                Err(_) => self.known.lock().lender(holder.lender, holder.address).failed_at = Some(Instant::now()),
+            }
+        }
+        self.meet_members(|_, _| true, patience);
+        self.take_stock(|_, _| true, patience);
+        let lenders = holders.iter().map(|holder| holder.address).collect();
+        Err(Unreachable { lenders, lacks_second_copy: false, lacks_room: false, is_replaceable: false })
+    }
+
+    /// How many of these slabs lack good copies on two hosts, and whether any has none, by answers that come now. Unless it `is_thorough`, only the lenders are
+    /// asked that are known to have one, and have not failed.
+    pub fn count_unsaved(&self, slabs: &BTreeSet<SlabId>, is_thorough: bool, patience: Duration) -> (usize, bool) {
+        let known = self.known.lock();
+        let copies = slabs.iter().filter_map(|slab| known.slabs.get(slab)).flat_map(|slab| &slab.copies);
+        let holders = BTreeSet::from_iter(copies.map(|holder| holder.lender));
+        drop(known);
+        let is_asked = |id, lender: &Lender| is_thorough || holders.contains(&id) && lender.failed_at.is_none();
+        self.meet_members(|id, lender| is_thorough || is_asked(id, lender) && lender.host.is_none(), patience);
+        let (stocks, mut hosts) = (self.take_stock(is_asked, patience), HashMap::<_, BTreeSet<_>>::new());
+        let known = self.known.lock();
+        for (lender, _, stock) in &stocks {
+            let is_counted =
+                |copy: &&Held| !copy.is_doomed && known.slabs.get(&copy.slab).is_some_and(|it| is_good(copy, it));
+            for copy in stock.copies.iter().filter(is_counted) {
+                // One that is not listed has had its copy for some time, and no copy shares a host for long.
+                hosts.entry(copy.slab).or_default().insert(known.lenders[lender].host.as_ref().ok_or(lender));
+            }
+        }
+        let mut counts = slabs.iter().map(|slab| hosts.get(slab).map_or(0, BTreeSet::len));
+        (counts.clone().filter(|&hosts| hosts < 2).count(), counts.any(|hosts| hosts == 0))
+    }
+
+    /// Frees all of the heap's slabs but these. Its process must have gone. A lender that is away hears of it from the others.
+    pub fn release_all_but(&self, slabs: &BTreeSet<SlabId>, patience: Duration) {
+        let bounds = Vec::from_iter([0].into_iter().chain(slabs.iter().map(|slab| slab.serial())).chain([u64::MAX]));
+        let runs = bounds.windows(2).map(|it| (it[0] + 1, it[1])).filter(|(start, end)| start < end);
+        let errands =
+            Vec::from_iter(runs.map(|(start, end)| Errand { job: self.heap, task: Task::Release(start, end) }));
+        self.meet_members(|_, _| true, patience);
+        self.ask(|_, _| true, |lender, address| visit(lender, address, &self.secret, &errands, patience));
+    }
+
+    /// Learns of the lenders that the chosen ones list. If none of those answers, the job's deputy reads the directory.
+    fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) {
+        let lists =
+            self.ask(is_chosen, |lender, address| list_members(lender, address, &self.secret, self.heap, patience));
+        let mut known = self.known.lock();
+        let is_cut_off = known.lenders.values().all(|lender| lender.failed_at.is_some());
+        let listed = is_cut_off.then(|| self.enquiry.ask()).flatten();
+        for member in lists.into_iter().map(|(.., list)| list).chain(listed).flatten() {
+            known.lender(member.id, member.address).host = Some(member.host);
+        }
+    }
+
+    /// Asks the chosen lenders what they have of the heap, and notes the good copies.
+    fn take_stock(
+        &self,
+        is_chosen: impl Fn(LenderId, &Lender) -> bool,
+        patience: Duration,
+    ) -> Vec<(LenderId, SocketAddr, Stock)> {
+        let question = [Errand { job: self.heap, task: Task::TakeStock }];
+        let stocks = self.ask(is_chosen, |lender, address| {
+            visit(lender, address, &self.secret, &question, patience)?.pop().ok_or(io::ErrorKind::InvalidData.into())
+        });
+        let mut known = self.known.lock();
+        for &(lender, address, ref stock) in &stocks {
+            for copy in &stock.copies {
+                if let Some(slab) = known.slabs.get_mut(&copy.slab).filter(|slab| is_good(copy, slab)) {
+                    slab.copies.retain(|holder| holder.lender != lender);
+                    slab.copies.push(Holder { lender, address, epoch: copy.epoch });
+                }
+            }
+        }
+        stocks
+    }
+
+    /// Asks the chosen lenders all at once, and returns the answers of those that gave one.
+    fn ask<T: Send>(
+        &self,
+        is_chosen: impl Fn(LenderId, &Lender) -> bool,
+        question: impl Fn(LenderId, SocketAddr) -> io::Result<T> + Sync,
+    ) -> Vec<(LenderId, SocketAddr, T)> {
+        let (_turn, question) = (self.turn.lock(), &question);
+        let choose = |(&id, lender): (_, &Lender)| is_chosen(id, lender).then_some((id, lender.address));
+        let chosen = Vec::from_iter(self.known.lock().lenders.iter().filter_map(choose));
+        std::thread::scope(|scope| {
+            let start = |&(id, address)| std::thread::Builder::new().spawn_scoped(scope, move || question(id, address));
+            let (threads, mut answers) = (Vec::from_iter(chosen.iter().map(start)), Vec::new());
+            for (thread, &(id, address)) in threads.into_iter().zip(&chosen) {
+                let answer = thread.map_or_else(|_| question(id, address), |it| it.join().expect("it does not panic"));
+                self.known.lock().lender(id, address).failed_at = answer.is_err().then(Instant::now);
+                answers.extend(answer.ok().map(|answer| (id, address, answer)));
+            }
+            answers
+        })
+    }
+}
+
+fn is_good(copy: &Held, slab: &Whereabouts) -> bool {
+    copy.condition.is_complete() && copy.epoch >= slab.floor
+}

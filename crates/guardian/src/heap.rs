@@ -1,0 +1,130 @@
+//! One process's heap: where the lenders hold each line of each of its snapshots.
+//!
+//! The process says that before each fork. Before it changes such a place, it copies the line, and says where the copy is. So
+//! **a read is good if the place is still the snapshot's after the read, once all that the process has sent has been heard.**
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use farside_abi::LINE_BYTES;
+use farside_launch::forks::Message;
+use farside_shelter::Kept;
+use farside_wire::{SlabId, StoredLine};
+
+use crate::copies::Copies;
+
+/// A slab, and an offset in it.
+pub(crate) type Place = (SlabId, u32);
+
+pub(crate) struct Heap {
+    pub number: u32,
+    pub copies: Arc<Copies>,
+    /// `None` once the process has closed its end, as by `exec` or by its death.
+    pub socket: Option<Kept>,
+    /// What it has on the lenders, once it has been trimmed after that.
+    pub left_bytes: u64,
+    /// It may have slabs that no snapshot needs.
+    pub is_untrimmed: bool,
+    /// What the process has yet to be told. It may be stopped.
+    unsent: VecDeque<Message>,
+    /// Those whose snapshots are in use.
+    forks: BTreeSet<u64>,
+    /// By their addresses; the oldest version first.
+    lines: HashMap<usize, Vec<Version>>,
+}
+
+struct Version {
+    /// Of these forks, all that are in use see it.
+    forks: RangeInclusive<u64>,
+    place: Place,
+    holes: Vec<Range<usize>>,
+}
+
+impl Heap {
+    pub fn new(number: u32, copies: Copies, socket: Kept) -> Self {
+        let (copies, socket, (left_bytes, unsent, forks, lines)) = (Arc::new(copies), Some(socket), Default::default());
+        Self { number, copies, socket, left_bytes, is_untrimmed: true, unsent, forks, lines }
+    }
+
+    /// Adds to the snapshot of the latest fork.
+    pub fn add(&mut self, fork: u64, lines: Vec<StoredLine>) {
+        let previous = self.forks.range(..fork).next_back().copied();
+        self.forks.insert(fork);
+        for StoredLine { start, slab, offset, holes } in lines {
+            let (place, versions) =
+                ((slab.id, offset), self.lines.entry(start).or_insert_with(|| Vec::with_capacity(1)));
+            self.copies.note(slab);
+            match versions.last_mut().filter(|last| previous.is_some_and(|previous| last.forks.contains(&previous))) {
+                Some(last) if (last.place, &last.holes) == (place, &holes) => last.forks = *last.forks.start()..=fork,
+                _ => versions.push(Version { forks: fork..=fork, place, holes }),
+            }
+        }
+    }
+
+    pub fn redirect(&mut self, from: &StoredLine, to: StoredLine) {
+        let versions = self.lines.get_mut(&from.start).into_iter().flatten();
+        versions.filter(|it| it.place == (from.slab.id, from.offset)).for_each(|it| it.place = (to.slab.id, to.offset));
+        self.copies.note(to.slab);
+    }
+
+    fn version(&self, fork: u64, address: usize) -> Option<&Version> {
+        self.lines.get(&(address - address % LINE_BYTES))?.iter().find(|version| version.forks.contains(&fork))
+    }
+
+    /// `None` if what the fork's child lacks there is zeros.
+    pub fn place(&self, fork: u64, address: usize) -> Option<Place> {
+        let (slab, offset) = self.version(fork, address)?.place;
+        Some((slab, offset.saturating_add(u32::try_from(address % LINE_BYTES).expect("a line is small"))))
+    }
+
+    /// Turns what has been read from the [place](Self::place) of `address` into the snapshot's bytes.
+    pub fn zero_holes(&self, fork: u64, address: usize, bytes: &mut [u8]) {
+        for hole in self.version(fork, address).iter().flat_map(|version| &version.holes) {
+            let [start, end] = [hole.start, hole.end].map(|edge| edge.saturating_sub(address).min(bytes.len()));
+            bytes[start.min(end)..end].fill(0);
+        }
+    }
+
+    /// Those that the snapshot of one fork needs, or those of all.
+    pub fn slabs(&self, fork: Option<u64>) -> BTreeSet<SlabId> {
+        let is_seen = |version: &&Version| fork.is_none_or(|fork| version.forks.contains(&fork));
+        self.lines.values().flatten().filter(is_seen).map(|version| version.place.0).collect()
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.forks.is_empty()
+    }
+
+    /// Nobody will read this fork's snapshot any more.
+    pub fn release(&mut self, fork: u64) {
+        self.forks.remove(&fork);
+        self.lines.retain(|_, versions| {
+            versions.retain(|version| {
+                !version.forks.is_empty() && self.forks.range(version.forks.clone()).next().is_some()
+            });
+            !versions.is_empty()
+        });
+        self.copies.retain(&self.slabs(None));
+        self.is_untrimmed = true;
+        self.tell(Message::Released(fork));
+    }
+
+    pub fn tell(&mut self, message: Message) {
+        self.unsent.push_back(message);
+        self.flush();
+    }
+
+    /// Says whether all has been sent.
+    pub fn flush(&mut self) -> bool {
+        while let Some(message) = self.unsent.front() {
+            let sent = self.socket.as_ref().map(|socket| socket.with(|socket| message.send(socket, None))?);
+            if matches!(sent, Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock) {
+                return false;
+            }
+            self.unsent.pop_front();
+        }
+        true
+    }
+}

@@ -1,0 +1,111 @@
+//! What the guardian hears from the processes that have heaps, and what becomes of a heap when its process has gone.
+
+use std::cell::RefCell;
+use std::os::fd::BorrowedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use farside_launch::forks::{Message, Report};
+use rustix::event::epoll::{self, EventFlags};
+use rustix::io::Errno;
+
+use crate::copies::Copies;
+use crate::heap::Heap;
+use crate::memory::{Ending, Memory};
+use crate::readers::Effort;
+use crate::snapshot::Snapshot;
+use crate::{Guardian, Outcome, Source, keep_socket};
+
+impl Guardian {
+    pub(crate) fn hear_agent(&mut self, agent: BorrowedFd) {
+        loop {
+            match Message::receive(agent) {
+                Ok((Message::NewHeap(number), socket)) => {
+                    // Otherwise the process finds its socket closed, if it ever forks.
+                    if let Ok(socket) = keep_socket(socket)
+                        && self.poller.add(&socket, Source::Parent(number).key(), EventFlags::IN).is_ok()
+                    {
+                        let (id, secret) = (self.settings.job.heap(number), self.settings.secret.clone());
+                        let heap = Heap::new(number, Copies::new(id, secret, &self.commons.enquiry), socket);
+                        self.heaps.insert(number, (Rc::new(RefCell::new(heap)), None));
+                    }
+                }
+                Ok(_) => {}
+                Err(Errno::AGAIN) => return,
+                Err(_) => return self.has_agent = epoll::delete(&self.poller, agent).is_err(),
+            }
+        }
+    }
+
+    /// Hears all that a heap's process has sent so far.
+    pub(crate) fn hear_parent(&mut self, number: u32) -> Result<(), Ending> {
+        while let Some((heap, unborn)) = self.heaps.get_mut(&number) {
+            let heap = Rc::clone(heap);
+            let report = heap.borrow().socket.as_ref().map(|it| it.with(|it| Report::receive(it, &mut self.buffer)));
+            let mut snapshot = |fork| {
+                unborn.take_if(|snapshot| snapshot.borrow().fork != fork);
+                Rc::clone(unborn.get_or_insert_with(|| Rc::new(RefCell::new(Snapshot::new(Rc::clone(&heap), fork)))))
+            };
+            match report.transpose()? {
+                None | Some(Err(Errno::AGAIN)) => break,
+                Some(Ok((Report::Lines(fork, lines), _))) => {
+                    snapshot(fork);
+                    heap.borrow_mut().add(fork, lines);
+                }
+                Some(Ok((Report::Birth { fork, start }, socket))) => {
+                    let snapshot = snapshot(fork);
+                    *unborn = None;
+                    // A child that finds its connection closed ends the job, so the true reason must be on record first.
+                    let _still_open = socket.as_ref().map(|socket| rustix::io::fcntl_dupfd_cloexec(socket, 0));
+                    let admitted = self.admit(socket, Memory::new(start), snapshot);
+                    admitted.err().into_iter().for_each(|ending| self.refuse(&ending));
+                }
+                Some(Ok((Report::Moved(from, to), _))) => heap.borrow_mut().redirect(&from, to),
+                Some(Ok((Report::Leaving, _))) => {
+                    for descendant in Vec::from_iter(self.descendants.keys().copied()) {
+                        self.hear_messages(descendant).or_else(|why| self.blame(descendant, why))?;
+                    }
+                    heap.borrow_mut().tell(Message::Done);
+                }
+                Some(Err(Errno::PIPE)) => {
+                    *unborn = None;
+                    heap.borrow_mut().socket.take().inspect(|socket| self.poller.remove(socket));
+                }
+                Some(Err(error)) => return Err(std::io::Error::from(error).into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Frees what no snapshot needs of the heaps whose processes have gone. Says whether to call again soon.
+    pub(crate) fn tend_heaps(&mut self) -> bool {
+        let (commons, mut is_unsettled) = (self.commons, false);
+        self.heaps.retain(|&number, (heap, _)| {
+            let heap = &mut *heap.borrow_mut();
+            is_unsettled |= !heap.flush();
+            if heap.socket.is_some() || !heap.is_untrimmed {
+                return true;
+            }
+            // The agent frees any other.
+            if !commons.estates.has(number) {
+                return heap.has_snapshots();
+            }
+            // A process may close its socket and go on.
+            if commons.has_living_owner(number) {
+                is_unsettled = true;
+                return true;
+            }
+            let (slabs, copies, is_last) = (heap.slabs(None), Arc::clone(&heap.copies), !heap.has_snapshots());
+            let left_before = std::mem::replace(&mut heap.left_bytes, copies.retain(&slabs));
+            commons.estates.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
+            self.readers.start(move |_| {
+                Effort::default().make(|patience| copies.release_all_but(&slabs, 4 * patience));
+                Outcome::Trimmed(is_last.then_some(number))
+            });
+            heap.is_untrimmed = false;
+            true
+        });
+        is_unsettled
+    }
+}

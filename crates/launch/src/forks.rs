@@ -1,0 +1,193 @@
+//! What passes between a job's guardian and its processes, on sockets that keep the bounds of messages.
+//!
+//! A process that is about to fork sends [`Report`]s of its own heap, the last with one end of a new connection. The child inherits
+//! the other end, describes itself there in [`Message`]s, and waits until it is served. Later it uses the connection only to
+//! announce its own forks and its syncs. A message takes no allocation.
+
+use std::ffi::c_int;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use farside_wire::{StoredLine, control};
+use rustix::io::Errno;
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, SocketFlags, SocketType,
+};
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+
+/// So many always fit, with all their holes and copies.
+pub const LINES_IN_A_REPORT: usize = 32;
+/// The limit on an encoded [`Report`].
+pub const MOST_REPORT_BYTES: usize = 160 << 10;
+/// Why a job ends that has forked children and no guardian.
+pub const WITHOUT_GUARDIAN: &str = "the job's guardian has been killed, and the child of a `fork` cannot read far memory \
+    without that process. The whole job ends here rather than lose the child's work";
+
+/// What a process says of its own heap. A fork is known by a number that rises.
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// Some of the snapshot of the coming fork. What its child lacks of other lines is zeros.
+    Lines(u64, Vec<StoredLine>),
+    /// That snapshot is complete. With the guardian's end of the child's connection.
+    Birth {
+        /// Which fork.
+        fork: u64,
+        /// Of the heap's addresses. The page there is never allocated, and a child touches it to say that it cannot fork.
+        start: usize,
+    },
+    /// The snapshots that have a line at the first place must read it at the second from now on.
+    Moved(StoredLine, StoredLine),
+    /// The process is about to go. [`Message::Done`] says that all snapshots have been released that can be.
+    Leaving,
+}
+
+/// How some of a child's far addresses get their pages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mapping {
+    /// The child has inherited them. The missing ones are copied in, and stay.
+    Inherited,
+    /// They are a private mapping of its window's file.
+    Window,
+    /// The C library wrote to them before they could be fetched, and what it wrote is lost.
+    Premature,
+}
+
+/// What a forked process and the guardian say to each other, and the guardian to a parent.
+pub enum Message {
+    /// The child is about to fork. With the guardian's end of its own child's connection.
+    Birth,
+    /// The child has no right to make a userfaultfd, and asks for the loan of the device.
+    DeviceWanted,
+    /// With the child's userfaultfd.
+    Userfault,
+    /// With the file of a window.
+    Window,
+    /// How these of its addresses are mapped.
+    Mapped(Mapping, Range<usize>),
+    /// The child has said all. The kernel adds its process id.
+    Ready(Option<Pid>),
+    /// The child cannot be served, because of this `errno`.
+    Failed(c_int),
+    /// The child has become another user. Whatever it or its descendants do from now on ends only themselves.
+    Estranged,
+    /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been.
+    Sync,
+    /// The guardian's answer. To `DeviceWanted` it comes with the device, and to `Ready` with the lifeline.
+    Done,
+    /// The same answer to `Ready`, if the child must keep its userfaultfd open itself.
+    KeepUserfault,
+    /// To a parent: nobody reads this fork's snapshot any more.
+    Released(u64),
+    /// From the agent, with the guardian's end of the socket of the program that has the heap with this number.
+    NewHeap(u32),
+}
+
+/// The second is the guardian's end. In the shelter, the children of other forks close them.
+pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    let open = || {
+        let pair = rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        // Only a job whose gatekeeper is killed needs this for more than speed.
+        let _ = rustix::net::sockopt::set_socket_passcred(&pair.1, true);
+        Ok(pair)
+    };
+    // A program that has lowered its limit on open files may have left no room in the shelter.
+    farside_shelter::make_pair(open).or_else(|_| open())
+}
+
+impl Report {
+    /// It waits while the socket is full.
+    pub fn send(&self, socket: impl AsFd, file: Option<BorrowedFd>) -> io::Result<()> {
+        send(socket, &control::encode(self), file)
+    }
+
+    /// Like [`Message::receive`]. The `buffer` has [`MOST_REPORT_BYTES`].
+    pub fn receive(socket: impl AsFd, buffer: &mut [u8]) -> Result<(Self, Option<OwnedFd>), Errno> {
+        let (bytes, file, _) = receive(socket, buffer)?;
+        control::decode(&buffer[..bytes], MOST_REPORT_BYTES).ok().flatten().map(|(it, _)| (it, file)).ok_or(Errno::PIPE)
+    }
+}
+
+impl Message {
+    /// Sends it, with a copy of `file`.
+    pub fn send(&self, socket: impl AsFd, file: Option<BorrowedFd>) -> io::Result<()> {
+        let words: [u64; 3] = match *self {
+            Self::Mapped(mapping, ref range) => [mapping as u64, range.start as u64, range.end as u64],
+            Self::Birth => [3, 0, 0],
+            Self::DeviceWanted => [4, 0, 0],
+            Self::Userfault => [5, 0, 0],
+            Self::Window => [6, 0, 0],
+            Self::Ready(_) => [7, 0, 0],
+            Self::Failed(error) => [8, error.unsigned_abs().into(), 0],
+            Self::Done => [9, 0, 0],
+            Self::KeepUserfault => [10, 0, 0],
+            Self::Sync => [12, 0, 0],
+            Self::Estranged => [20, 0, 0],
+            Self::Released(fork) => [30, fork, 0],
+            Self::NewHeap(heap) => [31, heap.into(), 0],
+        };
+        send(socket, words.map(u64::to_ne_bytes).as_flattened(), file)
+    }
+
+    /// Fails with `EPIPE` at the end, and at nonsense. A file is missing if the receiver has no room for it.
+    pub fn receive(socket: impl AsFd) -> Result<(Self, Option<OwnedFd>), Errno> {
+        let mut bytes = [[0; 8]; 3];
+        let (received_bytes, file, sender) = receive(socket, bytes.as_flattened_mut())?;
+        let [kind, first, _] = bytes.map(u64::from_ne_bytes);
+        let [_, start, end] = bytes.map(usize::from_ne_bytes);
+        let message = match kind {
+            _ if received_bytes != size_of_val(&bytes) => return Err(Errno::PIPE),
+            0 if start < end => Self::Mapped(Mapping::Inherited, start..end),
+            1 if start < end => Self::Mapped(Mapping::Window, start..end),
+            2 if start < end => Self::Mapped(Mapping::Premature, start..end),
+            3 => Self::Birth,
+            4 => Self::DeviceWanted,
+            5 => Self::Userfault,
+            6 => Self::Window,
+            7 => Self::Ready(sender),
+            8 => Self::Failed(first.try_into().unwrap_or(libc::EINVAL)),
+            9 => Self::Done,
+            10 => Self::KeepUserfault,
+            12 => Self::Sync,
+            20 => Self::Estranged,
+            30 => Self::Released(first),
+            31 => Self::NewHeap(first.try_into().map_err(|_| Errno::PIPE)?),
+            _ => return Err(Errno::PIPE),
+        };
+        Ok((message, file))
+    }
+}
+
+fn send(socket: impl AsFd, bytes: &[u8], file: Option<BorrowedFd>) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    if file.is_some() {
+        rights.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+    }
+    let parts = [IoSlice::new(bytes)];
+    rustix::io::retry_on_intr(|| rustix::net::sendmsg(&socket, &parts, &mut rights, SendFlags::NOSIGNAL))?;
+    Ok(())
+}
+
+/// Returns the message's length, its file and its sender.
+fn receive(socket: impl AsFd, into: &mut [u8]) -> Result<(usize, Option<OwnedFd>, Option<Pid>), Errno> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1), ScmCredentials(1))];
+    let (mut rights, parts) = (RecvAncillaryBuffer::new(&mut space), &mut [IoSliceMut::new(into)]);
+    let received = loop {
+        match rustix::net::recvmsg(&socket, parts, &mut rights, RecvFlags::CMSG_CLOEXEC) {
+            // A peer that has left a message unread causes one reset, which overtakes what it has sent.
+            Err(Errno::INTR | Errno::CONNRESET) => {}
+            received => break received?,
+        }
+    };
+    let (mut file, mut sender) = (None, None);
+    rights.drain().for_each(|extra| match extra {
+        RecvAncillaryMessage::ScmRights(mut files) => file = files.next(),
+        RecvAncillaryMessage::ScmCredentials(credentials) => sender = Some(credentials.pid),
+        _ => {}
+    });
+    Ok((received.bytes, file, sender))
+}

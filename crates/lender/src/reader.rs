@@ -1,0 +1,66 @@
+//! Reading a heap from outside its process, with no session that could disturb the owner's.
+
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use farside_transport::Stream;
+use farside_wire::control::{Command, Outcome};
+use farside_wire::data::{Header, Request, Shape, Status, Trailer};
+use farside_wire::handshake::Role;
+use farside_wire::{Checksum, Class, Epoch, Holder, JobId, LenderId, Member, Secret, SlabId};
+use zerocopy::{FromZeros, IntoBytes};
+
+use crate::caretaker::{Errand, Stock};
+use crate::dial::dial;
+use crate::report::tell;
+use crate::rounds::run_there;
+
+/// A blocking connection for reads of one heap at one lender. It is useless after an error.
+pub struct Reader(Stream);
+
+impl Reader {
+    /// Every step, and every later read, fails after `timeout` of silence.
+    pub fn connect(holder: Holder, secret: &Secret, heap: JobId, timeout: Duration) -> io::Result<Self> {
+        dial(holder.lender, holder.address, secret, Role::Data(heap, Class::Demand), timeout).map(Self)
+    }
+
+    /// Fails with `NotFound` unless the lender has a complete copy that is good in this epoch.
+    pub fn read(&mut self, slab: SlabId, epoch: Epoch, offset: u32, into: &mut [u8]) -> io::Result<()> {
+        let shape = Shape::range(false, offset, into.len().try_into().map_err(io::Error::other)?);
+        self.0.write_all(Header::new(&Request { slab, epoch, tag: 0, class: Class::Demand, shape }).as_bytes())?;
+        self.0.flush()?;
+        let mut trailer = Trailer::new_zeroed();
+        self.0.read_exact(into)?;
+        self.0.read_exact(trailer.as_mut_bytes())?;
+        match trailer.decode(0, Checksum::of(into))?.status {
+            Status::Done => Ok(()),
+            status => Err(io::Error::new(io::ErrorKind::NotFound, format!("it answered {status:?}"))),
+        }
+    }
+}
+
+/// Has a lender run a caretaker's errands, and returns its answers to the questions among them.
+pub fn visit(
+    lender: LenderId,
+    address: SocketAddr,
+    secret: &Secret,
+    errands: &[Errand],
+    timeout: Duration,
+) -> io::Result<Vec<Stock>> {
+    run_there(dial(lender, address, secret, Role::Caretaker, timeout)?, errands)
+}
+
+/// The cluster's lenders, as one of them knows them.
+pub fn list_members(
+    lender: LenderId,
+    address: SocketAddr,
+    secret: &Secret,
+    job: JobId,
+    timeout: Duration,
+) -> io::Result<Vec<Member>> {
+    match tell(lender, address, secret, job.job(), Command::ListMembers, timeout)? {
+        Outcome::Members(members) => Ok(members),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}

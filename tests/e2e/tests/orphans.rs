@@ -1,0 +1,168 @@
+//! A forked child does not depend on its parent's being alive or running.
+
+use farside_e2e::{Cluster, Outcome, Program, Run, Running, Signal, processes_with, scratch, signal, wait_until};
+
+const RIGHT: &str = "0 wrong\n";
+const FIRST_PROCESS: &str = "exec \"$0\" $1";
+const STEP: &str = "\"$0\" $1 | cat";
+const WORKER: &str = "exec \"$0\" $1 worker";
+
+/// A job that runs `orphans.c`.
+struct Family {
+    job: Running,
+    mark: tempfile::TempDir,
+}
+
+impl Family {
+    /// Returns once the child has checked its table.
+    fn start(cluster: &Cluster, options: &[&str], script: &str, fate: &str) -> Self {
+        let (mut job, mark) = (cluster.run(&[&["--local-memory=64MiB"], options].concat(), "sh"), scratch());
+        job.args(["-c", script]).arg(Program::compile("orphans.c", &[]).far).arg(fate).env("MARK", mark.path());
+        let family = Self { job: job.start(), mark };
+        assert_eq!(family.line(0), RIGHT, "{fate}: {}", family.job.stderr());
+        family
+    }
+
+    fn processes(&self) -> Vec<u32> {
+        processes_with(self.mark.path().to_str().unwrap())
+    }
+
+    /// It is empty if the job has ended without it.
+    fn line(&self, index: usize) -> String {
+        let line = || self.job.stdout().split_inclusive('\n').nth(index).map(str::to_owned);
+        wait_until("the child's answer", || line().is_some() || !self.job.is_running() && self.processes().is_empty());
+        line().unwrap_or_default()
+    }
+
+    fn ask(&mut self, what: &str) -> String {
+        let index = self.job.stdout().lines().count();
+        self.job.send_line(what);
+        self.line(index)
+    }
+
+    /// The one of Farside's own that has this name.
+    fn process(&self, name: &str) -> u32 {
+        let is_it = |id: &u32| {
+            std::fs::read_to_string(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(&format!("\0{name}\0")))
+        };
+        self.processes().into_iter().find(is_it).unwrap()
+    }
+
+    fn await_end(&self) {
+        wait_until("the job's processes to go", || self.processes().is_empty());
+    }
+
+    fn finish(self) -> Outcome {
+        let outcome = self.job.finish();
+        wait_until("the job's processes to go", || processes_with(self.mark.path().to_str().unwrap()).is_empty());
+        outcome
+    }
+}
+
+fn outlives_any_fate(script: &str) {
+    let cluster = Cluster::start(3, "384MiB");
+    for fate in ["is-killed", "dies-in-the-fork", "dies-writing", "stops", "exits", "frees", "execs"] {
+        let outcome = Family::start(&cluster, &[], script, fate).finish();
+        assert!(!outcome.stderr.contains("`fork`"), "{fate}: {outcome:#?}");
+        wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+    }
+}
+
+#[test]
+fn a_child_keeps_its_snapshot_whatever_becomes_of_the_first_process() {
+    outlives_any_fate(FIRST_PROCESS);
+}
+
+#[test]
+fn or_of_a_step() {
+    outlives_any_fate(STEP);
+}
+
+#[test]
+fn or_of_a_worker() {
+    outlives_any_fate(WORKER);
+}
+
+fn outlives_all_its_lenders(fate: &str) {
+    let mut cluster = Cluster::start(3, "384MiB");
+    let mut family = Family::start(&cluster, &[], FIRST_PROCESS, fate);
+    for lender in 0..3 {
+        cluster.add_lender();
+        match lender {
+            1 => assert_eq!(cluster.stop(lender), 0),
+            _ => cluster.kill(lender),
+        }
+        assert_eq!([family.ask("check"), family.ask("sync")], [RIGHT, "saved\n"], "{}", family.job.stderr());
+    }
+    family.finish();
+}
+
+#[test]
+fn a_killed_parents_snapshot_outlives_the_loss_or_drain_of_each_lender() {
+    outlives_all_its_lenders("is-killed");
+}
+
+#[test]
+fn so_does_a_stopped_parents() {
+    outlives_all_its_lenders("stops");
+}
+
+#[test]
+fn a_steps_heap_goes_with_its_last_child_while_the_job_goes_on() {
+    let cluster = Cluster::start(2, "384MiB");
+    let mut family = Family::start(&cluster, &[], "sed -u 2q | \"$0\" $1 | cat; echo next; exec cat", "exits");
+    assert_eq!(family.ask("sync"), "saved\n");
+    assert!(cluster.status().used_bytes() >= 192 << 20);
+    assert_eq!([family.ask("check"), family.line(3)], [RIGHT, "next\n"]);
+    wait_until("the heap to be freed", || cluster.status().used_bytes() < 16 << 20);
+    family.finish().success();
+}
+
+#[test]
+fn an_orphans_sync_fails_with_one_copy_and_its_job_ends_with_none() {
+    let cluster = Cluster::start(2, "384MiB");
+    let mut family = Family::start(&cluster, &["--unreachable-timeout=2s"], STEP, "is-killed");
+    cluster.kill(0);
+    assert_eq!([family.ask("check"), family.ask("sync")], [RIGHT, "failed\n"]);
+    assert!(family.job.stderr().contains("has inherited is not on two lenders"));
+    cluster.kill(1);
+    assert_eq!(family.ask("check"), "");
+    family.finish().failure(69, &["far memory is unreachable"]);
+}
+
+#[test]
+fn a_job_whose_guardian_is_killed_ends_with_its_children() {
+    let cluster = Cluster::start(3, "384MiB");
+    for fate in ["is-killed", "stops"] {
+        let family = Family::start(&cluster, &[], STEP, fate);
+        signal(family.process("guardian"), Signal::KILL);
+        family.await_end();
+        family.finish().failure(78, &["guardian has been killed"]);
+    }
+}
+
+#[test]
+fn an_orphan_needs_no_agent() {
+    let cluster = Cluster::start(3, "384MiB");
+    let mut family = Family::start(&cluster, &["--only-one-agent"], FIRST_PROCESS, "exits");
+    signal(family.process("agent"), Signal::KILL);
+    assert_eq!(family.ask("check"), RIGHT);
+    family.finish();
+    wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn a_job_that_is_only_an_orphan_can_be_cancelled() {
+    let cluster = Cluster::start(3, "384MiB");
+    let family = Family::start(&cluster, &["--name=night"], FIRST_PROCESS, "exits");
+    cluster.farside(&["cancel", "night"]).success();
+    family.await_end();
+    wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn a_playground_lets_an_orphan_finish() {
+    let mut playground = farside_e2e::command("farside");
+    playground.args(["playground", "--lenders=3", "--capacity=384MiB", "--", "farside", "run", "--local-memory=64MiB"]);
+    assert_eq!(playground.arg(Program::compile("orphans.c", &[]).far).arg("exits").success(), RIGHT);
+}
