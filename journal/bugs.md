@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A sync succeeded although no lender had the heap](bugs/sync-succeeds-for-a-heap-that-is-gone.md)
 - [An ended step still counted against the quota](bugs/ended-step-still-counts-against-the-quota.md)
 - [The history called a job killed that had never started](bugs/history-calls-a-refused-job-killed.md)
 - [A job that reached only one host was started](bugs/job-starts-with-one-host-in-reach.md)

@@ -373,3 +373,10 @@ No second reader has seen these yet.
 | The tests of slow exits had a busy child make the exit wait. The child now stops the guardian | An exit waits 5 s for that, and no longer for a child |
 | `no_child_is_left_waiting_when_the_job_cannot_keep_its_files` takes the guardian's descriptors. Its old case must now succeed | The job keeps no files for its children |
 | `parking.rs` read a snapshot through the cache. It reads the same words from the lenders | The cache reads no snapshots |
+
+## Drains on tight clusters
+
+| Change | Verdict |
+|---|---|
+| The expected failure `a_plain_drain_ends_on_shared_hosts…` became `an_accepted_drain_ends_on_shared_hosts…` | The old story began drains without the check of `farside drain`, in clusters too full to keep room for repair without the lender. Its twin `run_tight` demands on the same seeds that no drain takes that room. The new one has the same 200 layouts, frees just enough for the command to accept, and lets the jobs take back all that they can during the drain, which must end with room for every repair. No code changed for it |
+| `tight_clusters_of_any_seed…`, which any failure satisfied, is gone | The long run plays the story of full shared hosts, which must pass. It does not play the tight ones, where seeds 234 and 515 fail at a refusal, and are an expected failure |

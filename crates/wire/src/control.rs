@@ -198,6 +198,8 @@ pub enum Command {
     Lock(bool),
     /// Has the lender ask every other job that has copies or promises there to make room. It is answered as a ping.
     Appeal(Help),
+    /// How many bytes of the job's copies here have their second on each other lender. It is answered as a ping.
+    Shares(Vec<(LenderId, u64)>),
     /// Says that the job has done what it could about the appeals so far. It is answered as a ping.
     Helped,
     /// Asks the source of a carried copy for a piece. The epoch is [`Pull::floor`].
@@ -237,6 +239,14 @@ pub enum Help {
         /// The room that is wanted of this one.
         bytes: u64,
     },
+    /// Standbys are lacking although all would fit. To give back the promises that keep copies off this lender, to move others
+    /// into room that is going to waste, and to send their [`Command::Shares`].
+    MakeWay {
+        /// The size of those copies.
+        bytes: u64,
+        /// If the job that asks has no slab whose move would help, for how many rounds it has had no success. The others then move theirs.
+        fruitless_rounds: Option<u32>,
+    },
 }
 
 /// Which of a lender's free memory a new copy may take.
@@ -265,6 +275,8 @@ pub struct Books {
     pub others_covered_bytes: u64,
     /// The part of `free_bytes` that is kept against the loss of each other lender.
     pub kept: Vec<(LenderId, u64)>,
+    /// The sums of the jobs' latest [`Command::Shares`].
+    pub shared: BTreeMap<LenderId, u64>,
     /// The other jobs that have not yet answered an appeal. Each has the count of its commands, which shows whether it lives.
     pub helpers: Vec<(JobId, u64)>,
     /// All that is held for this job, taken or not.
@@ -384,6 +396,8 @@ pub struct Room {
     pub appeal: Option<Help>,
     /// It has [`News`] for the job.
     pub has_news: bool,
+    /// The number of the job's account there. Another number than before means that the old one was closed, with its news.
+    pub account: u64,
 }
 
 /// What became of a [`Command`].

@@ -17,14 +17,15 @@ pub(crate) fn footprint_bytes(pid: u32) -> Option<u64> {
 
 /// What is queued in all of its sockets.
 pub(crate) fn socket_bytes(pid: u32) -> Option<u64> {
+    Some(descriptors(pid)?.map(|copy| buffer_bytes(&copy)).sum())
+}
+
+/// A copy of each that it has.
+pub(crate) fn descriptors(pid: u32) -> Option<impl Iterator<Item = OwnedFd>> {
     let process = pidfd_open(Pid::from_raw(pid.cast_signed())?, PidfdFlags::empty()).ok()?;
-    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
-    let socket_bytes: u64 = descriptors
-        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
-        .filter_map(|number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok())
-        .map(|copy| buffer_bytes(&copy))
-        .sum();
-    Some(socket_bytes)
+    let entries = std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
+    let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    Some(numbers.filter_map(move |number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok()))
 }
 
 /// What is queued in a socket, each way, as the kernel counts it. 0 for any other descriptor.

@@ -59,7 +59,7 @@ impl Proxy {
             for client in listener.incoming().flatten() {
                 let Some(target) = gate.pass() else { return };
                 let refused = gate.state.lock().unwrap().refused.clone();
-                if !refused.is_empty() && is_from(&client, &refused) != Some(false) {
+                if is_from(&client, &refused) {
                     continue;
                 }
                 let Ok(server) = TcpStream::connect(target) else { continue };
@@ -131,14 +131,10 @@ impl Drop for Proxy {
 }
 
 /// Whether one of these processes has the other end.
-fn is_from(client: &TcpStream, pids: &[u32]) -> Option<bool> {
-    let ports = [client.peer_addr().ok()?, client.local_addr().ok()?].map(|end| format!(":{:04X}", end.port()));
-    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
-    let mut rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
-    let row = rows.find(|row| row[1].ends_with(&ports[0]) && row[2].ends_with(&ports[1]))?;
-    let socket = std::path::PathBuf::from(format!("socket:[{}]", row[9]));
-    let mut files = pids.iter().flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
-    Some(files.any(|file| file.path().read_link().is_ok_and(|it| it == socket)))
+fn is_from(client: &TcpStream, pids: &[u32]) -> bool {
+    let mut sockets = pids.iter().filter_map(|&pid| crate::footprint::descriptors(pid)).flatten().map(TcpStream::from);
+    let ends = [client.peer_addr().ok(), client.local_addr().ok()];
+    sockets.any(|socket| [socket.local_addr().ok(), socket.peer_addr().ok()] == ends)
 }
 
 fn forward(mut from: &TcpStream, mut to: &TcpStream, gate: &Gate) {

@@ -124,6 +124,8 @@ pub enum Step<M> {
 
 #[derive(Debug)]
 struct Account<M> {
+    /// See [`Room::account`].
+    number: u64,
     session: u64,
     copies: FxHashMap<SlabId, Arc<Replica<M>>>,
     /// One counts towards the slack unless its slab has a copy here. So a pull that fails leaves the promise as it was.
@@ -142,6 +144,8 @@ struct Account<M> {
     has_let_go: bool,
     /// See [`Command::FindSlow`].
     finds_slow: bool,
+    /// See [`Command::Shares`].
+    shares: Vec<(LenderId, u64)>,
     absence: Absence,
 }
 
@@ -174,6 +178,7 @@ pub struct Ledger<M> {
     slack: Slack,
     served_bytes: AtomicU64,
     accounts: BTreeMap<JobId, Account<M>>,
+    last_number: u64,
     /// The jobs that have been silent for a whole grace.
     abandoned: BTreeSet<JobId>,
     reclaimed: BTreeSet<JobId>,
@@ -204,6 +209,7 @@ impl<M> Ledger<M> {
             slack,
             served_bytes,
             accounts,
+            last_number: 0,
             abandoned: BTreeSet::new(),
             reclaimed,
             reclaimed_in_order,
@@ -310,7 +316,9 @@ impl<M> Ledger<M> {
         self.abandoned.remove(&job.job());
         let (copies, promises, held_bytes, unfilled_bytes, covered, appeal, commands, has_said_goodbye) =
             Default::default();
+        self.last_number += 1;
         let new = Account {
+            number: self.last_number,
             session,
             copies,
             promises,
@@ -322,6 +330,7 @@ impl<M> Ledger<M> {
             has_said_goodbye,
             has_let_go: false,
             finds_slow: false,
+            shares: Vec::new(),
             absence: Absence::default(),
         };
         let account = self.accounts.entry(job).or_insert(new);
@@ -369,6 +378,10 @@ impl<M> Ledger<M> {
                 Outcome::Pong
             }
             Command::Probe(padding) => return Step::Answer(self.answer(job, Outcome::Probed(padding))),
+            Command::Shares(shares) => {
+                account.shares = shares;
+                Outcome::Pong
+            }
             Command::Goodbye => {
                 account.has_said_goodbye = true;
                 Outcome::Pong
@@ -527,7 +540,12 @@ impl<M> Ledger<M> {
         let others = self.accounts.iter().filter(|&(&other, _)| other != job);
         let helpers = others.clone().filter(|(_, it)| it.appeal.is_some() && it.has_slabs());
         let own_held_bytes = self.unfilled_bytes_of(job).unwrap_or(0);
+        let mut shared = BTreeMap::<_, u64>::new();
+        for &(other, bytes) in self.accounts.values().flat_map(|account| &account.shares) {
+            shared.insert(other, bytes.saturating_add(shared.get(&other).copied().unwrap_or(0)));
+        }
         Books {
+            shared,
             used_bytes: self.used_bytes,
             free_bytes: self.free_bytes_for(job),
             own_held_bytes,
@@ -557,6 +575,7 @@ impl<M> Ledger<M> {
             is_draining: self.is_draining,
             appeal,
             has_news: self.accounts.get(&job).is_some_and(|account| account.absence.has_news()),
+            account: self.accounts.get(&job).map_or(0, |account| account.number),
         }
     }
 

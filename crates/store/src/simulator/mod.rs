@@ -230,25 +230,32 @@ fn a_cluster_that_is_sized_by_the_rule_grants_all_ends_every_drain_and_regains_i
     run_in_clusters(0..200, capacity::run_sized);
 }
 
-/// Seed 2635 of those that once failed shows the open bug below.
 #[test]
 fn so_does_one_whose_shared_hosts_lack_the_further_lender() {
     run_in_clusters(0..200, capacity::run_tight);
     [2111, 2571, 4464, 9766, 10547, 23636, 43123, 83669].into_iter().for_each(capacity::run_tight);
 }
 
-/// An open bug: see tests/bugs/README.md.
 #[test]
-#[should_panic = "never safe again"]
 fn five_lenders_on_three_hosts_regain_their_room_without_the_further_lender() {
     capacity::run_tight(2635);
 }
 
+#[test]
+fn an_accepted_drain_ends_on_shared_hosts_without_the_further_lender() {
+    run_in_clusters(0..200, capacity::run_tight_with_accepted_drains);
+}
+
+#[test]
+fn the_room_for_repair_returns_on_shared_hosts_that_are_full_to_the_brim() {
+    run_in_clusters(0..200, capacity::run_brim_full_on_shared_hosts);
+}
+
 /// An open bug: see tests/bugs/README.md.
 #[test]
-#[should_panic = "never drained"]
-fn a_plain_drain_ends_on_shared_hosts_without_the_further_lender() {
-    (0..200).for_each(capacity::run_tight_with_plain_drains);
+#[should_panic = "were refused"]
+fn five_lenders_on_three_hosts_grant_a_large_last_array_without_the_further_lender() {
+    [234, 515].into_iter().for_each(capacity::run_tight);
 }
 
 #[test]
@@ -325,14 +332,6 @@ fn many_seeds() -> Range<u64> {
     first..first + number("SIMULATOR_SEEDS", 100_000)
 }
 
-/// An open bug: see tests/bugs/README.md.
-#[test]
-#[ignore = "takes minutes"]
-#[should_panic = "failed"]
-fn tight_clusters_of_any_seed_end_every_drain_and_regain_their_room() {
-    run_in_clusters(many_seeds(), capacity::run_tight_with_plain_drains);
-}
-
 #[test]
 #[ignore = "takes minutes"]
 fn many_seeds_lose_nothing() {
@@ -363,6 +362,7 @@ fn many_seeds_lose_nothing() {
     let of_capacity: [Story<()>; _] = [
         ("capacity: plain", capacity::run),
         ("capacity: sized", capacity::run_sized),
+        ("capacity: shared hosts", capacity::run_brim_full_on_shared_hosts),
         ("capacity: brim-full", capacity::run_brim_full),
         ("capacity: restarts", capacity::run_with_restarts),
         ("capacity: racing", capacity::run_racing),

@@ -36,6 +36,17 @@ impl Coordinator {
         self.peers.catch_up(peer, news.last().map(|last| last.serial));
     }
 
+    /// The lender has nothing that the job gave it, and has forgotten that it had. Whatever has come there since is in its news.
+    pub(super) fn handle_closed_account(&mut self, peer: Peer) {
+        self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standbys.involves(|it| it == peer));
+        for replicas in self.slabs.iter_mut().flatten() {
+            replicas.handle_missing(peer, &mut self.peers);
+            if replicas.standbys.involves(|standby| standby == peer) {
+                replicas.standbys.release(&mut self.peers);
+            }
+        }
+    }
+
     /// Another lender has proved that it answers at this one's address. If all were restarted while the job was away, and nobody
     /// tells it of the members, that is its only way to its copies. It takes no new ones until it is listed.
     pub(super) fn handle_successor(&mut self, peer: Peer, id: LenderId) {

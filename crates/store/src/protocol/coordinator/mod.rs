@@ -13,6 +13,7 @@ mod pace;
 mod peers;
 mod placement;
 mod rearranging;
+mod regaining;
 mod relays;
 mod releases;
 mod replicas;
@@ -259,6 +260,9 @@ impl Coordinator {
         // An earlier answer of the same batch may have ended the session.
         if !self.peers[peer].has_session {
             return;
+        }
+        if self.peers[peer].account.replace(answer.room.account).is_some_and(|old| old != answer.room.account) {
+            self.handle_closed_account(peer);
         }
         if self.peers.handle_answer(peer, answer) {
             self.events.handle_return(peer, &self.peers);

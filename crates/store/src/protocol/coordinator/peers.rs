@@ -84,6 +84,7 @@ pub(super) struct Lender {
     /// As it last said, less what it has been asked for since.
     pub room: Room,
     /// As it last said.
+    pub account: Option<u64>,
     pub served_bytes: Option<u64>,
     pub slowest_request: Duration,
     /// The pulls that it is the source of, and the target of.
@@ -91,6 +92,8 @@ pub(super) struct Lender {
     pub pulls_in: usize,
     /// It is no target for pulls until then.
     pub shunned_until: Duration,
+    /// It is asked for no promise until then. See [`super::regaining`].
+    pub vacated_until: Duration,
     /// The job's copies on it, those being made included.
     copies: usize,
     /// For each other lender, the room that the job has asked this one to keep against its loss.
@@ -142,11 +145,13 @@ impl Lender {
             knows_releases: false,
             emptied_at: now,
             health: Health::Up,
+            account: None,
             served_bytes: None,
             slowest_request: Duration::ZERO,
             pulls_out: 0,
             pulls_in: 0,
             shunned_until: Duration::ZERO,
+            vacated_until: Duration::ZERO,
             copies: 0,
             promised: BTreeMap::new(),
             frees: VecDeque::new(),

@@ -50,14 +50,21 @@ const DRAIN_STANDSTILL: Duration = Duration::from_secs(10);
 const MEMORY: Duration = Duration::from_secs(5);
 /// After an effort for slabs has failed, the next waits for a second, and twice as long each time, up to 2 to this power.
 const MAX_REST_LOG_S: u32 = 5;
-/// So many of those failures in a row are followed by a round of [levelling](Coordinator::level).
-const LEVELLING_ROUNDS: u32 = 2;
+/// [Regaining](super::regaining) the room for repair ends after so many rounds in a row that have brought no progress.
+const FRUITLESS_REGAINING_ROUNDS: u32 = 32;
 
 struct Effort {
     /// Of the reservation, unless it is for slabs that exist.
     ticket: Option<u64>,
     least_trouble_bytes: u64,
     fruitless_rounds: u32,
+}
+
+impl Effort {
+    fn count_round(&mut self, trouble_bytes: u64) {
+        self.fruitless_rounds = if trouble_bytes < self.least_trouble_bytes { 0 } else { self.fruitless_rounds + 1 };
+        self.least_trouble_bytes = self.least_trouble_bytes.min(trouble_bytes);
+    }
 }
 
 /// What an allocation asks for, and of how full a cluster.
@@ -86,6 +93,8 @@ pub(super) struct Rearranging {
     seen_heap_bytes: u64,
     /// The latest review found slabs that need room, and their effort has not ended since.
     are_slabs_waiting: bool,
+    /// That effort has failed, and this one has followed it.
+    regaining: Option<Effort>,
     failures_for_slabs: u32,
     rests_until: Duration,
     /// It has taken a round for another job, and has yet to say that this is over.
@@ -98,7 +107,7 @@ pub(super) struct Rearranging {
 impl Rearranging {
     /// The cluster has changed, so what failed before may succeed.
     pub fn start_afresh(&mut self) {
-        (self.effort, self.failure, self.failures_for_slabs, self.rests_until) = Default::default();
+        (self.effort, self.regaining, self.failure, self.failures_for_slabs, self.rests_until) = Default::default();
     }
 
     /// A reservation needs room. What is under way already gets the time of a round.
@@ -109,7 +118,7 @@ impl Rearranging {
     pub fn handle_review(&mut self, are_slabs_waiting: bool, now: Duration) {
         self.are_slabs_waiting = are_slabs_waiting && now >= self.rests_until;
         if !are_slabs_waiting {
-            (self.failures_for_slabs, self.rests_until) = Default::default();
+            (self.regaining, self.failures_for_slabs, self.rests_until) = Default::default();
             self.effort.take_if(|effort| effort.ticket.is_none());
         }
     }
@@ -138,6 +147,9 @@ impl Coordinator {
         let now = self.peers.now;
         if self.rearranging.owes_word && !self.is_moving() {
             self.rearranging.owes_word = false;
+            if self.peers.iter().any(|(_, it)| matches!(it.room.appeal, Some(Help::MakeWay { .. }))) {
+                self.tell_shares();
+            }
             for peer in self.appealing_lenders() {
                 self.peers[peer].room.appeal = None;
                 self.peers.send(peer, Command::Helped);
@@ -164,6 +176,9 @@ impl Coordinator {
         let recounts: Vec<u64> = self.reservations.iter().filter(|it| it.awaits_recount).map(|it| it.ticket).collect();
         let is_due = !recounts.is_empty() || (has_cause && now >= self.rearranging.survey_at);
         if is_due && self.rearranging.survey.is_none() {
+            if self.rearranging.regaining.is_some() {
+                self.tell_shares();
+            }
             let begin =
                 if std::mem::take(&mut self.rearranging.needs_lock) { Survey::begin_locked } else { Survey::begin };
             self.rearranging.survey = Some(begin(ticket, recounts, &mut self.peers));
@@ -254,7 +269,9 @@ impl Coordinator {
         let has_dropped = self.drop_extra_copies();
         if !(was_moving || self.is_moving()) {
             self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
-            if help != Help::DropSpares && !has_dropped && !Shortfall::is_impending(&self.peers) {
+            if matches!(help, Help::MakeWay { .. }) {
+                self.help_to_regain(survey);
+            } else if help != Help::DropSpares && !has_dropped && !Shortfall::is_impending(&self.peers) {
                 let rule = match self.rule() {
                     // The appeal may be for a repair, and slack that nobody is owed must not be in its way.
                     Rule::CopiesOnly(None) => Rule::CopiesOnly(self.shortfall.lost(&self.peers)),
@@ -380,56 +397,50 @@ impl Coordinator {
             }
             None => (self.rule(), survey.might_fit(survey.heap_bytes(peers), peers)),
         };
+        let may_regain = could_fit
+            && rule == Rule::Standbys
+            && survey.heap_bytes(peers) <= Shortfall::present_bytes(peers)
+            && survey.unrepaired_bytes(peers) == 0
+            && survey.books.keys().all(|&peer| peers[peer].takes_copies());
+        let regaining = self.rearranging.regaining.take().filter(|_| may_regain);
+        let was_regaining = regaining.is_some();
+        if regaining.is_some_and(|effort| self.go_on_regaining(effort, survey)) {
+            return;
+        }
         // Every other effort is for the room that there would be without the abandoned jobs.
         let looks_further = least_bytes.is_some() && self.rearranging.failures_for_slabs % 2 == 1;
         let further = self.prospect(0, survey).filter(|_| looks_further).map(|it| survey.with_prospect(it));
-        let has_failed = !self.strive(None, further.as_ref().unwrap_or(survey), rule, &[], could_fit);
-        if has_failed && !(least_bytes.is_some() && self.forfeit_for_copies(survey)) {
+        let has_failed = was_regaining || !self.strive(None, further.as_ref().unwrap_or(survey), rule, &[], could_fit);
+        if has_failed && may_regain && !was_regaining {
+            self.rearranging.regaining =
+                Some(Effort { ticket: None, least_trouble_bytes: u64::MAX, fruitless_rounds: 0 });
+            self.ask_for_way(survey, &BTreeMap::new(), None);
+        } else if has_failed && !(least_bytes.is_some() && self.forfeit_for_copies(survey)) {
             let this = &mut self.rearranging;
             this.rests_until = self.peers.now + Duration::from_secs(1 << this.failures_for_slabs.min(MAX_REST_LOG_S));
             (this.are_slabs_waiting, this.failures_for_slabs) = (false, this.failures_for_slabs + 1);
             self.give_up_on_draining_lenders(survey);
-            if could_fit && rule == Rule::Standbys {
-                self.level(survey);
-            }
         }
     }
 
-    /// A lost lender's replacement may have promised all its memory before enough copies have moved there. Then none can, and the
-    /// others have no room to take those promises over. So copies move all the same, and the job gives back its own promises that
-    /// are in their way. Other jobs' stay.
-    fn level(&mut self, survey: &Survey) {
-        let peers = &self.peers;
-        let is_in_vain = self.rearranging.failures_for_slabs > LEVELLING_ROUNDS
-            || survey.heap_bytes(peers) > Shortfall::present_bytes(peers)
-            || survey.books.keys().any(|&peer| !peers[peer].takes_copies());
-        if self.shortfall.lost(peers).is_some() && !is_in_vain {
-            let (handles, slabs) = self.movable();
-            let layout = Layout::new(&survey.books, Rule::Standbys, |_| false, peers).beside_others_promises(peers);
-            let Round { steps, .. } = layout.levelling().round(&slabs, &[], |_| 0, &mut self.rng);
-            for (&lender, books) in &survey.books {
-                let is_coming = |(index, goal): &&(usize, Spot)| {
-                    goal.copies.contains(&lender) && !slabs[*index].1.copies.contains(&lender)
-                };
-                let coming_bytes: u64 = steps.iter().filter(is_coming).map(|&(index, _)| slabs[index].0).sum();
-                for &(against, kept_bytes) in books.kept.iter().filter(|_| coming_bytes > 0) {
-                    let mut excess_bytes = (kept_bytes + coming_bytes).saturating_sub(books.free_bytes);
-                    for replicas in self.slabs.iter_mut().flatten() {
-                        if excess_bytes > 0 && replicas.standbys.release_at(lender, against, &mut self.peers) {
-                            excess_bytes = excess_bytes.saturating_sub(replicas.bytes);
-                        }
-                    }
-                }
-            }
-            self.take_steps(&handles, &steps, Claim::Unpromised);
+    /// False if the effort is over.
+    fn go_on_regaining(&mut self, mut effort: Effort, survey: &Survey) -> bool {
+        let kept_bytes: u64 = survey.books.values().flat_map(|books| &books.kept).map(|it| it.1).sum();
+        effort.count_round((2 * survey.heap_bytes(&self.peers)).saturating_sub(kept_bytes));
+        let goes_on = effort.fruitless_rounds < FRUITLESS_REGAINING_ROUNDS;
+        if goes_on {
+            self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
+            self.regain(survey, effort.fruitless_rounds);
+            self.rearranging.regaining = Some(effort);
         }
+        goes_on
     }
 
-    fn movable(&self) -> (Vec<Slab>, Vec<(u64, Spot)>) {
+    pub(super) fn movable(&self) -> (Vec<Slab>, Vec<(u64, Spot)>) {
         self.slabs.iter().flatten().filter_map(|it| Some((Slab::of(it.id), (it.bytes, it.spot(&self.peers)?)))).unzip()
     }
 
-    fn take_steps(&mut self, handles: &[Slab], steps: &[(usize, Spot)], claim: Claim) {
+    pub(super) fn take_steps(&mut self, handles: &[Slab], steps: &[(usize, Spot)], claim: Claim) {
         for &(index, goal) in steps {
             let slab = handles[index];
             self.slabs[slab.index()].as_mut().expect("it was just listed").move_to(goal, claim, &mut self.peers);
@@ -520,14 +531,12 @@ impl Coordinator {
             let uses_draining_lenders = self.peers.iter().any(|(_, lender)| lender.is_last_standby());
             self.appeal(|peer| Help::Rearrange { uses_draining_lenders, bytes: wanted_bytes[&peer] }, survey);
         }
-        effort.fruitless_rounds =
-            if trouble_bytes < effort.least_trouble_bytes { 0 } else { effort.fruitless_rounds + 1 };
-        effort.least_trouble_bytes = effort.least_trouble_bytes.min(trouble_bytes);
+        effort.count_round(trouble_bytes);
         self.rearranging.effort = Some(effort);
         true
     }
 
-    fn appeal(&mut self, help: impl Fn(Peer) -> Help, survey: &Survey) {
+    pub(super) fn appeal(&mut self, help: impl Fn(Peer) -> Help, survey: &Survey) {
         self.rearranging.appealed_at = Some(self.peers.now);
         survey.books.keys().for_each(|&peer| self.peers.send(peer, Command::Appeal(help(peer))));
     }
@@ -538,7 +547,7 @@ impl Coordinator {
         let layout = manner(lay_out(&survey.books)).with_prospect(survey.prospect.as_ref().map(lay_out));
         let others_bytes = |peer: Peer| match self.peers[peer].room.appeal {
             Some(Help::Rearrange { bytes, .. }) => bytes,
-            Some(Help::DropSpares) | None => 0,
+            Some(Help::DropSpares | Help::MakeWay { .. }) | None => 0,
         };
         let round = layout.round(&slabs, sizes, others_bytes, &mut self.rng);
         let claim = match rule {

@@ -36,6 +36,8 @@ const WAIVER: Duration = Duration::from_secs(2);
 /// One part in this many of a cluster is not granted. After a loss, slabs that had filled it exactly would have no room to move in,
 /// and would seldom fit so well again. Three lenders need no margin, as each of them has a part in every slab.
 const MARGIN_DIVISOR: u64 = 40;
+/// A hold gives at most one part in this many to that margin. It is an eighth larger than its reservation, which so stays whole.
+const HOLD_MARGIN_DIVISOR: u64 = 10;
 
 /// What one lender has lent.
 #[derive(Default)]
@@ -170,7 +172,7 @@ impl Shortfall {
 
     pub fn allowance(&self, bytes: u64, survey: &Survey, peers: &Peers) -> Allowance {
         let (heap_bytes, due_bytes) = (survey.heap_bytes(peers) + bytes, self.due_bytes(survey, peers));
-        let is_held = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
+        let is_held = bytes <= self.held_bytes(survey, peers);
         let is_due = is_held || heap_bytes <= due_bytes;
         let may_waive = (is_due && self.applies(peers)) || (is_held && Self::is_held_by_two_lenders(peers));
         let has_last_standby = peers.iter().any(|(_, lender)| lender.is_last_standby());
@@ -178,6 +180,19 @@ impl Shortfall {
         let repairable_bytes = Self::present_bytes(peers).max(drained_bytes);
         let is_repairable = is_held || heap_bytes <= repairable_bytes;
         Allowance { is_held, is_due, is_repairable, may_waive, repairable_bytes, due_bytes }
+    }
+
+    /// How much more heap the job's reservation covers. While no lender is missed, that leaves its room for repair, and a margin.
+    fn held_bytes(&self, survey: &Survey, peers: &Peers) -> u64 {
+        let unfilled_bytes: u64 = survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
+        if self.applies(peers) || peers.iter().any(|(_, it)| it.lingers()) || Self::is_held_by_two_lenders(peers) {
+            return unfilled_bytes / 2;
+        }
+        let holds = || survey.usable(peers).map(|(_, books)| books.own_hold_bytes);
+        let repair_bytes = holds().max().unwrap_or(0);
+        let spare_bytes = (holds().sum::<u64>() - repair_bytes) / 2 / HOLD_MARGIN_DIVISOR;
+        let margin_bytes = margin_bytes(survey.most_heap_bytes(peers), holds().count()).min(spare_bytes);
+        (unfilled_bytes.saturating_sub(repair_bytes) / 2).saturating_sub(margin_bytes)
     }
 
     /// Then its reservation includes no room for repair.
@@ -260,8 +275,11 @@ fn those(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> Vec<Peer> {
 /// The most heap that these lenders, each a host and a size, are to be given.
 fn grantable_bytes(lenders: &[(&str, u64)]) -> u64 {
     let most_bytes = most_heap_bytes(lenders);
-    let margin_units = if lenders.len() > 3 { most_bytes / SLAB_UNIT_BYTES / MARGIN_DIVISOR } else { 0 };
-    most_bytes - margin_units * SLAB_UNIT_BYTES
+    most_bytes - margin_bytes(most_bytes, lenders.len())
+}
+
+fn margin_bytes(heap_bytes: u64, lenders: usize) -> u64 {
+    if lenders > 3 { heap_bytes / SLAB_UNIT_BYTES / MARGIN_DIVISOR * SLAB_UNIT_BYTES } else { 0 }
 }
 
 fn has_just_fallen_silent(lender: &Lender, peers: &Peers) -> bool {

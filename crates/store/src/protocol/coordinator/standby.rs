@@ -235,7 +235,7 @@ impl Standby {
         let is_needed = !self.is_sound(peers);
         let may_have_room = |peer: Peer, lender: &Lender| {
             let is_untried = !self.declined.contains(&peer);
-            if lender.room.is_overpromised || lender.is_abandoned() {
+            if lender.room.is_overpromised || lender.is_abandoned() || peers.now < lender.vacated_until {
                 false
             } else if is_needed && lender.is_up() && copies.contains(&peer) {
                 // A lender that is about to drop its copy can always promise that copy's room.

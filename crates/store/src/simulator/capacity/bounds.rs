@@ -141,16 +141,23 @@ fn slabs_make_way_for_the_last_allocation_beside_a_used_reservation() {
     }
 }
 
-/// An open bug: see tests/bugs/README.md.
 #[test]
-#[should_panic = "never safe again"]
 fn the_room_for_repair_returns_although_a_job_has_used_up_its_hold_in_a_full_cluster() {
-    for seed in 0..40 {
+    crate::simulator::run_in_clusters(0..200, |seed| {
         let mut cluster = Cluster::new(seed, &[(0, 80), (1, 80), (2, 64), (3, 48), (4, 48)], 2, 1);
         cluster.hold(0, 20);
         [1, 0].into_iter().for_each(|job| while cluster.take(job, &[5]) {});
         (3..5).for_each(|index| cluster.replace(index));
-    }
+    });
+}
+
+/// The lenders could repair 120 units, of which 3 are the margin.
+#[test]
+fn a_job_that_outgrows_its_reservation_leaves_the_margin() {
+    let mut cluster = Cluster::new(0, &[(0, 80), (1, 80), (2, 64), (3, 48), (4, 48)], 2, 1);
+    cluster.hold(0, 20);
+    [1, 0].into_iter().for_each(|job| while cluster.take(job, &[1]) {});
+    assert_eq!(cluster.granted_units(), 117);
 }
 
 /// The rival fits beside the abandoned job, and the other request only without that and without the rival.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use farside_lender::caretaker::{Errand, Held, Task};
 use farside_wire::SLAB_UNIT_BYTES;
 
 use super::Cluster;
-use crate::protocol::{Config, Placement, Writing};
+use crate::protocol::{Config, Loss, Peer, Placement, Writing};
 use crate::simulator::world::World;
 
 impl Cluster {
@@ -86,6 +87,26 @@ fn a_job_that_awaits_a_second_host_fails_nothing_however_long_that_takes() {
         cluster.run_until("granted", |it| it.jobs[0].slabs.len() == 11 && it.all_are(Writing::Open));
         assert!(cluster.sync());
     }
+}
+
+#[test]
+fn a_sync_fails_if_the_lenders_have_dropped_their_copies_and_then_forgotten_the_job() {
+    let mut cluster = Cluster::impatient(0, &[(0, 30), (1, 30)]);
+    assert!(cluster.take(0, &[2; 3]) && cluster.sync());
+    let job = cluster.jobs[0].id;
+    for (peer, ledger) in (0..).map(Peer).zip(cluster.lenders.iter_mut().flat_map(|it| &mut it.ledger)) {
+        ledger.silent_jobs(Duration::ZERO, Duration::ZERO);
+        for Held { slab, epoch, .. } in ledger.stock(job).copies {
+            for task in [Task::Mark(slab, epoch, true), Task::Doom(slab, epoch, true), Task::Drop(slab, epoch)] {
+                ledger.run_errand(Errand { job, task }, |_| None);
+            }
+        }
+        assert_eq!(ledger.reclaim(job), 0);
+        cluster.jobs[0].coordinator.handle_loss(peer, Loss::Broken);
+    }
+    cluster.jobs[0].coordinator.handle_sync(0);
+    (0..1000).for_each(|_| cluster.step_unchecked());
+    assert!(matches!(cluster.jobs[0].coordinator.poll_sync(), Some((_, Err(_)))));
 }
 
 #[test]

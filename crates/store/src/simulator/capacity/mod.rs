@@ -26,7 +26,10 @@ pub use bounds::run as run_racing;
 pub use losses::run;
 pub use restarts::run as run_with_restarts;
 pub use shrinking::run as run_shrinking;
-pub use sizing::{run as run_sized, run_brim_full, run_on_two_hosts, run_tight, run_tight_with_plain_drains};
+pub use sizing::{
+    run as run_sized, run_brim_full, run_brim_full_on_shared_hosts, run_on_two_hosts, run_tight,
+    run_tight_with_accepted_drains,
+};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Far longer than any repair takes here.
@@ -133,6 +136,11 @@ impl Cluster {
     }
 
     fn step(&mut self) {
+        self.step_unchecked();
+        self.check_hosts();
+    }
+
+    fn step_unchecked(&mut self) {
         self.now += STEP;
         for job in &mut self.jobs {
             job.step(self.now, &self.lenders);
@@ -150,7 +158,6 @@ impl Cluster {
                 job.sessions.get_mut(&peer).unwrap().serve_one(job.id, ledger, !self.are_pulls_failing);
             }
         }
-        self.check_hosts();
     }
 
     /// Every slab is on two hosts, and no room is promised for a repair that would put it on one.

@@ -67,6 +67,31 @@ impl Cluster {
         }
     }
 
+    /// The jobs free slabs until `farside drain` would accept this, and take back what they can as soon as it has begun.
+    fn drain_once_accepted(&mut self, index: usize) {
+        let others = self.living().filter(|&(other, _)| other != index).map(|(other, _)| &self.lenders[other].member);
+        let most_bytes = most_heap_bytes(&Vec::from_iter(others.map(|it| (it.host.as_str(), it.capacity_bytes))));
+        let units = self.granted_units();
+        while self.granted_units() * SLAB_UNIT_BYTES > most_bytes {
+            let job = self.rng.choice(&mut self.jobs).unwrap();
+            if !job.slabs.is_empty() {
+                job.coordinator.handle_release(job.slabs.swap_remove(self.rng.usize(..job.slabs.len())));
+            }
+        }
+        self.run_until("at rest", |it| {
+            it.jobs.iter().all(|job| job.coordinator.is_at_leisure()) && it.has_room_for_any_loss()
+        });
+        self.lenders[index].member.draining = true;
+        self.announce();
+        let mut most_units = units;
+        while let wanted @ 1.. = (units - self.granted_units()).min(most_units) {
+            let job = self.rng.usize(..self.jobs.len());
+            most_units = if self.take_array(job, wanted) { wanted } else { wanted / 2 };
+        }
+        self.drain(index);
+        self.run_until("safe", Self::has_room_for_any_loss);
+    }
+
     pub(super) fn replace(&mut self, index: usize) {
         self.lose(index);
         let member = self.lenders[index].member.clone();
@@ -97,9 +122,9 @@ pub fn run_tight(seed: u64) {
     play(seed, Sizing::Tight, Cluster::drain_or_stop);
 }
 
-/// Every drain must end although its lender does not stop.
-pub fn run_tight_with_plain_drains(seed: u64) {
-    play(seed, Sizing::Tight, Cluster::drain);
+/// Each drain that would be accepted must end, although its lender does not stop, and the jobs fill the cluster again meanwhile.
+pub fn run_tight_with_accepted_drains(seed: u64) {
+    play(seed, Sizing::Tight, Cluster::drain_once_accepted);
 }
 
 /// One seed's layout: shared hosts or not, equal lenders or not, some of them late, and several jobs.
@@ -140,6 +165,20 @@ pub fn run_brim_full(seed: u64) {
             [8, 2].into_iter().for_each(|units| while cluster.take_array(job, units) {});
             cluster.replace(index);
         }
+    }
+    for _ in 0..3 {
+        let index = cluster.living().nth(rng.usize(..count)).unwrap().0;
+        cluster.replace(index);
+    }
+}
+
+/// A few equal lenders on three hosts are filled until they refuse, and then replaced. The room for repair returns.
+pub fn run_brim_full_on_shared_hosts(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(!seed);
+    let count = rng.usize(4..9);
+    let mut cluster = Cluster::new(seed, &Vec::from_iter((0..count).map(|index| (index % 3, 64))), rng.u64(1..4), 1);
+    for units in [18, 2] {
+        while cluster.take_array(rng.usize(..cluster.jobs.len()), units) {}
     }
     for _ in 0..3 {
         let index = cluster.living().nth(rng.usize(..count)).unwrap().0;

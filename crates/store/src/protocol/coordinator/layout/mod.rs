@@ -12,6 +12,7 @@
 //! What does not fit yet is a *wish*. It is put where it overflows least, which makes those lenders heavy, so that the job's
 //! other slabs move off them. Only steps that fit as things really are get taken.
 
+mod hosts;
 mod shelf;
 mod stripes;
 
@@ -94,8 +95,6 @@ pub(super) struct Layout {
     needs_standbys: bool,
     /// See [`Self::out_of_a_dead_end`].
     wishes_for_free_memory: bool,
-    /// See [`Self::levelling`].
-    levels: bool,
     largest_bytes: i64,
     scale_bytes: f64,
 }
@@ -171,7 +170,6 @@ impl Layout {
             prospect: None,
             needs_standbys,
             wishes_for_free_memory: false,
-            levels: false,
             largest_bytes: 0,
             scale_bytes: 1.0,
         }
@@ -186,23 +184,6 @@ impl Layout {
     /// A round's wishes need fit only there, on the same lenders with more room. Its steps still have to fit here.
     pub fn with_prospect(self, prospect: Option<Self>) -> Self {
         Self { prospect: prospect.map(|it| it.shelves), ..self }
-    }
-
-    /// Takes every step that sheds weight, although nothing overflows.
-    pub fn levelling(self) -> Self {
-        Self { levels: true, ..self }
-    }
-
-    /// Places only copies, in the memory that other jobs have not been promised.
-    pub fn beside_others_promises(mut self, peers: &Peers) -> Self {
-        for index in 0..self.shelves.len() - 1 {
-            let own = &peers[self.shelves[index].peer].promised;
-            let kept = std::mem::take(&mut self.shelves[index].kept).into_iter();
-            let others =
-                kept.map(|(against, bytes)| bytes - own.get(&self.shelves[against].peer).copied().map_or(0, signed));
-            self.shelves[index].free_bytes -= others.fold(0, i64::max);
-        }
-        Self { needs_standbys: false, ..self }
     }
 
     /// Spots for new slabs of these sizes, if they all fit as things are.
@@ -271,7 +252,7 @@ impl Layout {
 
         sound.truncate(SLABS_PER_ROUND);
         let mut improve = |item: Item, kept: usize, real: &mut Self, wished: &mut Self, rng: &mut fastrand::Rng| {
-            let is_wanted = self.levels || wished.overflow_bytes() > 0;
+            let is_wanted = wished.overflow_bytes() > 0;
             let Some((_, goal)) = is_wanted.then(|| wished.best_step(item, kept, real, rng)).flatten() else {
                 return false;
             };
