@@ -8,7 +8,7 @@ mod cluster;
 use std::io::stdin;
 use std::time::{Duration, Instant};
 
-use farside_store::{Channel, Class, Member, Op, Placement, Request, SLAB_UNIT_BYTES, Slab, Store, testing};
+use farside_store::{Channel, Class, Op, Placement, Request, SLAB_UNIT_BYTES, Slab, Store, testing};
 use farside_wire::random_bytes;
 use fastrand::Rng;
 use serde::Deserialize;
@@ -147,11 +147,13 @@ fn main() {
 
     let mut lines = stdin().lines().map(Result::unwrap);
     let members = cluster::members(&lines.next().unwrap());
-    let reserve = |members: &[Member], count| {
-        store.set_members(members.to_vec());
-        store.reserve(&vec![SLAB_UNIT_BYTES; count], &mut Placement::new(count)).unwrap()
-    };
-    let mut table = Table { number, slabs: reserve(&members, slabs), hot: None };
+    let reserve = |count, placement: &mut Placement| store.reserve(&vec![SLAB_UNIT_BYTES; count], placement).unwrap();
+    // An object keeps to its pair of lenders. So the hot one begins while the job knows of only two.
+    let mut hot_pair = Placement::new(1);
+    store.set_members(members[..2].to_vec());
+    store.release(&reserve(1, &mut hot_pair));
+    store.set_members(members);
+    let mut table = Table { number, slabs: reserve(slabs, &mut Placement::new(slabs)), hot: None };
     let mut readers: Vec<_> = (0..threads).map(|_| Reader { channel: store.channel(), buffers: Vec::new() }).collect();
     std::thread::scope(|scope| {
         for (Reader { channel, .. }, slabs) in readers.iter_mut().zip(table.slabs.chunks(slabs.div_ceil(threads))) {
@@ -165,11 +167,7 @@ fn main() {
         if load.hot_share == 0.0 {
             store.release(table.hot.take().as_slice());
         } else if table.hot.is_none() {
-            // A job also uses lenders that are no longer listed. So all but two are made to look nearly full.
-            let mut listed = members.clone();
-            listed[2..].iter_mut().for_each(|member| member.capacity_bytes *= 16);
-            let slab = reserve(&listed, 1)[0];
-            store.set_members(members.clone());
+            let slab = reserve(1, &mut hot_pair.clone())[0];
             table.fill(&mut readers[0].channel, slab);
             table.hot = Some(slab);
         }
