@@ -338,6 +338,11 @@ Any change of the protocol moves a seed, so the events are now scripted. The see
 
 After that reading, the long campaign lost `--expect-slow-lenders`; `-fopenmp-simd` moved to one seed in sixteen, which spares 104; the exit's test checks its status again; and both seeds are played.
 
+## The hot lender's load
+
+It made other lenders look full, which the placer no longer follows. Each job now begins its hot object while it knows of only two lenders. A run without balancing fails unless the busiest serves 28%:
+with 10 jobs on 40 lenders it served 29.1%, against 12.3% before.
+
 ## Small steps
 
 Three of the tests that kept children local run under the default options again. The two of `gate.rs` still do not: their `intruder.c` plays a runtime's own part towards the gatekeeper, which a process that has one cannot.

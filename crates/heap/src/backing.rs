@@ -94,4 +94,8 @@ pub trait Backing {
 
     /// Makes room in local memory for `bytes` more of the heap's metadata.
     fn expect_metadata(&self, bytes: usize);
+    /// Whether memory that cannot be evicted has nearly filled the budget.
+    fn is_budget_tight(&self) -> bool {
+        false
+    }
 }

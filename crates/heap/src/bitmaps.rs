@@ -73,10 +73,11 @@ impl Bitmaps {
         self.local_bytes.fetch_sub(local_bytes(words), Relaxed);
     }
 
-    /// Gives a span a far bitmap of zeros. False if it should have a local one: the allowance is not used up, the span
+    /// Gives a span a far bitmap of zeros. False if it should have a local one: the allowance is not used up and the budget has room, the span
     /// is in the pool, or the lenders are full.
     pub(crate) fn new_far(&self, backing: &impl Backing, span: usize, words: usize) -> bool {
-        if self.local_bytes.load(Relaxed) < self.allowance_bytes || !self.heap.contains(&span) {
+        let counted = if backing.is_budget_tight() { &self.possible_bytes } else { &self.local_bytes };
+        if counted.load(Relaxed) < self.allowance_bytes || !self.heap.contains(&span) {
             return false;
         }
         let mut far = self.far.lock();

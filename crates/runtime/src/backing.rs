@@ -223,6 +223,10 @@ impl Backing for FarMemory {
         work(unsafe { std::slice::from_raw_parts_mut(first, range.len() / size_of::<u64>()) })
     }
 
+    fn is_budget_tight(&self) -> bool {
+        self.cache.space.is_budget_tight()
+    }
+
     fn expect_metadata(&self, bytes: usize) {
         self.cache.space.expect_metadata(bytes);
     }

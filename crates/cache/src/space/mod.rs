@@ -21,7 +21,7 @@ use crate::address::{
     LineId, PAGE_BYTES, PageSet, addresses, lines_inside, lines_touched, narrow, overlap, page_range, pages_of,
 };
 use crate::budget::Budget;
-use crate::budget::footprint::most_committed_bytes;
+use crate::budget::footprint::{MIN_LINE_BYTES, most_committed_bytes};
 use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::Lanes;
@@ -300,6 +300,11 @@ impl AddressSpace {
     /// not wait for the next measure to be counted.
     pub fn expect_metadata(&self, bytes: usize) {
         self.evictor.expect_metadata(bytes);
+    }
+
+    /// Whether little more than the least is left for lines.
+    pub fn is_budget_tight(&self) -> bool {
+        self.budget.capacity_bytes() < MIN_LINE_BYTES + LINE_BYTES
     }
 
     /// Lets a read of an uncommitted address see zeros. Look-ahead may stray there.
