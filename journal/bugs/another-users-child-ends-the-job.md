@@ -12,3 +12,9 @@
   - Such a child can borrow `/dev/userfaultfd` by announcing a fork (`tests/bugs/another-users-child-borrows-userfaultfd`). Only a process itself can make its userfaultfd, so refusing would break every fork after `setuid`.
   - A step, or a forked child that has grown or started a thread, stays one of the job's processes when it changes its user. It needs its seat, and the loss of its data must end the job. So it can also feign that.
   - A change of user by a bare system call is not seen.
+
+## Why the device is still lent
+
+Weighed again with [the guardian](../fork-guardian.md), on paper. A userfaultfd belongs to the process that makes the call, so no other process can make one for a grandchild.
+Refusing the loan would end every worker that forks after `setuid`. An unprivileged userfaultfd cannot serve the kernel's accesses, so that worker's `exec` would fail.
+`UFFD_FEATURE_EVENT_FORK` would do, for jobs with `CAP_SYS_PTRACE` only; the copy of its own userfaultfd that waits in the child's socket would have to go too. That was not tried.

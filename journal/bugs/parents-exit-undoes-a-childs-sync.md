@@ -10,3 +10,4 @@
 - **Cost:** such a sync also sends what the ancestor has left.
 - **What was left:** a parent that exited *after* the sync still took its copies along.
 - **Second fix:** the snapshot stays on the lenders, where [a guardian process](../fork-guardian.md) reads it. The repeated sync has gone. `a_steps_heap_goes_with_its_last_child…` in `tests/e2e/tests/orphans.rs` was seen to fail without that.
+- **A relative:** a test from outside saw a child's syncs fail for good, in 6 of 227 runs, if it synced just as its parent left it the snapshot. That handing over has gone too.

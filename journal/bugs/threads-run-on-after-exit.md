@@ -1,6 +1,6 @@
 # After one thread had exited, the others ran on, and could change the job's status
 
-**Status:** mended in part.
+**Status:** mended.
 
 - **How it showed:** a watchdog called `_exit(3)` while a forked child lived. The main thread went on to commit its result, and the job could end with 0.
 - **Found by:** an attack on [an earlier fix](rehearse-passes-a-killed-child.md).
@@ -26,4 +26,6 @@
 - **Rejected by reasoning:** a stack for signals in each thread would move the program's `SA_ONSTACK` handlers. Opening guard pages for the signal's frame would open a collector's barriers too.
 - **Test:** `no_thread_runs_on_during_an_exit_beside_a_small_stack` in `tests/e2e/tests/endings.rs`, with the reproducer's program; seen to fail without the fix.
 - **Cost:** one more sleeping thread in the agent for each far process.
-- **What is left:** they run on if the agent is stopped or gone, or may not trace the process: under a debugger, after `PR_SET_DUMPABLE`, and in a child under Yama. `tests/bugs/threads-run-on-beside-small-stacks` shows that.
+- **What was left:** they ran on if the agent was stopped, or might not trace the process.
+- **Last fix:** an exit no longer [waits for children](../fork-guardian.md), and can do without its other waits. So it makes those only once the threads are halted, or the agent has said that it holds them.
+  `an_exit_does_not_wait_beside_threads_that_nobody_can_halt` in `forks.rs` was seen to fail without that. Such an exit still takes up to a quarter of a second. A slow lender then hears of it from the agent, and `--stats` may lack the last source lines.

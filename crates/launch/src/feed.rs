@@ -58,6 +58,8 @@ pub struct Hold {
     pub depth_offsets: [usize; 2],
     /// That of a `u32` which changes for as long as the exit gets on.
     pub ticks_address: usize,
+    /// That of a `bool` which the agent sets if it may trace the threads.
+    pub answer_address: usize,
 }
 
 /// The stream of [`Event`]s from the agent.

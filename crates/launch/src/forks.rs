@@ -86,16 +86,12 @@ pub enum Message {
     NewHeap(u32),
 }
 
-/// The second is the guardian's end. In the shelter, the children of other forks close them.
+/// The second is the guardian's end.
 pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
-    let open = || {
-        let pair = rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        // Only a job whose gatekeeper is killed needs this for more than speed.
-        let _ = rustix::net::sockopt::set_socket_passcred(&pair.1, true);
-        Ok(pair)
-    };
-    // A program that has lowered its limit on open files may have left no room in the shelter.
-    farside_shelter::make_pair(open).or_else(|_| open())
+    let pair = rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    // Without this the guardian merely cannot kill the child.
+    let _ = rustix::net::sockopt::set_socket_passcred(&pair.1, true);
+    Ok(pair)
 }
 
 impl Report {

@@ -5,7 +5,7 @@
 //! `__libc_sigaction`. So its first bytes become a jump, in the job's own memory. The gate does stop the dynamic linker as it maps
 //! another copy, so that is changed before any of its code can run.
 //!
-//! The program's own copy also calls us to start a program, and to fork.
+//! The program's own copy also calls us to start a program, and to fork. The others fork through that one.
 
 use std::ffi::{CStr, c_int};
 use std::ops::Range;
@@ -39,10 +39,13 @@ struct Diversion {
     code_bytes: usize,
     sigaction: Function,
     errno_location: Function,
+    fork: Option<Function>,
     target: Target,
 }
 
 static DIVERSION: OnceLock<Diversion> = OnceLock::new();
+/// The address of the function that is [wrapped](wrap), and how it began.
+static WRAPPED: OnceLock<(usize, [u8; JUMP_BYTES])> = OnceLock::new();
 /// Where the code of each copy has begun.
 static COPIES: Mutex<Vec<usize>> = Mutex::new(Vec::new());
 
@@ -70,7 +73,10 @@ pub(crate) fn start(target: Target) -> bool {
         return false;
     };
     let code_bytes = code.end.next_multiple_of(PAGE_BYTES) - start;
-    let diversion = DIVERSION.get_or_init(|| Diversion { code_bytes, sigaction, errno_location, target });
+    let diversion = DIVERSION.get_or_init(|| {
+        let fork = WRAPPED.get().map(|&(entry, first_bytes)| Function { offset: entry - start, first_bytes });
+        Diversion { code_bytes, sigaction, errno_location, fork, target }
+    });
     if !diversion.apply(start) {
         return false;
     }
@@ -94,21 +100,37 @@ pub(crate) fn serve(call: &Call) -> Option<Verdict> {
 impl Diversion {
     /// Changes the code at `start` if that is the library's. No thread may be in that function.
     fn apply(&self, start: usize) -> bool {
-        let [errno_location, target] =
-            [start + self.errno_location.offset, self.target as usize].map(usize::to_ne_bytes);
-        let jump = [MOVE_TO_RCX, &errno_location, MOVE_TO_RAX, &target, JUMP_TO_RAX].concat();
+        let errno_location = (start + self.errno_location.offset).to_ne_bytes();
+        let jump =
+            |target: usize| [MOVE_TO_RCX, &errno_location, MOVE_TO_RAX, &target.to_ne_bytes(), JUMP_TO_RAX].concat();
         let is_there = |function: &Function| first_bytes(start + function.offset) == Some(function.first_bytes);
         let pages = start..start + self.code_bytes;
         if !(is_there(&self.sigaction)
             && is_there(&self.errno_location)
-            && overwrite(pages, self.sigaction.offset, &jump))
+            && overwrite(pages.clone(), self.sigaction.offset, &jump(self.target as usize)))
         {
             return false;
+        }
+        if let Some(fork) = self.fork.as_ref().filter(|fork| is_there(fork)) {
+            overwrite(pages, fork.offset, &jump((fork_for_a_copy as *const ()).addr()));
         }
         let mut copies = COPIES.lock().unwrap_or_else(PoisonError::into_inner);
         copies.retain(|&other| other != start);
         copies.push(start);
         true
+    }
+}
+
+/// Takes the place of another copy's `_Fork`.
+extern "C" fn fork_for_a_copy(_: usize, _: usize, _: usize, errno_location: extern "C" fn() -> *mut c_int) -> c_int {
+    let (entry, _) = *WRAPPED.get().expect("no copy is changed otherwise");
+    // SAFETY: that is its signature, and the location is this thread's.
+    unsafe {
+        let child = std::mem::transmute::<usize, extern "C" fn() -> c_int>(entry)();
+        if child < 0 {
+            errno_location().write(crate::glibc::errno());
+        }
+        child
     }
 }
 
@@ -132,7 +154,7 @@ pub(crate) fn wrap(name: &CStr, target: usize) -> bool {
     if overwrite(room - room % PAGE_BYTES..room + moved.len(), room % PAGE_BYTES, &moved) {
         replace(name, target);
     }
-    first_bytes(entry).is_some_and(|now| now != code)
+    first_bytes(entry).is_some_and(|now| now != code) && WRAPPED.set((entry, code)).is_ok()
 }
 
 /// Room for the first instructions of the function that is [wrapped](wrap), and for a jump to the rest.

@@ -7,8 +7,8 @@
 //! Whichever takes it sends it again and keeps it blocked. In the end it stays pending, for any thread that starts later or leaves
 //! the runtime.
 //!
-//! Where a stack may have no room for the signal, or a filter forbids it, the job's agent holds the threads as their tracer. It may lack the
-//! right to, so those do not count as halted.
+//! Where a stack may have no room for the signal, or a filter forbids it, the job's agent holds the threads as their tracer. If it cannot, the
+//! exit does not wait.
 //!
 //! A thread halts only where the program's own handlers may run, and so holds no lock of ours. But it may hold any of the C library's or
 //! the program's, as that of `malloc`, so an exit avoids those. It cannot always: starting a thread allocates, and a program may replace
@@ -21,6 +21,7 @@
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
@@ -37,12 +38,16 @@ use crate::small_stacks;
 const SIGNALS: usize = 16;
 /// So long without a tick is a stall. It is counted second by second, so that a job's suspension is none.
 const STALL_SECONDS: u32 = 10;
+/// The agent has so many turns of a millisecond to answer.
+const ANSWER_TURNS: u32 = 100;
 
 static TURN: PerProcess<ReentrantMutex<ThreadAddress, ()>> = PerProcess::empty();
 /// The process whose threads are to halt, or 0.
 static EXITING: AtomicU32 = AtomicU32::new(0);
 /// How many times the exit has been seen to wait.
 static TICKS: AtomicU32 = AtomicU32::new(0);
+/// Set by the agent.
+static ARE_HELD: AtomicBool = AtomicBool::new(false);
 static MAY_SEND: AtomicBool = AtomicBool::new(true);
 static MAY_SET_ACTIONS: AtomicBool = AtomicBool::new(true);
 static MAY_SET_TIMERS: AtomicBool = AtomicBool::new(true);
@@ -107,10 +112,10 @@ fn block(signals: u64) {
 }
 
 /// Call it whenever the exit has to wait, in a critical section that never ends. `listen` has [`on_signal`] called, or
-/// returns false.
-pub(crate) fn halt_the_program(listen: fn() -> bool) {
+/// returns false. Says whether the exit may go on waiting.
+pub(crate) fn halt_the_program(listen: fn() -> bool) -> bool {
     if TICKS.fetch_add(1, SeqCst) > 0 {
-        return;
+        return is_halted() || ARE_HELD.load(SeqCst);
     }
     let is_allowed = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst);
     if has_other_threads() && is_allowed && !small_stacks::may_exist() && !small_stacks::is_any_full() && listen() {
@@ -123,6 +128,7 @@ pub(crate) fn halt_the_program(listen: fn() -> bool) {
         shut_out_signals();
         silence_timers();
     }
+    is_halted() || ARE_HELD.load(SeqCst)
 }
 
 fn ask_agent_to_hold() {
@@ -132,8 +138,10 @@ fn ask_agent_to_hold() {
         exiting_thread: rustix::thread::gettid().as_raw_pid(),
         depth_offsets: [farside_critical::depth_address(), SignalMask::depth_address()].map(|it| it.wrapping_sub(base)),
         ticks_address: TICKS.as_ptr().addr(),
+        answer_address: ARE_HELD.as_ptr().expose_provenance(),
     };
     crate::job::JOB.get().into_iter().for_each(|job| job.ask_to_hold(hold.clone()));
+    (0..ANSWER_TURNS).take_while(|_| !ARE_HELD.load(SeqCst)).for_each(|_| std::thread::sleep(Duration::from_millis(1)));
 }
 
 /// A timer may send any signal, so also one of those that an operator needs. Other threads could tell that it had been disarmed, so

@@ -245,8 +245,8 @@ fn leave(status: c_int) {
     })
 }
 
-fn halt_the_program() {
-    halting::halt_the_program(ids::wrap_handler);
+fn halt_the_program() -> bool {
+    halting::halt_the_program(ids::wrap_handler)
 }
 
 #[unsafe(no_mangle)]

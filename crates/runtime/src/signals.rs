@@ -171,7 +171,7 @@ unsafe extern "C" fn dump_core(signal: c_int, info: *mut siginfo_t, context: *mu
                 }
                 let code = if action.flags & libc::SA_SIGINFO != 0 { (*info).si_code } else { libc::SI_USER };
                 if core_dump::takes_the_agent_along(signal, code) {
-                    crate::job::say_goodbye(|| ());
+                    crate::job::say_goodbye(|| true);
                 }
             });
         }

@@ -102,22 +102,35 @@ pub fn privately<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 
 /// Makes a sheltered descriptor. `open` runs [`privately`], and not at all if the shelter is full.
 pub fn make(open: impl FnOnce() -> io::Result<OwnedFd> + Send) -> io::Result<OwnedFd> {
+    make_or_replace(open, || None)
+}
+
+/// If the shelter is full, the file takes the number of one that is `spare`, which is never free meanwhile.
+fn make_or_replace(
+    open: impl FnOnce() -> io::Result<OwnedFd> + Send,
+    spare: fn() -> Option<OwnedFd>,
+) -> io::Result<OwnedFd> {
     with_clerk(|clerk| {
         let Some(clerk) = clerk else { return try_shelter(open()?) };
         let turn = clerk.courier.lock().unwrap_or_else(PoisonError::into_inner);
-        let (courier, place) = (*turn, reserve(*turn)?);
+        let (courier, place) = (*turn, reserve(*turn).or_else(|error| spare().ok_or(error))?);
         clerk.run(|| courier.collect(open()?.as_fd()))?;
         let _raised = crate::Raised::default();
         courier.deliver(place.as_fd()).map(|()| place)
     })
 }
 
-/// Like [`make`], for two descriptors that come into being together.
-pub fn make_pair(open: impl FnOnce() -> io::Result<(OwnedFd, OwnedFd)> + Send) -> io::Result<(OwnedFd, OwnedFd)> {
+/// Like [`make`], for two descriptors that come into being together. If the shelter is full, they replace two that are `spare`.
+pub fn make_pair(
+    open: impl FnOnce() -> io::Result<(OwnedFd, OwnedFd)> + Send,
+    spare: fn() -> Option<OwnedFd>,
+) -> io::Result<(OwnedFd, OwnedFd)> {
     // The second waits in the clerk's table, and only the clerk may close it.
     let mut waiting = None;
-    let first = make(|| open().map(|(first, second)| (first, waiting = Some(second)).0));
-    let pair = first.and_then(|first| Ok((first, make(|| waiting.take().ok_or(io::ErrorKind::NotFound.into()))?)));
+    let first = make_or_replace(|| open().map(|(first, second)| (first, waiting = Some(second)).0), spare);
+    let pair = first.and_then(|first| {
+        Ok((first, make_or_replace(|| waiting.take().ok_or(io::ErrorKind::NotFound.into()), spare)?))
+    });
     if let Some(second) = waiting {
         privately(|| drop(second));
     }

@@ -138,9 +138,9 @@ impl Store {
     }
 
     /// Tells the lenders that the job is about to exit. Each takes its memory back once the job's connections have closed.
-    /// `if_slow` is called if they do not answer promptly.
-    pub fn say_goodbye(&self, if_slow: fn()) {
-        self.control.shared.say_goodbye(if_slow);
+    /// `may_wait` is asked if they do not answer promptly.
+    pub fn say_goodbye(&self, may_wait: fn() -> bool) {
+        self.control.shared.say_goodbye(may_wait);
     }
 
     /// How many pairs a placement of this width stripes over, in the cluster as it is now.

@@ -136,6 +136,28 @@ fn named(name: &str, mark: &Path) -> u32 {
 }
 
 #[test]
+fn a_fork_loses_no_descriptor_to_another_thread() {
+    let cluster = Cluster::start(3, "256MiB");
+    let mut job = cluster.command("prlimit");
+    job.args(["--nofile=1024", "farside", "run", "--local-memory=64MiB"]);
+    assert_eq!(job.arg(Program::compile("workers/greedy_thread.c", &[]).stock).success(), "20\n");
+}
+
+#[test]
+fn the_child_of_a_second_c_library_is_served() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]));
+    assert_eq!(cluster.run(&["--local-memory=48MiB"], program.stock).success(), "0 wrong\n");
+}
+
+#[test]
+fn a_child_finds_its_handlers_where_no_code_can_be_changed() {
+    let program = Program::compile("workers/handlers.c", &["-u", "malloc", "-l:libjemalloc_pic.a", "-lm"]).stock;
+    let cluster = Cluster::start(3, "384MiB");
+    let mut job = cluster.command(Program::compile("workers/fixed_code.c", &[]).stock);
+    assert_eq!(job.args(["farside", "run", "--local-memory=48MiB"]).arg(program).success(), "0 wrong\n");
+}
+
+#[test]
 fn a_rehearsal_fails_if_a_child_is_ended() {
     let mut rehearsal = command("farside");
     rehearsal.args(["rehearse", "--"]).arg(compile().far).args(["worker_that_cannot_fork", "4", "128"]);
@@ -179,6 +201,16 @@ fn no_thread_runs_on_while_an_exit_waits_for_a_lender() {
     job.wait_for_output("ready");
     cluster.pause(cluster.wait_for_busiest());
     assert_eq!(job.finish().success(), "ready\n");
+}
+
+#[test]
+fn an_exit_does_not_wait_beside_threads_that_nobody_can_halt() {
+    let secretive = root().join("tests/programs/exits/secretive.c");
+    let program = Program::compile("exits/small_stack.c", &[secretive.to_str().unwrap()]).stock;
+    let cluster = Cluster::start(3, "256MiB");
+    let mut job = cluster.command("setpriv");
+    job.args(is_root().then_some("--bounding-set=-sys_ptrace")).args(["farside", "run", "--local-memory=48MiB"]);
+    assert_eq!(job.arg(program).success(), "");
 }
 
 /// Runs these cases of `exits.c` side by side. Each must end with status 0, and with this output.

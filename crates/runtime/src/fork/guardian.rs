@@ -75,13 +75,12 @@ pub(crate) fn redirect_snapshots(from: StoredLine, to: StoredLine) {
 
 /// Call it before an exit or an `exec`. It waits to hear of the children that have just gone, so that the heap does not outlast
 /// this process for their sake.
-pub(crate) fn take_leave(if_slow: fn()) {
+pub(crate) fn take_leave(may_wait: fn() -> bool) {
     let Some(guardian) = get().filter(|guardian| guardian.state.lock().snapshots > 0) else { return };
     guardian.state.lock().is_answer_due = true;
     let is_awaited = |state: &mut State| state.is_answer_due;
     let is_late = |time| guardian.answered.wait_timeout_while(guardian.state.lock(), time, is_awaited).0.is_answer_due;
-    if Report::Leaving.send(&guardian.socket, None).is_ok() && is_late(USUAL_PARTING_TIME) {
-        if_slow();
+    if Report::Leaving.send(&guardian.socket, None).is_ok() && is_late(USUAL_PARTING_TIME) && may_wait() {
         is_late(PARTING_TIME);
     }
 }

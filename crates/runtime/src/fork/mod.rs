@@ -10,6 +10,7 @@ mod child;
 mod connection;
 mod filters;
 mod guardian;
+mod handlers;
 mod spares;
 mod streams;
 
@@ -25,7 +26,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use farside_abi::{EXIT_REFUSED, PAGE_BYTES};
 use farside_cache::{SignalMask, Wire};
 use farside_gate::{Call, bypass};
-use farside_launch::forks::{Message, pair};
+use farside_launch::forks::{self, Message};
 use libc::pid_t;
 
 use crate::glibc::{self, __clone, Start, exit_now, say};
@@ -39,6 +40,7 @@ pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use filters::expect_filter;
 pub(crate) use guardian::{redirect_snapshots, take_leave};
+use handlers::{__register_atfork, Handler};
 use spares::Room;
 
 /// Whether the C library's `fork` goes through [`fork_and_serve`].
@@ -85,6 +87,9 @@ pub(crate) fn watch() -> io::Result<()> {
         crate::job::allow_worker();
     }
     IS_DIVERTED.store(diversion::wrap(c"_Fork", (fork_and_serve as *const ()).addr()), Relaxed);
+    if !IS_DIVERTED.load(Relaxed) {
+        handlers::watch_allocations();
+    }
     register(before, after, after_in_child)
 }
 
@@ -103,20 +108,6 @@ extern "C" fn fork_and_serve() -> pid_t {
     child
 }
 
-/// glibc allocates its list of handlers once that is long.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __register_atfork(
-    before: Option<Handler>,
-    parent: Option<Handler>,
-    child: Option<Handler>,
-    library: *mut c_void,
-) -> c_int {
-    type Register = unsafe extern "C" fn(Option<Handler>, Option<Handler>, Option<Handler>, *mut c_void) -> c_int;
-    // SAFETY: that is its signature, and the caller's contract is passed on.
-    Thread::current()
-        .locally(|| unsafe { glibc::next!(c"__register_atfork" as Register)(before, parent, child, library) })
-}
-
 /// Keeps signals waiting during the forks of a profiling run. `fork` holds all of the allocator's locks, and the profiler
 /// allocates when a handler's code calls it.
 pub(crate) fn watch_while_profiling() -> io::Result<()> {
@@ -131,8 +122,6 @@ pub(crate) fn watch_while_profiling() -> io::Result<()> {
     }
     register(before, after, after)
 }
-
-type Handler = extern "C" fn();
 
 fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Result<()> {
     // `pthread_atfork` would name this library, whose handlers `exit` then removes, even in the middle of a fork.
@@ -192,7 +181,7 @@ fn raise_alarm(ancestor: &Job) -> ! {
 /// Returns once two lenders hold all that the guardian serves to this process.
 pub(crate) fn sync_snapshots() -> io::Result<()> {
     let ask = |connection: &Connection| {
-        let (ours, guardians) = pair()?;
+        let (ours, guardians) = pair(|| None)?;
         Message::Sync.send(connection.socket().ok_or(io::ErrorKind::NotConnected)?, Some(guardians.as_fd()))?;
         Ok::<_, io::Error>(ours)
     };
@@ -273,7 +262,7 @@ fn hand_over() {
             && job.cache.forks.freeze()
         {
             let connection = new_connection(&mut forking.room).and_then(|(childs_end, guardians_end)| {
-                guardian::hand_over_snapshot(guardians_end.as_fd()).map(|()| childs_end)
+                guardian::hand_over_snapshot(guardians_end.as_fd()).map(|()| (close(guardians_end), childs_end).1)
             });
             forking.failure = connection.map(|socket| Connection::to(job).keep_childs(socket)).err();
         }
@@ -284,13 +273,25 @@ fn hand_over() {
 /// The child's end, and the guardian's.
 fn new_connection(room: &mut Option<Room>) -> io::Result<(OwnedFd, OwnedFd)> {
     filters::check()?;
-    pair().or_else(|_| (room.get_or_insert_with(Room::make), pair()).1)
+    pair(spares::take).or_else(|_| (room.get_or_insert_with(Room::make), pair(|| None)).1)
+}
+
+/// In the shelter, the children of other forks close them. A program that has lowered its limit may have left no room there.
+fn pair(spare: fn() -> Option<OwnedFd>) -> io::Result<(OwnedFd, OwnedFd)> {
+    farside_shelter::make_pair(forks::pair, spare).or_else(|_| forks::pair())
+}
+
+/// Closes one end of a [new connection](new_connection), in the parent.
+fn close(end: OwnedFd) {
+    if let Some(socket) = socket_to_guardian() {
+        spares::close(end, socket);
+    }
 }
 
 /// Returns the child's end, once the guardian has noted how this process's memory is mapped.
 fn announce_grandchild((childs_end, guardians_end): (OwnedFd, OwnedFd), own: &Connection) -> io::Result<OwnedFd> {
     Message::Birth.send(own.socket().ok_or(io::ErrorKind::NotConnected)?, Some(guardians_end.as_fd()))?;
-    drop(guardians_end);
+    close(guardians_end);
     Message::receive(&childs_end)?;
     Ok(childs_end)
 }
@@ -310,7 +311,7 @@ fn in_parent() {
         } else if is_served() {
             farside_cache::set_inherited(false);
         }
-        connection::lineage().for_each(|job| drop(Connection::to(job).take_childs()));
+        connection::lineage().filter_map(|job| Connection::to(job).take_childs()).for_each(close);
         if let Some(room) = forking.room
             && let Some(socket) = socket_to_guardian()
         {
@@ -368,7 +369,7 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
         // The job must not see this child end.
         while Message::receive(&socket).is_ok() {}
         // A guardian that has heard has ended the job already, with its own message.
-        glibc::end_job(farside_launch::forks::WITHOUT_GUARDIAN)
+        glibc::end_job(forks::WITHOUT_GUARDIAN)
     });
     farside_cache::set_inherited(false);
     Connection::to(job).set(socket, status.st_ino);

@@ -1,12 +1,13 @@
 //! Room for the descriptors that a fork needs, in a process that has used up its limit on open files.
 //!
-//! A few numbers are kept occupied by copies of one of our sockets, and are freed for a fork that needs them. They lie in the
+//! A few numbers are kept occupied by copies of one of our sockets, and make way for a fork that needs them. They lie in the
 //! shelter, unless the program lowers its hard limit below that. Then they are the highest that it may use, and it may take
 //! them over. Nothing here allocates. The callers take turns.
 
-use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
-use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use farside_gate::{Call, bypass};
 use rustix::process::{Resource, getrlimit};
 
 /// A child has five at once: its connection, its userfaultfd, its lifeline, a socket to the gatekeeper, and one as it is moved.
@@ -17,6 +18,8 @@ const LOWEST: u64 = 16;
 static NUMBERS: [AtomicI32; COUNT] = [const { AtomicI32::new(-1) }; _];
 /// Tells the copies from files that have replaced them.
 static INODE: AtomicU64 = AtomicU64::new(0);
+/// How many have been taken, and not replaced.
+static TAKEN: AtomicUsize = AtomicUsize::new(0);
 
 /// While it lives, the spare numbers are free and the soft limit is out of the way.
 pub(super) struct Room {
@@ -28,6 +31,7 @@ impl Room {
         for number in NUMBERS.iter().map(|number| number.swap(-1, Relaxed)) {
             close_if(number, INODE.load(Relaxed));
         }
+        TAKEN.store(0, Relaxed);
         Self { _raised: Default::default() }
     }
 
@@ -49,6 +53,26 @@ impl Room {
             };
             number.store(copy.map_or(-1, IntoRawFd::into_raw_fd), Relaxed);
         }
+    }
+}
+
+/// One of the spare descriptors, for the caller to replace. If it were closed, another thread could take its number.
+pub(super) fn take() -> Option<OwnedFd> {
+    let number =
+        NUMBERS.iter().map(|it| it.swap(-1, Relaxed)).find(|&number| is_socket(number, INODE.load(Relaxed)))?;
+    TAKEN.fetch_add(1, Relaxed);
+    // SAFETY: it is ours, and no longer on the list.
+    Some(unsafe { OwnedFd::from_raw_fd(number) })
+}
+
+/// Closes a file. If a spare has been [taken](take), a copy of `socket` becomes one in its place.
+pub(super) fn close(file: OwnedFd, socket: BorrowedFd) {
+    let is_owed = TAKEN.fetch_update(Relaxed, Relaxed, |taken| taken.checked_sub(1)).is_ok();
+    let Some(place) = NUMBERS.iter().find(|number| is_owed && number.load(Relaxed) < 0) else { return };
+    let arguments = [socket.as_raw_fd(), file.as_raw_fd(), libc::O_CLOEXEC].map(|word| word.cast_unsigned() as usize);
+    // SAFETY: both descriptors are ours.
+    if unsafe { bypass(&Call::new(libc::SYS_dup3, &arguments)) }.is_ok() {
+        place.store(file.into_raw_fd(), Relaxed);
     }
 }
 

@@ -54,12 +54,13 @@ unsafe extern "C" {
 /// Used only under the list's lock.
 static HELD: Mutex<Vec<Wire>> = Mutex::new(Vec::new());
 
-/// Locks the list of streams, as `fork` is about to, and keeps every stream mapped. In the child `fork` unlocks it.
+/// Locks the list of streams, as `fork` is about to, and keeps every stream mapped, and the list of [handlers](super::handlers). In the child `fork` unlocks it.
 pub(super) fn hold() {
     // SAFETY: the lock is recursive, and the streams on the list stay there while it is held.
     Thread::current().inside(|| unsafe {
         _IO_list_lock();
-        let (mut wires, mut stream) = (Vec::new(), _IO_iter_begin());
+        let (mut wires, mut stream) =
+            (Vec::from_iter(super::handlers::pages().filter_map(keep_writable)), _IO_iter_begin());
         while !stream.is_null() {
             let lock_pointer = stream.byte_add(LOCK_POINTER_OFFSET).cast::<*const u8>();
             let lock = lock_pointer.read();

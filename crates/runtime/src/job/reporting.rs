@@ -75,7 +75,7 @@ impl Job {
                     farside_shelter::end_job_after(EXIT_THRASHED, why, before_exit)
                 }
                 Event::Kill => {
-                    say_goodbye(|| ());
+                    say_goodbye(|| true);
                     exit_now(128 + libc::SIGKILL)
                 }
             }
@@ -143,24 +143,24 @@ impl Job {
 }
 
 /// Tells the agent the status, and writes the final statistics if they were asked for. Nothing is written back: the heap dies with the job.
-pub(crate) fn finish(status: i32, if_slow: fn()) {
-    write_last_stats(status, false, if_slow);
+pub(crate) fn finish(status: i32, may_wait: fn() -> bool) {
+    write_last_stats(status, false, may_wait);
 }
 
 /// Likewise for a job that the runtime has to end.
 pub(crate) fn abandon(status: i32) {
-    write_last_stats(status, true, || ());
-    say_goodbye(|| ());
+    write_last_stats(status, true, || true);
+    say_goodbye(|| true);
 }
 
 /// A process's last act, if it is the job's last. Its agent may die with it, as in a container, and then nobody else would tell the lenders.
-pub(crate) fn say_goodbye(if_slow: fn()) {
+pub(crate) fn say_goodbye(may_wait: fn() -> bool) {
     if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.end_job()) {
-        job.store.say_goodbye(if_slow);
+        job.store.say_goodbye(may_wait);
     }
 }
 
-fn write_last_stats(status: i32, cut_short: bool, if_slow: fn()) {
+fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
     let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return };
     let reporter = &job.reporter;
     if reporter.has_finished.swap(true, Relaxed) {
@@ -172,8 +172,7 @@ fn write_last_stats(status: i32, cut_short: bool, if_slow: fn()) {
         let is_awaited = |findings: &mut Findings| !findings.are_final;
         let come_within =
             |time| reporter.new_findings.wait_timeout_while(reporter.findings.lock(), time, is_awaited).0.are_final;
-        if !come_within(USUAL_FINDINGS_TIME) {
-            if_slow();
+        if !come_within(USUAL_FINDINGS_TIME) && may_wait() {
             come_within(FINDINGS_TIMEOUT);
         }
     }

@@ -144,12 +144,11 @@ impl Shared {
     }
 
     /// It takes no lock and allocates nothing: a crash may have interrupted this thread anywhere.
-    pub fn say_goodbye(&self, if_slow: fn()) {
+    pub fn say_goodbye(&self, may_wait: fn() -> bool) {
         self.wants_goodbye.store(true, Ordering::SeqCst);
         // If that fails, the thread still wakes for its heartbeat.
         let _ = self.ring();
-        if !self.await_goodbye(PROMPT_GOODBYE_TIME) {
-            if_slow();
+        if !self.await_goodbye(PROMPT_GOODBYE_TIME) && may_wait() {
             self.await_goodbye(GOODBYE_TIME - PROMPT_GOODBYE_TIME);
         }
     }
@@ -494,7 +493,7 @@ mod tests {
         std::thread::spawn(move || {
             let control = Control::start(Config::new(JobId(1), Secret::from_bytes(b""))).unwrap();
             let _desk = control.shared.desk();
-            control.shared.say_goodbye(|| ());
+            control.shared.say_goodbye(|| true);
             returned.send(()).unwrap();
         });
         has_returned.recv_timeout(Duration::from_secs(60)).unwrap();

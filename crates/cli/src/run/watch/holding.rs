@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_int, c_long};
+use std::fs::File;
 use std::mem::offset_of;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use farside_launch::Hold;
@@ -28,10 +30,15 @@ enum Thread {
 pub fn hold(pid: u32, hold: &Hold) {
     let (mut seen, mut traced) = (BTreeSet::from([hold.exiting_thread]), BTreeMap::new());
     let (mut may_be_more, mut ticks, mut ticked_at) = (true, None, Instant::now());
+    let mut has_answered = false;
     while may_be_more || !traced.is_empty() {
         let new = may_be_more.then(|| threads(pid).filter(|&id| seen.insert(id) && !is_runtimes(pid, id)));
         let seize = |&id: &c_int| trace(libc::PTRACE_SEIZE, id, 0, libc::PTRACE_O_TRACESYSGOOD as usize) == 0;
         traced.extend(new.into_iter().flatten().filter(seize).map(|id| (id, Thread::Running)));
+        if !traced.is_empty() && !std::mem::replace(&mut has_answered, true) {
+            let memory = File::options().write(true).open(format!("/proc/{pid}/task/{}/mem", hold.exiting_thread));
+            let _ = memory.and_then(|memory| memory.write_at(&[1], hold.answer_address as u64));
+        }
         // One that runs may start another.
         may_be_more = traced.values().any(|&thread| thread == Thread::Running);
         traced.retain(|&id, thread| follow(id, thread, hold));
