@@ -39,9 +39,9 @@ static void *die_once_the_child_exists(void *unused) {
 int main(int count, char **arguments) {
     const char *fate = arguments[1];
     if (count > 2 && fork()) return wait(NULL) < 0;
-    int ends[2];
+    int ends[2], synced[2], syncs_first = !strcmp(fate, "exits-after-a-sync");
     pid_t parent = getpid();
-    if (!(table = malloc(WORDS * 8)) || pipe(ends)) return 3;
+    if (!(table = malloc(WORDS * 8)) || pipe(ends) || pipe(synced)) return 3;
     fill(WORDS, 1);
     if (!strcmp(fate, "dies-in-the-fork")) pthread_create(&(pthread_t){0}, NULL, die_once_the_child_exists, NULL);
     if (fork()) {
@@ -50,12 +50,14 @@ int main(int count, char **arguments) {
         for (uint64_t seed = 2; strstr(fate, "dies"); seed++) fill(WORDS * 3 / 4, seed);
         fill(WORDS * 3 / 4, 2);
         if (!strcmp(fate, "is-killed")) raise(SIGKILL);
+        if (syncs_first && read(synced[0], &(char){0}, 1) != 1) return 3;
         if (!strcmp(fate, "frees")) free((void *)table);
         close(ends[1]);
         if (!strcmp(fate, "execs")) execlp("true", "true", NULL);
         if (!strcmp(fate, "stops")) raise(SIGSTOP), wait(NULL);
         return 0;
     }
+    if (syncs_first && (farside_sync() || write(synced[1], "", 1) != 1)) return 3;
     if (strcmp(fate, "dies-writing")) {
         if (close(ends[1]) || read(ends[0], &(char){0}, 1)) return 3;
         while (strcmp(fate, "stops") ? getppid() == parent : !is_stopped(parent)) usleep(1000);

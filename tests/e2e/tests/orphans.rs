@@ -108,12 +108,12 @@ fn so_does_a_stopped_parents() {
 }
 
 #[test]
-fn a_steps_heap_goes_with_its_last_child_while_the_job_goes_on() {
+fn a_steps_heap_goes_with_its_last_child_and_not_before() {
     let cluster = Cluster::start(2, "384MiB");
-    let mut family = Family::start(&cluster, &[], "sed -u 2q | \"$0\" $1 | cat; echo next; exec cat", "exits");
-    assert_eq!(family.ask("sync"), "saved\n");
+    let mut family =
+        Family::start(&cluster, &[], "sed -u 1q | \"$0\" $1 | cat; echo next; exec cat", "exits-after-a-sync");
     assert!(cluster.status().used_bytes() >= 192 << 20);
-    assert_eq!([family.ask("check"), family.line(3)], [RIGHT, "next\n"]);
+    assert_eq!([family.ask("check"), family.line(2)], [RIGHT, "next\n"]);
     wait_until("the heap to be freed", || cluster.status().used_bytes() < 16 << 20);
     family.finish().success();
 }
