@@ -317,6 +317,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 ## Stock programs did not run as they are
 
 - [The allocator's bitmaps took a tight job over its budget](bugs/bitmaps-take-a-tight-job-over-its-budget.md)
+- [A child that could not start our threads ended its job](bugs/child-without-room-for-threads-ends-the-job.md)
 - [A fork ended the job if another thread took every free descriptor](bugs/fork-loses-a-race-for-descriptors.md)
 - [Julia hung once its heap had outgrown the budget](bugs/julia-hangs-once-its-heap-pages.md)
 - [Forked children froze while their parent was stopped](bugs/stopped-parent-freezes-its-children.md)

@@ -162,7 +162,7 @@ pub const RULES: &[(c_long, When)] = &[
     // The new program would leave far memory without a word.
     (libc::SYS_execve, When::Bare),
     (libc::SYS_execveat, When::Bare),
-    // The job's forked children would lose their snapshots.
+    // The job has its last statistics to write, and a goodbye to say.
     (libc::SYS_exit_group, When::InJobsCode),
     (libc::SYS_exit_group, When::InLowMappings),
     // The handler that this sets must get a stand-in.

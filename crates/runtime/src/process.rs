@@ -101,7 +101,7 @@ fn admit_child(link: Link) -> Option<Admission> {
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
     let admission = can_be_far.then(|| Admission::receive(link))?.ok()?;
     let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
-    is_unconfined.then(descriptors::open_shelter).map(|()| admission)
+    (is_unconfined && crate::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
 }
 
 /// Prepares a new program, and gives it its heap.
@@ -187,6 +187,7 @@ fn start_heap(
     finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_clerk(gate)?;
+    crate::placeholders::end_all();
     farside_shelter::yield_to_ending();
     Ok(())
 }

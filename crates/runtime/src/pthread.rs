@@ -78,8 +78,13 @@ unsafe extern "C" fn pthread_create(
     };
     let attributes = copy.as_ref().map_or(attributes, std::ptr::from_ref);
     let start = Box::into_raw(Box::new((routine, argument, must_stay, Expected::new())));
-    // SAFETY: as above, and `run_own` takes what `start` points to.
-    let error = unsafe { create(thread, attributes, run_own, start.cast()) };
+    let error = loop {
+        // SAFETY: as above, and `run_own` takes what `start` points to.
+        match unsafe { create(thread, attributes, run_own, start.cast()) } {
+            libc::EAGAIN if crate::placeholders::end_one() => {}
+            error => break error,
+        }
+    };
     if error != 0 {
         // SAFETY: no thread took it.
         drop(unsafe { Box::from_raw(start) });

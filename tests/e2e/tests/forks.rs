@@ -5,7 +5,9 @@
 use std::path::Path;
 use std::process::Command;
 
-use farside_e2e::{Cluster, Outcome, Program, Run, Signal, command, processes_with, root, scratch, signal, wait_until};
+use farside_e2e::{
+    Cluster, Outcome, Program, Run, Signal, command, processes_with, root, scratch, signal, skip, wait_until,
+};
 
 const PYTHON: &str = "/usr/bin/python3";
 
@@ -155,6 +157,20 @@ fn a_child_finds_its_handlers_where_no_code_can_be_changed() {
     let cluster = Cluster::start(3, "384MiB");
     let mut job = cluster.command(Program::compile("workers/fixed_code.c", &[]).stock);
     assert_eq!(job.args(["farside", "run", "--local-memory=48MiB"]).arg(program).success(), "0 wrong\n");
+}
+
+#[test]
+fn a_child_that_has_no_room_for_our_threads_stays_local() {
+    if !is_root() {
+        return skip("only root can become a user of the test's own");
+    }
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/few_threads.c", &[]).stock);
+    for (index, spare) in (1..).zip(["30", "100", "250"]) {
+        let (mut job, rights) = (cluster.command("setpriv"), "+sys_ptrace,+dac_override");
+        job.arg(format!("--reuid={}", (index << 24) + std::process::id()));
+        job.args(["--inh-caps", rights, "--ambient-caps", rights, "farside", "run", "--local-memory=256MiB"]);
+        assert_eq!(job.arg(&program).arg(spare).success(), "8 right\n", "{spare}");
+    }
 }
 
 #[test]
