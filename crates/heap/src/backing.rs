@@ -20,12 +20,12 @@ impl Site {
 /// What an object is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// One block or mapping. All of it is committed at once.
+    /// One block. All of it is committed at once.
     Block,
     /// An arena, which commits its lines before it hands them out.
     Arena,
-    /// A mapping that the program opens piecemeal.
-    Reservation,
+    /// An area of mappings, whose lines are committed as the program opens them.
+    Mappings,
 }
 
 /// A far object that is to be made.
@@ -51,10 +51,13 @@ pub trait Backing {
     /// Makes an object, and returns its start.
     fn create(&self, request: ObjectRequest) -> Result<usize, Exhausted>;
 
+    /// Makes an object with nothing committed, of exactly these lines. False if they are not free.
+    fn create_at(&self, lines: Range<usize>, site: Site) -> bool;
+
     /// Frees an object.
     fn destroy(&self, object: usize);
 
-    /// Changes the size of a wholly committed object without copying it, and returns its start.
+    /// Changes the size of an object without copying it, and returns its start. New lines are committed. Even a failure lifts all protections.
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted>;
 
     /// The room that an object keeps on the lenders. Shrinking the object may give none of that back.
@@ -79,6 +82,9 @@ pub trait Backing {
 
     /// The program has given up these whole pages. Whatever it did to them, such as `mprotect`, must not outlast that.
     fn release(&self, _range: Range<usize>) {}
+
+    /// Makes every access to these pages fault, until they are released again. Their bytes are dead.
+    fn forbid(&self, _range: Range<usize>) {}
 
     /// Makes the lines wholly inside `range` read as zeros, without touching them.
     fn discard(&self, range: Range<usize>);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
 use rustix_futex_sync::Mutex;
 
-use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose};
+use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose, Site};
 
 pub(crate) const POOL: Range<usize> = FAR_BASE - (2 << 20)..FAR_BASE;
 
@@ -102,6 +102,10 @@ impl Backing for Fake {
         Ok(start)
     }
 
+    fn create_at(&self, _lines: Range<usize>, _site: Site) -> bool {
+        false
+    }
+
     fn destroy(&self, object: usize) {
         let mut state = self.0.lock();
         let range = state.range(object);
@@ -112,7 +116,7 @@ impl Backing for Fake {
     fn resize(&self, object: usize, bytes: usize, _may_move: bool) -> Result<usize, Exhausted> {
         let mut state = self.0.lock();
         let old = state.range(object);
-        state.commit(object..object + bytes)?;
+        state.commit(old.end..object + bytes)?;
         state.decommit(object + bytes..old.end);
         state.objects.get_mut(&object).unwrap().bytes = bytes;
         state.reserved_bytes.entry(object).and_modify(|most| *most = bytes.max(*most));

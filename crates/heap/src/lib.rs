@@ -19,8 +19,9 @@
 //! `malloc` and `free` fault only on `bitmaps` that did not fit in local memory. They then hold a size class's lock,
 //! which is safe because serving a fault never calls the heap.
 //!
-//! **Lock order:** mappings, then a size class, then an arena's pages or the far bitmaps.
+//! **Lock order:** the areas of mappings, then a size class, then an arena's pages or the far bitmaps.
 
+mod areas;
 mod arena;
 mod backing;
 mod bitmaps;
@@ -39,7 +40,7 @@ mod thread_cache;
 pub use backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 pub use class::MIN_ALIGN_BYTES;
 pub use farside_abi::PAGE_BYTES;
-pub use heap::{Access, Config, Heap, MappingError, Request};
+pub use heap::{Access, Claim, Config, Heap, MappingError, Request};
 pub use thread_cache::ThreadCache;
 
 /// The unit of spans, and of the table that says what an address is.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Change, Home, Intent, Object, ObjectSpec};
-use farside_heap::{Backing, Exhausted, Heap, ObjectRequest, Purpose};
+use farside_heap::{Backing, Exhausted, Heap, ObjectRequest, Purpose, Site};
 use rustix_futex_sync::Mutex;
 
 /// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
@@ -90,6 +90,10 @@ fn line_start(address: usize) -> usize {
     address / LINE_BYTES * LINE_BYTES
 }
 
+fn spec_of(address_bytes: usize, align_bytes: usize, Site { label, stripe_width, density }: Site) -> ObjectSpec {
+    ObjectSpec { address_bytes, align_bytes, site: label, stripe_width, density }
+}
+
 fn exhausted(error: AllocError) -> Exhausted {
     Exhausted(match error {
         AllocError::Refused(_) => format!("{error}. `farside status` shows the cluster's capacity"),
@@ -100,16 +104,15 @@ fn exhausted(error: AllocError) -> Exhausted {
 impl Backing for FarMemory {
     fn create(&self, ObjectRequest { bytes, align_bytes, purpose, site }: ObjectRequest) -> Result<usize, Exhausted> {
         self.check_limit(|| if purpose == Purpose::Block { bytes } else { 0 })?;
-        let spec = ObjectSpec {
-            address_bytes: bytes,
-            align_bytes,
-            site: site.label,
-            stripe_width: site.stripe_width,
-            density: site.density,
-        };
+        let spec = spec_of(bytes, align_bytes, site);
         let object =
             if purpose == Purpose::Block { self.cache.space.allocate(spec) } else { self.cache.space.create(spec) };
         object.map(|object| self.remember(object)).map_err(exhausted)
+    }
+
+    fn create_at(&self, lines: Range<usize>, site: Site) -> bool {
+        let object = self.cache.space.create_at(Some(lines.start), spec_of(lines.len(), LINE_BYTES, site));
+        object.map(|object| self.remember(object)).is_ok()
     }
 
     fn destroy(&self, object: usize) {
@@ -189,6 +192,11 @@ impl Backing for FarMemory {
         // Freed pages stay mapped, so children and core dumps get whatever is left in them.
         crate::withheld::within(&range).into_iter().for_each(|(piece, _)| self.give_up(piece));
         crate::withheld::forget(&range);
+    }
+
+    fn forbid(&self, range: Range<usize>) {
+        // If the process has too many mappings for that, they stay accessible.
+        let _ = self.cache.protection.change(range, Change::Unmap, farside_sections::quiesce);
     }
 
     fn discard(&self, range: Range<usize>) {

@@ -7,8 +7,8 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 
-use farside_abi::PAGE_BYTES;
-use farside_cache::SignalMask;
+use farside_abi::{LINE_BYTES, PAGE_BYTES};
+use farside_cache::{SignalMask, Wire};
 use farside_shelter::PerProcess;
 use libc::pthread_attr_t;
 use rangemap::RangeSet;
@@ -19,7 +19,7 @@ use crate::mappings::set_stack;
 use crate::mode::is_own;
 use crate::stacks::{Routine, ThreadCall, before_routine};
 use crate::thread::Thread;
-use crate::wires::{is_alive, this_thread};
+use crate::wires::{is_alive, keep_writable, this_thread};
 
 /// In [`Stack::thread`].
 const STARTING: libc::pid_t = 0;
@@ -30,6 +30,8 @@ struct Stack {
     thread: AtomicI32,
     routine: usize,
     argument: usize,
+    /// For its pages in lines that could not be ceded.
+    wires: Mutex<Vec<Wire>>,
 }
 
 #[expect(clippy::vec_box, reason = "a starting thread has the address of its own")]
@@ -49,11 +51,18 @@ pub(crate) unsafe fn create_thread(
     let Some(pages) = (unsafe { attributes.as_ref() }).and_then(far_pages) else { return create(routine, argument) };
     let (routine, argument) = (routine as usize, argument.expose_provenance());
     let keep = || {
-        let stack = Box::new(Stack { pages: pages.clone(), thread: AtomicI32::new(STARTING), routine, argument });
+        let stack = Box::new(Stack {
+            pages: pages.clone(),
+            thread: AtomicI32::new(STARTING),
+            routine,
+            argument,
+            wires: Mutex::default(),
+        });
         let address = &raw const *stack;
         STACKS.lock().push(stack);
         sweep();
-        (address, set_stack(pages, true))
+        // SAFETY: no sweep frees a stack whose thread is starting.
+        (address, keep_local(pages).map(|wires| *unsafe { &*address }.wires.lock() = wires))
     };
     let (stack, kept) = (SignalMask::block(), Thread::current().inside(keep)).1;
     let error = kept.map_or(libc::EAGAIN, |()| create(run_thread, stack.cast_mut().cast()));
@@ -62,6 +71,20 @@ pub(crate) unsafe fn create_thread(
         unsafe { (*stack).thread.store(NEVER_STARTED, SeqCst) };
     }
     error
+}
+
+/// A line cannot be ceded while a pinned page or a locked robust mutex keeps it split. Its pages can be wired all the same.
+fn keep_local(pages: Range<usize>) -> Result<Vec<Wire>, c_int> {
+    match set_stack(pages.clone(), true) {
+        Err(libc::EBUSY) if pages.start / LINE_BYTES == (pages.end - 1) / LINE_BYTES => {
+            Ok(pages.step_by(PAGE_BYTES).filter_map(keep_writable).collect())
+        }
+        Err(libc::EBUSY) => {
+            let middle = (pages.start / LINE_BYTES).midpoint(pages.end.div_ceil(LINE_BYTES)) * LINE_BYTES;
+            Ok([keep_local(pages.start..middle)?, keep_local(middle..pages.end)?].into_iter().flatten().collect())
+        }
+        result => result.map(|()| Vec::new()),
+    }
 }
 
 fn far_pages(attributes: &pthread_attr_t) -> Option<Range<usize>> {

@@ -66,13 +66,12 @@ fn word(value: c_int) -> usize {
 fn maps_heap(call: &Call) -> bool {
     let ([_, bytes, _, _, _, offset], protection) = (call.arguments, call.int(2));
     let is_large = bytes >= MIN_FAR_BYTES || bytes > 0 && protection != libc::PROT_NONE && HAS_REFUSED.load(Relaxed);
-    mappings::may_be_far(protection, call.int(3)) && is_large && offset.is_multiple_of(PAGE_BYTES)
+    is_large && mappings::flags::may_be_far(call) && offset.is_multiple_of(PAGE_BYTES)
 }
 
 /// Whether an `mmap` is large, private and anonymous. A sync saves its result, even if that cannot be far.
 fn maps_much(call: &Call) -> bool {
-    call.arguments[1] >= MIN_FAR_BYTES
-        && call.int(3) & (libc::MAP_TYPE | libc::MAP_ANONYMOUS) == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS
+    call.arguments[1] >= MIN_FAR_BYTES && mappings::flags::is_anonymous(call)
 }
 
 /// Serves a call that [maps heap](maps_heap).
@@ -87,7 +86,7 @@ fn map_far(call: &Call) -> Result<usize, c_int> {
             // SAFETY: the mapping replaces nothing.
             unsafe { bypass(call) }.inspect(|&start| mappings::reservations::add(start, bytes))
         }
-        result => result,
+        result => mappings::lock_if_asked(call, result?),
     }
 }
 
@@ -106,7 +105,11 @@ pub(crate) fn serve_stopped(call: &Call) -> Option<Verdict> {
             if maps_much(call) && call.int(3) & libc::MAP_FIXED == 0 && !call.places_code_at_a_usual_address() =>
         {
             // SAFETY: the mapping replaces nothing.
-            Some(unsafe { bypass(call) }.inspect(|&start| local_ranges::add(start, bytes)))
+            Some(
+                mappings::flags::admit_local(call)
+                    .and_then(|()| unsafe { bypass(call) })
+                    .inspect(|&start| local_ranges::add(start, bytes)),
+            )
         }
         // SAFETY: the program has asked for it.
         libc::SYS_mremap if grows_heap(address, new_bytes, call.int(3)) && is_for_far_memory(new_bytes) => unsafe {
@@ -131,9 +134,16 @@ pub(crate) unsafe extern "C" fn mmap_for(
     if is_heap && thread.maps_for_program() && is_for_far_memory(bytes) {
         return returned(thread.inside(|| map_far(&call)));
     }
+    let is_much = caller.is_program() && maps_much(&call);
+    if is_much
+        && flags & libc::MAP_32BIT != 0
+        && let Err(error) = thread.inside(|| mappings::flags::admit_local(&call))
+    {
+        return returned(Err(error));
+    }
     // SAFETY: the caller's contract is passed on.
     let result = unsafe { make(&call, caller) };
-    if let Some(start) = result.ok().filter(|&start| maps_much(&call) && !is_far(start) && caller.is_program()) {
+    if let Some(start) = result.ok().filter(|&start| is_much && !is_far(start)) {
         local_ranges::add(start, bytes);
     }
     if let (Ok(start), true) = (result, is_heap) {

@@ -42,9 +42,9 @@ fn a_stack_is_far_again_once_its_thread_has_ended() {
 }
 
 #[test]
-fn a_stack_may_have_a_hole_or_be_mostly_reserved() {
+fn a_stack_may_have_a_hole_or_a_locked_mutex_nearby_or_be_mostly_reserved() {
     let (program, cluster) = (Program::compile("advice/odd_stacks.c", &[]), Cluster::start(4, "256MiB"));
-    for case in ["hole", "reserved"] {
+    for case in ["hole", "reserved", "robust"] {
         cluster.run(&["--local-memory=96MiB"], &program.stock).arg(case).success();
     }
 }
@@ -75,6 +75,31 @@ fn a_heap_may_go_on_from_the_programs_data() {
 #[test]
 fn the_files_in_proc_know_of_evicted_pages() {
     check_everywhere("advice/proc_files.c", &[]);
+}
+
+macro_rules! addresses {
+    ($($case:ident)*) => {$(#[test] fn $case() { check_everywhere("advice/addresses.c", &[stringify!($case)]) })*};
+}
+
+addresses!(holes freed_addresses file_in_a_reservation small_reservations growth_without_a_start locked_growth);
+
+#[test]
+fn no_flag_takes_a_mapping_out_of_the_budget() {
+    let (program, cluster) = (Program::compile("advice/flags.c", &[]), Cluster::start(4, "256MiB"));
+    for (flags, output, message) in [
+        (libc::MAP_DENYWRITE | libc::MAP_EXECUTABLE | libc::MAP_SYNC | libc::MAP_HUGE_2MB, "far\n", ""),
+        (0, "far\n", ""),
+        (libc::MAP_LOCKED, "Resource temporarily unavailable\n", "refused an mlock"),
+        (libc::MAP_32BIT, "Cannot allocate memory\n", "refused an mmap with MAP_32BIT"),
+    ] {
+        for position in ["first", "worker"] {
+            for mut job in jobs(&cluster, &program, &[&flags.to_string()]) {
+                let outcome = job.env("POSITION", position).finish();
+                assert!(outcome.stderr.contains(message), "{outcome:#?}");
+                assert_eq!(outcome.success(), output, "{flags:#x} in {position}");
+            }
+        }
+    }
 }
 
 #[test]

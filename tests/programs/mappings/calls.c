@@ -639,8 +639,9 @@ static void refused_calls(void) {
     CHECK(CALL(mlock, start, BIG) == -ENOMEM);
     CHECK(CALL(MSEAL, start, PAGE, 0) == -EPERM);
     CHECK(CALL(madvise, start, PAGE, MADV_WIPEONFORK) == -EINVAL);
-    char *gone = map(BIG, RW);
-    CHECK(munmap(gone, BIG) == 0 && CALL(mmap, gone, MIB, RW, ANONYMOUS | MAP_FIXED, -1) == -ENOMEM);
+    // These addresses are kept for small blocks, of which there is none yet.
+    char *unused = (char *)(((long)start & -(1L << 44)) + (1L << 40));
+    CHECK(CALL(mmap, unused, MIB, RW, ANONYMOUS | MAP_FIXED, -1) == -ENOMEM);
 
     struct io_uring_sqe advice = {.opcode = IORING_OP_MADVISE, .addr = (long)start, .len = BIG, .fadvise_advice = MADV_DONTNEED};
     int advised = run_on_ring(advice, 0, 0);

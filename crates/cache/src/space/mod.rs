@@ -157,10 +157,21 @@ impl AddressSpace {
 
     /// Makes an object with nothing committed: an arena.
     pub fn create(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
+        self.create_at(None, spec)
+    }
+
+    /// Likewise, from the line at `start` on if that is given.
+    pub fn create_at(&self, start: Option<usize>, spec: ObjectSpec) -> Result<Object, AllocError> {
         let (_layout, mut space) = self.lock();
         let (lines, align_lines) = (spec.address_bytes.div_ceil(LINE_BYTES), spec.align_bytes.div_ceil(LINE_BYTES));
         let has_id = space.holdings.len() + 1 < MAX_OBJECTS;
-        let lines = has_id.then(|| space.gaps.take(lines.max(1), align_lines.max(1))).flatten();
+        let lines = match start {
+            _ if !has_id => None,
+            Some(start) => {
+                Some(lines_touched(&(start..start + spec.address_bytes))).filter(|it| space.gaps.take_exactly(it))
+            }
+            None => space.gaps.take(lines.max(1), align_lines.max(1)),
+        };
         let lines = lines.ok_or(AllocError::NoAddresses(spec.address_bytes))?;
         let id = space.free_ids.pop().unwrap_or_else(|| narrow(space.holdings.len() + 1));
         let ObjectSpec { stripe_width, site, density, .. } = spec;
@@ -241,8 +252,8 @@ impl AddressSpace {
         object.bump();
     }
 
-    /// Changes the size of a wholly committed object, in place if it can, else (if `may_move`) by moving it to new
-    /// addresses: see its `range` afterwards. Nothing is copied. New lines read as zeros. On failure nothing changes.
+    /// Changes the size of an object, in place if it can, else (if `may_move`) by moving it to new
+    /// addresses: see its `range` afterwards. Nothing is copied. New lines are committed, and read as zeros. On failure nothing changes.
     ///
     /// An object that shrinks stays where it is. `may_move` then says that the caller may go on to copy it.
     pub fn resize(&self, object: Object, new_bytes: usize, may_move: bool) -> Result<(), AllocError> {
@@ -263,7 +274,7 @@ impl AddressSpace {
             may_move.then(|| space.gaps.take(count, 1)).flatten()
         };
         let taken = taken.ok_or(AllocError::NoAddresses(new_bytes))?;
-        if taken.start != old.end && old.clone().map(LineId::new).any(|id| self.stays_split(id)) {
+        if taken.start != old.end && self.committed(&old).any(|id| self.stays_split(id)) {
             space.gaps.give_back(taken);
             return Err(AllocError::Stuck);
         }
@@ -317,13 +328,22 @@ impl AddressSpace {
             strays.push_back(id);
         }
         if strays.len() > MAX_STRAY_LINES
-            && let Some(oldest) = strays.pop_front().filter(|line| self.table.object_at(line.start()).is_none())
+            && let Some(oldest) = strays.pop_front().filter(|&line| self.is_empty(line))
         {
             // SAFETY: the line is vacant, and stays so while the strays are locked.
             unsafe { sys::drop_pages(&oldest.range()) };
         }
         // SAFETY: the line is vacant while the strays are locked, and committing the line will unmap the page.
         unsafe { self.lines.userfault.map_zeros(id.start() + page * PAGE_BYTES) };
+    }
+
+    fn committed(&self, lines: &Range<usize>) -> impl Iterator<Item = LineId> {
+        lines.clone().map(LineId::new).filter(|id| self.table.object_at(id.start()).is_some())
+    }
+
+    /// A vacant line holds nothing, unless it has been ceded for a file's sake.
+    fn is_empty(&self, id: LineId) -> bool {
+        self.table.object_at(id.start()).is_none() && !self.lines.restrictions.is_ceded(id)
     }
 
     fn lock(&self) -> (Guard<'_, Layout>, Guard<'_, Space>) {
@@ -454,7 +474,7 @@ impl AddressSpace {
                 Place { object: object.id(), slab, offset },
                 if is_stale { Backing::Stale } else { Backing::Zero },
             );
-            if is_passthrough {
+            if is_passthrough || line.is_ceded() {
                 line.must(Event::Release);
             }
         }
@@ -468,8 +488,9 @@ impl AddressSpace {
     /// Unmaps what stray reads have left in some vacant lines. They stay clear while the guard lives.
     fn clear_strays(&self, vacant: &[LineId]) -> impl Sized {
         let strays = self.strays.lock();
-        for run in vacant.chunk_by(|a, b| a.step(1) == Some(*b)) {
-            // SAFETY: vacant lines hold nothing.
+        let empty: Vec<_> = vacant.iter().copied().filter(|&id| self.is_empty(id)).collect();
+        for run in empty.chunk_by(|a, b| a.step(1) == Some(*b)) {
+            // SAFETY: they hold nothing.
             unsafe { sys::drop_pages(&(run[0].start()..run[run.len() - 1].range().end)) };
         }
         strays
@@ -536,7 +557,7 @@ impl AddressSpace {
 
     /// Moves committed lines to the vacant ones from `to` on.
     fn relocate(&self, layout: &Layout, lines: &Range<usize>, to: usize) {
-        for (from, to) in lines.clone().map(LineId::new).zip((to..).map(LineId::new)) {
+        for (from, to) in self.committed(lines).map(|from| (from, LineId::new(from.index() - lines.start + to))) {
             self.prepare_records(layout, [to]);
             let mut wait = SpinWait::default();
             loop {

@@ -1,20 +1,26 @@
 //! Anonymous mappings in far memory, for programs that bring their own allocator.
 //!
-//! A small mapping is a run of an arena. A large one is an object. If that is a mere reservation, its lines are committed
-//! as they are opened. Either may be unmapped in part, which cuts it into *pieces*.
+//! They lie in [areas](crate::areas) of their own, whose lines are committed as they are opened. No block of `malloc`'s is ever
+//! there. So what the program unmaps can fault, as on Linux, and stays free until it maps something else.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
 
 use super::Heap;
-use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose};
-use crate::table::{ArenaId, Entry};
+use crate::areas::{Area, Areas, lines_around, parts_in};
+use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
+use crate::table::Entry;
 use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
 
 /// A mapping whose size is a power of two is aligned to that, up to this.
 const MOST_ALIGN_BYTES: usize = 1 << 30;
+const YARD_BYTES: usize = 16 << 30;
+/// A program that unmaps tends to map again, which should not wait for the lenders each time.
+const MOST_IDLE_BYTES: usize = 4 * LINE_BYTES;
+const MOST_EMPTY_AREAS: usize = 16;
+/// An empty area of this size gives way to any large mapping, even one that does not fit there.
+const VAST_BYTES: usize = 1 << 30;
 
 /// What a new mapping is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,55 +37,23 @@ pub enum MappingError {
     /// Some of the range is not part of any mapping.
     #[error("the range is not mapped")]
     NotMapped,
-    /// It cannot grow where it is.
-    #[error("the addresses after the mapping are taken")]
+    /// The addresses that it needs are in use.
+    #[error("the addresses are taken")]
     NoRoom,
     /// There is no memory.
     #[error(transparent)]
     Exhausted(#[from] Exhausted),
 }
 
+/// Which addresses [`Heap::claim`] may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Owner {
-    Arena(ArenaId),
-    Object { start: usize, end: usize },
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Piece {
-    end: usize,
-    owner: Owner,
-}
-
-/// The pieces of all mappings, by their start.
-#[derive(Default)]
-pub(crate) struct Mappings(BTreeMap<usize, Piece>);
-
-impl Mappings {
-    /// The pieces that `range` touches, in order, each with its start and the part that is touched.
-    fn touched(&self, range: &Range<usize>) -> Vec<(usize, Piece, Range<usize>)> {
-        let overlapping =
-            self.0.range(..range.end).rev().take_while(|(_, piece)| piece.end > range.start && !range.is_empty());
-        let mut touched: Vec<_> = overlapping
-            .map(|(&start, &piece)| (start, piece, start.max(range.start)..piece.end.min(range.end)))
-            .collect();
-        touched.reverse();
-        touched
-    }
-
-    /// Like `touched`, if no page of `range` is missing.
-    fn covering(&self, range: &Range<usize>) -> Result<Vec<(usize, Piece, Range<usize>)>, MappingError> {
-        let touched = self.touched(range);
-        let mapped_bytes: usize = touched.iter().map(|(.., part)| part.len()).sum();
-        if mapped_bytes == range.len() { Ok(touched) } else { Err(MappingError::NotMapped) }
-    }
-
-    /// The unmapped addresses of `object` around `address`.
-    fn gap(&self, object: &Range<usize>, address: usize) -> Range<usize> {
-        let before = self.0.range(object.start..address).next_back().map(|(_, piece)| piece.end);
-        let after = self.0.range(address..object.end).next().map(|(&start, _)| start);
-        before.unwrap_or(object.start)..after.unwrap_or(object.end)
-    }
+pub enum Claim {
+    /// All of the range, which the program has had before.
+    Holes,
+    /// All of the range.
+    All,
+    /// Whatever of it is not mapped.
+    Rest,
 }
 
 /// All ranges and sizes are whole pages.
@@ -87,54 +61,150 @@ impl<B: Backing> Heap<B> {
     /// Makes a mapping that reads as zeros.
     pub fn map(&self, tag: Tag, bytes: usize, access: Access) -> Result<usize, Exhausted> {
         self.check_size(bytes)?;
-        // An object takes whole lines, so a small reservation would take several times its size once it is opened.
-        let committed = access == Access::Open || bytes < LINE_BYTES;
-        let (start, owner) = if committed && !self.is_object(tag, bytes) {
-            // Allocators that want their chunks aligned ask again for more if they are not, and trim that.
-            let align_bytes = if bytes.is_multiple_of(LINE_BYTES) { LINE_BYTES } else { PAGE_BYTES };
-            let (arena, run) = self.retrying(|| self.take_run(self.site_arena(tag), bytes, align_bytes))?;
-            self.ground.backing.zero(run.stale);
-            (run.range.start, Owner::Arena(arena))
-        } else {
-            let purpose = if committed { Purpose::Block } else { Purpose::Reservation };
-            // mimalloc would ask for twice as much, and the lenders' memory for the rest comes back only in whole slabs.
-            let align_bytes =
-                if bytes.is_power_of_two() { bytes.clamp(LINE_BYTES, MOST_ALIGN_BYTES) } else { LINE_BYTES };
-            let request = ObjectRequest { bytes, align_bytes, purpose, site: self.site(tag) };
-            let start = self.retrying(|| self.ground.backing.create(request))?;
-            (start, object_of(start, bytes))
-        };
-        self.mappings.lock().0.insert(start, Piece { end: start + bytes, owner });
+        let mut areas = self.areas.lock();
+        // An area takes whole lines, so a small reservation would take several times its size once it is opened.
+        let is_small = if access == Access::Open { !self.is_object(tag, bytes) } else { bytes < LINE_BYTES };
+        let find = if is_small { Self::find_in_yard } else { Self::find_alone };
+        let start = self.insisting(&mut areas, |areas| find(self, areas, tag, bytes))?;
+        if access == Access::Open {
+            self.commit(&mut areas, &(start..start + bytes))?;
+        }
+        let stale = self.take(&mut areas, &(start..start + bytes));
+        drop(areas);
+        stale.into_iter().for_each(|hole| self.ground.backing.zero(hole));
         Ok(start)
+    }
+
+    fn find_in_yard(&self, areas: &mut Areas, tag: Tag, bytes: usize) -> Result<usize, Exhausted> {
+        // Allocators that want their chunks aligned ask again for more if they are not, and trim that.
+        let align_bytes = if bytes.is_multiple_of(LINE_BYTES) { LINE_BYTES } else { PAGE_BYTES };
+        let tag = self.site_arena(tag).map_or(0, |_| tag);
+        loop {
+            if let Some(range) = areas.find_in_yard(tag, bytes, align_bytes) {
+                return Ok(range.start);
+            }
+            self.add_area(areas, YARD_BYTES, LINE_BYTES, self.site(tag), Some(tag))?;
+        }
+    }
+
+    fn find_alone(&self, areas: &mut Areas, tag: Tag, bytes: usize) -> Result<usize, Exhausted> {
+        self.end_empty_areas(areas, bytes.min(VAST_BYTES));
+        // mimalloc would ask for twice as much, and the lenders' memory for the rest comes back only in whole slabs.
+        let align_bytes = if bytes.is_power_of_two() { bytes.clamp(LINE_BYTES, MOST_ALIGN_BYTES) } else { LINE_BYTES };
+        self.add_area(areas, bytes.next_multiple_of(LINE_BYTES), align_bytes, self.site(tag), None)
+    }
+
+    fn add_area(
+        &self,
+        areas: &mut Areas,
+        bytes: usize,
+        align_bytes: usize,
+        site: Site,
+        yard: Option<Tag>,
+    ) -> Result<usize, Exhausted> {
+        let start =
+            self.ground.backing.create(ObjectRequest { bytes, align_bytes, purpose: Purpose::Mappings, site })?;
+        areas.add(Area { start, end: start + bytes, yard });
+        Ok(start)
+    }
+
+    /// False if another object is there.
+    fn add_area_at(&self, areas: &mut Areas, lines: Range<usize>) -> bool {
+        let area = Area { start: lines.start, end: lines.end, yard: None };
+        self.ground.backing.create_at(lines, Site::UNPLANNED).then(|| areas.add(area)).is_some()
+    }
+
+    /// Frees the addresses of the empty areas that have at least this size, and of the oldest if there are many.
+    fn end_empty_areas(&self, areas: &mut Areas, least_bytes: usize) {
+        for (age, area) in areas.empty.clone().into_iter().rev().enumerate() {
+            if age >= MOST_EMPTY_AREAS || area.range().len() >= least_bytes {
+                areas.remove(area);
+                self.ground.backing.destroy(area.start);
+            }
+        }
+    }
+
+    fn decommit_idle_lines(&self, areas: &mut Areas, kept_bytes: usize) {
+        while areas.idle.iter().map(Range::len).sum::<usize>() > kept_bytes
+            && let Some(line) = areas.idle.last().map(|last| last.end - LINE_BYTES..last.end)
+        {
+            areas.touched(&line).into_iter().for_each(|(area, part)| self.ground.backing.decommit(area.start, part));
+            areas.idle.remove(line);
+        }
+    }
+
+    pub(super) fn trim_areas(&self, areas: &mut Areas) {
+        self.decommit_idle_lines(areas, 0);
+        self.end_empty_areas(areas, VAST_BYTES);
+    }
+
+    /// Like [`Self::retrying`], for a caller that has locked the areas.
+    fn insisting<T>(
+        &self,
+        areas: &mut Areas,
+        mut attempt: impl FnMut(&mut Areas) -> Result<T, Exhausted>,
+    ) -> Result<T, Exhausted> {
+        self.retrying(|| attempt(areas).inspect_err(|_| self.decommit_idle_lines(areas, 0)))
+    }
+
+    fn commit(&self, areas: &mut Areas, range: &Range<usize>) -> Result<(), Exhausted> {
+        let parts = areas.touched(range);
+        self.insisting(areas, |_| {
+            parts.iter().try_for_each(|(area, part)| self.ground.backing.commit(area.start, part.clone()))
+        })
+    }
+
+    /// Returns what the caller must zero.
+    fn take(&self, areas: &mut Areas, range: &Range<usize>) -> Vec<Range<usize>> {
+        let holes = areas.take(range);
+        holes.iter().for_each(|hole| self.ground.backing.release(hole.clone()));
+        holes
+    }
+
+    /// Makes reservations at addresses of the program's choosing, and returns them.
+    pub fn claim(&self, range: &Range<usize>, claim: Claim) -> Result<Vec<Range<usize>>, MappingError> {
+        let mut areas = self.areas.lock();
+        let (outside, parts) = (areas.outside(range), areas.unmapped_parts(range));
+        if claim != Claim::Rest && !areas.mapped_parts(range).is_empty()
+            || claim == Claim::Holes && areas.holes.gaps(range).next().is_some()
+            || !outside.iter().all(|part| self.add_area_at(&mut areas, lines_around(part)))
+        {
+            return Err(MappingError::NoRoom);
+        }
+        let stale: Vec<_> = parts.iter().flat_map(|part| self.take(&mut areas, part)).collect();
+        drop(areas);
+        stale.into_iter().for_each(|hole| self.ground.backing.zero(hole));
+        Ok(parts)
     }
 
     /// Removes whatever is mapped in `range`.
     pub fn unmap(&self, range: Range<usize>) {
-        let mut mappings = self.mappings.lock();
-        for (start, piece, part) in mappings.touched(&range) {
-            mappings.0.remove(&start);
-            for rest in [start..part.start, part.end..piece.end].into_iter().filter(|rest| !rest.is_empty()) {
-                mappings.0.insert(rest.start, Piece { end: rest.end, owner: piece.owner });
+        let (mut areas, backing) = (self.areas.lock(), &self.ground.backing);
+        let parts: Vec<_> = areas.mapped_parts(&range).iter().flat_map(|part| areas.touched(part)).collect();
+        for (area, part) in parts {
+            backing.release(part.clone());
+            match areas.give(area, &part) {
+                lines if lines.is_empty() => {}
+                lines if area.yard.is_none() => backing.decommit(area.start, lines),
+                lines => {
+                    backing.discard(lines.clone());
+                    areas.idle.insert(lines);
+                }
             }
-            match piece.owner {
-                Owner::Arena(arena) => self.arena(arena).give_run(&self.ground, part),
-                Owner::Object { start, end } => match mappings.gap(&(start..end), part.start) {
-                    gap if gap == (start..end) => self.ground.backing.destroy(start),
-                    gap => {
-                        self.ground.backing.release(part);
-                        self.ground.backing.decommit(start, gap);
-                    }
-                },
-            }
+            backing.forbid(part);
         }
+        self.decommit_idle_lines(&mut areas, MOST_IDLE_BYTES);
+        self.end_empty_areas(&mut areas, usize::MAX);
     }
 
     /// Whether all of `range` is in mappings, or else in blocks or next to them. `object_of` finds the start of the object
     /// that a committed address is in.
     pub fn holds(&self, range: &Range<usize>, object_of: impl Fn(usize) -> Option<usize>) -> bool {
-        if self.mappings.lock().covering(range).is_ok() {
-            return true;
+        let areas = self.areas.lock();
+        if !areas.touched(range).is_empty() {
+            return areas.unmapped_parts(range).is_empty();
         }
+        drop(areas);
         let end_of_block = |address: usize| {
             let object = object_of(address)?;
             match (self.ground.table.get(object), self.ground.table.get(address)) {
@@ -147,61 +217,58 @@ impl<B: Backing> Heap<B> {
         std::iter::successors(Some(range.start), |&address| end_of_block(address)).any(|end| end >= range.end)
     }
 
+    /// Whether the program has unmapped some of `range`.
+    pub fn has_hole(&self, range: &Range<usize>) -> bool {
+        !parts_in(&self.areas.lock().holes, range).is_empty()
+    }
+
     /// The parts of `range` that are in mappings, in order.
     pub fn mapped_parts(&self, range: &Range<usize>) -> Vec<Range<usize>> {
-        self.mappings.lock().touched(range).into_iter().map(|(.., part)| part).collect()
+        self.areas.lock().mapped_parts(range)
     }
 
     /// Gives lenders' memory to a mapped range, which keeps its contents.
     pub fn open(&self, range: Range<usize>) -> Result<(), MappingError> {
-        let mappings = self.mappings.lock();
-        for (_, piece, part) in mappings.covering(&range)? {
-            if let Owner::Object { start, .. } = piece.owner {
-                self.retrying(|| self.ground.backing.commit(start, part.clone()))?;
-            }
-        }
-        Ok(())
+        let mut areas = self.areas.lock();
+        require_mapped(&areas, &range)?;
+        Ok(self.commit(&mut areas, &range)?)
     }
 
     /// Makes a mapped range a mere reservation again: it loses its contents, and as much lenders' memory as it can.
     pub fn close(&self, range: Range<usize>) -> Result<(), MappingError> {
-        let mappings = self.mappings.lock();
-        for (_, piece, part) in mappings.covering(&range)? {
-            if let Owner::Object { start, .. } = piece.owner {
-                self.ground.backing.decommit(start, part);
-            }
-        }
-        drop(mappings);
+        let areas = self.areas.lock();
+        require_mapped(&areas, &range)?;
+        areas.touched(&range).into_iter().for_each(|(area, part)| self.ground.backing.decommit(area.start, part));
+        drop(areas);
         self.ground.backing.zero(range);
         Ok(())
     }
 
-    /// Changes the size of a mapped range. A large mapping that has lost no more than its end moves without a copy.
+    /// Changes the size of a mapped range. One that has an area to itself moves without a copy.
     pub fn remap(&self, old: Range<usize>, tag: Tag, bytes: usize, may_move: bool) -> Result<usize, MappingError> {
         self.check_size(bytes)?;
-        let mut mappings = self.mappings.lock();
-        if let [(_, Piece { end, owner: Owner::Object { start, end: object_end } }, _)] = mappings.covering(&old)?[..]
-            && old == (start..end)
-            && mappings.0.range(end..object_end).next().is_none()
-        {
-            // Only an object that is wholly committed can be resized.
-            self.retrying(|| self.ground.backing.commit(start, old.clone()))?;
-            if end.next_multiple_of(LINE_BYTES) < object_end {
-                self.ground.backing.resize(start, old.len(), false)?;
-                mappings.0.insert(start, Piece { end, owner: object_of(start, old.len()) });
+        let mut areas = self.areas.lock();
+        require_mapped(&areas, &old)?;
+        let (area, more) = (areas.touched(&old)[0].0, old.end..old.start + bytes);
+        if area.yard.is_none() && more.end > area.end && areas.mapped_parts(&area.range()) == [old.clone()] {
+            match self.grow_area(&mut areas, area, &old, bytes, may_move) {
+                Ok((start, stale)) => {
+                    drop(areas);
+                    stale.into_iter().for_each(|hole| self.ground.backing.zero(hole));
+                    return Ok(start);
+                }
+                Err(why) if may_move => return Err(why.into()),
+                Err(_) => {}
             }
-            let start = self.retrying(|| self.ground.backing.resize(start, bytes, may_move && bytes > old.len()))?;
-            mappings.0.remove(&old.start);
-            mappings.0.insert(start, Piece { end: start + bytes, owner: object_of(start, bytes) });
-            drop(mappings);
-            // The old last line may hold what an earlier shrink cut off.
-            self.ground.backing.zero(start + old.len()..start + old.len().next_multiple_of(LINE_BYTES).min(bytes));
-            return Ok(start);
         }
-        drop(mappings);
-        if bytes <= old.len() {
-            self.unmap(old.start + bytes..old.end);
+        drop(areas);
+        if more.is_empty() {
+            self.unmap(more.end..old.end);
             return Ok(old.start);
+        }
+        let leaves_yard = may_move && area.yard.is_some() && self.is_object(tag, bytes);
+        if !leaves_yard && self.claim(&more, Claim::All).is_ok() {
+            return self.open(more.clone()).inspect_err(|_| self.unmap(more)).map(|()| old.start);
         }
         if !may_move {
             return Err(MappingError::NoRoom);
@@ -211,8 +278,38 @@ impl<B: Backing> Heap<B> {
         self.unmap(old);
         Ok(start)
     }
+
+    /// Takes an area's only mapping beyond the area's end. Returns its new start, and what the caller must zero.
+    fn grow_area(
+        &self,
+        areas: &mut Areas,
+        area: Area,
+        old: &Range<usize>,
+        bytes: usize,
+        may_move: bool,
+    ) -> Result<(usize, Vec<Range<usize>>), Exhausted> {
+        let (backing, offset) = (&self.ground.backing, old.start - area.start);
+        let (area_bytes, holes) =
+            ((offset + bytes).next_multiple_of(LINE_BYTES), parts_in(&areas.holes, &area.range()));
+        self.commit(areas, &(old.start..area.end))?;
+        let start = self.insisting(areas, |_| backing.resize(area.start, area_bytes, may_move)).inspect_err(|_| {
+            backing.decommit(area.start, old.end..area.end);
+            holes.iter().for_each(|hole| backing.forbid(hole.clone()));
+        })?;
+        areas.remove(area);
+        areas.add(Area { start, end: start + area_bytes, yard: None });
+        areas.holes.extend(holes.iter().map(|hole| hole.start - area.start + start..hole.end - area.start + start));
+        let stale = areas.take(&(start + offset..start + offset + bytes));
+        parts_in(&areas.holes, &(start..start + offset)).into_iter().for_each(|hole| backing.forbid(hole));
+        if start != area.start && self.add_area_at(areas, area.range()) {
+            areas.holes.insert(area.range());
+            backing.forbid(area.range());
+            self.end_empty_areas(areas, usize::MAX);
+        }
+        Ok((start + offset, stale))
+    }
 }
 
-fn object_of(start: usize, bytes: usize) -> Owner {
-    Owner::Object { start, end: start + bytes.next_multiple_of(LINE_BYTES) }
+fn require_mapped(areas: &Areas, range: &Range<usize>) -> Result<(), MappingError> {
+    areas.unmapped_parts(range).is_empty().then_some(()).ok_or(MappingError::NotMapped)
 }

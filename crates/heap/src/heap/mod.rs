@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use rustix_futex_sync::Mutex;
 
+use crate::areas::Areas;
 use crate::arena::{Arena, Ground};
 use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 use crate::bitmaps::Bitmaps;
@@ -21,8 +22,7 @@ use crate::permits::Permits;
 use crate::table::{ArenaId, Entry, Table, invalid_block};
 use crate::thread_cache::ThreadCache;
 use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
-use mappings::Mappings;
-pub use mappings::{Access, MappingError};
+pub use mappings::{Access, Claim, MappingError};
 
 /// An object of its own wastes half a line on average. At a planned site that is worth paying sooner: sections buffer
 /// and keep whole objects.
@@ -94,7 +94,7 @@ struct PlannedSite {
 /// One job's heap.
 pub struct Heap<B> {
     ground: Ground<B>,
-    mappings: Mutex<Mappings>,
+    areas: Mutex<Areas>,
     far_bytes: usize,
     pool: Arena,
     general: Arena,
@@ -124,7 +124,7 @@ impl<B: Backing> Heap<B> {
                 most_plots: config.plot_bytes / LINE_BYTES,
                 plot_permits: Permits::new(FEWEST_PLOTS),
             },
-            mappings: Mutex::default(),
+            areas: Mutex::default(),
             far_bytes,
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
             general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
@@ -289,6 +289,8 @@ impl<B: Backing> Heap<B> {
         let planned = self.sites.iter().map_while(OnceLock::get).filter_map(|site| site.arena.get()?.as_ref());
         planned.chain([&self.general, &self.pool]).for_each(|arena| arena.trim(&self.ground));
         self.ground.bitmaps.trim(&self.ground.backing);
+        // The caller itself may have locked them.
+        self.areas.try_lock().into_iter().for_each(|mut areas| self.trim_areas(&mut areas));
     }
 
     fn allocate_by_size(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {

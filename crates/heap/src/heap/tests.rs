@@ -224,6 +224,8 @@ fn a_reservation_takes_memory_only_where_it_is_open() {
     assert_eq!(heap.open(at(104..106)), Err(MappingError::NotMapped));
     assert_eq!(state(&heap).committed.len(), 8);
     heap.unmap(at(0..1 << 20));
+    assert!(state(&heap).committed.is_empty());
+    heap.trim();
     assert!(!state(&heap).objects.contains_key(&start));
 }
 

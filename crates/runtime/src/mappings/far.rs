@@ -8,6 +8,7 @@ use farside_abi::FAR_RANGE;
 use farside_cache::{Cache, Change};
 use farside_heap::{Heap, MappingError, PAGE_BYTES};
 use farside_shelter::PerProcess;
+use rangemap::RangeSet;
 use rustix_futex_sync::Mutex;
 
 use crate::backing::FarMemory;
@@ -43,11 +44,16 @@ pub(super) fn change(range: Range<usize>, change: Change) -> Result<(), c_int> {
 
 /// Gives lenders' memory to whatever in `range` is only reserved.
 pub(super) fn open(range: &Range<usize>) -> Result<(), c_int> {
-    match heap().open(range.clone()) {
+    holds(range).then_some(()).ok_or(libc::ENOMEM)?;
+    let mut own = RangeSet::new();
+    own.extend(
+        cache().restrictions.attributes(range).into_iter().filter(|(_, it)| !it.is_overlaid).map(|(piece, _)| piece),
+    );
+    own.into_iter().try_for_each(|piece| match heap().open(piece) {
         // A block from `malloc` is committed already.
-        Err(MappingError::NotMapped) if holds(range) => Ok(()),
+        Err(MappingError::NotMapped) => Ok(()),
         opened => opened.map_err(|error| errno_of(error, range.len())),
-    }
+    })
 }
 
 pub(super) fn open_and_change(range: Range<usize>, wanted: Change) -> Result<(), c_int> {

@@ -45,6 +45,9 @@ pub(crate) fn map_with_hint(
     if hint == 0 {
         return map_far();
     }
+    if let Some(result) = super::placement::map_again(hint, bytes, protection & super::flags::RIGHTS) {
+        return result;
+    }
     let failed = TRIES.lock().take().filter(|tries| tries.is_given_back);
     let insists = |tries: &Tries| {
         tries.in_a_row >= MOST_TRIES || tries.hint == hint && tries.given.len() == bytes.next_multiple_of(PAGE_BYTES)

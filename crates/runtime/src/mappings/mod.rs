@@ -8,6 +8,7 @@
 
 mod advice;
 mod far;
+pub(crate) mod flags;
 mod forked;
 mod growth;
 mod hints;
@@ -28,7 +29,7 @@ pub(crate) use self::far::read;
 use self::far::{change, holds, pages, refuse};
 pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
-pub(crate) use self::placement::{MAX_CHUNK_BYTES, map, may_be_a_reservation, may_be_far, set_stack};
+pub(crate) use self::placement::{MAX_CHUNK_BYTES, lock_if_asked, map, may_be_a_reservation, set_stack};
 use crate::backing::is_far;
 use crate::job::{self, local_ranges};
 use crate::mode::{Mode, is_own};
@@ -75,12 +76,17 @@ fn decide(call: &Call) -> Verdict {
     let done = |result: Result<(), c_int>| Verdict::Return(result.map(|()| 0));
     // These calls take any address, and round it down.
     let around = || pages(address - address % PAGE_BYTES, bytes.saturating_add(address % PAGE_BYTES));
+    let has_hole = |range| far::heap().has_hole(&range);
     match call.number {
         // These flags name neither the present pages nor the future ones, or are unknown.
         libc::SYS_mlockall if !matches!(call.int(0), 1..=3 | 5..=7) => done(Err(libc::EINVAL)),
         libc::SYS_mlockall => done(Err(refuse("mlockall", "a job cannot keep all of its memory local", libc::ENOMEM))),
         // Its address is only a suggestion.
-        libc::SYS_mmap if call.int(3) & libc::MAP_FIXED == 0 => Verdict::Proceed,
+        libc::SYS_mmap
+            if call.int(3) & libc::MAP_FIXED == 0 && !(touches_far && call.int(3) & libc::MAP_FIXED_NOREPLACE != 0) =>
+        {
+            Verdict::Proceed
+        }
         libc::SYS_io_uring_setup if Mode::get() == Mode::Far || job::may_become_worker() => io_uring::set_up(call),
         libc::SYS_ioctl if Mode::get() == Mode::Far || crate::fork::is_served() => {
             placement::unregister_userfaults(call)
@@ -123,6 +129,9 @@ fn decide(call: &Call) -> Verdict {
         libc::SYS_madvise => done(advice::advise(address, bytes, call.int(2))),
         libc::SYS_mlock => done(around().and_then(|range| far::open_and_change(range, Change::Lock(0)))),
         libc::SYS_mlock2 => done(around().and_then(|range| far::open_and_change(range, Change::Lock(call.int(2))))),
+        libc::SYS_msync | libc::SYS_mincore if pages(address, bytes).is_ok_and(has_hole) => done(Err(libc::ENOMEM)),
+        libc::SYS_munlock if around().is_ok_and(has_hole) => done(Err(libc::ENOMEM)),
+        libc::SYS_mbind if pages(address, bytes).is_ok_and(has_hole) => done(Err(libc::EFAULT)),
         libc::SYS_munlock => done(around().and_then(|range| change(range, Change::Unlock))),
         // Which node a page is on changes no result, and the cache's frames serve many addresses in turn.
         libc::SYS_mbind => done(pages(address, bytes).map(drop)),

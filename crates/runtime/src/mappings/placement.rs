@@ -5,30 +5,22 @@ use std::ops::Range;
 
 use farside_cache::{Attributes, Change};
 use farside_gate::{Call, Verdict, bypass};
-use farside_heap::{Access, Backing, MappingError, PAGE_BYTES, Tag};
-use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE};
+use farside_heap::{Access, Backing, Claim, MappingError, PAGE_BYTES, Tag};
+use libc::{
+    MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE,
+};
 use libc::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 
-use super::far::{cache, change, errno_of, heap, holds, open, open_and_change, pages, read, refuse};
+use super::far::{cache, change, errno_of, heap, holds, open_and_change, pages, read, refuse};
+use super::flags::{self, RIGHTS};
 use crate::backing::is_far;
 use crate::mode::is_own;
 use crate::thread::Thread;
 use crate::withheld;
 
-/// Flags that say nothing of what a mapping means.
-const INDIFFERENT_FLAGS: c_int = libc::MAP_NORESERVE | libc::MAP_POPULATE | libc::MAP_NONBLOCK;
 /// The refusal of more than this does not show that the lenders are full: programs probe for how much they can have.
 pub(crate) const MAX_CHUNK_BYTES: usize = 1 << 30;
 const READ_WRITE: c_int = PROT_READ | PROT_WRITE;
-
-fn is_anonymous(flags: c_int) -> bool {
-    flags & !INDIFFERENT_FLAGS == MAP_PRIVATE | MAP_ANONYMOUS
-}
-
-/// Whether a new mapping is the kind that allocators make.
-pub(crate) fn may_be_far(protection: c_int, flags: c_int) -> bool {
-    is_anonymous(flags) && protection & !(READ_WRITE | PROT_EXEC) == 0
-}
 
 /// A vast range of zeros that can only be read takes no memory from the kernel. It stays local if the lenders have no room.
 pub(crate) fn may_be_a_reservation(bytes: usize, protection: c_int) -> bool {
@@ -38,12 +30,28 @@ pub(crate) fn may_be_a_reservation(bytes: usize, protection: c_int) -> bool {
 /// Makes a new far mapping.
 pub(crate) fn map(tag: Tag, bytes: usize, protection: c_int) -> Result<usize, c_int> {
     let bytes = bytes.checked_next_multiple_of(PAGE_BYTES).ok_or(libc::ENOMEM)?;
+    let protection = protection & RIGHTS;
     let access = if protection == PROT_NONE { Access::Reserved } else { Access::Open };
     let refuse = |why| if may_be_a_reservation(bytes, protection) { libc::ENOMEM } else { errno_of(why, bytes) };
     let start = heap().map(tag, bytes, access).map_err(|why| refuse(why.into()))?;
     if protection != READ_WRITE {
         change(start..start + bytes, Change::Protect(protection, None))
             .inspect_err(|_| heap().unmap(start..start + bytes))?;
+    }
+    Ok(start)
+}
+
+/// Makes a new far mapping at `hint`, if the program has unmapped those addresses.
+pub(super) fn map_again(hint: usize, bytes: usize, protection: c_int) -> Option<Result<usize, c_int>> {
+    let range = pages(hint, bytes).ok().filter(|range| heap().claim(range, Claim::Holes).is_ok())?;
+    Some(renew(range.clone(), protection).inspect_err(|_| heap().unmap(range)).map(|()| hint))
+}
+
+/// Locks the far mapping that `call` has just made, if that asks for it. If it cannot, it removes the mapping.
+pub(crate) fn lock_if_asked(call: &Call, start: usize) -> Result<usize, c_int> {
+    if flags::is_locked(call) && is_far(start) {
+        let range = pages(start, call.arguments[1])?;
+        change(range.clone(), Change::Lock(0)).inspect_err(|_| heap().unmap(range)).or(Err(libc::EAGAIN))?;
     }
     Ok(start)
 }
@@ -64,11 +72,13 @@ pub(super) fn map_fixed(call: &Call) -> Result<(), c_int> {
     if range.is_empty() || !offset.is_multiple_of(PAGE_BYTES) {
         return Err(libc::EINVAL);
     }
-    if call.int(3) & libc::MAP_FIXED_NOREPLACE != 0 {
-        return Err(libc::EEXIST);
+    if call.int(3) & MAP_FIXED_NOREPLACE != 0 {
+        let mut replacing = *call;
+        replacing.arguments[3] = flags & !(MAP_FIXED_NOREPLACE as usize);
+        return with_addresses(&range, Claim::All, || map_fixed(&replacing));
     }
-    if is_anonymous(call.int(3) & !(MAP_FIXED | libc::MAP_STACK)) {
-        return renew(range, call.int(2) & (READ_WRITE | PROT_EXEC));
+    if flags::is_ordinary(call) {
+        return renew(range, call.int(2) & RIGHTS).and_then(|()| lock_if_asked(call, address)).map(drop);
     }
     // It is made elsewhere first, so that a bad argument leaves the old contents alone.
     let anywhere = [0, bytes, protection, flags & !(MAP_FIXED as usize), descriptor, offset];
@@ -81,11 +91,16 @@ pub(super) fn map_fixed(call: &Call) -> Result<(), c_int> {
     }
 }
 
-/// Makes a range that the program holds read as zeros, with this protection and no other attribute.
+/// Makes a range read as zeros, with this protection and no other attribute.
 pub(super) fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
-    require_held(&range)?;
-    if protection != PROT_NONE {
-        open(&range)?;
+    with_addresses(&range, Claim::Rest, || renew_held(range.clone(), protection))
+}
+
+fn renew_held(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
+    if protection != PROT_NONE
+        && let Err(error @ MappingError::Exhausted(_)) = heap().open(range.clone())
+    {
+        return Err(errno_of(error, range.len()));
     }
     // Pages that are merely protected must not be open to other threads in between.
     for (piece, old) in cache().restrictions.attributes(&range) {
@@ -111,16 +126,22 @@ pub(super) fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int>
 /// # Safety
 /// `placing` does that and no more.
 unsafe fn overlay(range: Range<usize>, protection: c_int, placing: &Call) -> Result<(), c_int> {
-    require_held(&range)?;
     // SAFETY: passed on to the caller; and the cache has ceded the lines when it calls this.
-    open_and_change(range.clone(), Change::Overlay(protection, &|| unsafe { bypass(placing) }.map(drop)))?;
+    let place = || change(range.clone(), Change::Overlay(protection, &|| unsafe { bypass(placing) }.map(drop)));
+    with_addresses(&range, Claim::Rest, place)?;
     withheld::forget(&range);
     Ok(())
 }
 
-fn require_held(range: &Range<usize>) -> Result<(), c_int> {
-    let why = "those far addresses are not the program's. Map over a reservation without unmapping it first";
-    holds(range).then_some(()).ok_or_else(|| refuse("a mapping at a fixed address", why, libc::ENOMEM))
+/// Calls `place` once all of `range` is the program's. If that fails, what was free is so again.
+fn with_addresses(range: &Range<usize>, claim: Claim, place: impl FnOnce() -> Result<(), c_int>) -> Result<(), c_int> {
+    let claimed = match heap().claim(range, claim) {
+        Ok(claimed) => claimed,
+        Err(_) if claim != Claim::Rest => return Err(libc::EEXIST),
+        Err(_) if holds(range) => Vec::new(),
+        Err(_) => return Err(refuse("a mapping at a fixed address", "those far addresses are malloc's", libc::ENOMEM)),
+    };
+    place().inspect_err(|_| claimed.into_iter().for_each(|part| heap().unmap(part)))
 }
 
 pub(super) fn unmap(range: Range<usize>) -> Result<(), c_int> {
@@ -188,27 +209,32 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
     // To the kernel a thread's stack is like the rest of its mapping.
     let has_stack = kinds.iter_mut().fold(false, |any, kind| any | std::mem::take(&mut kind.is_stack));
     kinds.dedup();
-    let protection = match kinds[..] {
-        [Attributes::PLAIN] if !has_stack => READ_WRITE,
+    let kind = match kinds[..] {
         _ if new_bytes <= old.len() && !must_move => {
             heap().unmap(old.start + new_bytes..old.end);
             return Ok(old.start);
         }
         // A thread may still be running there, so it has to stay local throughout.
         [_] if has_stack && !may_move => return Err(libc::ENOMEM),
-        [only] if !(only.is_overlaid || only.is_locked || only.is_guard || only.key != 0) => only.protection,
-        [_] => {
-            return Err(refuse("mremap", "it would move a file's, locked or keyed pages in far memory", libc::ENOMEM));
+        [only] if only.is_overlaid => return move_overlay(&old, new_bytes, flags, target),
+        [only] if only.is_guard || only.key != 0 => {
+            return Err(refuse("mremap", "it would move guard or keyed pages in far memory", libc::ENOMEM));
         }
+        [only] if only.is_locked && !may_move => return Err(libc::ENOMEM),
+        [only] => only,
         // The kernel, too, moves only what it knows as one mapping.
         _ => return Err(libc::EFAULT),
     };
     open_and_change(old.clone(), Change::Reset)?;
-    let moved = if must_move { move_by_copy(&old, new_bytes, flags, target) } else { resize() };
+    let is_copied = must_move || kind.is_locked;
+    let moved = if is_copied { move_by_copy(&old, new_bytes, flags, target, kind.is_locked) } else { resize() };
     if moved.is_err() || flags & MREMAP_DONTUNMAP != 0 {
-        change(old, Change::Protect(protection, None))?;
+        change(old.clone(), Change::Protect(kind.protection, None))?;
     }
-    let start = moved?;
+    if moved.is_err() && kind.is_locked {
+        change(old, Change::Lock(0))?;
+    }
+    let (start, protection) = (moved?, kind.protection);
     if is_far(start) && is_own(start) {
         change(start..start + new_bytes, Change::Protect(protection, None))?;
     } else {
@@ -219,17 +245,37 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
     Ok(start)
 }
 
-/// `MREMAP_FIXED` and `MREMAP_DONTUNMAP`.
-fn move_by_copy(old: &Range<usize>, new_bytes: usize, flags: c_int, target: usize) -> Result<usize, c_int> {
+/// Has the kernel move a file's mapping that lies in far memory. It cannot grow in place, as the kernel sees no gap there.
+fn move_overlay(old: &Range<usize>, new_bytes: usize, flags: c_int, target: usize) -> Result<usize, c_int> {
+    let call = Call::new(libc::SYS_mremap, &[old.start, old.len(), new_bytes, flags.cast_unsigned() as usize, target]);
+    let is_within = flags & MREMAP_FIXED != 0 && is_far(target) && is_own(target);
+    // SAFETY: the program has asked for it, and the cache has no page there.
+    let start = if is_within { move_over(&call) } else { crate::fork::between_forks(|| unsafe { bypass(&call) }) }?;
+    if flags & MREMAP_DONTUNMAP == 0 {
+        change(old.clone(), Change::Free)?;
+        heap().unmap(old.clone());
+    }
+    Ok(start)
+}
+
+/// `MREMAP_FIXED` and `MREMAP_DONTUNMAP`, and the growth of a locked mapping.
+fn move_by_copy(
+    old: &Range<usize>,
+    new_bytes: usize,
+    flags: c_int,
+    target: usize,
+    is_locked: bool,
+) -> Result<usize, c_int> {
+    let kind = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | if is_locked { libc::MAP_LOCKED } else { 0 };
+    let mapping =
+        Call::new(libc::SYS_mmap, &[target, new_bytes, READ_WRITE as usize, kind.cast_unsigned() as usize, usize::MAX]);
     let start = if flags & MREMAP_FIXED == 0 {
-        map(Thread::current().tag.get(), new_bytes, READ_WRITE)?
+        lock_if_asked(&mapping, map(Thread::current().tag.get(), new_bytes, READ_WRITE)?)?
     } else if is_far(target) && is_own(target) {
-        renew(pages(target, new_bytes)?, READ_WRITE).map(|()| target)?
+        map_fixed(&mapping).map(|()| target)?
     } else {
-        let local =
-            [target, new_bytes, READ_WRITE as usize, (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED) as usize, usize::MAX];
         // SAFETY: the program has asked for those addresses to be replaced.
-        crate::fork::between_forks(|| unsafe { bypass(&Call::new(libc::SYS_mmap, &local)) })?;
+        crate::fork::between_forks(|| unsafe { bypass(&mapping) })?;
         withheld::forget(&(target..target + new_bytes));
         target
     };
@@ -242,18 +288,22 @@ fn move_by_copy(old: &Range<usize>, new_bytes: usize, flags: c_int, target: usiz
     Ok(start)
 }
 
-/// `shmat` with `SHM_REMAP`.
+/// `shmat` at a far address.
 pub(super) fn attach(call: &Call) -> Verdict {
     let (address, flags) = (call.arguments[1], call.int(2));
     let start = if flags & libc::SHM_RND == 0 { address } else { address - address % PAGE_BYTES };
     let protection = if flags & libc::SHM_RDONLY == 0 { READ_WRITE } else { PROT_READ }
         | if flags & libc::SHM_EXEC == 0 { 0 } else { PROT_EXEC };
+    let (claim, mut replacing) = (if flags & libc::SHM_REMAP == 0 { Claim::All } else { Claim::Rest }, *call);
+    replacing.arguments[2] |= libc::SHM_REMAP as usize;
     // SAFETY: the description is plain integers, which the first call fills. The second replaces the segment's size.
     Verdict::Return(unsafe {
         let mut segment: libc::shmid_ds = std::mem::zeroed();
         let asking = [call.arguments[0], libc::IPC_STAT as usize, (&raw mut segment).expose_provenance()];
         bypass(&Call::new(libc::SYS_shmctl, &asking))
-            .and_then(|_| overlay(pages(start, segment.shm_segsz)?, protection, call))
+            .and_then(|_| pages(start, segment.shm_segsz))
+            .and_then(|range| with_addresses(&range, claim, || overlay(range.clone(), protection, &replacing)))
+            .map_err(|error| if error == libc::EEXIST { libc::EINVAL } else { error })
             .map(|()| start)
     })
 }

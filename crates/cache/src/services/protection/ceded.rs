@@ -2,6 +2,7 @@
 //!
 //! A ceded line counts as dirty, but is in no queue, is not charged, and is not registered with the userfaultfd. It is
 //! local memory like a stack: the kernel fills it as it is touched, and the janitor's measure takes it out of the budget.
+//! One that has nothing but a file's pages need not be committed, so it takes none of the lenders' memory.
 
 use std::ffi::c_int;
 use std::ops::Range;
@@ -13,11 +14,11 @@ use farside_governor::paging::victims::LASTING_NS;
 
 use super::{Change, Protection};
 use crate::address::{LineId, PageSet, lines_inside, lines_touched};
-use crate::lines::LineGuard;
+use crate::lines::{Layout, LineGuard};
 use crate::pager::Cause;
 use crate::protocol::{Event, Intent, State};
 use crate::restrictions::Attributes;
-use crate::sys;
+use crate::sys::{self, Guard};
 use crate::table::Home;
 
 /// Ceding must leave this fraction of the budget to the cache.
@@ -46,7 +47,11 @@ impl Protection {
             });
             return Err(libc::ENOMEM);
         }
-        lines().try_for_each(|id| self.cede_line(id, dead_lines.contains(&id.index())))?;
+        for (id, is_dead) in lines().map(|id| (id, dead_lines.contains(&id.index()))) {
+            if !self.cede_if_vacant(id, is_dead)? {
+                self.cede_line(id, is_dead, change)?;
+            }
+        }
         if matches!(change, Change::Stack(true)) {
             // Most of a stack is never touched.
             lines().for_each(|id| self.lines.line(id).keep_small());
@@ -54,7 +59,25 @@ impl Protection {
         Ok(())
     }
 
-    fn cede_line(&self, id: LineId, is_dead: bool) -> Result<(), c_int> {
+    fn cede_if_vacant(&self, id: LineId, is_dead: bool) -> Result<bool, c_int> {
+        let Some(layout) = self.keep_vacant(id) else { return Ok(false) };
+        // Forks and syncs look only at lines that have a record.
+        self.lines.prepare(&layout, id, |bytes| self.evictor.expect_metadata(bytes));
+        let _line = self.lines.line(id);
+        if !is_dead && !self.restrictions.is_ceded(id) {
+            self.userfault.unregister(&id.range()).map_err(|_| libc::ENOMEM)?;
+        }
+        self.restrictions.set_ceded(id, true);
+        Ok(true)
+    }
+
+    /// If a line is vacant, it stays so while the result lives.
+    fn keep_vacant(&self, id: LineId) -> Option<Guard<'_, Layout>> {
+        let is_vacant = || self.table.object_at(id.start()).is_none();
+        is_vacant().then(|| self.lines.lock_layout()).filter(|_| is_vacant())
+    }
+
+    fn cede_line(&self, id: LineId, is_dead: bool, change: Change) -> Result<(), c_int> {
         let mut wait = SpinWait::default();
         loop {
             let mut line = self.lines.line_at(id.start()).ok_or(libc::ENOMEM)?;
@@ -87,6 +110,9 @@ impl Protection {
                 self.lanes.help_writes(&mut wait);
             } else if !self.pager.map_whole(id, Intent::Write, Cause::Fault) {
                 if wait.waited_ns() > LASTING_NS {
+                    if matches!(change, Change::Stack(true)) {
+                        return Err(libc::EBUSY);
+                    }
                     sys::post(
                         "refused an mlock, mprotect or mmap of far memory. The 2 MiB around it would have to be made \
                          local, which cannot be done while a page there is pinned for I/O or holds a locked robust or \
@@ -107,6 +133,19 @@ impl Protection {
         if !is_due(&self.lines.line(id)) {
             return;
         }
+        let watch = || {
+            self.userfault
+                .watch(&id.range())
+                .unwrap_or_else(|error| sys::broken("intercept faults on far memory", &error));
+        };
+        if let Some(_layout) = self.keep_vacant(id) {
+            let line = self.lines.line(id);
+            if is_due(&line) {
+                watch();
+                self.restrictions.set_ceded(id, false);
+            }
+            return;
+        }
         if !is_dead {
             self.evictor.charge(LINE_BYTES);
         }
@@ -114,7 +153,7 @@ impl Protection {
         if !is_due(&line) {
             return self.budget.refund(if is_dead { 0 } else { LINE_BYTES });
         }
-        self.userfault.watch(&id.range()).unwrap_or_else(|error| sys::broken("intercept faults on far memory", &error));
+        watch();
         // A copy for a forked child, or a drain that raced with the free, may stand in the way for a while.
         let mut wait = SpinWait::default();
         while is_dead && !line.fire(Event::Discard) {

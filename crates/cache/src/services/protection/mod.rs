@@ -37,6 +37,7 @@ pub enum Change<'a> {
     /// `munlock`.
     Unlock,
     /// Whether a thread runs on this stack. That holds thread-local variables, ours too, so it must never fault.
+    /// It fails with `EBUSY` if a line cannot be made whole.
     Stack(bool),
     /// Has the function put another mapping, with this protection, in the place of the whole range.
     Overlay(c_int, &'a dyn Fn() -> Result<(), c_int>),
@@ -44,6 +45,8 @@ pub enum Change<'a> {
     Reset,
     /// Makes pages plain whose bytes are dead.
     Free,
+    /// Forbids every access to plain pages whose bytes are dead.
+    Unmap,
 }
 
 /// One piece of a change.
@@ -67,6 +70,7 @@ impl Change<'_> {
             Self::Stack(is_stack) => Attributes { is_stack, ..old },
             Self::Overlay(protection, _) => Attributes { protection, is_overlaid: true, ..Attributes::PLAIN },
             Self::Reset | Self::Free => Attributes::PLAIN,
+            Self::Unmap => Attributes { protection: libc::PROT_NONE, ..old },
         };
         Attributes { is_device_held: new.is_device_held && !new.allows(PROT_WRITE), ..new }
     }
@@ -119,7 +123,7 @@ impl Protection {
     ///
     /// `quiesce` is called if lines have become restricted. It must return only when no thread will read ahead in them, or
     /// holds a store to them in a buffer.
-    /// Pages that are to [stay local](Attributes::stays_local) must be committed.
+    /// Pages that are to [stay local](Attributes::stays_local) must be committed, unless they are overlaid.
     pub fn change(&self, range: Range<usize>, change: Change, quiesce: impl FnOnce()) -> Result<(), c_int> {
         let mut ranges = self.restrictions.ranges.write();
         let steps = plan(&ranges, &range, change);
@@ -171,7 +175,8 @@ impl Protection {
         self.restrictions.update(&ranges, steps.iter().map(|step| &step.range));
         drop(ranges);
 
-        for id in self.committed_lines(&steps) {
+        let lines = steps.iter().flat_map(|step| lines_touched(&step.range)).map(LineId::new);
+        for id in lines.filter(|&id| self.restrictions.is_ceded(id)) {
             self.take_back(id, matches!(change, Change::Free) && overlap(&range, &id.range()) == id.range());
         }
         result
@@ -197,7 +202,7 @@ impl Protection {
         if step.new.stays_local() {
             return self.cede(&step.range, change).map(|()| Vec::new());
         }
-        if step.new.allows(PROT_WRITE) || !step.old.allows(PROT_WRITE) {
+        if step.new.allows(PROT_WRITE) || !step.old.allows(PROT_WRITE) || matches!(change, Change::Unmap) {
             return Ok(Vec::new());
         }
         let parts = self.committed_lines(std::slice::from_ref(step)).map(|id| overlap(&id.range(), &step.range));
