@@ -62,6 +62,11 @@ impl Arena {
         self.id
     }
 
+    /// The size of its spans and runs.
+    pub(crate) fn live_bytes(&self) -> usize {
+        self.pages.lock().live_bytes()
+    }
+
     /// Pushes up to `wanted` free slots on the empty `slots`; none if the arena has no room.
     pub(crate) fn take_slots(
         &self,

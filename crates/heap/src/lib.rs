@@ -40,7 +40,7 @@ mod thread_cache;
 pub use backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 pub use class::MIN_ALIGN_BYTES;
 pub use farside_abi::PAGE_BYTES;
-pub use heap::{Access, Claim, Config, Heap, MappingError, Request};
+pub use heap::{Access, Claim, Config, Heap, MappingError, Request, Usage};
 pub use thread_cache::ThreadCache;
 
 /// The unit of spans, and of the table that says what an address is.

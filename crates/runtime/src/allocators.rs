@@ -36,6 +36,7 @@ macro_rules! family {
         /// Finds out which names are passed on.
         pub(crate) fn prepare() {
             $($($name::is_passed_on();)*)*
+            crate::perturbation::prepare();
         }
     };
     (@row $function:ident $arguments:tt $result:ty, $register:literal, $caller:ident, $ours:expr,

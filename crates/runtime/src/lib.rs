@@ -45,6 +45,7 @@ mod mutexes;
 mod namespaces;
 mod own_copies;
 mod own_threads;
+mod perturbation;
 mod placeholders;
 mod pool;
 mod process;

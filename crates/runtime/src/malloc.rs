@@ -15,7 +15,7 @@ use crate::hooks::warn_hook;
 use crate::job::local_ranges;
 use crate::mode::{HEAP, Mode, heap_of, is_own};
 use crate::thread::{Thread, profile};
-use crate::{job, local, local_heap};
+use crate::{job, local, local_heap, perturbation};
 
 type Block = *mut c_void;
 
@@ -33,7 +33,9 @@ pub(crate) fn is_for_local_heap(caller: Caller) -> bool {
 /// In a job this is a pop from the thread's cache; outside one, two tests and a jump to glibc.
 pub(crate) extern "C" fn malloc(bytes: usize, caller: Caller) -> Block {
     let thread = Thread::current();
-    match thread.quickly(|cache| caller.is_program().then(|| cache.allocate(thread.tag.get(), bytes))?) {
+    match thread.quickly(|cache| {
+        (caller.is_program() && perturbation::is_off()).then(|| cache.allocate(thread.tag.get(), bytes))?
+    }) {
         Some(slot) => ptr::with_exposed_provenance_mut(slot),
         None if is_plain() => glibc::malloc(bytes),
         None => allocate(caller, bytes, MIN_ALIGN_BYTES, false),
@@ -102,7 +104,9 @@ fn allocate(caller: Caller, bytes: usize, align_bytes: usize, zeroed: bool) -> B
     match job::is_for_far_memory(bytes).then(|| HEAP.get()).flatten() {
         Some(heap) => {
             let request = Request { bytes, align_bytes, zeroed, tag: thread.tag.get() };
-            block_or_null(bytes, thread.with_cache(|cache| heap.allocate(cache, request)))
+            // SAFETY: the block is new.
+            let fill = |&block: &usize| unsafe { perturbation::fill_new(block, if zeroed { 0 } else { bytes }) };
+            block_or_null(bytes, thread.with_cache(|cache| heap.allocate(cache, request)).inspect(fill))
         }
         // SAFETY: the block is glibc's, or null.
         None => unsafe { noted(of_glibc(), bytes) },
@@ -132,7 +136,8 @@ fn block_or_null(bytes: usize, allocated: Result<usize, Exhausted>) -> Block {
 
 /// In a job this is a look-up in the heap's table and a push on the thread's cache.
 pub(crate) unsafe extern "C" fn free(block: Block, _: Caller) {
-    let to_cache = |cache: &mut _| HEAP.get()?.free_to_cache(cache, block.addr()).then_some(());
+    let to_cache =
+        |cache: &mut _| (perturbation::is_off() && HEAP.get()?.free_to_cache(cache, block.addr())).then_some(());
     match Thread::current().quickly(to_cache) {
         Some(()) => {}
         // SAFETY: the caller's contract is passed on.
@@ -147,6 +152,8 @@ unsafe fn release(block: Block) {
     match (Mode::get(), heap_of(block.addr())) {
         (_, Some(heap)) if is_own(block.addr()) => {
             warn_hook(block.addr(), || heap.usable_bytes(block.addr()));
+            // SAFETY: the program has given the block up.
+            unsafe { perturbation::fill_freed(block.addr(), heap.usable_bytes(block.addr())) };
             Thread::current().with_cache(|cache| heap.free(cache, block.addr()));
         }
         (_, Some(_)) => {}
@@ -248,6 +255,36 @@ extern "C" fn malloc_trim(keep_bytes: usize) -> c_int {
     glibc::undisturbed(|| unsafe { next!(c"malloc_trim" as unsafe extern "C" fn(usize) -> c_int)(keep_bytes) })
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn mallopt(option: c_int, value: c_int) -> c_int {
+    if option == libc::M_PERTURB {
+        perturbation::set(value);
+    }
+    // SAFETY: that is its signature.
+    glibc::undisturbed(|| unsafe { next!(c"mallopt" as unsafe extern "C" fn(c_int, c_int) -> c_int)(option, value) })
+}
+
+/// These add the process's own far heap to glibc's figures. An object counts as a block that has its own mapping.
+macro_rules! figures {
+    ($($name:ident $symbol:literal $number:ty),*) => {$(
+        #[unsafe(no_mangle)]
+        #[allow(clippy::cast_possible_truncation, clippy::cast_possible_wrap, reason = "glibc's `int`s wrap too")]
+        extern "C" fn $name() -> libc::$name {
+            // SAFETY: that is its signature.
+            let mut all = glibc::undisturbed(|| unsafe { next!($symbol as unsafe extern "C" fn() -> libc::$name)() });
+            let heap = HEAP.get().filter(|_| Mode::get() == Mode::Far);
+            let far = heap.map(|heap| Thread::current().inside(|| heap.usage())).unwrap_or_default();
+            all.arena = all.arena.wrapping_add(far.arena_bytes as $number);
+            all.uordblks = all.uordblks.wrapping_add(far.arena_bytes as $number);
+            all.hblks = all.hblks.wrapping_add(far.objects as $number);
+            all.hblkhd = all.hblkhd.wrapping_add(far.object_bytes as $number);
+            all
+        }
+    )*};
+}
+
+figures!(mallinfo c"mallinfo" c_int, mallinfo2 c"mallinfo2" usize);
+
 /// These take the locks of glibc's allocator too, which the profiler needs if a signal handler calls it.
 macro_rules! undisturbed {
     ($($name:ident = $symbol:literal($($argument:ident: $type:ty),*) -> $result:ty;)*) => {$(
@@ -260,9 +297,6 @@ macro_rules! undisturbed {
 }
 
 undisturbed! {
-    mallinfo = c"mallinfo"() -> libc::mallinfo;
-    mallinfo2 = c"mallinfo2"() -> libc::mallinfo2;
     malloc_info = c"malloc_info"(options: c_int, stream: *mut libc::FILE) -> c_int;
     malloc_stats = c"malloc_stats"() -> ();
-    mallopt = c"mallopt"(option: c_int, value: c_int) -> c_int;
 }

@@ -77,6 +77,11 @@ fn the_files_in_proc_know_of_evicted_pages() {
     check_everywhere("advice/proc_files.c", &[]);
 }
 
+#[test]
+fn mallinfo_and_m_perturb_cover_the_far_heap() {
+    check_everywhere("advice/figures.c", &[]);
+}
+
 macro_rules! addresses {
     ($($case:ident)*) => {$(#[test] fn $case() { check_everywhere("advice/addresses.c", &[stringify!($case)]) })*};
 }

@@ -66,3 +66,27 @@ fn sbcl() {
 fn maxima() {
     check("512MiB", &["maxima", "--very-quiet", "--batch-string=print(length(expand((x+y+z+1)^40)))$"]);
 }
+
+#[test]
+#[ignore = "it needs stress-ng, and takes minutes"]
+fn stress_ng() {
+    let stressors = [
+        "vm 1 --vm-bytes 256M",
+        "mmap 1 --mmap-bytes 256M",
+        "mmap 1 --mmap-bytes 16M --mmap-mprotect --mmap-file",
+        "mremap 1 --mremap-bytes 256M",
+        "mremap 1 --mremap-bytes 16M --mremap-mlock",
+        "malloc 1 --malloc-bytes 1M --malloc-max 512",
+        "bigheap 1 --bigheap-ops 5000",
+        "brk 1 --brk-ops 50000",
+        "memrate 1 --memrate-bytes 256M",
+        "madvise 1",
+        "mincore 1",
+        "mmapfixed 1",
+        "mprotect 1",
+        "pagemove 1",
+    ];
+    for stressor in stressors {
+        check("192MiB", &Vec::from_iter(format!("stress-ng --quiet --verify --timeout 4 --{stressor}").split(' ')));
+    }
+}

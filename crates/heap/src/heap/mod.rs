@@ -85,6 +85,17 @@ impl Request {
     }
 }
 
+/// What the program's blocks take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The size of all runs, and of all spans that have a slot in use.
+    pub arena_bytes: usize,
+    /// How many blocks are objects.
+    pub objects: usize,
+    /// Their size.
+    pub object_bytes: usize,
+}
+
 struct PlannedSite {
     site: Site,
     /// Made at the site's first small allocation for which there is a permit. `None` if that failed.
@@ -102,6 +113,7 @@ pub struct Heap<B> {
     /// What the last lines of all blocks that are objects have beyond the pages that were asked for.
     waste_bytes: AtomicUsize,
     objects: AtomicUsize,
+    object_bytes: AtomicUsize,
     /// Filled from the front, a plan at a time.
     sites: Box<[OnceLock<Box<PlannedSite>>]>,
     /// The sites of each plan, after the tag from which they are counted.
@@ -131,6 +143,7 @@ impl<B: Backing> Heap<B> {
             arena_permits: Permits::new(FEWEST_SITE_ARENAS),
             waste_bytes: AtomicUsize::new(0),
             objects: AtomicUsize::new(0),
+            object_bytes: AtomicUsize::new(0),
             sites: (0..MAX_SITES).map(|_| OnceLock::new()).collect(),
             plans: Mutex::default(),
         })
@@ -286,11 +299,21 @@ impl<B: Backing> Heap<B> {
 
     /// Gives the lenders back every line that holds nothing.
     pub fn trim(&self) {
-        let planned = self.sites.iter().map_while(OnceLock::get).filter_map(|site| site.arena.get()?.as_ref());
-        planned.chain([&self.general, &self.pool]).for_each(|arena| arena.trim(&self.ground));
+        self.arenas().for_each(|arena| arena.trim(&self.ground));
         self.ground.bitmaps.trim(&self.ground.backing);
         // The caller itself may have locked them.
         self.areas.try_lock().into_iter().for_each(|mut areas| self.trim_areas(&mut areas));
+    }
+
+    /// What its blocks take just now.
+    pub fn usage(&self) -> Usage {
+        let arena_bytes = self.arenas().map(Arena::live_bytes).sum();
+        Usage { arena_bytes, objects: self.objects.load(Relaxed), object_bytes: self.object_bytes.load(Relaxed) }
+    }
+
+    fn arenas(&self) -> impl Iterator<Item = &Arena> {
+        let planned = self.sites.iter().map_while(OnceLock::get).filter_map(|site| site.arena.get()?.as_ref());
+        planned.chain([&self.general, &self.pool])
     }
 
     fn allocate_by_size(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {
@@ -359,12 +382,14 @@ impl<B: Backing> Heap<B> {
 
     fn enter_object(&self, object: usize, bytes: usize) {
         self.objects.fetch_add(1, Relaxed);
+        self.object_bytes.fetch_add(bytes.next_multiple_of(LINE_BYTES), Relaxed);
         self.waste_bytes.fetch_add(waste_bytes(bytes), Relaxed);
         self.ground.table.set(object, Entry::Object { bytes: bytes.next_multiple_of(PAGE_BYTES) });
     }
 
     fn leave_object(&self, object: usize, bytes: usize) {
         self.objects.fetch_sub(1, Relaxed);
+        self.object_bytes.fetch_sub(bytes.next_multiple_of(LINE_BYTES), Relaxed);
         self.waste_bytes.fetch_sub(waste_bytes(bytes), Relaxed);
         self.ground.table.set(object, Entry::Empty);
     }
