@@ -100,7 +100,7 @@ static void open_streams_on_fibers() {
   }
   is_over = true, faulting.join();
   // No lock of glibc's allocator can hold up a fault if the job, once started, never uses it.
-  if (getenv("EXPECT_A_JOB")) CHECK(mallinfo2().uordblks < 16 << 10);
+  if (getenv("EXPECT_A_JOB")) CHECK(((struct mallinfo(*)())dlsym(RTLD_DEFAULT, "__libc_mallinfo"))().uordblks < 16 << 10);
 }
 
 // The stacks overfill glibc's cache of them, which in a child begins with those of its parent's threads.

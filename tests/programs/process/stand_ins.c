@@ -110,6 +110,7 @@ static void insisting_on_addresses(void) {
 
 // It would exceed its budget if these were local.
 static void suggesting_an_address(void) {
+  for (int round = 0; round < 4; round++) CHECK(!maps_at((char *)(1L << 43), PROT_NONE));
   for (int round = 0; round < 3; round++) {
     char *got = mmap((char *)(1L << 42), 80 * MIB, PROT_READ | PROT_WRITE, ANONYMOUS, -1, 0);
     CHECK(got != MAP_FAILED);

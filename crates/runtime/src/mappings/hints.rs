@@ -19,6 +19,8 @@ use crate::glibc::say;
 
 /// It insists after this many tries in a row at different addresses. Go tries 128, and then takes any.
 const MOST_TRIES: usize = 160;
+/// Go 1.26 may name one address this often in a row, for a reservation, before it goes on to the next.
+const MOST_REPEATS: usize = 4;
 /// A mapping counts as unused if this many lines at its start are.
 const LINES_CHECKED: usize = 64;
 
@@ -28,6 +30,8 @@ struct Tries {
     given: Range<usize>,
     is_given_back: bool,
     in_a_row: usize,
+    /// How many of those were alike.
+    repeats: usize,
 }
 
 static TRIES: PerProcess<Mutex<Option<Tries>>> = PerProcess::empty();
@@ -49,10 +53,11 @@ pub(crate) fn map_with_hint(
         return result;
     }
     let failed = TRIES.lock().take().filter(|tries| tries.is_given_back);
-    let insists = |tries: &Tries| {
-        tries.in_a_row >= MOST_TRIES || tries.hint == hint && tries.given.len() == bytes.next_multiple_of(PAGE_BYTES)
-    };
-    if failed.as_ref().is_some_and(insists) {
+    let is_alike = |tries: &&Tries| tries.hint == hint && tries.given.len() == bytes.next_multiple_of(PAGE_BYTES);
+    let repeats = failed.as_ref().filter(is_alike).map_or(0, |tries| tries.repeats) + 1;
+    if repeats > if protection == libc::PROT_NONE { MOST_REPEATS } else { 1 }
+        || failed.as_ref().is_some_and(|tries| tries.in_a_row >= MOST_TRIES)
+    {
         let [protection, flags] =
             [protection, flags | libc::MAP_FIXED_NOREPLACE].map(|word| word.cast_unsigned() as usize);
         // SAFETY: it replaces nothing.
@@ -66,7 +71,7 @@ pub(crate) fn map_with_hint(
     let start = map_far()?;
     let (given, in_a_row) =
         (start..start + bytes.next_multiple_of(PAGE_BYTES), failed.map_or(0, |tries| tries.in_a_row) + 1);
-    *TRIES.lock() = Some(Tries { hint, given, is_given_back: false, in_a_row });
+    *TRIES.lock() = Some(Tries { hint, given, is_given_back: false, in_a_row, repeats });
     Ok(start)
 }
 

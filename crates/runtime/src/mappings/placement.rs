@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::ops::Range;
 
-use farside_cache::{Attributes, Change};
+use farside_cache::Change;
 use farside_gate::{Call, Verdict, bypass};
 use farside_heap::{Access, Backing, Claim, MappingError, PAGE_BYTES, Tag};
 use libc::{
