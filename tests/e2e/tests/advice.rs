@@ -89,6 +89,13 @@ macro_rules! addresses {
 addresses!(holes freed_addresses file_in_a_reservation small_reservations growth_without_a_start locked_growth);
 
 #[test]
+fn tuned_loops_see_such_a_file() {
+    let (program, cluster) = (Program::compile("advice/table_in_a_reservation.c", &[]), Cluster::start(4, "256MiB"));
+    let output = cluster.run(&["--local-memory=64MiB"], program.tune(&[])).arg("file").success();
+    assert_eq!(output, program.stock_output(&["file"]));
+}
+
+#[test]
 fn no_flag_takes_a_mapping_out_of_the_budget() {
     let (program, cluster) = (Program::compile("advice/flags.c", &[]), Cluster::start(4, "256MiB"));
     for (flags, output, message) in [
