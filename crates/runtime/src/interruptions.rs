@@ -18,7 +18,7 @@ use crate::caller::C_LIBRARY;
 const INSTRUCTION_BYTES: i64 = 2;
 
 /// The calls that the gate stops although the C library makes them, and that wait for nothing when it does.
-const BRIEF: [c_long; 13] = [
+const BRIEF: [c_long; 12] = [
     libc::SYS_open,
     libc::SYS_openat,
     libc::SYS_fcntl,
@@ -30,7 +30,6 @@ const BRIEF: [c_long; 13] = [
     libc::SYS_mprotect,
     libc::SYS_madvise,
     libc::SYS_msync,
-    libc::SYS_mincore,
     libc::SYS_process_madvise,
 ];
 /// Those that may wait for their descriptor, and are then interrupted in any process.

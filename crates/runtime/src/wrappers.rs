@@ -30,6 +30,7 @@ wrappers! {
     mlock(address, bytes), "rdx" => Call::new(libc::SYS_mlock, &[address, bytes]);
     mlock2(address, bytes, flags), "rcx" => Call::new(libc::SYS_mlock2, &[address, bytes, flags]);
     munlock(address, bytes), "rdx" => Call::new(libc::SYS_munlock, &[address, bytes]);
+    mincore(address, bytes, pages), "rcx" => Call::new(libc::SYS_mincore, &[address, bytes, pages]);
     mlockall(flags), "rsi" => Call::new(libc::SYS_mlockall, &[flags]);
     munlockall(), "rdi" => Call::new(libc::SYS_munlockall, &[]);
     pkey_mprotect(address, bytes, protection, key), "r8" => Call::new(libc::SYS_pkey_mprotect, &[address, bytes, protection, key]);
