@@ -385,3 +385,13 @@ No second reader has seen these yet.
 |---|---|
 | The expected failure `a_plain_drain_ends_on_shared_hosts…` became `an_accepted_drain_ends_on_shared_hosts…` | The old story began drains without the check of `farside drain`, in clusters too full to keep room for repair without the lender. Its twin `run_tight` demands on the same seeds that no drain takes that room. The new one has the same 200 layouts, frees just enough for the command to accept, and lets the jobs take back all that they can during the drain, which must end with room for every repair. No code changed for it |
 | `tight_clusters_of_any_seed…`, which any failure satisfied, is gone | The long run plays the story of full shared hosts, which must pass. It does not play the tight ones, where seeds 234 and 515 fail at a refusal, and are an expected failure |
+
+## Mappings with areas of their own
+
+No second reader has seen these.
+
+| Change | Why |
+|---|---|
+| `refused_calls` maps at a free address of `malloc`'s, and not at one that it has unmapped | It demanded a refusal that was a bug |
+| `a_job_leaves_the_allocator_of_glibc_alone` calls `__libc_mallinfo`, with the same limit | `mallinfo2` now counts the far heap too |
+| `a_reservation_takes_memory_only_where_it_is_open` trims the heap before it demands that the object has gone | Its addresses now stay for a while. It also demands that no line is committed before that |

@@ -80,10 +80,10 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 | `mmap` with `PROT_NONE`, then `mprotect` or `MAP_FIXED` | Lenders' memory is taken as pages are opened, and given back by `MAP_FIXED` with `PROT_NONE` | `reserve_then_commit` |
 | `mmap` of a file or shared memory with `MAP_FIXED` | Works; the lines are ceded | `files_at_fixed_addresses` |
 | … while other threads read there | They see the old bytes or the new | `file_mapped_while_others_read` |
-| `mmap` with `MAP_FIXED` where the program has nothing mapped | `ENOMEM`, and says why: the addresses may be another block's | `refused_calls` |
-| `mmap` with `MAP_FIXED_NOREPLACE` | `EEXIST` | `placement_and_queries` |
+| `mmap` with `MAP_FIXED` where the program has nothing mapped | Works, unless the addresses are `malloc`'s: then `ENOMEM`, and says why | `advice.rs`, `refused_calls` |
+| `mmap` with `MAP_FIXED_NOREPLACE` | Likewise, or `EEXIST` | `placement_and_queries` |
 | `munmap` | Frees the range, with all its attributes | `reserve_then_commit`, `generated_code` |
-| `mremap`, with any flags, from far to local or back | Works, and keeps the protection. To move ceded or guard pages is `ENOMEM`, and says why | `moving` |
+| `mremap`, with any flags, from far to local or back | Works, and keeps the protection. To move keyed or guard pages is `ENOMEM`, and says why | `moving` |
 | `mremap` that may move a plain local mapping, and makes it 256 KiB or more | The mapping becomes far | `grown_from_a_small_mapping` |
 | `MADV_DONTNEED`, `MADV_DONTNEED_LOCKED`, `MADV_FREE` | Zeros, whatever the protection, which stays; `MADV_FREE` may keep mapped pages. Pages on the lenders become [holes](cache-engines-by-faults.md) | `every_advice`, `purging_parts_of_lines` |
 | `MADV_GUARD_INSTALL`, `MADV_GUARD_REMOVE` | Work, by way of `mprotect` | `guard_advice` |
@@ -126,8 +126,7 @@ mode, and then started Node.js and a JVM, printed what its stock build did.
 
 ## What still differs
 
-- An access to far memory after `munmap` does not fault. Making a guard page by unmapping it is unreliable anywhere, as the kernel
-  may reuse the gap. Look-ahead hears of a hole in the program's globals or stacks, unless a bare instruction made it.
+- Look-ahead hears of a hole in the program's globals or stacks, unless a bare instruction made it.
 - A guard from `MADV_GUARD_INSTALL` reports `SEGV_ACCERR`, not `SEGV_MAPERR`, and counts towards `vm.max_map_count`.
 - Another thread's rewritten loop feels a new protection at its next acquire or miss. Until then it may use what it has buffered.
 - Ceded lines are local memory, so `farside_sync` does not copy them, as it does not copy a stack.
