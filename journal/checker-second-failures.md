@@ -1,7 +1,7 @@
 # Checking second failures, and trees of processes, from outside
 
 **The problem.** No outside scenario demanded that a job outlive the death of a [patch's](store-patches.md) source under load, or ran a client as a script's step. So new ones were written for the C++ checker,
-which is not part of this project. [The verdicts](../tests/promises/README.md) are runs AN to AS. Up to about a dozen clusters shared seven cores, at times with a compiler.
+which is not part of this project. [The verdicts](promise-runs.md) are runs AN to AS. Up to about a dozen clusters shared seven cores, at times with a compiler.
 
 | Scenario, with repairs slowed to 2 MB/s for each connection | Demand | Result |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Checking the shortcuts from outside
 
 **The problem.** The checker could not tell whether its load met kept fields, known zeros or appends in flight. Its six lenders are all partners, and it never used `--replaces`.
-So it gained [five shorter tours](../tests/checker/README.md#tours). [The verdicts](../tests/promises/README.md) are runs AG to AM.
+So it gained [five shorter tours](../tests/checker/README.md#tours). [The verdicts](promise-runs.md) are runs AG to AM.
 
 **Can they fail?** With the tools of 286d7bf, which lack the mechanisms, `kept-fields`, `zero-pages`, `appends-in-flight` and `few-partners` each reported theirs missing; the first three were given 25 s to see it.
 No planted bug was tried on them.

@@ -1,7 +1,7 @@
 # Checking silent lenders and refreshed copies from outside
 
 **The problem.** [Patches only for the dead](store-patches.md#only-for-the-dead) and the caretakers' refresh had been tested only with lenders inside a test's process. So the C++ checker, which is not part of this project, got six scenarios.
-[The verdicts](../tests/promises/README.md) are runs AT to BA.
+[The verdicts](promise-runs.md) are runs AT to BA.
 
 | Scenario, under load | At 168598a5, untuned | Now |
 |---|---|---|
