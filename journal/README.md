@@ -21,7 +21,7 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | what runs inside a job | [governor](governor.md), [general-tier](general-tier.md), [strands](strands.md), [pruning-twins](pruning-twins.md), [sections-prefetch-distance](sections-prefetch-distance.md), [sorts](sorts.md), [keys-behind-pointers](keys-behind-pointers.md), [cliffs](cliffs.md), [growth](growth.md), [lost-slices](lost-slices.md), [paging-by-the-run](paging-by-the-run.md), [paging-fewer-round-trips](paging-fewer-round-trips.md), [paging-side-by-side](paging-side-by-side.md), [one-owner-for-memory](one-owner-for-memory.md), `runtime-*`, `heap-*`, `cache-*`, `sections-*`, `system-calls-*`, [exits-from-rewritten-code](exits-from-rewritten-code.md), [attack-on-the-process](attack-on-the-process.md) |
 | the studies from which the present design follows | `study-*`; [marks](marks.md) has the aims, and the latest figure for each |
 | the network and the cluster | `store-*`, `lender-*`, `transport-*`, `cluster-*` |
-| how we know that it is right | [what-counts-as-a-wrong-answer](what-counts-as-a-wrong-answer.md), `checker-*`, [attack-on-the-cluster](attack-on-the-cluster.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |
+| how we know that it is right | [what-counts-as-a-wrong-answer](what-counts-as-a-wrong-answer.md), `checker-*`, [promise-verdicts](promise-verdicts.md), [promise-runs](promise-runs.md), [attack-on-the-cluster](attack-on-the-cluster.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |
 | programs that were not written for us | [first-runs](first-runs.md) and [generality-table](generality-table.md) first; `generality-*`, [pass-corpus](pass-corpus.md), [real-software](real-software.md) |
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md), [pipelines-and-schedulers](pipelines-and-schedulers.md), [a-tree-of-processes](a-tree-of-processes.md), [fork-guardian](fork-guardian.md), [diagnosis-in-python](diagnosis-in-python.md), [driver-python-budget](driver-python-budget.md), [driver-python-exactness](driver-python-exactness.md) |
 | how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [cache-structure](cache-structure.md) |

@@ -67,3 +67,26 @@ Tuned pandas had once failed 27 of its own tests, on the wording of errors for i
 
 In one run of `tests/numpy/check --tuned`, all 93,521 tests that passed locally did so on far memory, and no outcome differed. numpy's `_core` was run in 320 MiB, as its first run was spoilt by a rebuild of the tools.
 **That part failed the check all the same: its peak was 2.3 MiB over the budget.** Its log names a child process with 49.5 MiB that could not go to the lenders. The cause was not sought further.
+
+## Other versions
+
+A test from outside, at 0e2a4fd6, with Python 3.11 and the published wheels unless the table says otherwise. *The folder* was tuned for the three listed versions. Each job ran in 160 to 200 MiB, and was compared with a local stock run.
+
+| numpy | pandas | scipy | Other | `tune --packages` | Job with the folder |
+|---|---|---|---|---|---|
+| 2.4.6 | 3.1.2 | 1.17.1 | | all tuned, twice (9-10 min) | right, but for the bugs below |
+| 1.26.4 | 2.0.3 | 1.13.1 | igraph 0.11.9, pyarrow 16.1.0 | three left, with messages | three warnings, right |
+| 2.1.3 | 2.2.3 | 1.16.3 | igraph 1.0.0, pyarrow 27.0.0 | likewise | likewise |
+| 2.2.6 | 2.3.3 | 1.15.3 | | likewise | likewise |
+| 2.3.5 | 3.0.6 | 1.17.0 | | likewise | likewise |
+| 2.0.2 | 3.1.1 | 1.14.1 | | likewise | likewise |
+| 1.26.4 | 2.1.4 | 1.17.1 | | not run | tuned scipy, two warnings, right; 353 random cases equal |
+| 2.0.2 | 3.1.2 | 1.17.1 | | not run | tuned pandas and scipy, right; 2,500 cases equal |
+| 2.4.6 | 2.3.3 | 1.16.3 | | not run | tuned numpy, right; 2,500 cases equal |
+| conda 2.4.6 | pip 3.1.2 | conda 1.17.1 | the cache has no conda pandas 3.1.2 | numpy and scipy left, with messages | tuned pandas, two warnings, right |
+| 2.4.6 | 3.1.2 | 1.17.1 | Python 3.14t | numpy and pandas tuned; scipy's build failed | own folder: 4,000 cases equal; threads right |
+| 2.3.5 | | 1.17.1 | Python 3.12; 3.14t | scipy's build failed; on 3.14t with numpy pinned it is tuned, and turns the GIL on | |
+| 2.3.5 | | | own builds of bitarray 3.13.2, fast-histogram 0.14; fastremap's wheel | the two tuned, the others left with messages | own folder: right |
+
+igraph 0.11.9 and 1.0.0, and pyarrow 18.1.0 and 27.0.0, were left alone, and their jobs were right. About 20,000 random operations outside a job, and 1,100 in jobs that paged, matched the stock wheels.
+That test found seven bugs in the tuning and the folder, which [the list](bugs.md#tuned-python-packages) has. Its remarks led to three more changes: idle packages are named too, a Cython module's `__loader__` is the usual one, and an extension that uses `$ORIGIN` is not copied.

@@ -38,7 +38,8 @@ class TunedLoader(ExtensionFileLoader):
             spec.origin = self.path = self.installed
             return super().create_module(spec)
         finally:
-            spec.loader = ExtensionFileLoader(self.name, self.path)
+            self.__class__ = ExtensionFileLoader  # type: ignore[assignment]
+            del self.installed
 
 
 class TunedPackage:

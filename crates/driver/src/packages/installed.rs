@@ -71,12 +71,14 @@ impl Installed {
         })
     }
 
-    /// Whether one of its libraries is imported by Python, and links to none of the others.
+    /// Whether one of its libraries is imported by Python, links to none of the others, and looks for none by its own place.
     pub fn is_lone_extension(&self, path: &str) -> bool {
         let contents = fs::read(self.site.join(path)).unwrap_or_default();
         let is_own = |name: &String| self.libraries().any(|other| other.rsplit('/').next() == Some(name));
         memchr::memmem::find(&contents, b"\0PyInit_").is_some()
-            && Interface::of(&contents).is_ok_and(|it| !it.needed.iter().any(is_own))
+            && Interface::of(&contents).is_ok_and(|it| {
+                !it.needed.iter().any(is_own) && !it.library_path.iter().any(|folder| folder.contains("ORIGIN"))
+            })
     }
 }
 

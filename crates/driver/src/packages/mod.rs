@@ -58,13 +58,16 @@ pub struct Packages<'a> {
 impl<'a> Packages<'a> {
     /// Builds the packages that matter among the `files` of a [`survey()`]. One that cannot be built is left as it is.
     pub fn build(files: &BTreeMap<PathBuf, survey::Use>, overlay: &'a Overlay, progress: &Progress) -> Result<Self> {
-        let mut choices = Vec::new();
+        let (mut choices, mut idle) = (Vec::new(), Vec::new());
         for package in Installed::owning(files) {
             match recipes::choose(&package) {
-                Ok((libraries, _)) if libraries.is_empty() => {}
+                Ok((libraries, _)) if libraries.is_empty() => idle.push(package.to_string()),
                 Ok((libraries, recipe)) => choices.push(Choice { package, libraries, recipe }),
                 Err(why) => leave(&package, &why),
             }
+        }
+        if !idle.is_empty() {
+            eprintln!("farside tune: the run did little in these, so they are left as they are: {}", idle.join(", "));
         }
         let missing_for = |choice: &Choice| choice.build()?.map_or(Ok(Vec::new()), |build| build.missing());
         let missing: BTreeMap<_, _> = side_by_side(&choices, missing_for)?.into_iter().flatten().collect();

@@ -98,7 +98,10 @@ pub fn choose(package: &Installed) -> Result<(Vec<String>, Option<&'static Recip
             package.loaded.keys().filter(|path| recipe.modules.contains(&stem(path))).cloned().collect();
         let is_checked = recipe.versions.contains(&&*package.version) && package.is_manylinux_wheel();
         if !wanted.is_empty() && !is_checked {
-            bail!("its recipe has been checked only with the published wheels of {}", recipe.versions.join(", "));
+            bail!(
+                "its recipe has been checked only with the published wheels of {}, as pip installs them",
+                recipe.versions.join(", ")
+            );
         }
         return Ok((wanted, Some(recipe)));
     }
