@@ -23,6 +23,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [`cancel` missed the orphans of `su`](bugs/cancel-misses-orphans-of-su.md)
+- [`--stats` forgot the peak before an `exec`](bugs/exec-forgets-the-jobs-peak.md)
+- [`--stats /dev/stdout` erased the job's output](bugs/stats-to-stdout-destroys-the-jobs-output.md)
 - [A sync succeeded although no lender had the heap](bugs/sync-succeeds-for-a-heap-that-is-gone.md)
 - [An ended step still counted against the quota](bugs/ended-step-still-counts-against-the-quota.md)
 - [The history called a job killed that had never started](bugs/history-calls-a-refused-job-killed.md)

@@ -365,7 +365,8 @@ Three of the tests that kept children local run under the default options again.
 ## An agent that is replaced
 
 Tests in `leases.rs`, `deputy.rs`, `suspension.rs` and `endings.rs` killed a job's agent in order to have a job without one. They now pass the hidden `--only-one-agent`, so the fault is the same as before.
-Nothing else in them has changed. Two expected failures now also kill or stop the gatekeeper, and their old cases are ordinary tests. No second reader has seen this.
+Nothing else in them has changed. The expected failure `stop-needs-the-agent` now also stops the gatekeeper, and its old case is an ordinary test.
+`one_host_is_given_nothing…` killed a host while its job was starting, which is now refused with 75. It first waits for the job to run. No second reader has seen this.
 
 ## A guardian serves forked children
 

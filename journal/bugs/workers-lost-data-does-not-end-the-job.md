@@ -15,4 +15,4 @@
   - *The failed process prints the message.* Its standard error may be a pipe to a parent that is about to be killed.
 - **What is left:** a process that the agent may not signal, as one under `sudo`, runs on.
 - **Attempts to break it:** with the agent dead, or stopped together with the first process for half a minute, a subshell saw its step end and wrote a wrong total. The job's status was 69.
-  That is open, as `tests/bugs/subshell-goes-on-without-the-agent`. The gatekeeper's process could take the agent's part; that was not tried.
+  That [is mended](dead-agent-is-not-replaced.md).

@@ -78,18 +78,20 @@ pub fn hand_over(listener: OwnedFd, socket: impl AsFd) -> io::Result<()> {
 }
 
 /// Takes the listener from `socket`, and serves it until no process is behind the gate any more.
-pub fn serve(socket: impl AsFd) -> io::Result<()> {
+///
+/// `greet` is given the thread of each `mmap` that is no job's, while that waits. Every dynamically linked program makes one as it starts.
+pub fn serve(socket: impl AsFd, greet: impl Fn(i32)) -> io::Result<()> {
     let Some(listener) = passing::receive(socket)?.map(Listener) else { return Ok(()) };
     // Each job takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let (poller, (jobs, next_number, children)) = (Poller::new()?, Default::default());
     epoll::add(&poller, &listener.0, EventData::new_u64(Source::Listener.key()), EventFlags::IN)?;
-    Gatekeeper { listener, poller, jobs, next_number, children }.run()
+    Gatekeeper { listener, poller, jobs, next_number, children }.run(&greet)
 }
 
 impl Gatekeeper {
-    fn run(&mut self) -> io::Result<()> {
+    fn run(&mut self, greet: &dyn Fn(i32)) -> io::Result<()> {
         let mut events = Vec::with_capacity(MOST_EVENTS);
         let mut last_look = Instant::now();
         loop {
@@ -102,7 +104,7 @@ impl Gatekeeper {
             for epoll::Event { flags, data, .. } in events.drain(..) {
                 match Source::with_key(data.u64()) {
                     Source::Listener if flags.contains(EventFlags::HUP) => return Ok(()),
-                    Source::Listener => self.listener.take().into_iter().for_each(|stopped| self.route(stopped)),
+                    Source::Listener => self.listener.take().into_iter().for_each(|stopped| self.route(stopped, greet)),
                     Source::JobsSocket(number) => {
                         self.jobs
                             .iter_mut()
@@ -118,7 +120,7 @@ impl Gatekeeper {
         }
     }
 
-    fn route(&mut self, stopped: Stopped) {
+    fn route(&mut self, stopped: Stopped, greet: &dyn Fn(i32)) {
         let Self { listener, poller, jobs, next_number, children } = self;
         let (call, mut may_be_in_a_job) = (stopped.call(), false);
         let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
@@ -128,6 +130,9 @@ impl Gatekeeper {
                 sameness == Sameness::Same && job.is_alive()
             })
         });
+        if job.is_none() && call.number == libc::SYS_mmap {
+            greet(stopped.thread);
+        }
         let result = match (Request::of(&call), job.map(|index| &mut jobs[index])) {
             (None, Some(job)) if job.witness.is_some() => {
                 job.calls.add(stopped);

@@ -4,6 +4,7 @@
 //! program's runtime asks on that socket for its [`Settings`], and takes both variables out of the environment.
 
 use std::ffi::{OsStr, OsString};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
@@ -66,6 +67,7 @@ impl Admission {
 pub struct Handover {
     socket: OwnedFd,
     runtime: Runtime,
+    stats_stream: Option<File>,
     /// The program's own limit on the stack while ours is in its place, and otherwise 0.
     stack_limit: AtomicU64,
 }
@@ -73,7 +75,18 @@ pub struct Handover {
 impl Handover {
     /// For a new job.
     pub fn new(socket: OwnedFd, runtime: Runtime) -> Self {
-        Self { socket, runtime, stack_limit: AtomicU64::new(0) }
+        Self { socket, runtime, stats_stream: None, stack_limit: AtomicU64::new(0) }
+    }
+
+    /// With the stream that gets the final statistics, if they go to no file of their own.
+    #[must_use]
+    pub fn with_stats_stream(self, stream: Option<OwnedFd>) -> Self {
+        Self { stats_stream: stream.map(File::from), ..self }
+    }
+
+    /// That stream.
+    pub fn stats_stream(&self) -> Option<&File> {
+        self.stats_stream.as_ref()
     }
 
     /// Undoes [`offer`](Self::offer), after an `exec` has failed.
@@ -81,17 +94,20 @@ impl Handover {
         self.restore_stack_limit();
         self.stack_limit.store(0, Relaxed);
         self.runtime.withdraw();
+        self.stats_stream.iter().try_for_each(|stream| rustix::io::fcntl_setfd(stream, FdFlags::CLOEXEC))?;
         Ok(rustix::io::fcntl_setfd(&self.socket, FdFlags::CLOEXEC)?)
     }
 
     /// Lets the socket survive an `exec`. Returns the variables for the next program, which would otherwise have had `preload`.
     pub fn offer(&self, preload: Option<&OsStr>) -> io::Result<Vec<(&'static str, OsString)>> {
         rustix::io::fcntl_setfd(&self.socket, FdFlags::empty())?;
+        self.stats_stream.iter().try_for_each(|stream| rustix::io::fcntl_setfd(stream, FdFlags::empty()))?;
+        let stream = self.stats_stream.as_ref().map(|stream| format!(":{}", stream.as_raw_fd())).unwrap_or_default();
         let (process, descriptor) = (std::process::id(), self.socket.as_raw_fd());
         let inode = rustix::fs::fstat(&self.socket)?.st_ino;
         let padding = preload.map(|_| (PADDING_VARIABLE, OsString::new()));
         let preload = preload.into_iter().chain([&*self.runtime.offer()]).collect::<Vec<_>>().join(OsStr::new(":"));
-        let value = format!("{process}:{descriptor}:{inode}:{}", layout::stack_limit());
+        let value = format!("{process}:{descriptor}:{inode}:{}{stream}", layout::stack_limit());
         Ok([(HANDOVER_VARIABLE, value.into()), (PRELOAD_VARIABLE, preload)].into_iter().chain(padding).collect())
     }
 
@@ -127,12 +143,19 @@ impl Handover {
         // SAFETY: passed on to the caller.
         let runtime = unsafe { Runtime::inherit(runtime) };
         layout::restore_stack_limit(stack_limit);
-        Some(Self::new(socket, runtime))
+        let stream = value.split(':').nth(4).and_then(|number| number.parse().ok());
+        // SAFETY: it was left for this process, as the socket was.
+        Some(Self::new(socket, runtime).with_stats_stream(stream.map(|it| unsafe { OwnedFd::from_raw_fd(it) })))
     }
 
     /// Moves its descriptors out of the program's way.
     pub fn sheltered(self) -> Self {
-        Self { socket: farside_shelter::shelter(self.socket), runtime: self.runtime.sheltered(), ..self }
+        Self {
+            socket: farside_shelter::shelter(self.socket),
+            runtime: self.runtime.sheltered(),
+            stats_stream: self.stats_stream.map(farside_shelter::shelter),
+            ..self
+        }
     }
 
     /// Announces this program to the agent, which gives it a new heap's identity and ends the previous program's.

@@ -4,7 +4,7 @@
 //! another's [`Step`] does so for a limited time.
 
 use std::fmt::{self, Display, Write};
-use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use rustix::thread::futex;
@@ -27,8 +27,12 @@ pub enum Step {
     Printed = 8,
     /// The first process has only to exit, or has gone.
     FirstIsDone = 16,
-    /// The other processes have been stopped, or there is no agent to stop them.
+    /// The other processes have been stopped.
     OthersAreStopped = 32,
+    /// No agent is left to stop them. This can come at any time.
+    AgentIsGone = 64,
+    /// One of the job's processes does that in its place.
+    AgentIsStoodInFor = 128,
 }
 
 /// All zeros is its first value, and any bytes are a valid one.
@@ -36,6 +40,9 @@ pub enum Step {
 pub struct Ending {
     steps: AtomicU32,
     status: AtomicI32,
+    pub(crate) first_pid: AtomicU32,
+    /// The soft limit on file locks that all of the job's processes have.
+    pub(crate) mark: AtomicU64,
     text_bytes: AtomicUsize,
     text: [AtomicU8; TEXT_BYTES],
 }
@@ -46,9 +53,17 @@ impl Ending {
         Self {
             steps: AtomicU32::new(Step::FirstIsDone as u32 | Step::OthersAreStopped as u32),
             status: AtomicI32::new(0),
+            first_pid: AtomicU32::new(0),
+            mark: AtomicU64::new(0),
             text_bytes: AtomicUsize::new(0),
             text: [const { AtomicU8::new(0) }; _],
         }
+    }
+
+    /// Says how the job's processes are known: the first by its id, and all by their soft limit on file locks.
+    pub fn describe_job(&self, first_pid: u32, mark: u64) {
+        self.first_pid.store(first_pid, SeqCst);
+        self.mark.store(mark, SeqCst);
     }
 
     /// Decides that the job ends, unless another has. True if the caller has to print the message, as the first process has gone.

@@ -7,15 +7,17 @@
 //!
 //! **Invariant: no exit waits long for standard error.** A thread that waits for lost data inside a `write` holds that file's lock.
 //!
-//! A job may outlive its agent. Each process that has our threads then exits by itself, and the one that could not go on does so last.
+//! A job may outlive its agent. One of its later processes then takes that part. Failing that, each that has our threads exits by itself, and the one that could not go on does so last.
 
 use std::fmt::Display;
 use std::io;
 use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::ending::{Ending, Step};
-use crate::{posting, say};
+use crate::{others, posting, say};
 
 /// The longest that standard error delays the end.
 pub const PRINTING_TIME: Duration = Duration::from_secs(2);
@@ -25,6 +27,8 @@ pub const WINDING_UP_TIME: Duration = Duration::from_secs(20);
 const STOPPING_TIME: Duration = Duration::from_secs(5);
 /// For those that exit earlier to do so.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// How often, in the time for stopping, a process looks whether the agent has gone.
+const LOOKS: u32 = 50;
 const STACK_BYTES: usize = 256 << 10;
 
 static ALONE: Ending = Ending::alone();
@@ -135,11 +139,35 @@ fn leave(status: i32, wind_up: fn(i32), delay: Duration) -> ! {
         ending.take(Step::FirstIsDone);
     }
     ending.wait_for(Step::FirstIsDone, WINDING_UP_TIME);
-    ending.wait_for(Step::OthersAreStopped, STOPPING_TIME);
-    if !FIRST.is_ours() && !std::ptr::eq(ending, &raw const ALONE) {
-        sleep(delay);
+    if FIRST.is_ours() {
+        ending.wait_for(Step::OthersAreStopped, if ending.has(Step::AgentIsGone) { HEAD_START } else { STOPPING_TIME });
+    } else if !std::ptr::eq(ending, &raw const ALONE) {
+        outlast_the_others(ending, delay);
     }
     exit(status)
+}
+
+/// Waits to be killed by the agent. If that is gone, or goes meanwhile, one of those that wait here does its work.
+fn outlast_the_others(ending: &Ending, delay: Duration) {
+    let stand_in = || {
+        let is_chosen =
+            ending.has(Step::AgentIsGone) && !ending.take_after(Step::AgentIsStoodInFor, Step::AgentIsStoodInFor);
+        if is_chosen {
+            others::signal(ending, Signal::STOP);
+            ending.take(Step::OthersAreStopped);
+            sleep(HEAD_START);
+            others::signal(ending, Signal::KILL);
+        }
+        is_chosen
+    };
+    for _ in 0..LOOKS {
+        if stand_in() {
+            return;
+        }
+        ending.wait_for(Step::OthersAreStopped, STOPPING_TIME / LOOKS);
+    }
+    sleep(delay);
+    stand_in();
 }
 
 /// Another thread is ending this process. It may need a lock that this one holds.

@@ -12,6 +12,7 @@ mod file_limit;
 pub mod floats;
 mod last_acts;
 mod notices;
+mod others;
 pub mod passing;
 mod peeking;
 mod per_process;

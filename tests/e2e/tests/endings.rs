@@ -91,6 +91,20 @@ fn no_subshell_goes_on_although_the_agent_has_died_or_is_stopped_with_the_first_
 }
 
 #[test]
+fn nor_if_the_gatekeeper_has_died_too() {
+    let (night, job) = Night::start(r#"(count=$($JOB alone); echo "total $count"); true"#);
+    let is_gatekeeper =
+        |pid: &u32| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"gatekeeper\0"));
+    let gatekeeper = night.processes().into_iter().find(is_gatekeeper).unwrap();
+    signal(gatekeeper, Signal::STOP);
+    night.cluster.agents().into_iter().chain([gatekeeper]).for_each(|pid| signal(pid, Signal::KILL));
+    wait_until("every process to end", || night.processes().is_empty());
+    let outcome = job.finish();
+    outcome.failure(78, &["gatekeeper"]);
+    assert_eq!(outcome.stdout, "");
+}
+
+#[test]
 fn a_job_ends_as_a_whole_without_its_agent() {
     let (night, job) = Night::with_options(&format!("$JOB alone | {SUM}; echo next"), &[farside_e2e::ONLY_ONE_AGENT]);
     night.cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::KILL));
@@ -170,6 +184,16 @@ fn cancelling_reaches_another_users_orphan() {
     cluster.farside(&["cancel", "--grace=1s", "night"]).success();
     let left = job.stdout().trim().parse().ok().filter(|&pid| farside_e2e::is_alive(pid));
     assert_eq!(left.inspect(|&pid| signal(pid, Signal::KILL)), None);
+}
+
+/// `su` does the same to the limit.
+#[test]
+fn cancelling_reaches_an_orphan_whose_limits_were_reset() {
+    let (night, job) =
+        Night::start("(ulimit -Sx unlimited; FARSIDE_CHILDREN=local exec sh -c 'sleep 900 &'); touch ready; exec cat");
+    night.cluster.farside(&["cancel", "--grace=1s", "night"]).success();
+    assert_eq!(night.processes().into_iter().inspect(|&pid| signal(pid, Signal::KILL)).count(), 0);
+    job.finish();
 }
 
 #[test]

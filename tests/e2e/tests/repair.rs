@@ -158,6 +158,7 @@ fn one_host_is_given_nothing_however_long_the_other_is_away() {
         .failure(farside_launch::EXIT_TRY_AGAIN, &["two copies need two hosts", "--host"]);
     let other = cluster.add_lender_on("b", "128MiB");
     let mut ledger = Ledger::start(&cluster, &[]);
+    ledger.run(&["check"]);
     cluster.kill(other);
     assert_ne!(ledger.ask("allocate 64"), "ok");
     ledger.process.wait_for_output("two copies need two hosts");

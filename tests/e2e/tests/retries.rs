@@ -114,6 +114,29 @@ fn the_history_has_each_jobs_status_and_its_peak_over_all_its_programs() {
 }
 
 #[test]
+fn so_have_its_statistics() {
+    let job = "import os; kept = bytes(1) * (100 << 20); os.execvp('true', ['true'])";
+    let cluster = Cluster::start(3, "512MiB");
+    let text =
+        cluster.run(&["--local-memory=64MiB", "--stats=/dev/stdout"], "/usr/bin/python3").args(["-c", job]).success();
+    let stats: Stats = serde_json::from_str(&text).unwrap();
+    assert!(stats.peak_reserved_bytes.min(stats.peak_far_bytes) >= 100 << 20, "{stats:?}");
+}
+
+#[test]
+fn statistics_that_go_to_a_stream_overwrite_nothing() {
+    let script = r#"run() { farside run --local-memory=48MiB --stats "$@"; }
+        for stream in /dev/stdout /dev/fd/3 log; do
+            echo before > log; run $stream echo answer >> log 3>&1; grep -v '^[ {}]' log; grep -c '^{' log
+        done
+        { run /dev/stdout sh -c 'exec > result; exec echo answer'; echo after; } > log; cat result; grep -c '^{\|^after' log
+        mkfifo pipe; grep -c '^{' pipe & run pipe true; wait"#;
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    let output = cluster.command("timeout").args(["300", "sh", "-c", script]).current_dir(&folder).success();
+    assert_eq!(output, "before\nanswer\n1\n".repeat(3) + "answer\n2\n1\n");
+}
+
+#[test]
 fn a_jobs_metrics_carry_its_name_and_owner() {
     let cluster = Cluster::start(2, "64MiB");
     let mut job = Ledger::start(&cluster, &["--metrics=127.0.0.1:0", r#"--name=the "big\one"#, "--owner=alice"]);

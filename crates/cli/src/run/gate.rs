@@ -11,8 +11,10 @@ use farside_launch::Link;
 use farside_shelter::passing;
 use rustix::process::{PTracer, Pid, set_ptracer};
 
+use super::agent::Request;
 use super::detached::spawn_detached;
-use super::notebook::Pages;
+use super::mark::Mark;
+use super::notebook::{Key, Pages};
 use super::succession;
 
 const ENDED: &str = "the job's gatekeeper has ended";
@@ -54,9 +56,13 @@ pub fn keep() -> Result<()> {
     let link = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
     let runtime = passing::receive(&link).ok().flatten().context("a gatekeeper is started only by `farside run`")?;
     link.send(&(std::process::id(), runtime.as_raw_fd()))?;
-    let succession = succession::start(Pages::receive(&link)?)?;
+    let pages = Pages::receive(&link)?;
+    let request: Request = pages.read(Key::Request).context("there is no request")?;
+    let mark = Mark::of(request.record.id);
+    Mark::shed();
+    let succession = succession::start(request, pages)?;
     // The socket of a `farside run` that has been refused may be reset.
-    let served = gatekeeper::serve(link);
+    let served = gatekeeper::serve(link, |thread| mark.renew_on(thread));
     let _ = succession.join();
     Ok(served?)
 }

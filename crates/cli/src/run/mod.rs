@@ -22,6 +22,7 @@ mod processes;
 pub mod program;
 mod reach;
 mod replacing;
+mod stats_file;
 mod succession;
 mod tree;
 mod watch;
@@ -32,7 +33,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -180,6 +181,11 @@ pub fn run(options: Options) -> Result<Infallible> {
     let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let first_stats = Stats { program: program_name.clone(), local_memory_bytes, cut_short: true, ..Stats::default() };
     let reserved_bytes = options.reserve.unwrap_or(0);
+    let prepare = |path| {
+        stats_file::prepare(path, &first_stats)
+            .with_context(|| format!("cannot write the --stats file {}", path.display()))
+    };
+    let (stats_path, stats_stream) = options.stats.as_deref().map(prepare).transpose()?.unzip();
     let mut settings = Settings {
         job: farside_directory::new_job_id()?,
         seat: 0,
@@ -208,7 +214,7 @@ pub fn run(options: Options) -> Result<Infallible> {
             Some(path) => Governing::Recorded(std::path::absolute(path)?),
             None => Governing::Measured,
         },
-        stats_path: options.stats.as_deref().map(|path| prepare_stats_file(path, &first_stats)).transpose()?,
+        stats_path,
         unseen_offsets: farside_gate::CLibrary::locate().offsets_that_hide_handlers(),
         members: Vec::new(),
         whole: farside_wire::Whole::default(),
@@ -257,7 +263,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let link = Link::new(ours);
     agent::await_admission(&link)?;
     keeper.enter()?;
-    let handover = Handover::new(link.as_fd().try_clone_to_owned()?, runtime);
+    let handover = Handover::new(link.as_fd().try_clone_to_owned()?, runtime).with_stats_stream(stats_stream.flatten());
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
     handover.raise_stack_limit();
     // SAFETY: there is no fork, so the hook may do anything.
@@ -265,21 +271,4 @@ pub fn run(options: Options) -> Result<Infallible> {
         Command::new(&program).arg0(name).args(arguments).envs(variables).pre_exec(inherited::restore).exec()
     };
     Err(error).with_context(|| format!("cannot run {}", program.display()))
-}
-
-/// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.
-fn prepare_stats_file(path: &Path, first: &Stats) -> Result<PathBuf> {
-    let prepare = || {
-        let file = std::fs::File::create(path)?;
-        // A link is followed now, so that the file is replaced and not the link; but `/dev/stdout` stays as it is.
-        let is_stream = |target: PathBuf| target.starts_with("/proc") || target.starts_with("/dev/fd");
-        if !file.metadata()?.is_file() || is_stream(path.into()) || path.read_link().is_ok_and(is_stream) {
-            return std::path::absolute(path);
-        }
-        let path = path.canonicalize()?;
-        // Where the folder is read-only, the job can still write the file in place at its exit.
-        let _ = first.write(&path);
-        Ok(path)
-    };
-    prepare().with_context(|| format!("cannot write the --stats file {}", path.display()))
 }

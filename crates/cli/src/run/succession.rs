@@ -16,6 +16,7 @@ use farside_launch::{Commons, Link};
 
 use super::agent::Request;
 use super::deputy::Deputy;
+use super::mark::Mark;
 use super::notebook::{Key, Pages};
 
 /// Before each successor, for each one before it that has failed to take over.
@@ -24,9 +25,9 @@ const PAUSE: Duration = Duration::from_millis(100);
 const MOST_FAILURES: u32 = 35;
 
 /// The thread ends with the job.
-pub fn start(pages: Pages) -> Result<JoinHandle<()>> {
-    let request: Request = pages.read(Key::Request).context("there is no request")?;
+pub fn start(request: Request, pages: Pages) -> Result<JoinHandle<()>> {
     let commons = Commons::map(pages.files().next().context("there are no commons")?)?;
+    commons.ending.describe_job(request.record.pid, Mark::of(request.record.id).value());
     let (files, (unshared, is_unshared)) = (Vec::from_iter(pages.files().map(AsRawFd::as_raw_fd)), mpsc::channel());
     let kept = [&[libc::STDIN_FILENO, libc::STDOUT_FILENO, libc::STDERR_FILENO], &files[..]].concat();
     let thread = thread::Builder::new().name("succession".into()).spawn(move || {

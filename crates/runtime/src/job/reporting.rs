@@ -3,10 +3,10 @@
 //! Nothing can be done when a job is killed, so the file is rewritten every second and says that the run was cut short.
 //! Only the version that is written at the exit does not.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Hold, Report, Stats};
@@ -80,8 +80,12 @@ impl Job {
                 }
             }
         }
+        // An agent also hangs up on a program whose `exec` has begun, and on all when the job has ended.
+        let is_usual = self.place.commons.is_closed() || self.place.seat.is_leaving.load(SeqCst);
+        if !is_usual || self.place.commons.ending.status().is_some() {
+            self.place.commons.ending.take(farside_shelter::Step::AgentIsGone);
+        }
         if self.place.is_first() && !reporter.has_finished.load(Relaxed) {
-            self.place.commons.ending.take(farside_shelter::Step::OthersAreStopped);
             post(
                 "this job's agent has ended, and no other could be started. The job goes on, and learns of drains and new \
                  lenders from its lenders. `farside status`, `farside cancel` and its metrics no longer reach it, \
@@ -130,7 +134,7 @@ impl Job {
         let mut written_at = Instant::now();
         loop {
             std::thread::sleep(self.timeline.record(self).min(WRITE_PERIOD));
-            if written_at.elapsed() >= WRITE_PERIOD && Stats::can_replace(path) {
+            if written_at.elapsed() >= WRITE_PERIOD && stats_stream().is_none() && Stats::can_replace(path) {
                 written_at = Instant::now();
                 let (stats, _writing) = (self.whole_stats(), self.reporter.writing.lock());
                 if !self.reporter.has_finished.load(Relaxed) {
@@ -160,6 +164,10 @@ pub(crate) fn say_goodbye(may_wait: fn() -> bool) {
     }
 }
 
+fn stats_stream() -> Option<&'static std::fs::File> {
+    crate::environment::HANDOVER.get()?.stats_stream()
+}
+
 fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
     let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return };
     let reporter = &job.reporter;
@@ -180,7 +188,11 @@ fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
         return;
     }
     let (stats, _writing) = (Stats { cut_short, ..job.whole_stats() }, reporter.writing.lock());
-    if let Err(error) = farside_shelter::privately(|| stats.write(path)) {
+    let written = match stats_stream() {
+        Some(mut stream) => stream.write_all(stats.to_json().as_bytes()),
+        None => farside_shelter::privately(|| stats.write(path)),
+    };
+    if let Err(error) = written {
         say(format_args!("cannot write the statistics to {}: {error}", path.display()));
     }
 }

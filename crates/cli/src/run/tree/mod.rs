@@ -238,6 +238,7 @@ impl Tree {
     fn welcome(&mut self, index: usize, pid: u32, process: Arc<OwnedFd>, link: Link) {
         // No number is used twice, as its key may have been kept.
         self.heaps += 1;
+        self.notebook.write(Key::Heaps, &self.heaps, &[]);
         let Ok((guardian, guardians_id)) = self.guardian.introduce(self.heaps, &self.settings, &self.commons_file)
         else {
             return;
@@ -246,7 +247,6 @@ impl Tree {
         // A child may give up its rights.
         let secret = if index == FIRST_SEAT { secret.clone() } else { secret.for_heap(heap) };
         let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
-        self.notebook.write(Key::Heaps, &self.heaps, &[]);
         self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd()]);
         seat.pid.store(pid, SeqCst);
         seat.heap.store(self.heaps, SeqCst);

@@ -183,6 +183,8 @@ impl Watch {
         state.outcome.add(&last, seat == 0);
         if seat == 0 {
             state.findings = Findings::default();
+            let Stats { peak_local_bytes, peak_far_bytes, peak_reserved_bytes, .. } = last.stats;
+            state.children.note_peaks(peak_local_bytes, peak_far_bytes, peak_reserved_bytes);
         }
     }
 }

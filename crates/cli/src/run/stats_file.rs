@@ -1,0 +1,44 @@
+//! Where `--stats` goes.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
+use std::path::{Path, PathBuf};
+
+use farside_launch::Stats;
+use rustix::fs::OFlags;
+
+/// As many as the kernel follows.
+const MOST_LINKS: usize = 40;
+
+/// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.
+///
+/// A stream, such as `/dev/stdout` or a pipe, comes back open. It is never emptied or opened again, as it may hold the job's output.
+pub fn prepare(path: &Path, first: &Stats) -> io::Result<(PathBuf, Option<OwnedFd>)> {
+    let path = std::path::absolute(path)?;
+    let links = std::iter::successors(Some(path.clone()), |it| Some(it.parent()?.join(it.read_link().ok()?)));
+    let descriptor = links.take(MOST_LINKS).find(|it| it.starts_with("/proc") || it.starts_with("/dev/fd"));
+    let number = descriptor.as_ref().and_then(|it| it.file_name()?.to_str()?.parse::<u16>().ok()).map(RawFd::from);
+    let mut own = number.into_iter().chain([libc::STDOUT_FILENO, libc::STDERR_FILENO]);
+    if let Some(stream) = own.find_map(|number| copy_if_it_writes_to(number, &path)) {
+        return Ok((path, Some(stream)));
+    } else if number.is_some() || path.metadata().is_ok_and(|it| !it.is_file()) {
+        let stream = File::options().append(true).open(&path)?;
+        return Ok((path, Some(stream.into())));
+    }
+    File::create(&path)?;
+    // A link is followed now, so that the file is replaced and not the link.
+    let path = path.canonicalize()?;
+    // Where the folder is read-only, the job can still write the file in place at its exit.
+    let _ = first.write(&path);
+    Ok((path, None))
+}
+
+/// The copy shares its position, so neither overwrites what the other has written.
+fn copy_if_it_writes_to(number: RawFd, path: &Path) -> Option<OwnedFd> {
+    // SAFETY: the kernel checks the number, and no file is closed meanwhile.
+    let copy = unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned().ok()?;
+    let (own, named) = (rustix::fs::fstat(&copy).ok()?, rustix::fs::stat(path).ok()?);
+    let writes = rustix::fs::fcntl_getfl(&copy).ok()?.intersects(OFlags::WRONLY | OFlags::RDWR);
+    (writes && (own.st_dev, own.st_ino) == (named.st_dev, named.st_ino)).then_some(copy)
+}
