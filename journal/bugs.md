@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A pause of all lenders was reported as a full cluster](bugs/outage-is-reported-as-a-full-cluster.md)
 - [`cancel` missed the orphans of `su`](bugs/cancel-misses-orphans-of-su.md)
 - [`--stats` forgot the peak before an `exec`](bugs/exec-forgets-the-jobs-peak.md)
 - [`--stats /dev/stdout` erased the job's output](bugs/stats-to-stdout-destroys-the-jobs-output.md)

@@ -396,3 +396,10 @@ No second reader has seen these.
 | `refused_calls` maps at a free address of `malloc`'s, and not at one that it has unmapped | It demanded a refusal that was a bug |
 | `a_job_leaves_the_allocator_of_glibc_alone` calls `__libc_mallinfo`, with the same limit | `mallinfo2` now counts the far heap too |
 | `a_reservation_takes_memory_only_where_it_is_open` trims the heap before it demands that the object has gone | Its addresses now stay for a while. It also demands that no line is committed before that |
+
+## Slow lenders, and one host
+
+| Change | Verdict |
+|---|---|
+| `--expect-slow-lenders` is gone | Stricter: every campaign fails on that notice again |
+| `one_host_is_given_nothing…` waits for its job to start before it kills the other host | As strict. The kill raced with the admission, which now asks for two hosts |

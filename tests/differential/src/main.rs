@@ -46,9 +46,6 @@ struct Options {
     /// First run every Nth program under ThreadSanitizer, to show that it has no race
     #[arg(long, value_name = "N")]
     sanitize_every: Option<NonZeroU64>,
-    /// Let pass the open bug `healthy-lender-is-called-slow`
-    #[arg(long)]
-    expect_slow_lenders: bool,
     /// Where each failure's source, builds and outputs are kept
     #[arg(long, default_value = "target/differential")]
     folder: PathBuf,
@@ -57,7 +54,7 @@ struct Options {
 fn main() -> Result<ExitCode> {
     let options = Options::parse();
     std::env::var_os("FARSIDE_CLUSTER").context("there is no cluster; run this under `farside playground --`")?;
-    let bench = Bench::new(options.family, &options.folder, options.expect_slow_lenders)?;
+    let bench = Bench::new(options.family, &options.folder)?;
     let (start, tried, failures) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
     let try_seed = |seed: u64| {
         tried.fetch_add(1, Ordering::Relaxed);

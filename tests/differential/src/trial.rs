@@ -17,8 +17,6 @@ const PATIENCE_SECONDS: &str = "300";
 /// What may be said on standard error. The first is true of any job under a bad enough plan. The second begins the name of a
 /// step, which a tuning prints once it has taken ten seconds.
 const NO_WARNINGS: [&str; 2] = ["farside: this job is thrashing", "farside tune: ["];
-/// What a job may say, wrongly, of a lender that a crowded machine has starved.
-const SLOW_LENDER: &str = "is far slower than the others, so this job moves its copies off it";
 
 /// The file that `support.c` leaves when a run's OpenMP chunks were lengthened.
 const LENGTHENED: &str = "lengthened";
@@ -32,7 +30,6 @@ pub struct Bench {
     folder: PathBuf,
     /// Farside's programs are beside this one.
     tools: PathBuf,
-    expects_slow_lenders: bool,
 }
 
 /// One program's folder, in which its commands run.
@@ -45,10 +42,10 @@ struct Trial<'a> {
 
 impl Bench {
     /// Trials take place in `folder`.
-    pub fn new(family: Family, folder: &Path, expects_slow_lenders: bool) -> Result<Self> {
+    pub fn new(family: Family, folder: &Path) -> Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let tools = std::env::current_exe()?.with_file_name("");
-        let bench = Self { family, folder: folder.canonicalize()?, tools, expects_slow_lenders };
+        let bench = Self { family, folder: folder.canonicalize()?, tools };
         fs::write(bench.folder.join("support.c"), generate::SUPPORT)?;
         bench.shell(&bench.folder, "clang-22 -O2 -g -fPIC -c support.c")?;
         Ok(bench)
@@ -79,10 +76,7 @@ impl Bench {
         command.env("STRICT_FARSIDE_REWRITES", "1");
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        let is_expected = |line: &str| {
-            NO_WARNINGS.iter().any(|start| line.starts_with(start))
-                || self.expects_slow_lenders && line.contains(SLOW_LENDER)
-        };
+        let is_expected = |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start));
         let is_quiet = complaint.lines().all(is_expected);
         ensure!(output.status.success() && is_quiet, "`{line}` ended with {}\n{complaint}", output.status);
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())

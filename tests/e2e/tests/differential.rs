@@ -4,15 +4,12 @@ use std::process::Stdio;
 
 use farside_e2e::{Cluster, root};
 
-/// `tests/bugs/healthy-lender-is-called-slow` runs without this, and is expected to fail.
-const BESIDE_OTHER_TESTS: &[&str] = &["--expect-slow-lenders"];
-
-fn campaign(family: &str, first: u64, count: u64, options: &[&str]) {
+fn campaign(family: &str, first: u64, count: u64) {
     let workers = std::thread::available_parallelism().unwrap().get().div_ceil(2).min(8);
     let cluster = Cluster::start(4, &format!("{}MiB", 192 * workers + 64));
     let mut fuzzer = cluster.command("farside-differential");
     fuzzer.args([format!("--first={first}"), format!("--count={count}"), format!("--workers={workers}")]);
-    fuzzer.args(["--sanitize-every=7", "--family", family]).args(options);
+    fuzzer.args(["--sanitize-every=7", "--family", family]);
     fuzzer.arg("--folder").arg(root().join(format!("target/differential/{family}-from-{first}")));
     // The fuzzer has its own limit on each step, and a long campaign outlasts that of `Run`.
     assert!(fuzzer.stdin(Stdio::null()).status().unwrap().success());
@@ -20,13 +17,13 @@ fn campaign(family: &str, first: u64, count: u64, options: &[&str]) {
 
 #[test]
 fn sixteen_programs_agree_and_use_every_kind_of_section() {
-    campaign("loops", 0, 16, BESIDE_OTHER_TESTS);
+    campaign("loops", 0, 16);
 }
 
 /// `journal/differential-fuzzer.md` says which bugs these have shown.
 #[test]
 fn ten_programs_of_other_shapes_agree() {
-    campaign("shapes", 101, 10, BESIDE_OTHER_TESTS);
+    campaign("shapes", 101, 10);
 }
 
 #[test]
@@ -34,6 +31,6 @@ fn ten_programs_of_other_shapes_agree() {
 fn five_thousand_programs_agree() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
     let (first, count) = (number("DIFFERENTIAL_FIRST_SEED", 1000), number("DIFFERENTIAL_SEEDS", 5000));
-    campaign("loops", first, count, &[]);
-    campaign("shapes", first, count.div_ceil(2), &[]);
+    campaign("loops", first, count);
+    campaign("shapes", first, count.div_ceil(2));
 }

@@ -286,6 +286,7 @@ impl Driver {
         let mut clock = Clock::new();
         let mut sleep = Duration::ZERO;
         loop {
+            let asleep_since = std::time::Instant::now();
             let gather = sleep.min(self.coordinator.leisure());
             if !gather.is_zero() {
                 socket::wait(&mut [socket::interest(self.shared.bell.as_fd(), false)], gather);
@@ -294,6 +295,7 @@ impl Driver {
             let (looked_at, now) = (clock.looked_at(), clock.look(sleep));
             self.waking.handle_gap(clock.looked_at() - looked_at, now);
             self.coordinator.set_time(now);
+            self.coordinator.handle_own_delay((clock.looked_at() - asleep_since).saturating_sub(sleep));
             for peer in readable {
                 if let Err(loss) = self.receive(peer) {
                     self.lose(peer, loss);

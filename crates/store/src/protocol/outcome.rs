@@ -73,6 +73,9 @@ impl fmt::Display for Refused {
                 self.bytes
             );
         }
+        if self.answering_hosts == 0 && self.silent_lenders == 0 {
+            return write!(f, "no lender is in service");
+        }
         if self.answering_hosts == 1 {
             write!(f, "two copies need two hosts, and the lenders that answer, and are not draining, are on one: ")?;
             return match self.silent_lenders {

@@ -213,9 +213,7 @@ fn a_slow_lender_that_was_left_takes_copies_again_when_it_is_one_of_the_last_two
     run_each(0..10, |seed| World::new(seed).run_down_to_a_slow_lender(seed));
 }
 
-/// An open bug: see tests/bugs/README.md.
 #[test]
-#[should_panic = "the slow lender was not left"]
 fn a_lone_slow_lender_is_always_left() {
     World::new(720_377).run_beside_slow_lenders(720_377, 1, 1000);
 }

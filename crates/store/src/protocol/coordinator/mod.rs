@@ -177,11 +177,14 @@ impl Coordinator {
         if self.limit_bytes.is_some_and(|limit_bytes| jobs_bytes > limit_bytes) {
             return self.grants.push((ticket, Err(Refused { limit_bytes: self.limit_bytes, ..self.refusal(bytes) })));
         }
-        let usable =
-            self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.lingers() || lender.may_return());
+        let usable = self.peers.iter().filter(|(_, lender)| {
+            lender.takes_copies() || lender.lingers() || lender.may_return() || lender.is_silent()
+        });
         let is_hopeless = self.has_waited_in_vain && self.peers.is_cut_off();
         let copies = if self.peers.awaits_second_host && self.peers.is_cut_off() { 1 } else { 2 };
-        if is_hopeless || bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / copies {
+        let has_heard_of_lenders = self.peers.iter().next().is_some();
+        let most_bytes = usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / copies;
+        if is_hopeless || (has_heard_of_lenders && bytes > most_bytes) {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
@@ -249,6 +252,11 @@ impl Coordinator {
             Notice::Written(id) => self.heat.handle_written(id),
             Notice::Waited(peer, wait) => self.pace.iter_mut().for_each(|pace| pace.handle_wait(peer, wait)),
         }
+    }
+
+    /// The store's thread has got a core so long after it was due.
+    pub fn handle_own_delay(&mut self, delay: Duration) {
+        self.pace.iter_mut().for_each(|pace| pace.handle_own_delay(delay));
     }
 
     /// The lender has proved who it is.
@@ -481,7 +489,9 @@ impl Coordinator {
     }
 
     fn refusal(&self, bytes: u64) -> Refused {
-        let silent_lenders = self.peers.iter().filter(|(_, lender)| lender.may_return()).count();
+        let is_cut_off = self.peers.is_cut_off();
+        let silent_lenders =
+            self.peers.iter().filter(|(_, it)| it.may_return() || (is_cut_off && it.is_silent())).count();
         let answering_hosts = self.peers.hosts(Lender::takes_copies).collect::<BTreeSet<_>>().len();
         Refused { bytes, silent_lenders, answering_hosts, limit_bytes: None, silent_jobs: SilentJobs::default() }
     }

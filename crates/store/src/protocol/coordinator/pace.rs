@@ -3,6 +3,7 @@
 //! A lender *lags* in a period if the job has waited far longer for it than for the median lender, both for each byte and for each
 //! round trip, and that is not for the lender's load. By bytes alone, a lender that gets a job's small requests would lag wherever round trips
 //! are slow. So in a cluster that is merely busy none does, and one that serves far more than the others is left to [`super::heat`].
+//! Nor does one whose round trips are as short as the job's own waits for a core could make them seem.
 //! A relayed write does not tell which of its lenders was slow, so one that lags again gets its writes directly. If it goes on
 //! lagging it is *slow*: it gets no new slabs, is read last, and the job's copies move off it where there is room.
 
@@ -17,6 +18,10 @@ use crate::protocol::view::{Peer, Wait};
 
 /// A lender lags if a byte takes it this many times as long as the median. See journal/store-slow-lenders.md.
 const LAG_FACTOR: f64 = 3.0;
+/// A round trip may wait for a core so many times, in the job or in a lender on the same machine.
+const WAKES_PER_TRIP: u32 = 8;
+/// A longer delay is rather a suspension.
+const LONGEST_OWN_DELAY: Duration = Duration::from_millis(25);
 /// It is kept out of relays once it has lagged in this many more periods than not, and is slow after twice as many.
 const LAGS_TO_DOUBT: u32 = 2;
 /// It gets another chance after this long without a lag.
@@ -32,6 +37,8 @@ pub(super) struct Pace {
     recent: BTreeMap<Peer, Figures>,
     /// When each slow lender last lagged.
     slow: BTreeMap<Peer, Duration>,
+    /// The longest that the job has lately waited for a core.
+    own_delay: Duration,
 }
 
 /// One lender in the last few periods.
@@ -52,6 +59,10 @@ impl Pace {
         sum.is_shared |= wait.is_shared;
     }
 
+    pub fn handle_own_delay(&mut self, delay: Duration) {
+        self.own_delay = self.own_delay.max(delay.min(LONGEST_OWN_DELAY));
+    }
+
     /// Ends a period, and returns the lenders that have become slow.
     pub fn review(&mut self, peers: &mut Peers) -> Vec<Peer> {
         let waits = std::mem::take(&mut self.waits);
@@ -65,7 +76,8 @@ impl Pace {
             *sum = Figures { seconds, bytes, trips, load: peers[peer].load.bytes_per_s };
             (seconds >= 1e-3 || bytes >= 1024.0) && peers[peer].is_up()
         });
-        let (lagging, mut found) = (lagging(&self.recent), Vec::new());
+        let (lagging, mut found) = (lagging(&self.recent, self.own_delay), Vec::new());
+        self.own_delay -= self.own_delay / 4;
         let time_of = |peer: Peer| waits.get(&peer).map_or(Duration::ZERO, |wait| wait.time);
         let most_slow = MOST_SLOW.min(peers.iter().filter(|(_, lender)| lender.is_up()).count() / MOST_SLOW);
         self.slow.retain(|&peer, &mut at| peers.now < at + SLOW_FOR && !peers[peer].seems_dead());
@@ -75,15 +87,17 @@ impl Pace {
             let (lags, before) = (is_awaited && lagging.contains(&peer), peers[peer].lags);
             // What it is awaited for beyond any other is not due to a relay.
             let stands_out = || waits.keys().all(|&it| it == peer || time_of(it) + REVIEW_PERIOD < time_of(peer));
+            // Relayed writes that are still queued neither convict nor acquit. An acquittal would fill that queue again.
+            let is_undecided = is_awaited && waits[&peer].is_shared && before >= LAGS_TO_DOUBT;
             peers[peer].lags = match lags {
-                true if waits[&peer].is_shared && before >= LAGS_TO_DOUBT && !stands_out() => before,
+                _ if is_undecided && !(lags && stands_out()) => before,
                 true => (before + 1).min(2 * LAGS_TO_DOUBT),
                 false => before.saturating_sub(1),
             };
             if peers[peer].lags == 2 * LAGS_TO_DOUBT && (self.slow.len() < most_slow || self.slow.contains_key(&peer)) {
                 found.extend(self.slow.insert(peer, peers.now).is_none().then_some(peer));
             }
-            peers[peer].is_doubted = peers[peer].lags >= LAGS_TO_DOUBT;
+            peers[peer].is_doubted = peers[peer].lags >= if peers[peer].is_doubted { 1 } else { LAGS_TO_DOUBT };
             let is_slow = self.slow.contains_key(&peer);
             if peers[peer].has_session && std::mem::replace(&mut peers[peer].is_slow, is_slow) != is_slow {
                 peers.send(peer, Command::FindSlow(is_slow));
@@ -93,7 +107,7 @@ impl Pace {
     }
 }
 
-fn lagging(lenders: &BTreeMap<Peer, Figures>) -> Vec<Peer> {
+fn lagging(lenders: &BTreeMap<Peer, Figures>, own_delay: Duration) -> Vec<Peer> {
     // A relay makes two lenders seem slow, and the median must be that of the others.
     if lenders.len() < 4 {
         return Vec::new();
@@ -111,7 +125,8 @@ fn lagging(lenders: &BTreeMap<Peer, Figures>) -> Vec<Peer> {
         let matters = it.seconds > usual_seconds + period / LAG_FACTOR;
         // Another bears as much without being late, or would move it in half the time for which this one is awaited.
         let is_load_light = it.load <= borne_load || 2.0 * it.load * period * usual_pace < it.seconds.min(period);
-        is_late(it) && matters && is_load_light
+        let may_be_own = it.seconds <= it.trips * (own_delay * WAKES_PER_TRIP).as_secs_f64();
+        is_late(it) && matters && is_load_light && !may_be_own
     };
     lenders.iter().filter(|(_, it)| lags(it)).map(|(&peer, _)| peer).collect()
 }
@@ -124,7 +139,7 @@ mod tests {
     fn lags(seconds: f64, load: f64) -> bool {
         let usual = (1..8).map(|peer| (Peer(peer), Figures { seconds: 0.2, bytes: 100e6, trips: 50.0, load: 800e6 }));
         let all = usual.chain([(Peer(0), Figures { seconds, bytes: 100e6, trips: 50.0, load })]).collect();
-        lagging(&all) == [Peer(0)]
+        lagging(&all, Duration::ZERO) == [Peer(0)]
     }
 
     #[test]
@@ -132,9 +147,25 @@ mod tests {
         let lags = |trips: f64| {
             let usual = (1..4).map(|peer| (Peer(peer), Figures { seconds: 0.1, bytes: 20e6, trips: 10.0, load: 20e6 }));
             let small = Figures { seconds: 2.0, bytes: trips * 36e3, trips, load: 1e6 };
-            lagging(&usual.chain([(Peer(0), small)]).collect()) == [Peer(0)]
+            lagging(&usual.chain([(Peer(0), small)]).collect(), Duration::ZERO) == [Peer(0)]
         };
         assert!(!lags(200.0) && lags(20.0));
+    }
+
+    /// The figures are those of a job on crowded cores, beside healthy lenders.
+    #[test]
+    fn a_lender_does_not_lag_by_as_little_as_the_job_itself_waits_for_a_core() {
+        let figures = [
+            (1e-4, 119e3, 0.3, 82e6),
+            (1e-3, 31e3, 0.2, 30e6),
+            (0.737, 5.2e6, 144.0, 7e6),
+            (1.041, 85e6, 2408.0, 64e6),
+        ];
+        let all = (0..)
+            .map(Peer)
+            .zip(figures.map(|(seconds, bytes, trips, load)| Figures { seconds, bytes, trips, load }))
+            .collect();
+        assert_eq!([100, 3000].map(|delay_us| lagging(&all, Duration::from_micros(delay_us)).len()), [1, 0]);
     }
 
     #[test]

@@ -214,6 +214,11 @@ impl Lender {
         self.health == Health::Suspect && !self.member.draining && (self.is_listed || self.copies > 0)
     }
 
+    /// Whether it neither answers nor seems dead. It may have lost its lease for the same reason.
+    pub fn is_silent(&self) -> bool {
+        self.health == Health::Suspect && !self.member.draining && !self.seems_dead()
+    }
+
     pub fn has_copies(&self) -> bool {
         self.copies > 0
     }

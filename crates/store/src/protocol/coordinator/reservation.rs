@@ -137,7 +137,12 @@ impl Reservation {
             !lender.seems_dead() && peers.now - lender.suspected_at < time
         };
         let is_in_time = peers.now - self.began < self.timeout;
-        is_in_time && (Shortfall::is_impending(peers) || absent.any(|(_, lender)| is_cut_off || is_expected(lender)))
+        // The directory drops the lenders that are paused, so a process may even have heard of none.
+        let is_outage = is_cut_off && (peers.iter().any(|(_, it)| it.is_silent()) || peers.iter().next().is_none());
+        is_in_time
+            && (is_outage
+                || Shortfall::is_impending(peers)
+                || absent.any(|(_, lender)| is_cut_off || is_expected(lender)))
     }
 
     /// Asks for each part at its spot. For want of a `lost` lender, the copies may take slack.

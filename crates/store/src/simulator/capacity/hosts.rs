@@ -110,6 +110,26 @@ fn a_sync_fails_if_the_lenders_have_dropped_their_copies_and_then_forgotten_the_
 }
 
 #[test]
+fn a_first_allocation_outlasts_a_pause_in_which_all_lenders_lose_their_leases() {
+    for has_heard_of_them in [true, false] {
+        let mut cluster = Cluster::new(0, &[(0, 30), (1, 30), (2, 30)], 1, 4);
+        let set_away = |cluster: &mut Cluster, is_away: bool| {
+            cluster.lenders.iter_mut().for_each(|it| (it.is_silent, it.is_listed) = (is_away, !is_away));
+            cluster.announce();
+        };
+        set_away(&mut cluster, true);
+        if !has_heard_of_them {
+            cluster.configure(|config| config);
+        }
+        (0..3000).for_each(|_| cluster.step());
+        cluster.jobs[0].coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES], Placement::new(0));
+        (0..3000).for_each(|_| cluster.step());
+        set_away(&mut cluster, false);
+        cluster.run_until("granted", |it| it.jobs[0].slabs.len() == 1);
+    }
+}
+
+#[test]
 fn a_full_cluster_of_two_hosts_repairs_any_loss_that_leaves_both() {
     let layouts = [&[(0, 100), (0, 100), (1, 30), (1, 30)][..], &[(1, 100), (0, 40), (0, 30), (0, 20)]];
     for seed in 0..60 {
