@@ -23,6 +23,13 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Jobs started unlisted while etcd was full](bugs/full-etcd-starts-unlisted-jobs.md)
+- [A job was admitted before a restored etcd had caught up](bugs/job-admitted-before-etcd-has-caught-up.md)
+- [`drain --forget` with a wrong secret removed a living lender](bugs/forget-with-a-wrong-secret-unlists-a-living-lender.md)
+- [The first lender in an emptied etcd was ready at once](bugs/lender-is-ready-before-etcd-has-caught-up.md)
+- [An invisible character made one rack pass for two](bugs/invisible-character-splits-a-rack.md)
+- [A secret with a byte order mark was another secret](bugs/secret-depends-on-how-it-was-saved.md)
+- [A rolling update went on past lenders with another secret](bugs/rollout-with-a-changed-secret-passes-ready.md)
 - [A pause of all lenders was reported as a full cluster](bugs/outage-is-reported-as-a-full-cluster.md)
 - [`cancel` missed the orphans of `su`](bugs/cancel-misses-orphans-of-su.md)
 - [`--stats` forgot the peak before an `exec`](bugs/exec-forgets-the-jobs-peak.md)
@@ -320,6 +327,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A script's `$0` was an absolute path](bugs/script-sees-another-name-for-itself.md)
 - [Go 1.26's heap turned local](bugs/go-heap-turns-local.md)
 - [`mallinfo` and `M_PERTURB` ignored the far heap](bugs/mallinfo-ignores-the-far-heap.md)
 - [One more flag kept a mapping local](bugs/mapping-with-another-flag-stays-local.md)
@@ -372,6 +380,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [A command failed while etcd's leader hung](bugs/paused-etcd-leader-fails-commands.md)
+- [A job outlasted its `--reserve-timeout` while etcd was down](bugs/reserve-timeout-hangs-without-etcd.md)
+- [A healthy lender stayed out of the list](bugs/living-lender-stays-unlisted.md)
 - [`rehearse` and `doctor` passed what would fail](bugs/rehearse-and-doctor-pass-what-fails.md)
 - [A growth log kept freed blocks from the heap, until allocations were refused](bugs/growth-log-hoards-freed-blocks.md)
 - [Threads that had finished their rounds kept their sockets for good](bugs/sleeping-threads-keep-their-sockets.md)
@@ -405,6 +416,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [IPv6 hosts gave bad URLs, and a name could be advertised as loopback](bugs/addresses-that-no-other-machine-can-use.md)
+- [Each of etcd's elections prolonged every entry](bugs/elections-prolong-entries.md)
+- [With another secret `--history` said that no job had ended](bugs/new-secret-empties-the-history.md)
+- [A quota was two bytes, or was ignored](bugs/quota-is-misread.md)
 - [A gather pinned a column that it could not keep](bugs/gather-pins-what-it-cannot-keep.md)
 - [A suspended job lost its heap if its connections broke once](bugs/suspended-job-loses-heap-after-short-outage.md) \*
 - [A job whose standard error was a full pipe repaired nothing](bugs/full-stderr-pipe-stops-repair.md)

@@ -1,14 +1,17 @@
 //! Finding the cluster, and asking its lenders how they are.
 
+use std::ffi::OsStr;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use farside_directory::{Cluster, Directory, Pem, Tls};
 use farside_lender::Report;
-use farside_wire::{Member, Risks, Secret};
+use farside_wire::{Member, Risks, Secret, visible_text};
 
 use crate::transient::transient;
 use crate::variables::{CLUSTER, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, SECRET_FILE};
@@ -19,12 +22,18 @@ pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// What to do when etcd does not answer.
 pub const ETCD_CURE: &str = "Check --cluster or FARSIDE_CLUSTER, or start a local cluster with `farside playground`";
 
+/// Shells and systemd pass over what they cannot read of such a file.
+const FILE_CURE: &str = "If cluster.env should have set it, save that as UTF-8 without a byte order mark";
+
 /// The option that names a cluster.
 #[derive(clap::Args)]
 pub struct ClusterOptions {
     /// etcd's endpoints, separated by commas. The secret comes from the file that FARSIDE_SECRET_FILE names
     #[arg(long, value_name = "ADDRESSES", env = CLUSTER)]
     cluster: Option<String>,
+    /// The certificates may come from pipes, which can be read only once.
+    #[arg(skip)]
+    read: OnceLock<Box<Cluster>>,
 }
 
 impl ClusterOptions {
@@ -35,9 +44,13 @@ impl ClusterOptions {
 
     /// Where the directory is, with the certificates to reach it.
     pub fn cluster(&self) -> Result<Cluster> {
+        once(&self.read, || self.read_cluster().map(Box::new)).map(|cluster| *cluster)
+    }
+
+    fn read_cluster(&self) -> Result<Cluster> {
         ensure!(
             self.is_given(),
-            "no cluster is named. Give --cluster or set {CLUSTER}; or try a local one: farside playground -- COMMAND"
+            "no cluster is named. Give --cluster or set {CLUSTER}; or try a local one: farside playground -- COMMAND\n{FILE_CURE}"
         );
         let identity = match (read_named(ETCD_CERT_FILE)?, read_named(ETCD_KEY_FILE)?) {
             (Some(certificate), Some(key)) => Some((certificate, key)),
@@ -51,7 +64,7 @@ impl ClusterOptions {
             "TLS to etcd needs {ETCD_CA_FILE}, which names its authority's certificate"
         );
         let tls = authority.map(|authority| Tls { authority, identity });
-        Ok(Cluster { endpoints: self.endpoints().map(str::to_owned).collect(), tls })
+        Ok(Cluster { endpoints: self.endpoints().collect(), tls })
     }
 
     /// A client of the directory.
@@ -59,8 +72,8 @@ impl ClusterOptions {
         Ok(Directory::new(self.cluster()?, secret()?)?)
     }
 
-    fn endpoints(&self) -> impl Iterator<Item = &str> {
-        self.cluster.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|endpoint| !endpoint.is_empty())
+    fn endpoints(&self) -> impl Iterator<Item = String> {
+        self.cluster.iter().flat_map(|list| list.split(',')).map(visible_text).filter(|endpoint| !endpoint.is_empty())
     }
 }
 
@@ -68,6 +81,7 @@ impl ClusterOptions {
 pub fn with_cure(error: farside_directory::Error) -> anyhow::Error {
     match error {
         farside_directory::Error::WrongSecret(_) => anyhow::anyhow!("{error}. {}", secret_cure()),
+        farside_directory::Error::Full => transient(error.to_string()),
         _ => transient(format!("{error}. {ETCD_CURE}")),
     }
 }
@@ -76,20 +90,36 @@ fn secret_cure() -> String {
     format!("Point {SECRET_FILE} at a copy of the secret file that the lenders use")
 }
 
-/// Reads the cluster's secret.
+/// The cluster's secret. It is read only once, for its file may be a pipe, or may change.
 pub fn secret() -> Result<Secret> {
+    static SECRET: OnceLock<Secret> = OnceLock::new();
+    once(&SECRET, read_secret)
+}
+
+fn once<T: Clone>(kept: &OnceLock<T>, read: impl FnOnce() -> Result<T>) -> Result<T> {
+    let value = kept.get().cloned().map_or_else(read, Ok)?;
+    Ok(kept.get_or_init(|| value).clone())
+}
+
+fn read_secret() -> Result<Secret> {
     let Some(path) = named_path(SECRET_FILE) else {
-        bail!("{SECRET_FILE} is not set. Set it to the path of the file that holds the cluster's secret");
+        bail!("{SECRET_FILE} is not set. Set it to the path of the file that holds the cluster's secret.\n{FILE_CURE}");
     };
     let shown = path.display();
     let contents =
         std::fs::read(&path).with_context(|| format!("cannot read the secret in {shown} ({SECRET_FILE})"))?;
-    ensure!(!contents.trim_ascii().is_empty(), "the secret in {shown} is empty. Make one with `openssl rand -hex 32`");
+    ensure!(
+        !Secret::meant_by(&contents).is_empty(),
+        "the secret in {shown} is empty. Make one with `openssl rand -hex 32`"
+    );
     Ok(Secret::from_bytes(&contents))
 }
 
 fn named_path(variable: &str) -> Option<PathBuf> {
-    std::env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
+    let value = std::env::var_os(variable)?;
+    // A shell leaves that of a line which ends as on Windows.
+    let path = value.as_bytes().strip_suffix(b"\r").unwrap_or(value.as_bytes());
+    (!path.is_empty()).then(|| OsStr::from_bytes(path).into())
 }
 
 fn read_named(variable: &str) -> Result<Option<Pem>> {
@@ -125,6 +155,13 @@ pub fn risks(reports: &[(&Member, &Report)], secret: &Secret) -> Risks {
     Report::risks(hosts().zip(reports.iter().map(|&(_, report)| report)), || {
         hosts().zip(query_all(members(), secret)).map(|(host, answer)| Some((host, answer.ok()?))).collect()
     })
+}
+
+/// Whether a query has failed because some lender answered: another one, or one with another secret or protocol.
+pub fn is_from_a_lender(error: &io::Error) -> bool {
+    // The kernel gives such errors too, as for a firewall.
+    error.raw_os_error().is_none()
+        && matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::PermissionDenied | ErrorKind::Unsupported)
 }
 
 /// The message for a lender that answered and turned us away, or `None` if the failure was of another kind.

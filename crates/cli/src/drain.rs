@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use farside_directory::{Directory, LEASE_TIME, LenderRecord, new_job_id};
 use farside_lender::Report;
-use farside_wire::{JobId, Member, Secret, are_two_hosts, can_place_copies, most_heap_bytes};
+use farside_wire::{JobId, LenderId, Member, Secret, are_two_hosts, can_place_copies, most_heap_bytes};
 
 use crate::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
 use crate::jobs;
 use crate::values::{self, show_size};
+use crate::variables::SECRET_FILE;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -52,6 +53,13 @@ pub fn run(options: &Options) -> Result<()> {
     let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
     let address = options.address;
     if options.forget && directory.strangers().map_err(cluster::with_cure)?.contains(&address) {
+        // Only the id is unknown, and any lender there will say that it is not that one.
+        let answer = farside_lender::query(LenderId(0), address, &secret, QUERY_TIMEOUT);
+        ensure!(
+            !answer.is_err_and(|error| cluster::is_from_a_lender(&error))
+                && !directory.living_strangers()?.contains(&address),
+            "{address} is alive or still holds its lease, and has another secret or an older Farside. If {SECRET_FILE} is right, stop it first"
+        );
         directory.forget_stranger(address)?;
         eprintln!("{address} is forgotten.");
         return Ok(());
@@ -70,7 +78,9 @@ pub fn run(options: &Options) -> Result<()> {
     } else if options.forget {
         let is_member = directory.members()?.iter().any(|each| each.id == member.id);
         ensure!(!is_member, "{address} still holds its lease. Drain it and stop it instead");
-        let answers = cluster::query(member, &secret, QUERY_TIMEOUT).is_ok();
+        let failure = cluster::query(member, &secret, QUERY_TIMEOUT).err();
+        let answers =
+            failure.is_none_or(|error| error.kind() == ErrorKind::Unsupported && cluster::is_from_a_lender(&error));
         ensure!(!answers, "{address} is alive: it has lost only its lease. Drain it and stop it instead");
         directory.forget_lender(member)?;
         eprintln!("{address} is forgotten.");

@@ -2,10 +2,28 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use farside_directory::EndedJob;
+use anyhow::Result;
+use farside_directory::{Directory, EndedJob};
 
-use crate::table;
 use crate::values::{show_age, show_size};
+use crate::variables::SECRET_FILE;
+use crate::{cluster, table};
+
+/// The jobs that have ended under this secret. It says if there are others.
+pub fn read(directory: &Directory) -> Result<Vec<EndedJob>> {
+    let entries = directory.history_entries().map_err(cluster::with_cure)?;
+    let others = entries.iter().filter(|entry| entry.is_none()).count();
+    if others > 0 {
+        // It is this secret that is wrong, if no lender has it either.
+        if others == entries.len() {
+            directory.roster().map_err(cluster::with_cure)?;
+        }
+        eprintln!(
+            "farside: {others} of the jobs ended under another secret, and are not shown. To see them, point {SECRET_FILE} at that"
+        );
+    }
+    Ok(entries.into_iter().flatten().collect())
+}
 
 /// A table, with the latest job last.
 pub fn render(jobs: &[EndedJob]) -> String {

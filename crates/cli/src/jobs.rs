@@ -3,6 +3,9 @@
 //! A lease shows that a job lives, but its lapse shows nothing: the job may be suspended, or cut off from etcd. So a job
 //! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found stopped.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use farside_directory::{Directory, Error, JobRecord, Jobs};
 use farside_lender::Report;
 use farside_wire::control::Abandoned;
@@ -10,6 +13,9 @@ use farside_wire::{JobId, Member, Secret};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
 use crate::roll_call::{self, Presence};
+
+/// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
+pub const RELISTING_TIME: Duration = Duration::from_secs(15);
 
 /// The directory's jobs, less those without a lease that all lenders have given up. It removes the entries of those.
 pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
@@ -27,6 +33,21 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
         let _ = directory.forget_job(job.id);
     }
     Ok(jobs)
+}
+
+/// Whether etcd has yet to hear again of one of the jobs that lenders are `keeping`, as after it has lost its data or been restored.
+pub fn is_any_unlisted(
+    keeping: impl IntoIterator<Item = JobId>,
+    listed: &[JobRecord],
+    directory: &Directory,
+) -> Result<bool, Error> {
+    let listed = BTreeSet::from_iter(listed.iter().map(|job| job.id));
+    for &job in BTreeSet::from_iter(keeping.into_iter().map(JobId::job)).difference(&listed) {
+        if !directory.has_exited(job)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The jobs whose memory could be had, by these `reports`.

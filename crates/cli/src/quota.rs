@@ -13,9 +13,10 @@ use crate::{jobs, table};
 #[command(after_help = "Examples:\n  farside quota\n  farside quota alice 2TiB\n  farside quota alice --remove")]
 pub struct Options {
     /// Whose quota to change or show [default: show all]
+    #[arg(value_parser = farside_directory::whole_name)]
     owner: Option<String>,
     /// The most that the owner's jobs may --reserve together
-    #[arg(value_parser = values::size)]
+    #[arg(value_parser = values::large_size)]
     size: Option<u64>,
     /// Take the quota away
     #[arg(long, requires = "owner", conflicts_with = "size")]
@@ -29,7 +30,7 @@ pub fn run(options: &Options) -> Result<()> {
     if let Some(owner) = options.owner.as_ref().filter(|_| options.remove || options.size.is_some()) {
         directory.set_quota(owner, options.size).map_err(cluster::with_cure)?;
     }
-    let quotas = directory.quotas().map_err(cluster::with_cure)?;
+    let quotas = directory.quota_entries().map_err(cluster::with_cure)?;
     let jobs = jobs::all(jobs::list(&directory, &cluster::secret()?)?);
     let shown =
         quotas.into_iter().filter(|(owner, _)| options.owner.as_ref().is_none_or(|wanted| printable(wanted) == *owner));
@@ -38,7 +39,8 @@ pub fn run(options: &Options) -> Result<()> {
             let own = jobs.iter().filter(|job| job.owner == owner && job.is_waiting == is_waiting);
             show_size(own.map(|job| job.reserved_bytes).sum())
         });
-        [owner, show_size(quota), running, waiting]
+        let quota = quota.inspect_err(|error| eprintln!("farside: {error}")).map_or("?".to_owned(), show_size);
+        [owner, quota, running, waiting]
     });
     Ok(write!(std::io::stdout(), "{}", table::render(["OWNER", "QUOTA", "RESERVED", "WAITING"], 1, rows))?)
 }

@@ -45,7 +45,7 @@ pub fn run(options: &Options) -> Result<()> {
     let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
     let mut output = std::io::stdout();
     if options.history {
-        let jobs = directory.history().map_err(cluster::with_cure)?;
+        let jobs = history::read(&directory)?;
         let text = if options.json { serde_json::to_string(&jobs)? + "\n" } else { history::render(&jobs) };
         return Ok(output.write_all(text.as_bytes())?);
     }

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etcd_client::{Certificate, Channel, Client, ConnectOptions, Identity, TlsOptions};
-use farside_wire::Secret;
+use farside_wire::{Secret, decode_text};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::Endpoint;
 
 use crate::text::printable;
@@ -22,6 +22,10 @@ use crate::text::printable;
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause before anything that lasts tries again.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A read that a member has passed to a leader which then hangs is never answered. So a new connection asks again this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Likewise after a member has said that there is no leader.
+const ELECTION_PAUSE: Duration = Duration::from_millis(100);
 /// etcd hangs up on clients that ping more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -54,12 +58,18 @@ pub struct Pem {
 impl Pem {
     /// Reads it for the first time.
     pub fn read(path: &Path) -> io::Result<Self> {
-        Ok(Self { first_text: std::fs::read_to_string(path)?, path: std::path::absolute(path)? })
+        Ok(Self { first_text: Self::read_text(path)?, path: std::path::absolute(path)? })
     }
 
     fn text(&self) -> String {
-        let text = self.path.is_file().then(|| std::fs::read_to_string(&self.path).ok()).flatten();
-        text.filter(|text| text.contains("-----END")).unwrap_or_else(|| self.first_text.clone())
+        let text = self.path.is_file().then(|| Self::read_text(&self.path).ok()).flatten();
+        text.unwrap_or_else(|| self.first_text.clone())
+    }
+
+    fn read_text(path: &Path) -> io::Result<String> {
+        let text = decode_text(&std::fs::read(path)?).filter(|text| text.contains("-----END"));
+        let text = text.ok_or_else(|| io::Error::other("it is not in PEM format, or is cut short"))?;
+        Ok(text.lines().flat_map(|line| [line.trim(), "\n"]).collect())
     }
 }
 
@@ -77,6 +87,17 @@ pub enum Error {
     /// Lenders are listed, such as this one, and none of them has this client's secret.
     #[error("lender {0} has another secret, or an older Farside")]
     WrongSecret(SocketAddr),
+    /// etcd has raised its alarm `NOSPACE`.
+    #[error("etcd is full (database space exceeded). docs/cluster.md says how to cure that")]
+    Full,
+    /// A quota was written by hand, and cannot be read.
+    #[error("etcd has `{text}` as the quota of {owner}, which is no size. Set or remove it with `farside quota`")]
+    BadQuota {
+        /// Whose it is.
+        owner: String,
+        /// What is stored.
+        text: String,
+    },
     /// The client's thread could not be started.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -102,29 +123,54 @@ impl Connection {
 
     /// The same for several steps, each of which is [bounded](Self::bounded).
     pub async fn attempt<T>(&self, steps: impl AsyncFn(&mut Client) -> Result<T, Error>) -> Result<T, Error> {
-        match steps(&mut self.client().await?).await {
+        match steps(&mut self.first_client().await?).await {
             Ok(answer) => Ok(answer),
             Err(_) => steps(&mut self.client().await?).await,
         }
     }
 
-    /// Waits a bounded time for one step. Its failure gives up the current connection.
+    /// The connection for a call's first try. An election may take several rounds, so one of several members gets twice the time.
+    async fn first_client(&self) -> Result<Client, Error> {
+        let began = Instant::now();
+        match self.client().await {
+            Err(_) if self.cluster.endpoints.len() > 1 && began.elapsed() >= CALL_TIMEOUT / 2 => self.client().await,
+            outcome => outcome,
+        }
+    }
+
+    /// Takes out a lease, on a new connection if need be, and returns the connection too.
+    pub async fn grant(&self, time: Duration) -> Result<(Client, i64), Error> {
+        let grant = |mut client: Client| async move {
+            let lease = self.bounded(client.lease_grant(time.as_secs().cast_signed(), None)).await?;
+            Ok((client, lease.id()))
+        };
+        match grant(self.first_client().await?).await {
+            Ok(granted) => Ok(granted),
+            Err(_) => grant(self.client().await?).await,
+        }
+    }
+
+    /// Waits a bounded time for one step. Its failure gives up the current connection, unless another would do no better.
     pub async fn bounded<T>(&self, step: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T, Error> {
         match within_timeout(step).await {
             Ok(answer) => Ok(answer),
+            Err(cause) if cause.ends_with("database space exceeded") => Err(Error::Full),
             Err(cause) => Err(self.give_up(cause).await),
         }
     }
 
     /// Forgets the current connection, which failed because of `cause`.
     pub async fn give_up(&self, cause: String) -> Error {
-        *self.current.lock().await = None;
-        self.unreachable(cause)
+        // Whoever keeps the lock is making a new one already.
+        if let Ok(mut current) = timeout(RETRY_PAUSE, self.current.lock()).await {
+            *current = None;
+        }
+        self.unreachable(&cause)
     }
 
     /// The current connection, or a new one to the member that first proves to be part of a quorum.
     pub async fn client(&self) -> Result<Client, Error> {
-        let mut current = self.current.lock().await;
+        let mut current = timeout(CALL_TIMEOUT, self.current.lock()).await.map_err(|_| self.unreachable(&silence()))?;
         if let Some(client) = &*current {
             return Ok(client.clone());
         }
@@ -139,7 +185,7 @@ impl Connection {
                 Err(failure) => cause = failure,
             }
         }
-        Err(self.unreachable(cause))
+        Err(self.unreachable(&cause))
     }
 
     fn options(&self) -> ConnectOptions {
@@ -152,27 +198,52 @@ impl Connection {
         options.with_tls(config)
     }
 
-    fn unreachable(&self, cause: String) -> Error {
-        Error::Unreachable { endpoints: self.cluster.endpoints.join(","), cause: printable(&cause) }
+    pub fn unreachable(&self, cause: &str) -> Error {
+        Error::Unreachable { endpoints: self.cluster.endpoints.join(","), cause: printable(cause) }
     }
 }
 
 async fn connect(endpoint: String, options: ConnectOptions) -> Result<Client, etcd_client::Error> {
-    let mut client = if endpoint.starts_with("unix:") {
+    let client = if endpoint.starts_with("unix:") {
         let socket =
             Endpoint::from_shared(endpoint)?.http2_keep_alive_interval(PING_INTERVAL).keep_alive_timeout(CALL_TIMEOUT);
         Client::from_channel(Channel::Tonic(socket.keep_alive_while_idle(true).connect().await?), Some(options)).await?
     } else {
         Client::connect([endpoint], Some(options)).await?
     };
-    client.get("/farside", None).await?;
-    Ok(client)
+    let (mut probes, began) = (JoinSet::new(), Instant::now());
+    let mut due = began;
+    loop {
+        if Instant::now() >= due {
+            let mut client = client.clone();
+            probes.spawn(async move { client.get("/farside", None).await });
+            due = Instant::now() + PROBE_INTERVAL;
+        }
+        tokio::select! {
+            () = sleep_until(due) => {}
+            Some(Ok(answer)) = probes.join_next() => match answer {
+                Err(error) if is_election(&error) && began.elapsed() < CALL_TIMEOUT - RETRY_PAUSE => {
+                    due = Instant::now() + ELECTION_PAUSE.max(began.elapsed() / 8);
+                }
+                answer => return answer.map(|_| client),
+            },
+        }
+    }
+}
+
+fn is_election(error: &etcd_client::Error) -> bool {
+    matches!(error, etcd_client::Error::GRpcStatus(status)
+        if status.code() == tonic::Code::Unavailable && status.message().starts_with("etcdserver:"))
+}
+
+fn silence() -> String {
+    format!("silent for {} s", CALL_TIMEOUT.as_secs())
 }
 
 async fn within_timeout<T>(step: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T, String> {
     match timeout(CALL_TIMEOUT, step).await {
         Ok(outcome) => outcome.map_err(|error| root_cause(&error)),
-        Err(_) => Err(format!("silent for {} s", CALL_TIMEOUT.as_secs())),
+        Err(_) => Err(silence()),
     }
 }
 

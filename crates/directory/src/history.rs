@@ -6,7 +6,7 @@ use etcd_client::{Client, GetOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::records::{self, HISTORY};
-use crate::{Directory, Error, text};
+use crate::{Directory, Error, signed, text};
 
 const KEEPING_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 const MOST_LISTED: i64 = 1000;
@@ -51,10 +51,14 @@ impl Directory {
 
     /// The last thousand jobs to have ended, the latest first.
     pub fn history(&self) -> Result<Vec<EndedJob>, Error> {
+        Ok(self.history_entries()?.into_iter().flatten().collect())
+    }
+
+    /// The same, with `None` for each that has ended under another secret.
+    pub fn history_entries(&self) -> Result<Vec<Option<EndedJob>>, Error> {
         let latest = GetOptions::new().with_prefix().with_limit(MOST_LISTED);
         let get = async |client: &mut Client| client.get(HISTORY, Some(latest.clone())).await;
-        let entries =
-            records::entries(&self.connection.secret, self.runtime.block_on(self.connection.call(get))?.kvs());
-        Ok(entries.keys().filter_map(|key| records::decode(&entries, key)).collect())
+        let job = |pair| serde_json::from_slice(&signed::open(&self.connection.secret, pair)?.1).ok();
+        Ok(self.wait_for(self.connection.call(get))?.kvs().iter().map(job).collect())
     }
 }

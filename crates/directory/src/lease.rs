@@ -15,10 +15,13 @@ use crate::{access, records, signed};
 pub const LEASE_TIME: Duration = Duration::from_secs(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// When etcd is back after an outage, everyone who lives registers again within this time.
-const SETTLING_TIME: Duration = Duration::from_secs(3);
+pub const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// A key, its value, and whether it ends with the lease. A record's first entry guards the others against late writes.
 pub(crate) type Entry = (String, Vec<u8>, bool);
+
+/// The record that etcd has last answered for, and whether it had room for that.
+type Written<R> = Option<(R, bool)>;
 
 /// A lease that is renewed in the background, and taken out anew if it was lost. Dropping it lets the lease lapse.
 #[derive(Debug)]
@@ -26,35 +29,34 @@ pub struct Registration<R> {
     task: JoinHandle<()>,
     record: watch::Sender<R>,
     settles_at: watch::Receiver<Option<Instant>>,
+    written: watch::Receiver<Written<R>>,
 }
 
-impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
+impl<R: Clone + PartialEq + Send + Sync + 'static> Registration<R> {
     /// Writes the `entries` of `record`, and again whenever the record has changed or the lease is new.
     pub(crate) async fn start(connection: Connection, record: R, entries: fn(&R) -> Vec<Entry>) -> Result<Self, Error> {
         let (sender, record) = watch::channel(record);
-        let mut holder = Holder { connection, record, entries, settles_at: watch::Sender::new(Some(Instant::now())) };
-        let (lease, settles_at) = (holder.grant().await?, holder.settles_at.subscribe());
-        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at })
+        let mut holder = Holder::new(connection, record, entries, Some(Instant::now()));
+        let (settles_at, written) = (holder.settles_at.subscribe(), holder.written.subscribe());
+        let lease = holder.grant().await?;
+        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at, written })
     }
 
     /// The same for a record that another process has held until now. It does not wait for etcd.
     pub(crate) fn resume(runtime: &Handle, connection: Connection, record: R, entries: fn(&R) -> Vec<Entry>) -> Self {
-        let ((sender, record), settled) = (watch::channel(record), watch::Sender::new(None));
-        let settles_at = settled.subscribe();
-        let mut holder = Holder { connection, record, entries, settles_at: settled };
+        let (sender, record) = watch::channel(record);
+        let mut holder = Holder::new(connection, record, entries, None);
+        let (settles_at, written) = (holder.settles_at.subscribe(), holder.written.subscribe());
         let task = runtime.spawn(async move {
             let lease = holder.await_grant().await;
             holder.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
             holder.hold(lease).await;
         });
-        Self { task, record: sender, settles_at }
+        Self { task, record: sender, settles_at, written }
     }
 
     /// The record as it is now.
-    pub fn record(&self) -> R
-    where
-        R: Clone,
-    {
+    pub fn record(&self) -> R {
         self.record.borrow().clone()
     }
 
@@ -62,12 +64,28 @@ impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
     pub fn update(&self, record: R) {
         self.record.send_if_modified(|current| std::mem::replace(current, record) != *current);
     }
+
+    /// What etcd has said to the record as it is now, if it has answered yet.
+    pub fn outcome(&self) -> Option<Result<(), Error>> {
+        let (record, had_room) = self.written.borrow().clone()?;
+        (record == *self.record.borrow()).then_some(if had_room { Ok(()) } else { Err(Error::Full) })
+    }
 }
 
 impl<R> Registration<R> {
     /// False from a failed renewal until shortly after the next lease. Others' entries may be missing meanwhile, too.
     pub fn is_settled(&self) -> bool {
-        self.settles_at.borrow().is_some_and(|at| Instant::now() >= at)
+        self.settled_since().is_some()
+    }
+
+    /// While this stays the same, no break in the lease has been noticed.
+    pub fn settled_since(&self) -> Option<std::time::Instant> {
+        self.settles_at.borrow().filter(|&at| Instant::now() >= at).map(Instant::into_std)
+    }
+
+    /// Writes the entries again, as somebody has deleted or replaced them. This does not wait.
+    pub fn restore(&self) {
+        self.record.send_modify(|_| {});
     }
 
     /// Lets the lease lapse, as dropping this does.
@@ -87,12 +105,27 @@ struct Holder<R> {
     record: watch::Receiver<R>,
     entries: fn(&R) -> Vec<Entry>,
     settles_at: watch::Sender<Option<Instant>>,
+    written: watch::Sender<Written<R>>,
 }
 
-impl<R> Holder<R> {
+impl<R: Clone> Holder<R> {
+    fn new(
+        connection: Connection,
+        record: watch::Receiver<R>,
+        entries: fn(&R) -> Vec<Entry>,
+        settles_at: Option<Instant>,
+    ) -> Self {
+        Self {
+            connection,
+            record,
+            entries,
+            settles_at: watch::Sender::new(settles_at),
+            written: watch::Sender::new(None),
+        }
+    }
+
     async fn grant(&mut self) -> Result<i64, Error> {
-        let mut client = self.connection.client().await?;
-        let lease = self.connection.bounded(client.lease_grant(LEASE_TIME.as_secs().cast_signed(), None)).await?.id();
+        let (mut client, lease) = self.connection.grant(LEASE_TIME).await?;
         self.write(&mut client, lease).await?;
         Ok(lease)
     }
@@ -108,10 +141,9 @@ impl<R> Holder<R> {
 
     /// Tells newcomers, who have not seen the outage, that others' entries may be missing for a while.
     async fn announce_settling(&self) -> Result<(), Error> {
-        let mut client = self.connection.client().await?;
-        let lease = self.connection.bounded(client.lease_grant(SETTLING_TIME.as_secs().cast_signed(), None)).await?;
+        let (mut client, lease) = self.connection.grant(SETTLING_TIME).await?;
         let mark = signed::sign(&self.connection.secret, records::SETTLING, records::MARK);
-        let options = PutOptions::new().with_lease(lease.id());
+        let options = PutOptions::new().with_lease(lease);
         self.connection.bounded(client.put(records::SETTLING, mark, Some(options))).await.map(drop)
     }
 
@@ -120,9 +152,12 @@ impl<R> Holder<R> {
             let value = signed::sign(&self.connection.secret, &key, &value);
             TxnOp::put(key, value, is_leased.then(|| PutOptions::new().with_lease(lease)))
         };
-        let entries = (self.entries)(&self.record.borrow_and_update());
+        let record = self.record.borrow_and_update().clone();
+        let entries = (self.entries)(&record);
         let write = access::change(client, &entries[0].0, |_| entries.iter().cloned().map(put).collect());
-        self.connection.bounded(write).await
+        let outcome = self.connection.bounded(write).await;
+        self.written.send_replace(matches!(outcome, Ok(()) | Err(Error::Full)).then_some((record, outcome.is_ok())));
+        outcome
     }
 
     async fn hold(mut self, mut lease: i64) {
@@ -146,8 +181,15 @@ impl<R> Holder<R> {
         let (mut keeper, mut answers) = self.connection.bounded(client.lease_keep_alive(lease)).await?;
         loop {
             let due = Instant::now() + RENEWAL_INTERVAL;
+            if matches!(*self.written.borrow(), Some((_, false))) {
+                self.record.mark_changed();
+            }
             while Instant::now() < due && matches!(timeout_at(due, self.record.changed()).await, Ok(Ok(()))) {
-                self.write(&mut client, lease).await?;
+                // An etcd that is full still renews a lease, but grants no new one.
+                match self.write(&mut client, lease).await {
+                    Err(Error::Full) => {}
+                    outcome => outcome?,
+                }
             }
             self.connection.bounded(keeper.keep_alive()).await?;
             if self.connection.bounded(answers.message()).await?.is_none_or(|answer| answer.ttl() <= 0) {

@@ -15,13 +15,14 @@ mod local;
 mod members;
 mod mirror;
 mod orders;
+mod quotas;
 mod records;
 mod signed;
 mod text;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use etcd_client::{Client, Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
 use farside_wire::{JobId, LenderId, Member, Secret};
@@ -30,9 +31,9 @@ use tokio::runtime::Runtime;
 use connection::Connection;
 pub use connection::{Cluster, Error, Pem, Tls};
 pub use history::EndedJob;
-pub use lease::{LEASE_TIME, Registration};
+pub use lease::{LEASE_TIME, Registration, SETTLING_TIME};
 pub use local::LocalEtcd;
-pub use members::MemberWatch;
+pub use members::{MemberWatch, Standing};
 pub use mirror::{JobState, JobWatch};
 pub use orders::{OrderWatch, Orders};
 pub use records::{Activity, Cancellation, JobRecord, Jobs, LenderRecord};
@@ -42,10 +43,15 @@ pub use text::{printable, whole_name};
 /// How long the notice of a job's exit stays, for lenders that were cut off when it was posted.
 const EXIT_NOTICE_TIME: Duration = Duration::from_secs(3600);
 
+/// A call gets this long even after the [deadline](Directory::set_deadline), so that one try can be made in no time.
+const LEAST_CALL_TIME: Duration = Duration::from_secs(2);
+
 /// A client of the directory.
 pub struct Directory {
     runtime: Runtime,
     connection: Connection,
+    /// When calls are given up, and how long each gets all the same.
+    deadline: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Directory {
@@ -53,7 +59,13 @@ impl Directory {
     pub fn new(cluster: Cluster, secret: Secret) -> Result<Self, Error> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name("directory").enable_all().build()?;
-        Ok(Self { runtime, connection: Connection::new(cluster, secret) })
+        Ok(Self { runtime, connection: Connection::new(cluster, secret), deadline: Mutex::default() })
+    }
+
+    /// Beyond the `deadline`, an etcd that is silent holds up all calls together for two seconds at most.
+    pub fn set_deadline(&self, deadline: Option<Instant>) {
+        let mut current = self.deadline.lock().unwrap_or_else(PoisonError::into_inner);
+        *current = deadline.map(|at| (at, current.map_or(LEAST_CALL_TIME, |(_, least)| least)));
     }
 
     /// The lenders that hold their leases now.
@@ -81,7 +93,13 @@ impl Directory {
 
     /// The addresses of lenders that were listed without the cluster's secret. They are no part of the roster.
     pub fn strangers(&self) -> Result<Vec<SocketAddr>, Error> {
-        Ok(records::parse_strangers(&self.connection.secret, &self.get(records::LENDERS)?))
+        Ok(records::parse_strangers(&self.connection.secret, &self.get(records::LENDERS)?).into_keys().collect())
+    }
+
+    /// Those of them that hold leases.
+    pub fn living_strangers(&self) -> Result<Vec<SocketAddr>, Error> {
+        let strangers = records::parse_strangers(&self.connection.secret, &self.get(records::LENDERS)?);
+        Ok(strangers.into_iter().filter_map(|(address, has_lease)| has_lease.then_some(address)).collect())
     }
 
     /// Removes the entry of one of [`Self::strangers`].
@@ -102,7 +120,7 @@ impl Directory {
             pairs.extend(access::read_keys(&self.connection, client, &records::exit_keys(&pairs), revision).await?);
             Ok(pairs)
         };
-        Ok(records::parse_jobs(&self.connection.secret, &self.runtime.block_on(self.connection.attempt(read))?))
+        Ok(records::parse_jobs(&self.connection.secret, &self.wait_for(self.connection.attempt(read))?))
     }
 
     /// Whether an outage has only just ended, so that entries may still be missing.
@@ -117,7 +135,7 @@ impl Directory {
 
     /// Removes a job's entry, unless it has its lease again. If the job lives, its next lease brings the entry back.
     pub fn forget_job(&self, job: JobId) -> Result<(), Error> {
-        self.runtime.block_on(self.connection.call(async |client| {
+        self.wait_for(self.connection.call(async |client| {
             let is_lapsed = Compare::version(records::job_key(job), CompareOp::Equal, 0);
             let forget = Txn::new().when([is_lapsed]).and_then([TxnOp::delete(records::started_key(job), None)]);
             client.txn(forget).await.map(drop)
@@ -127,18 +145,6 @@ impl Directory {
     /// Writes a key that nobody reads. An etcd that is full still answers every read.
     pub fn try_writing(&self) -> Result<(), Error> {
         self.put(records::TRIAL, MARK, Some(LEASE_TIME))
-    }
-
-    /// For each owner who has a quota, the most that their jobs may reserve together.
-    pub fn quotas(&self) -> Result<BTreeMap<String, u64>, Error> {
-        Ok(records::parse_quotas(&self.get(records::QUOTAS)?))
-    }
-
-    /// Sets an owner's quota, or removes it.
-    pub fn set_quota(&self, owner: &str, bytes: Option<u64>) -> Result<(), Error> {
-        let key = format!("{}{}", records::QUOTAS, printable(owner));
-        // A deleted key would look unchanged to the late write of a first quota.
-        self.change(&key, |_| vec![TxnOp::put(key.as_str(), records::encode(&bytes), None)])
     }
 
     /// Asks a job's agent to end it.
@@ -163,7 +169,7 @@ impl Directory {
             let (alive, roster) = (records::alive_key(record.member.id), records::roster_key(record.member.address));
             vec![(roster, records::encode(record), false), (alive, MARK.to_vec(), true)]
         };
-        self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), entries))
+        self.wait_for(Registration::start(self.connection.clone(), record.clone(), entries))
     }
 
     /// Removes every trace of a lender that has stopped for good. Another that has taken its address stays.
@@ -186,7 +192,7 @@ impl Directory {
     /// The present moment, for [`Self::begin_drain`].
     pub fn revision(&self) -> Result<i64, Error> {
         let get = async |client: &mut Client| client.get(records::DRAINS, None).await;
-        Ok(self.runtime.block_on(self.connection.call(get))?.header().map_or(0, |header| header.revision()))
+        Ok(self.wait_for(self.connection.call(get))?.header().map_or(0, |header| header.revision()))
     }
 
     /// Marks a lender as draining, unless any drain has been ordered or taken back after `revision`. Says whether it did.
@@ -196,7 +202,7 @@ impl Directory {
             TxnOp::put(key.as_str(), signed::sign(&self.connection.secret, &key, &records::encode_order(&true)?), None);
         let are_older = Compare::mod_revision(records::DRAINS, CompareOp::Less, revision + 1).with_prefix();
         let begin = Txn::new().when([are_older]).and_then([put]);
-        self.runtime.block_on(self.connection.call(async |client| Ok(client.txn(begin.clone()).await?.succeeded())))
+        self.wait_for(self.connection.call(async |client| Ok(client.txn(begin.clone()).await?.succeeded())))
     }
 
     /// Asks a lender to lend no more than `bytes`.
@@ -213,7 +219,7 @@ impl Directory {
 
     /// Holds a job's lease for as long as the result lives.
     pub fn register_job(&self, record: &JobRecord) -> Result<Registration<JobRecord>, Error> {
-        self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), job_entries))
+        self.wait_for(Registration::start(self.connection.clone(), record.clone(), job_entries))
     }
 
     /// The same for a job whose agent has died. It registers as soon as etcd can be reached.
@@ -237,7 +243,7 @@ impl Directory {
 
     /// Tells all lenders that a job has ended, so that they take its memory back at once.
     pub fn announce_exit(&self, job: JobId) -> Result<(), Error> {
-        self.runtime.block_on(announce_exit(self.connection.clone(), job))
+        self.wait_for(announce_exit(self.connection.clone(), job))
     }
 
     /// Tries that once, without waiting.
@@ -263,17 +269,27 @@ impl Directory {
         JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
     }
 
+    fn wait_for<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let deadline = || self.deadline.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some((at, least)) = *deadline() else { return self.runtime.block_on(call) };
+        let time = at.saturating_duration_since(Instant::now()).max(least);
+        self.runtime.block_on(async { tokio::time::timeout(time, call).await }).unwrap_or_else(|_| {
+            deadline().iter_mut().for_each(|(_, least)| *least = Duration::ZERO);
+            Err(self.connection.unreachable("silent until the time was up"))
+        })
+    }
+
     fn lenders(&self) -> Result<Lenders, Error> {
         let (secret, listing) = (&self.connection.secret, self.get(records::LENDERS)?);
         let lenders = Lenders::parse(&records::entries(secret, &listing));
-        let stranger = lenders.roster.is_empty().then(|| records::parse_strangers(secret, &listing).pop());
+        let stranger = lenders.roster.is_empty().then(|| records::parse_strangers(secret, &listing).into_keys().next());
         stranger.flatten().map_or(Ok(lenders), |address| Err(Error::WrongSecret(address)))
     }
 
     /// Stores a value with its signature, for a `time` or for good.
     fn put(&self, key: &str, value: &[u8], time: Option<Duration>) -> Result<(), Error> {
         let value = signed::sign(&self.connection.secret, key, value);
-        self.runtime.block_on(self.connection.call(async |client| {
+        self.wait_for(self.connection.call(async |client| {
             let mut options = PutOptions::new();
             if let Some(time) = time {
                 options = options.with_lease(client.lease_grant(time.as_secs().cast_signed(), None).await?.id());
@@ -283,11 +299,11 @@ impl Directory {
     }
 
     fn change(&self, key: &str, changes: impl Fn(Option<&KeyValue>) -> Vec<TxnOp>) -> Result<(), Error> {
-        self.runtime.block_on(self.connection.call(async |client| access::change(client, key, &changes).await))
+        self.wait_for(self.connection.call(async |client| access::change(client, key, &changes).await))
     }
 
     fn get(&self, prefix: &str) -> Result<Vec<KeyValue>, Error> {
-        self.runtime.block_on(self.connection.attempt(async |client| {
+        self.wait_for(self.connection.attempt(async |client| {
             let (range, mut pairs) = ((prefix, access::end_of(prefix)), Vec::new());
             access::read_range(&self.connection, client, range, |page| pairs.extend(page)).await.map(|_| pairs)
         }))
@@ -295,8 +311,7 @@ impl Directory {
 }
 
 async fn announce_exit(connection: Connection, job: JobId) -> Result<(), Error> {
-    let mut client = connection.client().await?;
-    let lease = connection.bounded(client.lease_grant(EXIT_NOTICE_TIME.as_secs().cast_signed(), None)).await?.id();
+    let (mut client, lease) = connection.grant(EXIT_NOTICE_TIME).await?;
     let key = records::exit_key(job);
     let notice = signed::sign(&connection.secret, &key, MARK);
     let changes = [

@@ -17,6 +17,17 @@ use crate::records::Lenders;
 /// Every lender reads the whole list, so the time between two readings grows by this for each member.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(4);
 
+/// What the roster has at a lender's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// That lender, with a lease.
+    Listed,
+    /// Another with a lease.
+    Displaced,
+    /// None with a lease.
+    Missing,
+}
+
 /// The membership, kept current. It must not outlive its directory.
 pub struct MemberWatch {
     runtime: Handle,
@@ -55,6 +66,17 @@ impl MemberWatch {
         let roster = self.lenders.iter().flat_map(|lenders| &lenders.roster).map(|record| &record.member);
         let members = BTreeSet::from_iter(self.view.members.iter().map(|member| member.id));
         roster.filter(|it| !members.contains(&it.id)).cloned().collect()
+    }
+
+    /// It is as of the latest news, and `None` while etcd is out of reach.
+    pub fn standing(&self, member: &Member) -> Option<Standing> {
+        let Lenders { roster, alive } = self.lenders.as_ref()?;
+        let place = roster.binary_search_by_key(&member.address, |record| record.member.address).ok();
+        Some(match place.map(|place| roster[place].member.id).filter(|id| alive.contains(id)) {
+            Some(id) if id == member.id => Standing::Listed,
+            Some(_) => Standing::Displaced,
+            None => Standing::Missing,
+        })
     }
 
     /// True if the members changed.

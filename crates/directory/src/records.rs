@@ -185,19 +185,16 @@ pub(crate) fn entries(secret: &Secret, pairs: &[KeyValue]) -> Entries {
     pairs.iter().filter_map(|pair| signed::open(secret, pair)).collect()
 }
 
-/// The addresses in the roster whose entries are not signed.
-pub(crate) fn parse_strangers(secret: &Secret, pairs: &[KeyValue]) -> Vec<SocketAddr> {
-    let unsigned = pairs.iter().filter(|pair| signed::open(secret, pair).is_none());
-    let address = |pair: &KeyValue| pair.key_str().ok()?.strip_prefix(LENDERS)?.strip_prefix("roster/")?.parse().ok();
-    unsigned.filter_map(address).collect()
-}
-
-/// The pairs under [`QUOTAS`].
-pub(crate) fn parse_quotas(pairs: &[KeyValue]) -> BTreeMap<String, u64> {
-    let quota = |pair: &KeyValue| {
-        Some((printable(pair.key_str().ok()?.strip_prefix(QUOTAS)?), serde_json::from_slice(pair.value()).ok()?))
+/// The addresses in the roster whose entries are not signed, each with whether its lender seems to hold a lease.
+pub(crate) fn parse_strangers(secret: &Secret, pairs: &[KeyValue]) -> BTreeMap<SocketAddr, bool> {
+    let unsigned = Vec::from_iter(pairs.iter().filter(|pair| signed::open(secret, pair).is_none()));
+    let leased = BTreeSet::from_iter(unsigned.iter().filter(|pair| pair.lease() != 0).map(|pair| pair.key()));
+    let has_lease = |record: LenderRecord| leased.contains(alive_key(record.member.id).as_bytes());
+    let stranger = |pair: &&KeyValue| {
+        let address = pair.key_str().ok()?.strip_prefix(LENDERS)?.strip_prefix("roster/")?.parse().ok()?;
+        Some((address, serde_json::from_slice(signed::unverified(pair)).is_ok_and(has_lease)))
     };
-    pairs.iter().filter_map(quota).collect()
+    unsigned.iter().filter_map(stranger).collect()
 }
 
 /// The jobs that the directory knows, and of whose exit it has no notice.

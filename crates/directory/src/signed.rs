@@ -17,7 +17,15 @@ pub(crate) fn sign(secret: &Secret, key: &str, value: &[u8]) -> Vec<u8> {
 
 /// The key and the value, if a holder of the secret wrote them.
 pub(crate) fn open(secret: &Secret, pair: &KeyValue) -> Option<(String, Vec<u8>)> {
-    let stored = pair.value_str().ok()?.strip_prefix(BEFORE_SIGNATURE)?.strip_suffix('}')?;
-    let ((signature, value), key) = (stored.split_once(BEFORE_VALUE)?, pair.key_str().ok()?);
+    let ((signature, value), key) = (split(pair)?, pair.key_str().ok()?);
     secret.has_signed(key.as_bytes(), value.as_bytes(), signature).then(|| (key.to_owned(), value.into()))
+}
+
+/// The value, whoever wrote it. It may be a reason to hold back, but never one to act.
+pub(crate) fn unverified(pair: &KeyValue) -> &[u8] {
+    split(pair).map_or(pair.value(), |(_, value)| value.as_bytes())
+}
+
+fn split(pair: &KeyValue) -> Option<(&str, &str)> {
+    pair.value_str().ok()?.strip_prefix(BEFORE_SIGNATURE)?.strip_suffix('}')?.split_once(BEFORE_VALUE)
 }

@@ -1,5 +1,6 @@
 //! Names that other people chose, made fit for a terminal and a log.
 
+use farside_wire::{sets_direction, visible_text};
 use serde::{Deserialize, Deserializer};
 
 const MAX_CHARACTERS: usize = 256;
@@ -10,10 +11,11 @@ pub fn printable(text: &str) -> String {
     escaped(text).chars().take(MAX_CHARACTERS).collect()
 }
 
-/// Parses a name. One that would be cut could be taken for another.
+/// Parses a name. What cannot be seen is no part of it. One that would be cut could be taken for another.
 pub fn whole_name(text: &str) -> Result<String, String> {
-    match escaped(text).chars().count() {
-        ..=MAX_CHARACTERS => Ok(text.into()),
+    let text = visible_text(text);
+    match escaped(&text).chars().count() {
+        ..=MAX_CHARACTERS => Ok(text),
         _ => Err(format!("a name has at most {MAX_CHARACTERS} characters")),
     }
 }
@@ -21,9 +23,8 @@ pub fn whole_name(text: &str) -> Result<String, String> {
 fn escaped(text: &str) -> String {
     let mut shown = String::new();
     for character in text.chars() {
-        // Line separators, and the marks that reverse the direction of text.
-        let moves_text = matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-        if character.is_control() || moves_text {
+        let is_separator = matches!(character, '\u{2028}' | '\u{2029}');
+        if character.is_control() || is_separator || sets_direction(character) {
             shown.extend(character.escape_default())
         } else {
             shown.push(character)
@@ -34,7 +35,7 @@ fn escaped(text: &str) -> String {
 
 /// For the text fields of records.
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
-    Ok(printable(&String::deserialize(deserializer)?))
+    Ok(printable(&visible_text(&String::deserialize(deserializer)?)))
 }
 
 #[cfg(test)]

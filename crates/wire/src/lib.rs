@@ -21,6 +21,7 @@ pub mod packing;
 mod partners;
 mod risks;
 mod secret;
+mod text;
 mod whereabouts;
 
 pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, most_heap_bytes};
@@ -31,6 +32,7 @@ pub use outlook::{Outlook, Whole};
 pub use partners::partners;
 pub use risks::Risks;
 pub use secret::{Secret, random_bytes};
+pub use text::{decode_text, sets_direction, visible_text};
 pub use whereabouts::{Holder, StoredLine, Whereabouts};
 
 /// A slab's size is a multiple of this.

@@ -10,7 +10,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::JobId;
+use crate::{JobId, decode_text, visible_text};
 
 /// A key derived from the contents of the cluster's secret file, or from that for [one heap](Self::for_heap).
 ///
@@ -20,6 +20,8 @@ pub struct Secret {
     page: Arc<KeyPage>,
     /// The only heap that it opens, unless it is the cluster's own.
     heap: Option<JobId>,
+    /// The key of the file's very bytes, if its text gives another. Entries that were stored before 0.4.0 are signed with it.
+    verbatim: Option<Arc<Self>>,
 }
 
 /// A page that holds a key, and that neither a forked child nor a core dump gets. The child may give up its rights.
@@ -75,7 +77,8 @@ fn without_traces<T>(work: impl FnOnce() -> T) -> T {
 
 impl Serialize for Secret {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.page.key().iter().map(|&byte| u64::from(byte)).chain(self.heap.map(|heap| heap.0)))
+        let keys = self.page.key().iter().chain(self.verbatim.iter().flat_map(|it| it.page.key()));
+        serializer.collect_seq(keys.map(|&byte| u64::from(byte)).chain(self.heap.map(|heap| heap.0)))
     }
 }
 
@@ -92,21 +95,28 @@ impl<'de> Visitor<'de> for KeyAndHeap {
     type Value = Secret;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("32 bytes, and perhaps a heap's id")
+        f.write_str("32 bytes, and perhaps a heap's id or 32 more")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut numbers: A) -> Result<Secret, A::Error> {
-        let mut key = [0; 32];
-        for (index, byte) in key.iter_mut().enumerate() {
-            *byte = numbers.next_element()?.ok_or_else(|| A::Error::invalid_length(index, &self))?;
+        let (mut keys, mut count, mut last) = ([[0; 32]; 2], 0, 0_u64);
+        for byte in keys.as_flattened_mut() {
+            let Some(number) = numbers.next_element::<u64>()? else { break };
+            (*byte, count, last) = (number.to_le_bytes()[0], count + 1, number);
         }
-        Ok(Secret::new(&key, numbers.next_element()?.map(JobId)))
+        let secret = |index: usize, heap| Secret::new(&keys[index], heap);
+        match count {
+            32 => Ok(secret(0, None)),
+            33 => Ok(secret(0, Some(JobId(last)))),
+            64 => Ok(Secret { verbatim: Some(Arc::new(secret(1, None))), ..secret(0, None) }),
+            _ => Err(A::Error::invalid_length(count, &self)),
+        }
     }
 }
 
 impl Secret {
     fn new(key: &[u8; 32], heap: Option<JobId>) -> Self {
-        Self { page: Arc::new(KeyPage::new(key)), heap }
+        Self { page: Arc::new(KeyPage::new(key)), heap, verbatim: None }
     }
 
     /// A key with which lenders admit a caller to this heap, and to nothing else.
@@ -126,9 +136,16 @@ impl Secret {
         heap.filter(|_| heap != self.heap).map_or(*self.page.key(), |heap| derive(heap).into())
     }
 
-    /// Derives the key from a secret file's contents, ignoring white space around them.
+    /// Derives the key from a secret file's contents. If they are text, it does not matter how that was saved.
     pub fn from_bytes(contents: &[u8]) -> Self {
-        Self::new(&blake3::derive_key("farside cluster secret, version 1", contents.trim_ascii()), None)
+        let derive = |bytes| Self::new(&blake3::derive_key("farside cluster secret, version 1", bytes), None);
+        let (meant, verbatim) = (Self::meant_by(contents), contents.trim_ascii());
+        Self { verbatim: (meant != verbatim).then(|| Arc::new(derive(verbatim))), ..derive(&meant) }
+    }
+
+    /// What counts of a secret file's contents.
+    pub fn meant_by(contents: &[u8]) -> Vec<u8> {
+        decode_text(contents).map_or_else(|| contents.trim_ascii().into(), |text| visible_text(&text).into())
     }
 
     /// Fresh random contents for a secret file: 64 hexadecimal digits.
@@ -144,6 +161,7 @@ impl Secret {
     /// Whether `signature` is what [`Self::sign`] gives.
     pub fn has_signed(&self, name: &[u8], value: &[u8], signature: &str) -> bool {
         blake3::Hash::from_hex(signature).is_ok_and(|given| given == self.signature(name, value))
+            || self.verbatim.as_ref().is_some_and(|it| it.has_signed(name, value, signature))
     }
 
     fn signature(&self, name: &[u8], value: &[u8]) -> blake3::Hash {

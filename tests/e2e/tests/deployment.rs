@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 
-use farside_e2e::{Program, Run, Running, command, root, scratch, wait_until};
+use farside_e2e::{Ledger, Program, Run, Running, Signal, command, root, scratch, wait_for, wait_until};
 
 /// An address that no other test process uses, so that the standard ports are free on it.
 fn machine(number: u8) -> String {
@@ -98,6 +98,179 @@ fn a_running_lender_takes_the_certificates_of_a_new_authority() {
     let _member = start_member(&config, &host);
     let status = || command("farside").envs(&variables).arg("status").finish().stdout;
     wait_until("the lender to register again", || status().contains("1 of 1 lenders"));
+}
+
+/// Three members of etcd, on which the guide's commands are run.
+struct Members {
+    running: [Option<Running>; 3],
+    hosts: [String; 3],
+    folder: tempfile::TempDir,
+}
+
+impl Members {
+    fn start(machines: [u8; 3]) -> Self {
+        let (folder, hosts) = (scratch(), machines.map(machine));
+        for name in ["config", "new"] {
+            command(root().join("deploy/make-config")).arg(folder.path().join(name)).args(&hosts).success();
+        }
+        let running = hosts.each_ref().map(|host| Some(start_member(&folder.path().join("config"), host)));
+        let members = Self { running, hosts, folder };
+        (0..3).for_each(|member| members.await_health(member));
+        members
+    }
+
+    fn farside(&self, words: &str) -> Command {
+        let mut farside = command("farside");
+        farside.envs(environment(&self.folder.path().join("config/farside/cluster.env"), "/etc/farside"));
+        farside.args(words.split(' '));
+        farside
+    }
+
+    /// The commands of each example under a heading of the guide.
+    fn examples(heading: &str) -> Vec<Vec<String>> {
+        let guide = std::fs::read_to_string(root().join("docs/cluster.md")).unwrap();
+        let section = guide.split_once(&format!("## {heading}\n")).unwrap().1.split("\n##").next().unwrap();
+        let commands = |block: &str| block.lines().filter_map(|line| Some(line.strip_prefix("# ")?.into())).collect();
+        section.split("```").skip(1).step_by(2).map(commands).collect()
+    }
+
+    /// A shell on the machine that has this part of the configuration.
+    fn shell(&self, part: &str, script: &str) -> Command {
+        let script = (script.replace("/etc/etcd", &format!("config/{part}")).replace("new/", &format!("new/{part}/")))
+            .replace("/etc/default/etcd", &format!("<(sed s,/etc/etcd,config/{part}, config/{part}/etcd.env)"))
+            .replace("/var/lib/etcd/default", &format!("config/{part}/data"));
+        let mut shell = command("bash");
+        shell.args(["-ec", &script]).current_dir(&self.folder);
+        shell
+    }
+
+    fn on_member(&self, member: usize, line: &str) -> Command {
+        let opening = Self::examples("Looking after etcd")[0].join("\n");
+        self.shell(&format!("etcd-{}", self.hosts[member]), &format!("{opening}\n{line}"))
+    }
+
+    fn await_health(&self, member: usize) {
+        wait_until("a member of etcd to answer", || self.on_member(member, "etcdctl get any").finish().status == 0);
+    }
+
+    /// Runs the `lines`, and stands in for systemd.
+    fn follow(&mut self, member: usize, lines: &[String]) {
+        for line in lines.iter().filter(|line| !line.starts_with("chown")) {
+            let Some(order) = line.strip_prefix("systemctl ") else {
+                self.on_member(member, line).success();
+                continue;
+            };
+            self.running[member] = None;
+            if order != "stop etcd" {
+                self.running[member] = Some(start_member(&self.folder.path().join("config"), &self.hosts[member]));
+            }
+            if order == "restart etcd" {
+                self.await_health(member);
+            }
+        }
+    }
+
+    /// Insists that lenders, a running job, a waiting one and their quota come through the `work`.
+    fn beside_jobs(&mut self, work: impl FnOnce(&mut Self)) {
+        let lend = |host| format!("lend --capacity=256MiB --threads=1 --listen={}:0 --host={host}", self.hosts[0]);
+        let lenders = ["a", "b", "c"].map(|host| self.farside(&lend(host)).start());
+        lenders.iter().for_each(|lender| lender.wait_for_output("lending"));
+        self.farside("quota alice 128MiB").success();
+        let mut run = self.farside("run --local-memory=48MiB --owner=alice --reserve=112MiB");
+        let mut job = Ledger::from(run.arg(Program::compile("cluster/ledger.c", &[]).far).start());
+        job.run(&["allocate 64", "write"]);
+        let mut next = Ledger::from(run.start());
+        next.process.wait_for_output("quota");
+
+        work(self);
+        wait_until("all to be listed", || {
+            let status = self.farside("status").finish().stdout;
+            ["3 of 3 lenders", "running", "waiting"].iter().all(|words| status.contains(words))
+        });
+        job.run(&["check", "write", "check"]);
+        assert!(!next.process.stderr().contains("starting"));
+        job.finish().success();
+        next.run(&["allocate 64", "write", "check"]);
+    }
+}
+
+#[test]
+fn the_guide_backs_etcd_up_and_restores_it() {
+    Members::start([11, 12, 13]).beside_jobs(|members| {
+        let [save, stop, restore] = &Members::examples("Backing it up and restoring it")[..] else { panic!() };
+        members.follow(0, save);
+        members.farside("quota bob 1GiB").success();
+        for lines in [stop, restore] {
+            (0..3).for_each(|member| members.follow(member, lines));
+        }
+        (0..3).for_each(|member| members.await_health(member));
+        let quotas = members.farside("quota").success();
+        assert!(quotas.contains("alice") && !quotas.contains("bob"), "{quotas}");
+    });
+}
+
+#[test]
+fn the_guide_cures_a_full_etcd() {
+    let mut members = Members::start([14, 15, 16]);
+    for member in 0..3 {
+        let lines = ["echo ETCD_QUOTA_BACKEND_BYTES=4000000 >> /etc/etcd/etcd.env", "systemctl restart etcd"];
+        members.follow(member, &lines.map(String::from));
+    }
+    members.beside_jobs(|members| {
+        let mut fill = members.on_member(0, "yes | head -c 500000 | etcdctl put ballast");
+        wait_until("etcd to be full", || fill.finish().stderr.contains("space exceeded"));
+        members.farside("quota bob 1GiB").finish().failure(1, &["space exceeded"]);
+        let cure = &Members::examples("Curing a full one")[0];
+        members.follow(0, &cure[..1]);
+        wait_until("all members to shrink", || {
+            members.follow(0, &cure[1..]);
+            let status = members.on_member(0, "etcdctl endpoint status --cluster -w fields").success();
+            let sizes = status.lines().filter_map(|line| line.strip_prefix(r#""DBSize" : "#)?.parse::<u64>().ok());
+            sizes.filter(|&bytes| bytes < 2_000_000).count() == 3
+        });
+        members.farside("quota bob 1GiB").success();
+    });
+}
+
+#[test]
+fn the_guide_changes_the_certificates() {
+    Members::start([17, 18, 19]).beside_jobs(|members| {
+        members.shell("farside", "cp -r /etc/etcd old").success();
+        for round in Members::examples("Changing the certificates") {
+            (0..3).for_each(|member| members.follow(member, &round));
+            members.farside("quota").success();
+            members.shell("farside", &round[0]).success();
+        }
+        let (mut outdated, old) = (members.farside("quota"), members.folder.path().join("old"));
+        outdated.env("FARSIDE_ETCD_CERT_FILE", old.join("cert.pem")).env("FARSIDE_ETCD_KEY_FILE", old.join("key.pem"));
+        outdated.finish().failure(1, &["etcd does not answer"]);
+    });
+}
+
+#[test]
+fn a_command_outlasts_the_pause_or_the_death_of_etcds_leader() {
+    let members = Members::start([21, 22, 23]);
+    for fault in [Signal::STOP, Signal::STOP, Signal::KILL] {
+        (0..3).for_each(|member| members.await_health(member));
+        let leads =
+            |&member: &usize| members.on_member(member, "etcdctl endpoint status").finish().stdout.contains("true");
+        let leader = members.running[wait_for("a leader", || (0..3).find(leads))].as_ref().unwrap();
+        leader.signal(fault);
+        members.farside("quota alice 1GiB").success();
+        leader.signal(Signal::CONT);
+    }
+}
+
+#[test]
+fn make_config_takes_ipv6_addresses_and_no_ports() {
+    let folder = scratch();
+    let make_config =
+        |host| command(root().join("deploy/make-config")).args(["config", host]).current_dir(&folder).finish();
+    make_config("etcd1:2379").failure(2, &["without a port"]);
+    make_config("::1").success();
+    let read = |name| std::fs::read_to_string(folder.path().join("config").join(name)).unwrap();
+    assert!(read("farside/cluster.env").contains("=https://[::1]:2379\n"));
+    assert_eq!(read("etcd-::1/etcd.env").matches("https://[::1]:23").count(), 5);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `farside lend`: a lender, listed in the directory, that takes back the memory of jobs that have gone.
 
+mod presence;
 mod pressure;
 mod readiness;
 mod reclaim;
@@ -18,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use farside_directory::{Directory, JobState, LenderRecord, Registration};
 use farside_lender::{Config, JobBandwidth, Lender, caretaker};
-use farside_wire::{JobId, Member, SLAB_UNIT_BYTES};
+use farside_wire::{JobId, Member, SLAB_UNIT_BYTES, Secret};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
@@ -30,6 +31,7 @@ use crate::metrics::{self, LenderMetrics};
 use crate::roll_call::Calls;
 use crate::values::{self, show_size};
 use crate::{health, host, variables};
+use presence::{Occupant, Presence};
 use readiness::Readiness;
 use reclaim::{Reason, Reclaimer, Signs, Sweep};
 use sizing::{Limits, Sizing, Stage, Warnings};
@@ -64,7 +66,7 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     capacity: u64,
     /// Give memory back while the machine or the cgroup has less than this to spare; 0 never does [default: 1/32 of all]
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(long, value_name = "SIZE", value_parser = values::large_size)]
     keep_free: Option<u64>,
     /// For tests: read this instead of the kernel's file
     #[arg(long, hide = true, default_value = host::MEMINFO)]
@@ -76,7 +78,7 @@ pub struct Options {
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400", value_parser = values::address)]
     listen: SocketAddr,
     /// Where jobs and other lenders reach this one [default: where it listens]
-    #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = values::public_address)]
     advertise: Option<SocketAddr>,
     #[command(flatten)]
     cluster: ClusterOptions,
@@ -84,10 +86,10 @@ pub struct Options {
     // It keeps the heap secret and whole on the network; that gain has no figure. Off by default because `join`,
     // `rollup` and `pagerank` took 10%, 46% and 31% longer with it, and its tunnels take 3 to 5 MiB of a job's budget.
     // Turn it on, for every lender, if others can read or change the traffic. See journal/transport-tls.md.
-    #[arg(long, env = variables::TLS, value_parser = BoolishValueParser::new())]
+    #[arg(long, env = variables::TLS, value_parser = values::Visible(BoolishValueParser::new()))]
     tls: bool,
     /// What fails together, such as a machine or a rack; a slab's two copies never share it [default: the host's name]
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = values::host)]
     host: Option<String>,
     /// Threads that serve requests [default: one a core, up to 8, as far as memory is left for their buffers]
     #[arg(long, value_name = "COUNT", value_parser = values::count)]
@@ -124,7 +126,7 @@ pub struct Options {
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
     /// How much to log: off, error, warn, info, debug or trace
-    #[arg(long, value_name = "LEVEL", default_value = "info", env = variables::LOG)]
+    #[arg(long, value_name = "LEVEL", default_value = "info", env = variables::LOG, value_parser = values::Visible(str::parse::<LevelFilter>))]
     log: LevelFilter,
     /// Log one JSON object a line
     // Programs can read such a log; nothing was measured, and the journal has no entry on it. Off by default because
@@ -180,10 +182,13 @@ pub fn run(options: &Options) -> Result<()> {
     let member = Member { address: options.advertise.unwrap_or(member.address), ..member };
     let record =
         LenderRecord { member: member.clone(), pid: std::process::id(), max_capacity_bytes: member.capacity_bytes };
+    if member.address != lender.address() {
+        await_address(&member, &secret);
+    }
     let registration = register(&directory, &record);
     let signals = Signals::new([SIGINT, SIGTERM])?;
     if options.metrics.is_some() {
-        readiness.watch(options.cluster.directory()?, cluster::secret()?);
+        readiness.watch(member.id, options.cluster.directory()?, cluster::secret()?);
     }
     let (own_directory, own_secret) = (options.cluster.directory()?, secret.clone());
     std::thread::spawn(move || crate::run::restore_for_silent_jobs(&own_directory, &own_secret));
@@ -191,7 +196,7 @@ pub fn run(options: &Options) -> Result<()> {
     let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
     let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
     let sizing = Sizing::new(limits, directory.watch_orders(member.id), registration, record.clone(), warnings);
-    serve(&lender, sizing, &directory, signals, options);
+    serve(&lender, sizing, Presence::new(member.clone(), secret.clone()), &directory, signals, options);
 
     let used_bytes = lender.counters().used_bytes;
     ensure!(
@@ -250,6 +255,16 @@ fn start_logging(options: &Options) -> Result<()> {
     Ok(())
 }
 
+/// To register would put the lender that answers there out of the list. It may be a predecessor that is about to stop.
+fn await_address(member: &Member, secret: &Secret) {
+    let mut pause = Duration::from_millis(250);
+    while presence::occupant(member, secret) == Occupant::Another {
+        tracing::error!(address = %member.address, "not joining while another lender answers at this one's --advertise");
+        std::thread::sleep(pause);
+        pause = (2 * pause).min(Duration::from_secs(5));
+    }
+}
+
 /// Waits for etcd as long as it takes: machines boot in any order.
 fn register(directory: &Directory, record: &LenderRecord) -> Registration<LenderRecord> {
     let mut pause = Duration::from_millis(250);
@@ -264,7 +279,14 @@ fn register(directory: &Directory, record: &LenderRecord) -> Registration<Lender
 }
 
 /// Returns when it is time to stop. The lease is no longer renewed then.
-fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals: Signals, options: &Options) {
+fn serve(
+    lender: &Lender,
+    mut sizing: Sizing,
+    mut presence: Presence,
+    directory: &Directory,
+    mut signals: Signals,
+    options: &Options,
+) {
     let (mut watch, mut members) = (directory.watch_jobs(), directory.watch_members(Vec::new()));
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
     let mut calls = Calls::new(options.job_grace);
@@ -325,6 +347,11 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
             Some(_) if counters.used_bytes + counters.slack_bytes == 0 => Stage::Leaving,
             Some(_) => Stage::Draining,
         };
+        // An entry that is about to be deleted must not be written again behind the deletion.
+        if (stage == Stage::Lending || counters.used_bytes > 0) && presence.is_lost(&members) {
+            tracing::warn!("its entry in etcd was deleted or replaced; writing it again");
+            sizing.list_again();
+        }
         let is_empty = sizing.adjust(lender, stage).capacity_bytes == 0;
         if deadline.is_some_and(|deadline| is_empty || Instant::now() >= deadline) {
             let bytes @ 1.. = lender.last_copy_bytes(if is_empty { &[] } else { &last_listed }) else { return };

@@ -73,6 +73,10 @@ impl Sizing {
         self.watch.orders_for(other)
     }
 
+    pub fn list_again(&self) {
+        self.registration.restore();
+    }
+
     /// Resizes the lender, and returns its counters after that.
     pub fn adjust(&mut self, lender: &Lender, stage: Stage) -> Counters {
         let (heard, now) = (self.watch.orders(), Instant::now());

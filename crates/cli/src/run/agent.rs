@@ -117,6 +117,7 @@ pub fn serve() -> Result<()> {
             Err(error) => {
                 let _ =
                     link.send(&Verdict::Refused { reason: format!("{error:#}"), is_transient: is_transient(&error) });
+                agent.finish_withdrawal();
             }
         }
     } else {
@@ -144,6 +145,10 @@ struct Agent {
     metrics: Option<Port>,
     /// What each lender has agreed to hold, if this agent has asked them.
     held: BTreeMap<LenderId, u64>,
+    /// The end of `--reserve-timeout`.
+    deadline: Option<Instant>,
+    /// This agent has admitted the job to the lists, and has not withdrawn it.
+    is_listed: bool,
 }
 
 impl Agent {
@@ -164,6 +169,8 @@ impl Agent {
             has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
             metrics: None,
             held: BTreeMap::new(),
+            deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout),
+            is_listed: false,
             request,
             notebook,
             watch,
@@ -196,7 +203,8 @@ impl Agent {
             self.notebook.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
             self.audience.set_standard_error(standard_error);
             locals.leave_out_the_callers();
-            self.admit(link)?
+            self.directory.set_deadline(self.deadline);
+            self.admit(link).inspect_err(|_| self.withdraw())?
         };
         let Request { record, earlier_reruns, .. } = &self.request;
         let mut vigil = Vigil::new(listing.clone(), Arc::clone(&self.directory), earlier_reruns.clone(), is_successor);
@@ -210,12 +218,10 @@ impl Agent {
             Tree::new(settings, (pid, Arc::clone(process)), commons, door, parts)
         });
         let mut tree = tree.inspect_err(|_| {
-            self.metrics = None;
             listing.lock().end();
-            if !is_successor {
-                self.report_exit();
-            }
+            self.withdraw();
         })?;
+        self.directory.set_deadline(None);
         tree.take_over(pages);
         vigil.keep(tree.commons());
         if is_successor {
@@ -226,11 +232,27 @@ impl Agent {
         Ok((tree, listing))
     }
 
+    /// Tries briefly to take a refused job off the lists, so that a retry does not find it there.
+    fn withdraw(&mut self) {
+        self.metrics = None;
+        self.directory.set_deadline(Some(Instant::now()));
+        self.is_listed = self.is_listed && self.directory.announce_exit(self.request.record.id).is_err();
+    }
+
+    /// Does the rest of that, once nobody waits for it.
+    fn finish_withdrawal(&self) {
+        self.audience.set_standard_error(None);
+        self.directory.set_deadline(None);
+        if self.is_listed {
+            self.report_exit();
+        }
+    }
+
     /// Checks the cluster, takes out the job's lease, and ends the jobs that it replaces.
     fn admit(&mut self, link: &Link) -> Result<Listing> {
         self.open_metrics(self.request.record.replaces.is_some())?;
         let members = self.directory.members().map_err(cluster::with_cure)?;
-        reach::check(&members, &self.request.settings.secret)?;
+        let known = reach::check(&members, &self.request.settings.secret)?;
         self.audience.set_members(members.clone());
         self.listen(&members);
         let (Request { record, settings, earlier_reruns, is_budget_pending, .. }, directory) =
@@ -238,8 +260,9 @@ impl Agent {
         admission::check(record, directory)?;
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));
-        let mut replaced = replacing::find(record, directory, say).map_err(cluster::with_cure)?;
+        let mut replaced = replacing::find(record, &known, directory, say).map_err(cluster::with_cure)?;
         let listing = Listing::new(directory.register_job(record).map_err(cluster::with_cure)?);
+        self.is_listed = true;
         *earlier_reruns = replacing::earlier_reruns(record, directory).map_err(cluster::with_cure)?;
         replacing::add_rivals(&mut replaced, record, directory).map_err(cluster::with_cure)?;
         // Only now, or the next in the queue would get the memory.
@@ -249,7 +272,7 @@ impl Agent {
         }
         self.freer.wait();
         if *is_budget_pending {
-            let bytes = Budget::Auto.bytes().inspect_err(|_| _ = directory.announce_exit(record.id))?;
+            let bytes = Budget::Auto.bytes()?;
             (settings.local_memory_bytes, record.local_memory_bytes) = (bytes, bytes);
             listing.edit(|record| record.local_memory_bytes = bytes);
         }
@@ -292,8 +315,8 @@ impl Agent {
         vigil: &mut Vigil,
         cancelled: &cancellation::Reason,
     ) -> Result<()> {
-        let Request { record, settings, reserve_timeout, .. } = &mut self.request;
-        let (size, mut last_reason, began) = (show_size(record.reserved_bytes), None, Instant::now());
+        let Request { record, settings, .. } = &mut self.request;
+        let (size, mut last_reason) = (show_size(record.reserved_bytes), None);
         let mut waiter = Waiter::new(settings.unreachable_timeout);
         while record.is_waiting {
             vigil.check()?;
@@ -301,7 +324,7 @@ impl Agent {
                 bail!("{reason}");
             }
             let turn = match vigil.is_in_doubt() {
-                true => Turn::Wait("etcd does not answer".to_owned()),
+                true => Turn::Wait(admission::SILENCE.to_owned()),
                 false => waiter.try_reserve(listing, &self.directory, &settings.secret)?,
             };
             match turn {
@@ -312,7 +335,7 @@ impl Agent {
                     listing.edit(|record| record.is_waiting = false);
                     *record = listing.record();
                 }
-                Turn::Wait(reason) if reserve_timeout.is_some_and(|timeout| began.elapsed() >= timeout) => {
+                Turn::Wait(reason) if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) => {
                     return Err(transient(format!(
                         "--reserve-timeout has passed without {size} of far memory: {reason}"
                     )));

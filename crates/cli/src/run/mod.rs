@@ -75,7 +75,7 @@ pub struct Options {
     // reservations after another had filled the cluster. No gain in time was measured. Off by default because only the
     // user knows the peak, and what is held is lost to others. Turn it on for long jobs in a shared cluster; under a
     // quota it is required. See journal/cluster-reservations.md.
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(long, value_name = "SIZE", value_parser = values::large_size)]
     reserve: Option<u64>,
     /// Stop waiting for the reservation after this long, with status 75
     // It frees a node that would otherwise idle; it gains no speed. Off by default because only a scheduler can use the

@@ -16,7 +16,16 @@ pub fn find(name: &OsStr) -> Result<PathBuf> {
         false => anyhow!("cannot run {shown}: no such program"),
     })?;
     farside_launch::check_program(&path).map_err(anyhow::Error::msg)?;
-    Ok(path)
+    // A script is told the path by which it was run, so that stays as it was written.
+    if name.as_encoded_bytes().contains(&b'/') {
+        return Ok(name.into());
+    }
+    let folders = std::env::var_os("PATH").unwrap_or_default();
+    let within = |folder: PathBuf| if folder.as_os_str().is_empty() { ".".into() } else { folder }.join(name);
+    Ok(std::env::split_paths(&folders)
+        .map(within)
+        .find(|it| which::which(it).is_ok_and(|it| it == path))
+        .unwrap_or(path))
 }
 
 /// The runtime that belongs to this `farside`. A program that was linked with one elsewhere gets this one instead.

@@ -31,6 +31,9 @@ const LONGEST_SETTLING: Duration = Duration::from_secs(6);
 /// Between two appeals of a job that finds no room. Each costs the running jobs their extra copies for a while.
 const APPEAL_INTERVAL: Duration = Duration::from_secs(30);
 
+pub const SILENCE: &str = "etcd does not answer";
+const OTHERS_REGISTERING: &str = "others are registering with etcd again";
+
 /// What each lender holds for a job.
 struct Holds(Vec<(Member, u64)>);
 
@@ -43,18 +46,20 @@ pub enum Turn {
 
 /// Refuses a job that would wait for ever.
 pub fn check(job: &JobRecord, directory: &Directory) -> Result<()> {
-    check_quota(job, directory.quotas().map_err(cluster::with_cure)?.get(&job.owner).copied())?;
-    if job.reserved_bytes > 0 {
-        let roster = directory.roster().map_err(cluster::with_cure)?;
-        let mut expected = directory.departed().map_err(cluster::with_cure)?;
-        expected.retain(|gone| roster.iter().all(|it| it.member.address != gone.member.address));
-        check_size(job, &[&roster[..], &expected].concat())?;
-        check_size(job, &roster).map_err(|_| {
-            let size = show_size(job.reserved_bytes);
-            transient(format!("{size} fits only with lenders that have just stopped. Try again when they are back"))
-        })?;
+    check_quota(job, directory.quota_entries().map_err(cluster::with_cure)?.remove(&job.owner).transpose()?)?;
+    if job.reserved_bytes == 0 {
+        return Ok(());
     }
-    Ok(())
+    let roster = directory.roster().map_err(cluster::with_cure)?;
+    // While lenders are registering again, the queue decides.
+    if check_size(job, &roster).is_ok() || directory.is_settling().map_err(cluster::with_cure)? {
+        return Ok(());
+    }
+    let mut expected = directory.departed().map_err(cluster::with_cure)?;
+    expected.retain(|gone| roster.iter().all(|it| it.member.address != gone.member.address));
+    check_size(job, &[roster, expected].concat())?;
+    let size = show_size(job.reserved_bytes);
+    Err(transient(format!("{size} fits only with lenders that have just stopped. Try again when they are back")))
 }
 
 fn check_size(job: &JobRecord, roster: &[LenderRecord]) -> Result<()> {
@@ -101,6 +106,12 @@ pub struct Waiter {
     has_taken_a_heap: bool,
     /// The jobs whose reservations come before its own.
     earlier: Vec<JobRecord>,
+    /// The jobs for which lenders held room at the latest try.
+    reserved: Vec<JobId>,
+    /// Since when one of those has been missing from etcd.
+    unlisted_since: Option<Instant>,
+    /// etcd had no room for the news of the job's start.
+    is_etcd_full: bool,
 }
 
 impl Waiter {
@@ -115,6 +126,9 @@ impl Waiter {
             appealed_at: None,
             has_taken_a_heap: false,
             earlier: Vec::new(),
+            reserved: Vec::new(),
+            unlisted_since: None,
+            is_etcd_full: false,
         }
     }
 
@@ -128,7 +142,12 @@ impl Waiter {
     fn try_once(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
         let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
         self.appealed_at = before.appealed_at;
-        let silence = || Ok(Turn::Wait("etcd does not answer".to_owned()));
+        let silence = || Ok(Turn::Wait(SILENCE.to_owned()));
+        if before.is_etcd_full && matches!(directory.try_writing(), Err(Error::Full)) {
+            self.is_etcd_full = true;
+            return Ok(Turn::Wait(Error::Full.to_string()));
+        }
+        let settled_since = listing.lock().settled_since();
         // If the mark has gone before the lists are read, they are complete.
         let (settling, since) = (directory.is_settling(), before.settling_since.unwrap_or_else(Instant::now));
         self.settling_since = settling.as_ref().is_ok_and(|&is| is).then_some(since);
@@ -148,10 +167,13 @@ impl Waiter {
         if !is_settling {
             listing.edit(|record| record.place = record.place.or(jobs.places.get(&job.id).copied()));
         }
-        if !listing.lock().is_settled() {
+        if !jobs.registered.contains(&job.id) {
+            listing.lock().restore();
+        }
+        if settled_since.is_none() {
             return Ok(Turn::Wait(queue::REGISTERING.to_owned()));
         } else if is_settling {
-            return Ok(Turn::Wait("others are registering with etcd again".to_owned()));
+            return Ok(Turn::Wait(OTHERS_REGISTERING.to_owned()));
         }
 
         let (draining, members): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.draining);
@@ -192,14 +214,45 @@ impl Waiter {
                 has_silent_sibling && free_quota(&job, &jobs, &quotas, &[members, draining].concat(), secret);
             return Ok(Turn::Wait(reason));
         }
-        self.earlier = jobs;
-        Ok(match self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) {
-            Some(Holds(holds)) => Turn::Granted {
-                limit_bytes: quota.map(|_| job.reserved_bytes),
-                held: holds.into_iter().map(|(member, bytes)| (member.id, bytes)).collect(),
-            },
-            None => Turn::Wait(format!("it is next, but the lenders have no room yet{silent}")),
-        })
+        self.earlier.clone_from(&jobs);
+        let Some(holds) = self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) else {
+            return Ok(Turn::Wait(format!("it is next, but the lenders have no room yet{silent}")));
+        };
+        // An old disk's leases make its lists look current. A reservation that they lack may be this owner's.
+        if quota.is_some() && jobs::is_any_unlisted(self.reserved.drain(..), &jobs, directory).unwrap_or(true) {
+            self.unlisted_since = before.unlisted_since.or(Some(Instant::now()));
+        }
+        let obstacle = match self.unlisted_since.filter(|since| since.elapsed() < jobs::RELISTING_TIME) {
+            Some(_) => Some(OTHERS_REGISTERING.to_owned()),
+            None => self.leave_queue(listing, settled_since).err(),
+        };
+        if let Some(reason) = obstacle {
+            holds.release(job.id, secret);
+            return Ok(Turn::Wait(reason));
+        }
+        let held = holds.0.into_iter().map(|(member, bytes)| (member.id, bytes)).collect();
+        Ok(Turn::Granted { limit_bytes: quota.map(|_| job.reserved_bytes), held })
+    }
+
+    /// Has etcd record the job's start, under the lease with which it has read the lists. Otherwise it stays, for the reason given.
+    fn leave_queue(&mut self, listing: &Listing, settled_since: Option<Instant>) -> Result<(), String> {
+        listing.edit(|record| record.is_waiting = false);
+        let reason = loop {
+            let outcome = listing.lock().outcome();
+            if listing.lock().settled_since() != settled_since {
+                break SILENCE.to_owned();
+            }
+            match outcome {
+                Some(Ok(())) => return Ok(()),
+                Some(Err(error)) => {
+                    self.is_etcd_full = true;
+                    break error.to_string();
+                }
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        };
+        listing.edit(|record| record.is_waiting = true);
+        Err(reason)
     }
 
     /// The lenders may yet be restarted as they were.
@@ -283,7 +336,7 @@ fn take_holds(
     secret: &Secret,
     waiter: &mut Waiter,
 ) -> Option<Holds> {
-    let Waiter { silent, has_taken_a_heap, earlier, .. } = waiter;
+    let Waiter { silent, has_taken_a_heap, earlier, reserved, .. } = waiter;
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let reports = cluster::ask_all(members.iter().chain(draining), |member| {
         if silent.contains(&member.id) {
@@ -294,6 +347,8 @@ fn take_holds(
     });
     let lenders: Vec<_> =
         members.iter().chain(draining).zip(&reports).map(|(it, report)| (it, report.as_ref())).collect();
+    let accounts = reports.iter().flatten().flat_map(|report| &report.accounts);
+    *reserved = accounts.filter(|account| account.held_bytes > 0).map(|account| account.job).collect();
     let serving = &lenders[..members.len()];
     *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
     if std::mem::take(earlier).iter().filter(|job| upkeep::restore(job, &lenders, secret)).count() > 0 {
@@ -307,7 +362,7 @@ fn take_holds(
     if holds.ask(job, secret) {
         return Some(holds);
     }
-    Holds(holds.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job, secret);
+    holds.release(job, secret);
     None
 }
 
@@ -336,6 +391,10 @@ fn leaves_room_for_repair(bytes: u64, lenders: &[(&Member, Option<&Report>)]) ->
 }
 
 impl Holds {
+    fn release(self, job: JobId, secret: &Secret) {
+        Self(self.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job, secret);
+    }
+
     /// Asks all the lenders at once, and says whether each has granted its share.
     fn ask(&self, job: JobId, secret: &Secret) -> bool {
         let answers = cluster::ask_all(self.0.iter(), |(member, bytes)| {

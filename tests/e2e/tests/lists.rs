@@ -1,0 +1,188 @@
+//! Nothing is decided on lists that etcd has lost, cannot take, or has wrong.
+
+use std::time::Duration;
+
+use farside_e2e::{Cluster, Ledger, Run, Running, Signal, command, listening, signal, wait_until};
+
+fn curl(arguments: &[&str]) -> String {
+    command("curl").args(["--silent", "--noproxy", "*", "--write-out", " %{http_code}"]).args(arguments).success()
+}
+
+fn set_full(cluster: &Cluster, is_full: bool) {
+    let action = if is_full { "ACTIVATE" } else { "DEACTIVATE" };
+    let body = format!(r#"{{"action": "{action}", "alarm": "NOSPACE", "memberID": 1}}"#);
+    assert!(
+        curl(&[&format!("http://{}/v3/maintenance/alarm", cluster.etcd.address()), "--data", &body]).ends_with("200")
+    );
+}
+
+fn is_ready(cluster: &Cluster, lender: usize) -> bool {
+    let metrics = listening(cluster.process(lender).pid()).find(|&port| port != cluster.address(lender)).unwrap();
+    curl(&[&format!("http://{metrics}/ready")]).ends_with("200")
+}
+
+const PROBED: &[&str] = &["--capacity=8MiB", "--metrics=127.0.0.1:0"];
+const ALICES: &[&str] = &["--local-memory=48MiB", "--owner=alice", "--reserve=60MiB"];
+
+fn submit(cluster: &Cluster, options: &[&str]) -> Running {
+    cluster.run(&[ALICES, options].concat(), "sh").args(["-c", "echo started; read line"]).start()
+}
+
+/// Waits for the job to say `words`, and insists that it has not started.
+#[track_caller]
+fn waits_because(job: &Running, words: &str) {
+    wait_until(words, || job.stderr().contains(words) || !job.stdout().is_empty());
+    assert_eq!(job.stdout(), "");
+}
+
+fn cluster_with_a_quota() -> Cluster {
+    let cluster = Cluster::start(3, "192MiB");
+    cluster.farside(&["quota", "alice", "80MiB"]).success();
+    cluster
+}
+
+#[test]
+fn a_lender_with_a_new_secret_is_not_ready_while_one_with_the_old_lives() {
+    let mut cluster = Cluster::start(1, "8MiB");
+    std::fs::write(cluster.secret_file(), "a new secret").unwrap();
+    let new = cluster.add_lender_with(PROBED);
+    wait_until("a verdict", || is_ready(&cluster, new) || cluster.process(new).stderr().contains("another secret"));
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(!is_ready(&cluster, new));
+    cluster.kill(0);
+    wait_until("it to be ready", || is_ready(&cluster, new));
+}
+
+#[test]
+fn the_first_lender_in_an_emptied_etcd_waits_for_the_others() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let _job = Ledger::filled(&cluster, &[]);
+    cluster.kill(0);
+    cluster.pause(1);
+    cluster.wipe_etcd();
+    let new = cluster.add_lender_with(PROBED);
+    std::thread::sleep(Duration::from_millis(200));
+    // Its time must not run out on a busy machine.
+    cluster.pause(new);
+    cluster.resume(1);
+    let is_listed = |address| cluster.directory().members().unwrap().iter().any(|it| it.address == address);
+    wait_until("the other to register", || is_listed(cluster.address(1)));
+    cluster.resume(new);
+    std::thread::sleep(Duration::from_secs(7));
+    assert!(!is_ready(&cluster, new));
+    cluster.add_lender();
+    wait_until("it to be ready", || is_ready(&cluster, new));
+}
+
+#[test]
+fn a_wrong_secret_forgets_only_a_dead_lender() {
+    let cluster = Cluster::start(1, "8MiB");
+    let wrong = cluster.secret_file().with_extension("wrong");
+    std::fs::write(&wrong, "last year's").unwrap();
+    let mut forget = cluster.farside(&["drain", "--forget", &cluster.address(0).to_string()]);
+    forget.env("FARSIDE_SECRET_FILE", wrong).finish().failure(1, &["is alive", "FARSIDE_SECRET_FILE"]);
+    cluster.kill(0);
+    wait_until("its lease to lapse", || cluster.directory().members().unwrap().is_empty());
+    forget.success();
+    assert!(cluster.status().lenders.is_empty());
+}
+
+#[test]
+fn an_address_stays_with_the_lender_that_answers_there() {
+    let cluster = Cluster::start(1, "8MiB");
+    let advertise = format!("--advertise={}", cluster.address(0));
+    let usurp =
+        || cluster.farside(&["lend", "--capacity=8MiB", "--threads=1", "--listen=127.0.0.1:0", &advertise]).start();
+    let is_listed = || cluster.directory().roster().unwrap().iter().any(|it| it.pid == cluster.process(0).pid());
+    let usurper = usurp();
+    wait_until("a verdict", || usurper.stderr().contains("another lender answers") || !is_listed());
+    assert!(is_listed());
+    drop(usurper);
+
+    cluster.pause(0);
+    let _usurper = usurp();
+    wait_until("the entry to be replaced", || !is_listed());
+    cluster.resume(0);
+    wait_until("the entry to return", is_listed);
+}
+
+#[test]
+fn deleted_entries_of_lenders_and_of_a_waiting_job_return() {
+    let cluster = cluster_with_a_quota();
+    let first = submit(&cluster, &[]);
+    first.wait_for_output("started");
+    let second = submit(&cluster, &[]);
+    waits_because(&second, "quota");
+    let waiting = cluster.directory().jobs().unwrap().leased[1].id;
+    for prefix in ["/farside/1/lenders/", &format!("/farside/1/jobs/running/{waiting}")] {
+        command("etcdctl").args(["--endpoints", cluster.etcd.address(), "del", "--prefix", prefix]).success();
+    }
+    drop(first);
+    second.wait_for_output("started");
+}
+
+#[test]
+fn a_job_stays_in_the_queue_while_etcd_is_full() {
+    let cluster = cluster_with_a_quota();
+    let first = submit(&cluster, &[]);
+    first.wait_for_output("started");
+    let [second, third] = [(); 2].map(|()| {
+        let job = submit(&cluster, &[]);
+        waits_because(&job, "quota");
+        job
+    });
+    set_full(&cluster, true);
+    submit(&cluster, &[]).finish().failure(75, &["space exceeded"]);
+    drop(first);
+    waits_because(&second, "etcd is full");
+    set_full(&cluster, false);
+    second.wait_for_output("started");
+    waits_because(&third, "quota");
+}
+
+#[test]
+fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
+    let mut cluster = Cluster::start(0, "192MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    for _ in 0..3 {
+        cluster.add_lender_with(&["--capacity=192MiB", &through_proxy]);
+    }
+    cluster.farside(&["quota", "alice", "80MiB"]).success();
+    let restart_after = |cluster: &mut Cluster, script| {
+        cluster.etcd.kill();
+        command("sh").args(["-c", script]).current_dir(cluster.secret_file().parent().unwrap()).success();
+        cluster.etcd.restart().unwrap();
+    };
+    // This etcd does not sync its log.
+    std::thread::sleep(Duration::from_secs(1));
+    restart_after(&mut cluster, "cp -r etcd backup");
+    let first = submit(&cluster, &[&through_proxy]);
+    first.wait_for_output("started");
+    proxy.set_cut(true);
+    restart_after(&mut cluster, "rm -r etcd && mv backup etcd");
+    cluster.farside(&["quota", "alice", "80MiB"]).success();
+    let second = submit(&cluster, &[]);
+    waits_because(&second, "waiting");
+    proxy.set_cut(false);
+    waits_because(&second, "quota");
+    drop(first);
+    second.wait_for_output("started");
+}
+
+#[test]
+fn a_reserve_timeout_passes_while_etcd_is_dead_paused_or_full() {
+    let faults: [fn(&mut Cluster); 3] =
+        [|it| it.etcd.kill(), |it| signal(it.etcd.pid(), Signal::STOP), |it| set_full(it, true)];
+    let check = |fault: fn(&mut Cluster)| {
+        let mut cluster = cluster_with_a_quota();
+        let first = submit(&cluster, &[]);
+        first.wait_for_output("started");
+        // The reader of a pipe would also wait for an agent that kept it open.
+        let script = r#"set -o pipefail; farside run --reserve-timeout=8s "$@" true 2>&1 | cat >&2"#;
+        let second = cluster.command("bash").args(["-c", script, "bash"]).args(ALICES).start();
+        waits_because(&second, "quota");
+        fault(&mut cluster);
+        second.finish().failure(75, &["--reserve-timeout has passed"]);
+    };
+    std::thread::scope(|scope| faults.into_iter().for_each(|fault| _ = scope.spawn(move || check(fault))));
+}
