@@ -23,6 +23,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [`status` took 3 s for each suspended job that no lender knew](bugs/status-waits-for-each-suspended-job.md)
+- [After an `exec` or a `free`, a job did not wait for a second host](bugs/last-step-does-not-wait-for-a-second-host.md)
+- [Restarts in the first ten seconds of a suspension voided a reservation](bugs/restarts-void-a-newly-suspended-jobs-reservation.md)
+- [A new agent forgot a cancellation, and a background script](bugs/new-agent-forgets-a-cancellation.md)
 - [Jobs started unlisted while etcd was full](bugs/full-etcd-starts-unlisted-jobs.md)
 - [A job was admitted before a restored etcd had caught up](bugs/job-admitted-before-etcd-has-caught-up.md)
 - [`drain --forget` with a wrong secret removed a living lender](bugs/forget-with-a-wrong-secret-unlists-a-living-lender.md)

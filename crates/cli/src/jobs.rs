@@ -27,8 +27,11 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let have_all_answered = !answers.is_empty() && answers.iter().all(Result::is_ok);
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
-    let is_stopped = |job: &JobRecord| job.agent_address.map(roll_call::call) == Some(Presence::Stopped);
-    for job in jobs.lapsed.extract_if(.., |job| have_all_answered && !is_known(job) && !is_stopped(job)) {
+    let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
+    let gone = cluster::ask_all(unknown, |job| {
+        (job.agent_address.map(roll_call::call) != Some(Presence::Stopped)).then_some(job.id)
+    });
+    for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);
     }

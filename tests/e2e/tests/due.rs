@@ -42,6 +42,33 @@ fn so_does_a_suspended_jobs_and_the_next_job_waits() {
     ledger.run(&["allocate 64", "write", "check"]);
 }
 
+#[test]
+fn even_if_that_job_still_has_its_lease() {
+    let mut cluster = Cluster::start(3, "192MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=112MiB"]);
+    ledger.run(&["check"]);
+    let before = held(&cluster);
+    signal(cluster.agents()[0], Signal::STOP);
+    cluster.restart(0);
+    wait_until("the hold to be made again", || held(&cluster) == before);
+}
+
+#[test]
+fn a_job_that_has_had_far_memory_waits_for_a_second_host_after_an_exec_or_a_free() {
+    for command in ["exec", "free"] {
+        let mut cluster = Cluster::start(2, "256MiB");
+        let mut ledger = Ledger::start(&cluster, &[]);
+        ledger.run(&["allocate 96", command]);
+        wait_until("its memory to come back", || cluster.status().used_bytes() < 96 << 20);
+        cluster.kill(0);
+        ledger.begin("allocate 32");
+        let has_answered = || ledger.process.stdout().contains("#3 ");
+        wait_until("it to wait", || ledger.process.stderr().contains("waits for a second host") || has_answered());
+        cluster.add_lender();
+        assert_eq!(ledger.answer(), "ok");
+    }
+}
+
 /// A script that reads a line, and then starts a ledger with that before its name.
 fn script(cluster: &Cluster, options: &[&str]) -> Ledger {
     let mut job = cluster.run(&[&["--local-memory=96MiB"], options].concat(), "sh");

@@ -44,6 +44,25 @@ fn a_suspended_script_stays_listed_even_beyond_its_lenders_and_its_rerun_ends_it
 }
 
 #[test]
+fn the_agents_of_several_such_scripts_are_called_together() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let (jobs, directory) = ([(); 2].map(|()| script(&cluster, &NIGHTLY[..1])), cluster.directory());
+    let ports =
+        Vec::from_iter(directory.jobs().unwrap().leased.iter().map(|it| format!("{} ", it.agent_address.unwrap())));
+    cluster.agents().into_iter().chain(jobs.iter().map(Running::pid)).for_each(|pid| signal(pid, Signal::STOP));
+    wait_until("their leases to lapse", || directory.jobs().is_ok_and(|jobs| jobs.leased.is_empty()));
+    (0..2).for_each(|lender| cluster.restart(lender));
+    let mut status = cluster.farside(&["status"]).start();
+    wait_until("two calls at once", || {
+        if !status.is_running() {
+            status = cluster.farside(&["status"]).start();
+        }
+        let calls = farside_e2e::command("ss").args(["-tnH", "state", "established"]).success();
+        ports.iter().all(|port| calls.contains(port))
+    });
+}
+
+#[test]
 fn a_job_that_its_rerun_could_not_find_ends_although_that_is_over() {
     let mut cluster = Cluster::start(2, "64MiB");
     cluster.run(&NIGHTLY, "true").success();

@@ -46,6 +46,47 @@ fn steps_and_workers_are_far_before_and_after_the_death_of_an_agent() {
 }
 
 #[test]
+fn a_successor_carries_a_cancellation_out() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.run(&["--local-memory=48MiB", "--name=it", "--children=local"], "sh");
+    let job = job.args(["-c", r#"sh -c 'trap "" TERM; echo $$ ready; exec sleep 900'; true"#]).start();
+    job.wait_for_output("ready");
+    let cancel = cluster.farside(&["cancel", "--grace=5s", "it"]).start();
+    wait_until("the shell's end", || !job.is_running());
+    cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::KILL));
+    cancel.finish().success();
+    let left = job.stdout().split(' ').next().unwrap().parse().ok().filter(|&pid| farside_e2e::is_alive(pid));
+    assert_eq!(left.inspect(|&pid| signal(pid, Signal::KILL)), None);
+}
+
+#[test]
+fn and_keeps_a_script_that_has_outlived_the_first_process() {
+    const STEP: &str = "kept = bytes(80 << 20); print('far', flush=True); open('grown', 'w'); input()";
+    let script = r#"mkfifo grown; exec 3<&0
+        sh -c '/usr/bin/python3 -c "$0"; echo light; read _; /usr/bin/python3 -c "kept = bytes(80 << 20); input(7 * 11111)"; true' "$0" <&3 &
+        cat grown"#;
+    let (cluster, folder) = (Cluster::start(2, "128MiB"), farside_e2e::scratch());
+    let mut job = cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", script, STEP]).current_dir(&folder).start();
+    wait_until("the first process's end", || !job.is_running());
+    // The agent closes the job's standard error, and then sees who is left.
+    let standard_error = || {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", cluster.agents()[0])).unwrap().flatten();
+        files.filter_map(|it| it.path().read_link().ok()).any(|it| it.starts_with(std::env::temp_dir()))
+    };
+    wait_until("the agent to notice", || !standard_error());
+    job.send_line("");
+    wait_until("the step's end", || job.stdout().contains("light") && cluster.status().used_bytes() == 0);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    kill_agent(&cluster);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    job.send_line("");
+    wait_until("the next step", || job.stdout().contains("77777"));
+    assert!(cluster.status().used_bytes() >= 160 << 20);
+    job.send_line("");
+    wait_until("the job's end", || cluster.status().jobs.is_empty());
+}
+
+#[test]
 fn a_job_that_is_killed_together_with_its_agent_gives_its_memory_back() {
     let cluster = Cluster::start(2, "128MiB");
     let ledger = Ledger::filled(&cluster, &[]);

@@ -5,12 +5,13 @@
 
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use farside_directory::{Cancellation, Directory, JobRecord};
 use farside_launch::Event;
 use farside_wire::JobId;
 use rustix::process::Signal;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::mark::Mark;
 use super::tree::{Audience, Locals};
@@ -31,10 +32,11 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
     let shared_reason = Arc::clone(&reason);
     let signal = move |signal| locals.signal_with_the_others(signal);
     thread::spawn(move || {
-        let (mut obeyed, mut kill_at) = (None, None::<Instant>);
-        while kill_at.is_none_or(|at| Instant::now() < at) {
+        let (mut obeyed, mut kill_at) = audience.cancellation().unzip();
+        while kill_at.is_none_or(|at| now() < at) {
             watch.wait(POLL_INTERVAL);
             let Some(order) = watch.cancellation(job).filter(|order| obeyed.as_ref() != Some(order)) else { continue };
+            audience.note_cancellation(order.clone(), kill_at.unwrap_or(now().saturating_add(order.grace)));
             confirm(&directory, job, &order);
             if kill_at.is_none() {
                 let line = format!("{} has cancelled this job", order.by);
@@ -45,12 +47,12 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
                     audience.say(line.clone());
                     thread::sleep(NOTICE_TIME);
                 }
-                audience.note_cancellation();
                 signal(Signal::TERM);
                 let _ = reason.set(line);
             }
             // A later order may be more urgent.
-            kill_at = kill_at.into_iter().chain([Instant::now() + order.grace]).min();
+            let at = now().saturating_add(order.grace).min(kill_at.unwrap_or(Duration::MAX));
+            audience.note_cancellation(order.clone(), *kill_at.insert(at));
             obeyed = Some(order);
         }
         // A program that is just being replaced by an `exec` does not hear it.
@@ -62,6 +64,11 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
         }
     });
     shared_reason
+}
+
+/// Unlike an `Instant`, it can be handed to the next agent.
+fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
 /// A first process that has become another `farside run` hears only that job's agent.

@@ -39,6 +39,10 @@ pub enum Key {
     /// A descendant that is no part of the job, with its process.
     Seceded(u32),
     Figures,
+    /// The order that is being obeyed, and when to kill.
+    Cancellation,
+    /// A far process has outlived the first, so the job lasts as long as any with a seat.
+    Lasts,
     /// The job has ended, so nobody may call any more.
     Ended,
     /// All is done.

@@ -138,7 +138,7 @@ pub(crate) fn start(
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
         awaits_second_host,
-        is_child: seat != 0,
+        is_child: job != job.heap(1),
         limit_bytes: far_limit_bytes,
         count_reserved: place::count_reserved,
         ask_for_members: place::ask_for_members,

@@ -14,9 +14,9 @@ pub struct Config {
     /// How long a request waits for a slab that cannot serve it.
     pub unreachable_timeout: Duration,
     /// Whether writes, syncs and allocations wait without a limit while they lack only a second host. The first allocation of a
-    /// job's first process is refused all the same, as that job has nothing to lose yet.
+    /// job's first program is refused all the same, as that job has nothing to lose yet.
     pub awaits_second_host: bool,
-    /// Whether the heap is that of a later step, or of a forked worker.
+    /// Whether the heap is that of a later step, of a forked worker, or of a program after an `exec`.
     pub is_child: bool,
     /// A lender may always take this long to answer before it is suspected. It gets longer where answers are slow.
     pub least_patience: Duration,

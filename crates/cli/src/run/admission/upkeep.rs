@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farside_directory::{Directory, JobRecord};
+use farside_directory::{Directory, JobRecord, Jobs};
 use farside_lender::Report;
 use farside_wire::{LenderId, Member, Secret};
 
 use super::shares::{self, Share};
 use super::{Holds, room_bytes};
+use crate::roll_call::{self, Presence};
 use crate::{cluster, jobs};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,10 +55,13 @@ pub fn keep(
     });
 }
 
-/// A lender's part, for the jobs without a lease.
+/// A lender's part, for the jobs that have no lease, or whose agents have only just been stopped.
 pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
-    let silent = directory.jobs().into_iter().flat_map(|jobs| jobs.lapsed);
-    for job in silent.filter(|job| job.reserved_bytes > 0) {
+    let Ok(Jobs { mut leased, lapsed, .. }) = directory.jobs() else { return };
+    leased.retain(|job| job.reserved_bytes > 0 && !job.is_waiting);
+    let presences = cluster::ask_all(leased.iter(), |job| job.agent_address.map(roll_call::call));
+    let stopped = leased.into_iter().zip(presences).filter(|it| it.1 == Some(Presence::Stopped)).map(|it| it.0);
+    for job in stopped.chain(lapsed).filter(|job| job.reserved_bytes > 0) {
         let members = directory.members().unwrap_or_default();
         let reports = cluster::query_all(members.iter(), secret);
         restore(&job, &Vec::from_iter(members.iter().zip(reports.iter().map(|it| it.as_ref().ok()))), secret);

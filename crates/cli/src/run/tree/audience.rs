@@ -5,7 +5,9 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::Duration;
 
+use farside_directory::Cancellation;
 use farside_launch::{Event, Link};
 use farside_wire::{Member, Outlook, Whole, can_repair_any_loss};
 use rustix::process::{Signal, pidfd_send_signal};
@@ -19,7 +21,8 @@ pub struct Audience(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     notebook: Notebook,
-    is_cancelled: bool,
+    /// The order that is being obeyed, and when to kill, by the monotonic clock.
+    cancellation: Option<(Cancellation, Duration)>,
     /// That of the first process, while it lives.
     standard_error: Option<Arc<File>>,
     members: Vec<Member>,
@@ -52,7 +55,14 @@ impl State {
 impl Audience {
     pub fn new(pages: &Pages, notebook: Notebook) -> Self {
         let (members, unlisted, outlook) = pages.read(Key::Members).unwrap_or_default();
-        Self(Arc::new(Mutex::new(State { notebook, members, unlisted, outlook, ..State::default() })))
+        Self(Arc::new(Mutex::new(State {
+            notebook,
+            members,
+            unlisted,
+            outlook,
+            cancellation: pages.read(Key::Cancellation),
+            ..State::default()
+        })))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -125,12 +135,17 @@ impl Audience {
         self.state().processes.keys().copied().collect()
     }
 
-    pub fn note_cancellation(&self) {
-        self.state().is_cancelled = true;
+    pub fn note_cancellation(&self, order: Cancellation, kill_at: Duration) {
+        let state = &mut *self.state();
+        state.notebook.write(Key::Cancellation, state.cancellation.insert((order, kill_at)), &[]);
+    }
+
+    pub fn cancellation(&self) -> Option<(Cancellation, Duration)> {
+        self.state().cancellation.clone()
     }
 
     pub(super) fn is_cancelled(&self) -> bool {
-        self.state().is_cancelled
+        self.state().cancellation.is_some()
     }
 
     pub fn tell_all(&self, event: &Event) {

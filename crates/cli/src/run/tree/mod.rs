@@ -78,6 +78,8 @@ pub struct Tree {
     /// By seat.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
+    /// A far process has outlived the first.
+    lasts: bool,
     notebook: Notebook,
     audience: Audience,
     locals: Arc<Locals>,
@@ -109,6 +111,7 @@ impl Tree {
             callers,
             programs,
             heaps,
+            lasts: false,
             notebook,
             audience,
             locals,
@@ -125,7 +128,7 @@ impl Tree {
 
     /// Goes on where an earlier agent has left off, if there was one.
     pub fn take_over(&mut self, pages: &mut Pages) {
-        self.heaps = pages.read(Key::Heaps).unwrap_or(0);
+        (self.heaps, self.lasts) = (pages.read(Key::Heaps).unwrap_or(0), pages.has(Key::Lasts));
         for key in pages.keys() {
             if let Key::Unfreed(heap) = key {
                 self.freer.free_heap(heap, &self.audience.members());
@@ -178,11 +181,15 @@ impl Tree {
     /// Then serves those that it has left, until the job has ended. A cancellation keeps even small and local ones in it.
     /// Returns the status, if Farside has ended the job.
     pub fn serve_the_rest(&mut self) -> Option<i32> {
-        let (first, mut lasts) = (self.first.0, self.audience.is_cancelled());
+        let first = self.first.0;
         let is_far = |seat: &Seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != first;
         loop {
             let has_others = self.programs.values().any(|program| !program.has_ended());
-            lasts |= self.programs.values().any(|program| is_far(program.seat) && !program.has_ended());
+            if !self.lasts && self.programs.values().any(|program| is_far(program.seat) && !program.has_ended()) {
+                self.lasts = true;
+                self.notebook.write(Key::Lasts, &(), &[]);
+            }
+            let lasts = self.lasts || self.audience.is_cancelled();
             let expects_more = self.settings.has_far_children && self.commons.has_young() && !self.commons.is_closed();
             let is_held = lasts && has_others || expects_more || self.audience.is_cancelled() && self.locals.are_left();
             if !is_held && self.commons.close(|seat| has_others && is_far(seat)) {

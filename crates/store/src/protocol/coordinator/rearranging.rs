@@ -241,7 +241,7 @@ impl Coordinator {
     /// Whether a second host might be all that it lacks, and the job waits for one.
     fn lacks_only_a_host(&self, reservation: &Reservation, survey: &Survey) -> bool {
         self.peers.awaits_second_host
-            && (self.is_child || self.granted_bytes > 0)
+            && (self.is_child || self.view.read().peak_reserved_bytes > 0)
             && self.peers.is_cut_off()
             && reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum()
     }
