@@ -8,3 +8,4 @@
 - **Fix:** every run is judged by its peak, and a stopped one gives status 3. The doctor calls `farside run`'s own check of the runtime, and tries the reservation and the filter.
 - **Test:** `rehearse.rs`, `a_job_whose_globals…` and `a_hang_in_a_smaller_budget…`; `addresses.rs`, `the_doctor_fails_just_where_no_job_can_start`.
 - **Cost:** none.
+- **Attempts to break it:** a test from outside found that a run was refused the room that the last run's orphan still held. Each run now waits for the last one's job to end: `a_run_waits_for_the_child_that_the_last_one_has_left`.

@@ -115,3 +115,15 @@ time.sleep([10, 0, 1000][runs - 1])";
     let outcome = rehearse(&["--time-limit=30s", "/usr/bin/python3", "-c", job]);
     assert!(outcome.status == 3 && outcome.stdout.contains("did not end in time"), "{outcome:#?}");
 }
+
+#[test]
+fn a_run_waits_for_the_child_that_the_last_one_has_left() {
+    let job = "import os, time
+is_far = 'FARSIDE_CLUSTER' in os.environ
+assert not os.path.exists('child')
+kept = b'x' * (100 << 20)
+if not is_far: time.sleep(10)
+elif open('child', 'w') and not os.fork(): time.sleep(3); os.remove('child')
+os._exit(0)";
+    assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("For 3x"));
+}

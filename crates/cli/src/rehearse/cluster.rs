@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
@@ -66,6 +66,20 @@ impl PrivateCluster {
             bail!("the private cluster did not start. If memory is short, rehearse with a smaller input");
         }
         Ok(cluster)
+    }
+
+    /// A job lasts as long as a child that it has left behind, and keeps its room meanwhile.
+    pub fn await_jobs(&self, limit: Duration) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let status = self.farside().args(["status", "--json"]).output()?.stdout;
+            let status: serde_json::Value =
+                serde_json::from_slice(&status).context("the private cluster has failed")?;
+            if status["jobs"].as_array().is_none_or(Vec::is_empty) || start.elapsed() > limit {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
     }
 
     pub fn farside(&self) -> Command {
