@@ -98,12 +98,14 @@ pub fn run(options: &Options) -> Result<i32> {
     let cluster = PrivateCluster::start(&options.lenders, &local)?;
     let (mut points, mut stats, mut reserved_bytes, mut difference) = (Vec::new(), Stats::default(), 0, None);
     for budget_bytes in options.local_memory.map_or_else(|| local.needs().budgets(), |bytes| vec![bytes]) {
-        cluster.await_jobs(limit)?;
         eprintln!("farside: running it with {} of local memory", show_size(budget_bytes));
         let mut command = cluster.farside();
         command.args(["run", &format!("--local-memory={budget_bytes}"), "--stats"]).arg(&stats_path);
         let far = record("far", command.arg("--").args(&options.command), Some(limit))?;
         check_far_run(&far, budget_bytes)?;
+        if !far.was_stopped {
+            cluster.await_jobs(limit)?;
+        }
         let text = std::fs::read(&stats_path).with_context(|| format!("cannot read {}", stats_path.display()))?;
         stats = serde_json::from_slice(&text).context("cannot understand the far run's statistics")?;
         if !far.was_stopped {
