@@ -337,6 +337,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [One more flag kept a mapping local](bugs/mapping-with-another-flag-stays-local.md)
 - [A file in a reservation took lenders' memory](bugs/file-in-reservation-takes-lenders-memory.md)
 - [A job could not map addresses that it had just unmapped](bugs/mapping-at-just-freed-address-refused.md)
+- [An orphan's heap outstayed its orphan](bugs/orphans-heap-outstays-its-orphan.md)
+- [SIGTERM did not end a fork that waited for the lenders](bugs/fork-in-an-outage-ignores-sigterm.md)
+- [A job ended if the lenders had no room for a snapshot's old bytes](bugs/no-room-for-a-snapshot-ends-the-job.md)
 - [The allocator's bitmaps took a tight job over its budget](bugs/bitmaps-take-a-tight-job-over-its-budget.md)
 - [A child that could not start our threads ended its job](bugs/child-without-room-for-threads-ends-the-job.md)
 - [A fork ended the job if another thread took every free descriptor](bugs/fork-loses-a-race-for-descriptors.md)

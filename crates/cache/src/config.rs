@@ -29,9 +29,8 @@ pub struct Config {
     /// Called before each write to the lenders, before a line begins to take writes in sectors, and now and then while
     /// any does. Locks are held: it may end the job, and call nothing of the cache's.
     pub before_write: fn(),
-    /// Called when the snapshots that read a line at the first place must read it at the second. The first changes after the
-    /// return. Locks are held, as above.
-    pub redirect_snapshots: fn(StoredLine, StoredLine),
+    /// How to reach whoever reads the snapshots of forks.
+    pub forks: ForkHooks,
     /// Is told of each measure, and may name a new bound on the process, of at most `budget_bytes`. Eviction begins at once.
     pub share: fn(Standing) -> Option<usize>,
     /// Is called when as much as the whole budget has been evicted since the last call, but at most once a second. Whoever has kept memory
@@ -52,6 +51,20 @@ pub struct Standing {
     pub heap_bytes: usize,
 }
 
+/// See [`Config::forks`].
+#[derive(Clone, Copy, Debug)]
+pub struct ForkHooks {
+    /// Called when the snapshots that read a line at the first place must read it at the second. The first changes after the
+    /// return. Locks are held: it may end the job, and call nothing of the cache's.
+    pub redirect_snapshots: fn(StoredLine, StoredLine),
+    /// Called when the lenders have no room for a line's old bytes. It says whether it has had all snapshots released.
+    pub rescue_snapshots: fn() -> bool,
+    /// Whether other heaps of the job's are kept only for forked children.
+    pub has_estates: fn() -> bool,
+    /// Waits until those of them are freed whose children have gone.
+    pub await_room_of_estates: fn(),
+}
+
 impl Config {
     /// Everything switched on.
     pub fn new(budget_bytes: usize) -> Self {
@@ -64,7 +77,12 @@ impl Config {
             pacing: true,
             before_exit: |_| (),
             before_write: || (),
-            redirect_snapshots: |_, _| (),
+            forks: ForkHooks {
+                redirect_snapshots: |_, _| (),
+                rescue_snapshots: || false,
+                has_estates: || false,
+                await_room_of_estates: || (),
+            },
             share: |_| None,
             after_turnover: || (),
         }

@@ -58,7 +58,7 @@ pub use farside_store::{Class, Gather, Holders, Op, Refused, Slab, Store, Unreac
 
 pub use address::{PAGE_BYTES, PageSet};
 pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
-pub use config::{Config, MIN_BUDGET_BYTES, Standing, StartError, check};
+pub use config::{Config, ForkHooks, MIN_BUDGET_BYTES, Standing, StartError, check};
 pub use eviction::failures::SyncError;
 pub use eviction::room::{Loan, Room};
 pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};

@@ -43,7 +43,8 @@ fn filled(cache: &'static Cache) -> Far {
 #[test]
 fn parked_lines_come_back_and_are_not_missed() {
     let redirect_snapshots = |_, to: StoredLine| drop(SNAPSHOT.lock().unwrap().insert(to.start, to));
-    let config = Config { redirect_snapshots, ..Config::new(BUDGET_BYTES) };
+    let mut config = Config::new(BUDGET_BYTES);
+    config.forks.redirect_snapshots = redirect_snapshots;
     let cache = Cache::start(config, support::store(|_| ())).unwrap();
     assert!((0..50).any(|_| a_line_that_has_just_left_comes_back_whole(cache)));
     a_sync_saves_them(cache);

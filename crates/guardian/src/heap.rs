@@ -31,6 +31,10 @@ pub(crate) struct Heap {
     unsent: VecDeque<Message>,
     /// Those whose snapshots are in use.
     forks: BTreeSet<u64>,
+    /// Those of them whose children have asked for a sync.
+    pub synced: BTreeSet<u64>,
+    /// Those that have been [rescued](crate::rescue). The process takes them for released.
+    rescued: BTreeSet<u64>,
     /// By their addresses; the oldest version first.
     lines: HashMap<usize, Vec<Version>>,
 }
@@ -40,12 +44,15 @@ struct Version {
     forks: RangeInclusive<u64>,
     place: Place,
     holes: Vec<Range<usize>>,
+    /// What was at that place, once it has been rescued.
+    bytes: Option<Arc<Vec<u8>>>,
 }
 
 impl Heap {
     pub fn new(number: u32, copies: Copies, socket: Kept) -> Self {
-        let (copies, socket, (left_bytes, unsent, forks, lines)) = (Arc::new(copies), Some(socket), Default::default());
-        Self { number, copies, socket, left_bytes, is_untrimmed: true, unsent, forks, lines }
+        let (copies, socket, (left_bytes, unsent, forks, synced, rescued, lines)) =
+            (Arc::new(copies), Some(socket), Default::default());
+        Self { number, copies, socket, left_bytes, is_untrimmed: true, unsent, forks, synced, rescued, lines }
     }
 
     /// Adds to the snapshot of the latest fork.
@@ -57,8 +64,10 @@ impl Heap {
                 ((slab.id, offset), self.lines.entry(start).or_insert_with(|| Vec::with_capacity(1)));
             self.copies.note(slab);
             match versions.last_mut().filter(|last| previous.is_some_and(|previous| last.forks.contains(&previous))) {
-                Some(last) if (last.place, &last.holes) == (place, &holes) => last.forks = *last.forks.start()..=fork,
-                _ => versions.push(Version { forks: fork..=fork, place, holes }),
+                Some(last) if last.bytes.is_none() && (last.place, &last.holes) == (place, &holes) => {
+                    last.forks = *last.forks.start()..=fork
+                }
+                _ => versions.push(Version { forks: fork..=fork, place, holes, bytes: None }),
             }
         }
     }
@@ -73,14 +82,17 @@ impl Heap {
         self.lines.get(&(address - address % LINE_BYTES))?.iter().find(|version| version.forks.contains(&fork))
     }
 
-    /// `None` if what the fork's child lacks there is zeros.
+    /// `None` if what the fork's child lacks there is zeros, or has been rescued.
     pub fn place(&self, fork: u64, address: usize) -> Option<Place> {
-        let (slab, offset) = self.version(fork, address)?.place;
+        let (slab, offset) = self.version(fork, address).filter(|it| it.bytes.is_none())?.place;
         Some((slab, offset.saturating_add(u32::try_from(address % LINE_BYTES).expect("a line is small"))))
     }
 
-    /// Turns what has been read from the [place](Self::place) of `address` into the snapshot's bytes.
-    pub fn zero_holes(&self, fork: u64, address: usize, bytes: &mut [u8]) {
+    /// Turns what has been read from the [place](Self::place) of `address`, or else zeros, into the snapshot's bytes.
+    pub fn complete(&self, fork: u64, address: usize, bytes: &mut [u8]) {
+        if let Some(Version { bytes: Some(line), .. }) = self.version(fork, address) {
+            bytes.copy_from_slice(&line[address % LINE_BYTES..][..bytes.len()]);
+        }
         for hole in self.version(fork, address).iter().flat_map(|version| &version.holes) {
             let [start, end] = [hole.start, hole.end].map(|edge| edge.saturating_sub(address).min(bytes.len()));
             bytes[start.min(end)..end].fill(0);
@@ -90,7 +102,41 @@ impl Heap {
     /// Those that the snapshot of one fork needs, or those of all.
     pub fn slabs(&self, fork: Option<u64>) -> BTreeSet<SlabId> {
         let is_seen = |version: &&Version| fork.is_none_or(|fork| version.forks.contains(&fork));
-        self.lines.values().flatten().filter(is_seen).map(|version| version.place.0).collect()
+        self.lines
+            .values()
+            .flatten()
+            .filter(is_seen)
+            .filter(|it| it.bytes.is_none())
+            .map(|version| version.place.0)
+            .collect()
+    }
+
+    /// The lines of all snapshots that have not been rescued.
+    pub fn far_lines(&self) -> Vec<(usize, Place)> {
+        let all = self.lines.iter().flat_map(|(&start, versions)| versions.iter().map(move |version| (start, version)));
+        all.filter(|(_, version)| version.bytes.is_none()).map(|(start, version)| (start, version.place)).collect()
+    }
+
+    /// Takes what has been read of one of those, unless it has moved.
+    pub fn keep(&mut self, (start, place): (usize, Place), bytes: Vec<u8>) {
+        let (versions, bytes) = (self.lines.get_mut(&start).into_iter().flatten(), Arc::new(bytes));
+        versions
+            .filter(|it| it.place == place && it.bytes.is_none())
+            .for_each(|it| it.bytes = Some(Arc::clone(&bytes)));
+    }
+
+    /// Tells the process that it need keep no snapshot, but for one that it is still listing.
+    pub fn free_the_parent(&mut self, unborn: Option<u64>) {
+        for fork in self.forks.clone().into_iter().filter(|&fork| Some(fork) != unborn) {
+            if self.rescued.insert(fork) {
+                self.tell(Message::Released(fork));
+            }
+        }
+    }
+
+    /// Whether all of a fork's snapshot is on the lenders.
+    pub fn is_far(&self, fork: u64) -> bool {
+        self.lines.values().flatten().all(|version| version.bytes.is_none() || !version.forks.contains(&fork))
     }
 
     pub fn has_snapshots(&self) -> bool {
@@ -108,7 +154,10 @@ impl Heap {
         });
         self.copies.retain(&self.slabs(None));
         self.is_untrimmed = true;
-        self.tell(Message::Released(fork));
+        self.synced.remove(&fork);
+        if !self.rescued.remove(&fork) {
+            self.tell(Message::Released(fork));
+        }
     }
 
     pub fn tell(&mut self, message: Message) {

@@ -15,6 +15,7 @@ mod memory;
 mod parents;
 mod readers;
 mod reads;
+mod rescue;
 mod snapshot;
 mod userfault;
 
@@ -60,6 +61,9 @@ struct Guardian {
     heaps: HashMap<u32, (Shared<Heap>, Option<Shared<Snapshot>>)>,
     descendants: HashMap<u64, Descendant>,
     syncs: HashMap<u64, Sync>,
+    /// How many heaps are being trimmed, and the heaps whose processes wait for that.
+    trims: usize,
+    lacking_room: Vec<Shared<Heap>>,
     next_number: u64,
     buffer: Vec<u8>,
     /// Since when Farside has been seen to end the job.
@@ -83,6 +87,7 @@ struct Descendant {
 /// What a reader has done.
 enum Outcome {
     Read(Read, Place, Result<Vec<u8>, Unreachable>),
+    Rescued(rescue::Rescue, Result<Vec<u8>, Unreachable>),
     Counted {
         sync: u64,
         unsaved: usize,
@@ -157,7 +162,7 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
     // Each descendant takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let (heaps, descendants, syncs, next_number, ending_since) = Default::default();
+    let (heaps, descendants, syncs, trims, lacking_room, next_number, ending_since) = Default::default();
     let mut guardian = Guardian {
         settings,
         commons,
@@ -169,6 +174,8 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
         heaps,
         descendants,
         syncs,
+        trims,
+        lacking_room,
         next_number,
         buffer: vec![0; forks::MOST_REPORT_BYTES],
         ending_since,
@@ -189,6 +196,9 @@ impl Guardian {
             let _ = epoll::wait(&self.poller, rustix::buffer::spare_capacity(&mut events), timeout.as_ref());
             for key in events.drain(..).map(|event: epoll::Event| event.data.u64()) {
                 self.hear(Source::with_key(key), agent);
+            }
+            if !self.lacking_room.is_empty() {
+                self.make_room().unwrap_or_else(|ending| self.refuse(&ending));
             }
             pause = Some(TICK);
             if last_tick.elapsed() >= TICK {
@@ -215,10 +225,14 @@ impl Guardian {
                 ended.unwrap_or_else(|ending| self.refuse(&ending));
             }
             Outcome::Counted { sync, unsaved, effort } => self.end_sync(sync, unsaved, effort),
-            Outcome::Trimmed(None) => {}
-            Outcome::Trimmed(Some(heap)) => {
-                self.heaps.remove(&heap);
-                self.commons.estates.remove(|number, _| number == heap);
+            Outcome::Rescued(rescue, result) => match self.hear_parent(rescue.heap) {
+                Ok(()) => self.take_rescued(rescue, result),
+                Err(ending) => self.refuse(&ending),
+            },
+            Outcome::Trimmed(ended) => {
+                self.trims -= 1;
+                self.heaps.retain(|&heap, _| Some(heap) != ended);
+                self.commons.estates.remove(|heap, _| Some(heap) == ended);
             }
         }
     }

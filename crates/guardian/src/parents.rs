@@ -63,11 +63,10 @@ impl Guardian {
                 }
                 Some(Ok((Report::Moved(from, to), _))) => heap.borrow_mut().redirect(&from, to),
                 Some(Ok((Report::Leaving, _))) => {
-                    for descendant in Vec::from_iter(self.descendants.keys().copied()) {
-                        self.hear_messages(descendant).or_else(|why| self.blame(descendant, why))?;
-                    }
-                    heap.borrow_mut().tell(Message::Done);
+                    self.hear_descendants().map(|()| heap.borrow_mut().tell(Message::Done))?
                 }
+                Some(Ok((Report::LacksRoom, _))) => self.lacking_room.push(heap),
+                Some(Ok((Report::Rescue, _))) => self.begin_rescue(number),
                 Some(Err(Errno::PIPE)) => {
                     *unborn = None;
                     heap.borrow_mut().socket.take().inspect(|socket| self.poller.remove(socket));
@@ -78,7 +77,23 @@ impl Guardian {
         Ok(())
     }
 
-    /// Frees what no snapshot needs of the heaps whose processes have gone. Says whether to call again soon.
+    fn hear_descendants(&mut self) -> Result<(), Ending> {
+        let mut numbers = Vec::from_iter(self.descendants.keys().copied()).into_iter();
+        numbers.try_for_each(|number| self.hear_messages(number).or_else(|why| self.blame(number, why)))
+    }
+
+    /// Answers those that lack room, once all that could be freed has been.
+    pub(crate) fn make_room(&mut self) -> Result<(), Ending> {
+        Vec::from_iter(self.heaps.keys().copied()).into_iter().try_for_each(|heap| self.hear_parent(heap))?;
+        self.hear_descendants()?;
+        self.tend_heaps();
+        if self.trims == 0 {
+            self.lacking_room.drain(..).for_each(|heap| heap.borrow_mut().tell(Message::Done));
+        }
+        Ok(())
+    }
+
+    /// Frees what no snapshot needs of the heaps whose processes have gone. It tries once: the agent sees to it in the end. Says whether to call again soon.
     pub(crate) fn tend_heaps(&mut self) -> bool {
         let (commons, mut is_unsettled) = (self.commons, false);
         self.heaps.retain(|&number, (heap, _)| {
@@ -103,7 +118,7 @@ impl Guardian {
                 Effort::default().make(|patience| copies.release_all_but(&slabs, 4 * patience));
                 Outcome::Trimmed(is_last.then_some(number))
             });
-            heap.is_untrimmed = false;
+            (heap.is_untrimmed, self.trims) = (false, self.trims + 1);
             true
         });
         is_unsettled

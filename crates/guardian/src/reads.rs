@@ -39,7 +39,10 @@ impl Guardian {
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };
         let (heap, fork) = one.snapshot.borrow().origin();
         let (copies, mut bytes) = (Arc::clone(&heap.borrow().copies), vec![0; read.range.len()]);
-        let Some(place) = heap.borrow().place(fork, read.range.start) else { return self.deliver(read, &bytes) };
+        let Some(place) = heap.borrow().place(fork, read.range.start) else {
+            heap.borrow().complete(fork, read.range.start, &mut bytes);
+            return self.deliver(read, &bytes);
+        };
         self.readers.start(move |connections| {
             let result = read.effort.make(|patience| copies.read(place, &mut bytes, connections, patience));
             Outcome::Read(read, place, result.map(|()| bytes))
@@ -62,7 +65,7 @@ impl Guardian {
             _ if !is_awaited => Ok(()),
             _ if has_moved => self.begin_read(read),
             Ok(mut bytes) => {
-                heap.borrow().zero_holes(fork, read.range.start, &mut bytes);
+                heap.borrow().complete(fork, read.range.start, &mut bytes);
                 self.deliver(read, &bytes)
             }
             Err(error) if read.effort.has_outlasted(self.settings.unreachable_timeout) => {
@@ -86,6 +89,10 @@ impl Guardian {
     pub(crate) fn begin_sync(&mut self, sync: Sync, mut effort: Effort) {
         let Some(one) = self.descendants.get(&sync.descendant) else { return };
         let ((heap, fork), number) = (one.snapshot.borrow().origin(), self.next_number);
+        if !heap.borrow().is_far(fork) {
+            return;
+        }
+        heap.borrow_mut().synced.insert(fork);
         let (slabs, copies) = (heap.borrow().slabs(Some(fork)), Arc::clone(&heap.borrow().copies));
         let (is_thorough, awaits_second_host) = (sync.least_unsaved < usize::MAX, self.settings.awaits_second_host);
         self.syncs.insert(number, sync);

@@ -1,7 +1,7 @@
 //! The heaps that forked children still read. Such an *estate* outlasts its process, and the job lasts as long.
 //!
 //! A process lists its heap before a fork, and strikes it out when the last snapshot has been released. If the process has gone
-//! by then, the job's guardian frees the heap, and strikes it out.
+//! by then, the job's guardian strikes it out, and the agent sees to it that the heap is freed.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -34,7 +34,12 @@ impl Estates {
 
     /// Whether the heap with this number is one.
     pub fn has(&self, heap: u32) -> bool {
-        self.places.iter().filter_map(|place| halves(place.load(SeqCst))).any(|entry| entry.0 == heap)
+        self.heaps().any(|number| number == heap)
+    }
+
+    /// The numbers of all.
+    pub fn heaps(&self) -> impl Iterator<Item = u32> {
+        self.places.iter().filter_map(|place| Some(halves(place.load(SeqCst))?.0))
     }
 
     /// Whether there is none.

@@ -43,6 +43,10 @@ pub enum Report {
     Moved(StoredLine, StoredLine),
     /// The process is about to go. [`Message::Done`] says that all snapshots have been released that can be.
     Leaving,
+    /// The process has been refused far memory. `Done` says that all estates have been freed that can be.
+    LacksRoom,
+    /// Its snapshots cannot stay on the lenders. `Done` says that the guardian has copied and released them, or cannot.
+    Rescue,
 }
 
 /// How some of a child's far addresses get their pages.

@@ -92,7 +92,7 @@ fn wind_up(job: &Job) -> impl Sized + use<> {
     let turn = crate::halting::take_turn_to_end();
     crate::signals::refuse_unseen_handlers();
     crate::job::refuse_hidden_stores();
-    fork::take_leave(|| true);
+    fork::take_leave();
     job.report(None);
     farside_shelter::yield_to_ending();
     turn

@@ -172,8 +172,8 @@ fn start_heap(
             leave(status);
         }
     };
-    let (before_exit, redirect_snapshots) = (job::abandon, fork::redirect_snapshots);
-    job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker, redirect_snapshots })?;
+    let (before_exit, forks) = (job::abandon, fork::HOOKS);
+    job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker, forks })?;
     farside_shelter::follow_ending(before_exit)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
@@ -237,7 +237,7 @@ fn leave(status: c_int) {
         halting::shut_out_signals();
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
-        fork::take_leave(halt_the_program);
+        fork::take_last_leave(halt_the_program);
         farside_shelter::yield_to_ending();
         job::finish(status, halt_the_program);
         job::say_goodbye(halt_the_program);

@@ -21,6 +21,11 @@ impl JobId {
         Self(self.0 & u64::MAX >> Self::HEAPS.ilog2())
     }
 
+    /// Which of its job's heaps this is.
+    pub fn number(self) -> u32 {
+        (self.0 >> u32::BITS) as u32 >> (u32::BITS - Self::HEAPS.ilog2())
+    }
+
     /// The same job's heap of this number.
     #[must_use]
     pub fn heap(self, number: u32) -> Self {

@@ -72,7 +72,7 @@ as_on_local_memory! {
 #[test]
 fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
     for (case, words) in [
-        ("no_room_for_old_bytes", "no room to keep the old bytes"),
+        ("no_room_for_synced_bytes", "no room to keep the old bytes"),
         ("workers_that_cannot_be_served", "`mremap`"),
         ("worker_that_cannot_fork", "cannot fork"),
         ("fork_under_a_filter_against_its_needs", "forbids `socketpair`"),
@@ -82,6 +82,13 @@ fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
         let endings = outcome.stderr.lines().filter(|line| line.contains("`fork`"));
         assert!(outcome.stdout.is_empty() && endings.count() == 1, "{outcome:#?}");
     }
+}
+
+#[test]
+fn snapshots_become_local_if_the_lenders_have_no_room_for_them() {
+    let outcome = run("no_room_for_old_bytes", 256);
+    assert!(outcome.stderr.contains("now in local memory"), "{outcome:#?}");
+    assert_eq!(outcome.success(), "ok\n");
 }
 
 #[test]

@@ -166,3 +166,54 @@ fn a_playground_lets_an_orphan_finish() {
     playground.args(["playground", "--lenders=3", "--capacity=384MiB", "--", "farside", "run", "--local-memory=64MiB"]);
     assert_eq!(playground.arg(Program::compile("orphans.c", &[]).far).arg("exits").success(), RIGHT);
 }
+
+#[test]
+fn an_orphans_heap_is_freed_although_all_its_lenders_have_been_replaced() {
+    let mut cluster = Cluster::start(2, "384MiB");
+    let script = "sed -u -n 1q | \"$0\" $1 | cat; echo next; exec cat";
+    let mut family = Family::start(&cluster, &[], script, "exits");
+    for lender in 0..2 {
+        cluster.add_lender();
+        assert_eq!(cluster.stop(lender), 0);
+    }
+    assert_eq!(family.ask("end"), "next\n");
+    wait_until("the heap to be freed", || cluster.status().used_bytes() < 16 << 20);
+    family.finish().success();
+}
+
+#[test]
+fn an_orphan_that_has_been_waited_for_counts_against_no_quota() {
+    let (cluster, program) = (Cluster::start(3, "512MiB"), Program::compile("workers/after_an_orphan.c", &[]).stock);
+    cluster.farside(&["quota", "alice", "400MiB"]).success();
+    for _ in 0..4 {
+        let mut job = cluster.run(&["--owner=alice", "--reserve=160MiB", "--local-memory=64MiB"], &program);
+        assert_eq!(job.success(), "granted\n");
+    }
+}
+
+#[test]
+fn a_container_that_ends_under_an_orphan_leaves_nothing_on_the_lenders() {
+    if !rustix::process::geteuid().is_root() {
+        return farside_e2e::skip("only root can make a namespace of processes");
+    }
+    let cluster = Cluster::start(3, "384MiB");
+    for script in ["\"$@\"; exit", "\"$@\" | cat"] {
+        let mut container = cluster.command("unshare");
+        container.args(["-pf", "--mount-proc", "sh", "-c", script, "sh", "farside", "run", "--local-memory=64MiB"]);
+        let output = container.arg(Program::compile("orphans.c", &[]).far).arg("exits").success();
+        assert!(output == RIGHT || script.ends_with("exit") && output.is_empty(), "{output}");
+        wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+    }
+}
+
+#[test]
+fn sigterm_ends_a_fork_that_waits_for_a_second_host() {
+    let cluster = Cluster::start(2, "384MiB");
+    let mut job = cluster.run(&["--local-memory=64MiB"], Program::compile("workers/late_fork.c", &[]).stock).start();
+    job.wait_for_output("ready");
+    cluster.kill(0);
+    job.send_line("");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    job.signal(Signal::TERM);
+    assert_eq!(job.wait(), 128 + Signal::TERM.as_raw());
+}

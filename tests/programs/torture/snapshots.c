@@ -271,13 +271,24 @@ CASE(allocation_waits_for_a_brief_child) {
 }
 
 // They have no room for four more tables. Like most programs, this one does not expect its children to die.
-CASE(no_room_for_old_bytes) {
+static void overwrite_beside_children(int first_syncs) {
     uint8_t *data = filled(2 * LARGE, 0);
+    int go[2], ready[2];
+    CHECK(!pipe(go) && !pipe(ready));
     for (int generation = 0; generation < 4; generation++) {
-        if (!fork()) sleep(600), _exit(0);
+        if (!fork()) {
+            CHECK((generation || !first_syncs || !farside_sync()) && write(ready[1], "", 1) == 1);
+            _exit(close(go[1]) || read(go[0], &(char){0}, 1) || !is_filled(data, 2 * LARGE, generation));
+        }
+        CHECK(read(ready[0], &(char){0}, 1) == 1);
         fill(data, 2 * LARGE, generation + 1);
     }
+    close(go[1]);
+    for (int status; wait(&status) > 0;) CHECK(status == 0);
 }
+
+CASE(no_room_for_old_bytes) { overwrite_beside_children(0); }
+CASE(no_room_for_synced_bytes) { overwrite_beside_children(1); }
 
 // The job cannot follow this, and must not go on without its workers.
 CASE(workers_that_cannot_be_served) {

@@ -108,7 +108,7 @@ impl Keeper {
                     return if line.machine().epoch == epoch {
                         let places = [(place.slab, place.offset), (spot.shelf.slab, spot.offset)];
                         let [from, to] = places.map(|place| line.stored_at(place, &self.store));
-                        (self.config.redirect_snapshots)(from, to);
+                        (self.config.forks.redirect_snapshots)(from, to);
                         line.add_version(Some(spot))
                     } else {
                         self.free.push(spot)
@@ -128,6 +128,9 @@ impl Keeper {
                     if is_outage(&refused) {
                         self.config
                             .end_with(EXIT_UNREACHABLE, format_args!("far memory cannot be written twice: {refused}"));
+                    }
+                    if (self.config.forks.rescue_snapshots)() {
+                        return;
                     }
                     self.config.end_with(
                         EXIT_REFUSED,

@@ -356,9 +356,11 @@ impl AddressSpace {
     fn reserve(&self, space: &mut Space, object: Object, count: usize, limit: usize) -> Result<(), Refused> {
         let (began, phase) = (Instant::now(), self.lines.forks.phase());
         let patience = if self.waited_in_vain.load(Relaxed) == phase { PATIENCE / 50 } else { PATIENCE };
+        let mut has_estates = (self.config.forks.has_estates)();
         loop {
             let may_get_room = self.lines.errands.has_shelves();
             match self.try_reserve(space, object, count, limit) {
+                Err(_) if std::mem::take(&mut has_estates) => (self.config.forks.await_room_of_estates)(),
                 Err(_) if may_get_room && began.elapsed() < patience => std::thread::sleep(RETRY_PAUSE),
                 Err(refused) if may_get_room => {
                     self.waited_in_vain.store(phase, Relaxed);

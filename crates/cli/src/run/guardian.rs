@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use farside_launch::forks::{self, Message, WITHOUT_GUARDIAN};
 use farside_launch::{Commons, EXIT_REFUSED, Link, Settings};
 use farside_shelter::passing;
+use farside_wire::JobId;
 use rustix::io::Errno;
 
 use super::detached::isolate;
@@ -23,13 +24,13 @@ pub struct Guardian {
     commons: &'static Commons,
     /// The socket to the one that this agent has started, and its process id.
     own: Option<(OwnedFd, u32)>,
-    /// The latest heap that has outlasted its program, and since when.
-    latest: Option<(u32, Instant)>,
+    /// The heaps that have outlasted their programs, and since when.
+    estates: Vec<(JobId, Instant)>,
 }
 
 impl Guardian {
     pub fn new(commons: &'static Commons) -> Self {
-        Self { commons, own: None, latest: None }
+        Self { commons, own: None, estates: Vec::new() }
     }
 
     /// Returns the socket for the program that has this heap, and the guardian's process id. One is started if there is none.
@@ -45,14 +46,18 @@ impl Guardian {
         Ok((programs_end, id))
     }
 
-    /// This heap's program has ended, and a guardian will free it.
-    pub fn note_estate(&mut self, heap: u32) {
-        self.latest = Some((heap, Instant::now()));
+    /// Takes a heap whose program has ended. It comes out of [`Self::free_heaps`] once no forked child needs it.
+    pub fn bequeath(&mut self, heap: JobId) {
+        self.estates.push((heap, Instant::now()));
+    }
+
+    pub fn free_heaps(&mut self) -> impl Iterator<Item = JobId> {
+        self.estates.extract_if(.., |(heap, _)| !self.commons.estates.has(heap.number())).map(|(heap, _)| heap)
     }
 
     /// Whether room may be about to come free.
     pub fn is_busy(&self) -> bool {
-        self.latest.is_some_and(|(heap, since)| since.elapsed() < BRIEF_TIME && self.commons.estates.has(heap))
+        self.estates.iter().any(|(heap, since)| since.elapsed() < BRIEF_TIME && self.commons.estates.has(heap.number()))
     }
 
     /// Ends the job if any guardian has gone that children need.

@@ -7,17 +7,20 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use farside_cache::Fork;
+use farside_cache::{Fork, ForkHooks};
 use farside_launch::forks::{LINES_IN_A_REPORT, Message, Report, WITHOUT_GUARDIAN};
 use farside_shelter::PerProcess;
 use farside_store::StoredLine;
 use rustix_futex_sync::{Condvar, Mutex};
 
+use crate::glibc::post;
 use crate::job::Job;
 
-/// The longest that a stopped guardian delays an exit. A longer wait than the second time is slow.
-const PARTING_TIME: Duration = Duration::from_secs(5);
-const USUAL_PARTING_TIME: Duration = Duration::from_millis(50);
+/// The longest that a stopped guardian delays an exit or an allocation. A longer wait than the second time is slow.
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+const USUAL_ANSWER_TIME: Duration = Duration::from_millis(50);
+/// The longest that it may take to copy the snapshots.
+const RESCUE_TIME: Duration = Duration::from_secs(120);
 
 static GUARDIAN: PerProcess<Guardian> = PerProcess::empty();
 
@@ -33,7 +36,11 @@ pub(super) struct Guardian {
 struct State {
     /// While there are any, the heap is one of the job's estates.
     snapshots: usize,
-    is_answer_due: bool,
+    releases: u64,
+    questions: u64,
+    answers: u64,
+    /// The process is exiting, and its heap may be freed with it.
+    has_left: bool,
 }
 
 /// `None` in a forked child that has no heap, and in the child of a `vfork`.
@@ -50,8 +57,9 @@ pub(super) fn start(job: &'static Job, socket: OwnedFd) -> io::Result<&'static G
 /// Takes the snapshot of the fork that has frozen the heap, and hands it over with the guardian's end of the child's `connection`.
 /// The job must end if that fails.
 pub(super) fn hand_over_snapshot(connection: BorrowedFd) -> io::Result<()> {
-    let Guardian { job, heap, socket, state, .. } = GUARDIAN.get().ok_or(io::ErrorKind::NotConnected)?;
-    let mut state = state.lock();
+    let Guardian { job, heap, socket, state, answered } = GUARDIAN.get().ok_or(io::ErrorKind::NotConnected)?;
+    // Another thread's exit has come first.
+    let mut state = answered.wait_while(state.lock(), |state| state.has_left);
     if state.snapshots == 0 && !job.place.commons.estates.add(*heap, job.place.seat.guardian.load(SeqCst)) {
         return Err(io::Error::other("too many of the job's processes have left such children behind"));
     }
@@ -65,38 +73,86 @@ pub(super) fn hand_over_snapshot(connection: BorrowedFd) -> io::Result<()> {
     Report::Birth { fork: fork.0, start: job.cache.addresses().start }.send(socket, Some(connection))
 }
 
-/// See [`farside_cache::Config::redirect_snapshots`].
-pub(crate) fn redirect_snapshots(from: StoredLine, to: StoredLine) {
+pub(crate) const HOOKS: ForkHooks =
+    ForkHooks { redirect_snapshots, rescue_snapshots, has_estates, await_room_of_estates };
+
+fn redirect_snapshots(from: StoredLine, to: StoredLine) {
     let guardian = GUARDIAN.get().expect("it has been told of the snapshots");
     if Report::Moved(from, to).send(&guardian.socket, None).is_err() {
         guardian.job.cache.forks.end_job(WITHOUT_GUARDIAN);
     }
 }
 
-/// Call it before an exit or an `exec`. It waits to hear of the children that have just gone, so that the heap does not outlast
-/// this process for their sake.
-pub(crate) fn take_leave(may_wait: fn() -> bool) {
-    let Some(guardian) = get().filter(|guardian| guardian.state.lock().snapshots > 0) else { return };
-    guardian.state.lock().is_answer_due = true;
-    let is_awaited = |state: &mut State| state.is_answer_due;
-    let is_late = |time| guardian.answered.wait_timeout_while(guardian.state.lock(), time, is_awaited).0.is_answer_due;
-    if Report::Leaving.send(&guardian.socket, None).is_ok() && is_late(USUAL_PARTING_TIME) && may_wait() {
-        is_late(PARTING_TIME);
+fn rescue_snapshots() -> bool {
+    let Some(guardian) = get() else { return false };
+    let releases = || guardian.state.lock().releases;
+    let before = releases();
+    let is_done = guardian.ask(&Report::Rescue, RESCUE_TIME, || true) && releases() > before;
+    if is_done {
+        post(
+            "the lenders have no room to keep the old bytes of what the job changes beside its forked children. All that those \
+             have inherited is now in local memory, beyond the budget. Leave more room on the lenders",
+        );
+    }
+    is_done
+}
+
+fn has_estates() -> bool {
+    let commons = get().map(|guardian| guardian.job.place.commons);
+    commons.is_some_and(|commons| {
+        commons.has_spawned() && commons.estates.heaps().any(|heap| !commons.has_living_owner(heap))
+    })
+}
+
+fn await_room_of_estates() {
+    get().map(|guardian| guardian.ask(&Report::LacksRoom, ANSWER_TIME, || true));
+}
+
+/// Call it before an `exec`. It waits to hear of the children that have just gone, so that the heap does not outlast
+/// this program for their sake.
+pub(crate) fn take_leave() {
+    get().filter(|it| it.state.lock().snapshots > 0).map(|it| it.ask(&Report::Leaving, ANSWER_TIME, || true));
+}
+
+/// The same before an exit.
+pub(crate) fn take_last_leave(may_wait: fn() -> bool) {
+    let Some(guardian) = get() else { return };
+    guardian.state.lock().has_left = true;
+    let has_snapshots = || guardian.state.lock().snapshots > 0;
+    let are_children_left = has_snapshots() && guardian.ask(&Report::Leaving, ANSWER_TIME, may_wait) && has_snapshots();
+    // Nobody would be left to free the heap, but it is not certain that the children die.
+    if are_children_left && guardian.job.place.may_end_its_container() {
+        guardian.ask(&Report::Rescue, RESCUE_TIME, may_wait);
+        guardian.job.place.commons.close(|seat| seat.is_far.load(SeqCst));
     }
 }
 
 impl Guardian {
+    /// Says whether the answer has come in time. `may_wait` is asked again and again if that is slow.
+    fn ask(&self, question: &Report, patience: Duration, may_wait: fn() -> bool) -> bool {
+        let mut state = self.state.lock();
+        state.questions += 1;
+        let number = (state.questions, drop(state)).0;
+        let is_awaited = |state: &mut State| state.answers < number;
+        let comes_soon =
+            || self.answered.wait_timeout_while(self.state.lock(), USUAL_ANSWER_TIME, is_awaited).0.answers >= number;
+        let mut turns =
+            (0..patience.as_millis() / USUAL_ANSWER_TIME.as_millis()).take_while(|&turn| turn == 0 || may_wait());
+        question.send(&self.socket, None).is_ok() && turns.any(|_| comes_soon())
+    }
+
     fn listen(&self) {
         while let Ok((message, _)) = Message::receive(&self.socket) {
             let mut state = self.state.lock();
             if let Message::Released(fork) = message {
                 self.job.cache.forks.release(Fork(fork));
                 state.snapshots -= 1;
+                state.releases += 1;
                 if state.snapshots == 0 {
                     self.job.place.commons.estates.remove(|heap, _| heap == self.heap);
                 }
             } else {
-                state.is_answer_due = false;
+                state.answers += 1;
                 self.answered.notify_all();
             }
         }

@@ -39,7 +39,7 @@ use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use filters::expect_filter;
-pub(crate) use guardian::{redirect_snapshots, take_leave};
+pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;
 
@@ -225,9 +225,10 @@ pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
 fn prepare() {
     let Some(job) = JOB.get() else { return };
     job.place.commons.note_spawn();
-    let signals = SignalMask::block();
-    let here = (&raw const signals).addr();
+    let here = (&raw const job).addr();
     Thread::current().inside(|| {
+        // In here that spares the signals which simply end the process, as it may have to wait for the lenders.
+        let signals = SignalMask::block();
         let stack = [here - PAGE_BYTES, here, here + PAGE_BYTES].map(keep_writable);
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let mut room = None;
@@ -266,6 +267,8 @@ fn hand_over() {
             });
             forking.failure = connection.map(|socket| Connection::to(job).keep_childs(socket)).err();
         }
+        // The signals that were spared stay blocked too, until the fork's own mask is dropped.
+        drop(SignalMask::block_for_new_thread());
         FORKING.set(Some(forking));
     });
 }

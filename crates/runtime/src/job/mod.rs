@@ -20,7 +20,7 @@ use farside_cache::{Cache, MAX_POOL_BYTES, MIN_BUDGET_BYTES};
 use farside_heap::{Exhausted, Heap};
 use farside_launch::{Commons, Feed, Settings};
 use farside_shelter::Latest;
-use farside_store::{Store, StoredLine};
+use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::backing::FarMemory;
@@ -75,7 +75,7 @@ pub(crate) struct Hooks {
     pub(crate) before_exit: fn(i32),
     /// Tries to give a forked child of this process a heap of its own.
     pub(crate) start_worker: fn(&'static Job),
-    pub(crate) redirect_snapshots: fn(StoredLine, StoredLine),
+    pub(crate) forks: farside_cache::ForkHooks,
 }
 
 impl Job {
@@ -107,7 +107,7 @@ pub(crate) fn start(
     commons: &'static Commons,
     hooks: Hooks,
 ) -> Result<(), Box<dyn Error>> {
-    let (Hooks { tidy, before_exit, start_worker, redirect_snapshots }, older) = (hooks, JOB.get());
+    let (Hooks { tidy, before_exit, start_worker, forks }, older) = (hooks, JOB.get());
     let Settings {
         job,
         seat,
@@ -161,7 +161,7 @@ pub(crate) fn start(
         sections: !without.sections,
         pacing: !without.pacing,
         before_exit,
-        redirect_snapshots,
+        forks,
         share: place::exchange,
         after_turnover: farside_sections::give_back_unused,
         before_write: crate::soft_dirty::refuse_if_tracked,

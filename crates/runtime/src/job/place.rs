@@ -74,6 +74,14 @@ impl Place {
         self.is_far.get() == Some(&true)
     }
 
+    /// Whether this is the job's only far process, and the child of a container's first, which will probably exit next and so kill all others.
+    pub(crate) fn may_end_its_container(&self) -> bool {
+        const HOSTS_NAMESPACE: u64 = 0xefff_fffc;
+        let is_alone = self.commons.seats.iter().skip(1).all(|seat| !seat.is_far.load(SeqCst));
+        let is_contained = || rustix::fs::stat(c"/proc/self/ns/pid").is_ok_and(|it| it.st_ino != HOSTS_NAMESPACE);
+        self.is_first() && is_alone && rustix::process::getppid().is_some_and(|it| it.is_init()) && is_contained()
+    }
+
     /// Call it as the process exits. Says whether that is the end of the job, as it is whenever a container's first process exits.
     pub(super) fn end_job(&self) -> bool {
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
@@ -84,7 +92,7 @@ impl Place {
             true => self.commons.close(|seat| seat.is_far.load(SeqCst)),
             false => self.is_far() && !self.commons.has_young() && self.commons.close(|_| true),
         };
-        is_last || std::process::id() == 1
+        is_last || std::process::id() == 1 || self.is_first() && self.commons.is_closed()
     }
 }
 

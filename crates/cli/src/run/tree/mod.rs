@@ -131,7 +131,8 @@ impl Tree {
         (self.heaps, self.lasts) = (pages.read(Key::Heaps).unwrap_or(0), pages.has(Key::Lasts));
         for key in pages.keys() {
             if let Key::Unfreed(heap) = key {
-                self.freer.free_heap(heap, &self.audience.members());
+                self.guardian.bequeath(heap);
+                self.free_heaps();
             } else if let Key::Seat(index) = key
                 && let Some(((pid, heap), mut files)) = pages.take(key)
                 && let Some(process) = files.next().or_else(|| handle_of(pid).ok()).map(Arc::new)
@@ -216,6 +217,7 @@ impl Tree {
         ended.into_iter().for_each(|seat| self.retire(seat));
         self.answer_callers();
         self.guardian.end_job_if_killed();
+        self.free_heaps();
         // A step may need the room of the one before.
         if !self.freer.is_busy() && !self.guardian.is_busy() {
             self.follow_far_programs();
@@ -295,13 +297,17 @@ impl Tree {
         self.audience.remove(index, Some(pid).filter(|_| !stays));
         self.watch.end(index);
         let job_goes_on = index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed();
-        if self.commons.estates.has(seat.heap.load(SeqCst)) {
-            self.guardian.note_estate(seat.heap.load(SeqCst));
-        } else if seat.is_far.load(SeqCst) && job_goes_on {
-            self.freer.free_heap(heap, &self.audience.members());
+        if seat.is_far.load(SeqCst) && job_goes_on {
+            self.notebook.write(Key::Unfreed(heap), &(), &[]);
+            self.guardian.bequeath(heap);
+            self.free_heaps();
         }
         seat.clear(if stays { pid } else { 0 });
         self.notebook.erase(Key::Seat(index));
+    }
+
+    fn free_heaps(&mut self) {
+        self.guardian.free_heaps().for_each(|heap| self.freer.free_heap(heap, &self.audience.members()));
     }
 
     fn divide_budget(&mut self) {
