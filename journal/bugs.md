@@ -332,6 +332,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 ## Stock programs did not run as they are
 
 - [A script's `$0` was an absolute path](bugs/script-sees-another-name-for-itself.md)
+- [A forked child needed etcd after a rolling restart](bugs/child-needs-etcd-after-a-rolling-restart.md)
 - [Go 1.26's heap turned local](bugs/go-heap-turns-local.md)
 - [`mallinfo` and `M_PERTURB` ignored the far heap](bugs/mallinfo-ignores-the-far-heap.md)
 - [One more flag kept a mapping local](bugs/mapping-with-another-flag-stays-local.md)

@@ -29,3 +29,4 @@
 - **What was left:** they ran on if the agent was stopped, or might not trace the process.
 - **Last fix:** an exit no longer [waits for children](../fork-guardian.md), and can do without its other waits. So it makes those only once the threads are halted, or the agent has said that it holds them.
   `an_exit_does_not_wait_beside_threads_that_nobody_can_halt` in `forks.rs` was seen to fail without that. Such an exit still takes up to a quarter of a second. A slow lender then hears of it from the agent, and `--stats` may lack the last source lines.
+  That test then failed once on busy cores, while the exit awaited the agent's answer. The wait for the guardian is worth too little for that, and no longer asks the agent.

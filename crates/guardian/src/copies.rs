@@ -137,6 +137,15 @@ impl Copies {
         self.ask(|_, _| true, |lender, address| visit(lender, address, &self.secret, &errands, patience));
     }
 
+    /// Keeps up with the members, lest all that are known have gone when a copy is sought. It asks one, if that answers.
+    pub fn follow_members(&self, patience: Duration) {
+        let best = self.known.lock().lenders.iter().min_by_key(|(_, lender)| lender.failed_at).map(|(&id, _)| id);
+        self.meet_members(|id, _| Some(id) == best, patience);
+        if best.is_some_and(|best| self.known.lock().lenders[&best].failed_at.is_some()) {
+            self.meet_members(|_, _| true, patience);
+        }
+    }
+
     /// Learns of the lenders that the chosen ones list. If none of those answers, the job's deputy reads the directory.
     fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) {
         let lists =

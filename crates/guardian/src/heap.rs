@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Instant;
 
 use farside_abi::LINE_BYTES;
 use farside_launch::forks::Message;
@@ -27,6 +28,8 @@ pub(crate) struct Heap {
     pub left_bytes: u64,
     /// It may have slabs that no snapshot needs.
     pub is_untrimmed: bool,
+    /// When the members were last asked for, or the first of the snapshots came. `None` while they are being asked for.
+    pub followed_at: Option<Instant>,
     /// What the process has yet to be told. It may be stopped.
     unsent: VecDeque<Message>,
     /// Those whose snapshots are in use.
@@ -52,12 +55,27 @@ impl Heap {
     pub fn new(number: u32, copies: Copies, socket: Kept) -> Self {
         let (copies, socket, (left_bytes, unsent, forks, synced, rescued, lines)) =
             (Arc::new(copies), Some(socket), Default::default());
-        Self { number, copies, socket, left_bytes, is_untrimmed: true, unsent, forks, synced, rescued, lines }
+        Self {
+            number,
+            copies,
+            socket,
+            left_bytes,
+            is_untrimmed: true,
+            followed_at: Some(Instant::now()),
+            unsent,
+            forks,
+            synced,
+            rescued,
+            lines,
+        }
     }
 
     /// Adds to the snapshot of the latest fork.
     pub fn add(&mut self, fork: u64, lines: Vec<StoredLine>) {
         let previous = self.forks.range(..fork).next_back().copied();
+        if self.forks.is_empty() {
+            self.followed_at = self.followed_at.map(|_| Instant::now());
+        }
         self.forks.insert(fork);
         for StoredLine { start, slab, offset, holes } in lines {
             let (place, versions) =

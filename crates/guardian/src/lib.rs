@@ -93,6 +93,8 @@ enum Outcome {
         unsaved: usize,
         effort: Effort,
     },
+    /// It has asked for the members, for the heap with this number.
+    Followed(u32),
     /// With the heap's number, if nothing is left of it.
     Trimmed(Option<u32>),
 }
@@ -229,6 +231,9 @@ impl Guardian {
                 Ok(()) => self.take_rescued(rescue, result),
                 Err(ending) => self.refuse(&ending),
             },
+            Outcome::Followed(heap) => {
+                _ = self.heaps.get(&heap).map(|(heap, _)| heap.borrow_mut().followed_at.replace(Instant::now()))
+            }
             Outcome::Trimmed(ended) => {
                 self.trims -= 1;
                 self.heaps.retain(|&heap, _| Some(heap) != ended);

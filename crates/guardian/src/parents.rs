@@ -5,6 +5,7 @@ use std::os::fd::BorrowedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use farside_launch::forks::{Message, Report};
 use rustix::event::epoll::{self, EventFlags};
@@ -16,6 +17,8 @@ use crate::memory::{Ending, Memory};
 use crate::readers::Effort;
 use crate::snapshot::Snapshot;
 use crate::{Guardian, Outcome, Source, keep_socket};
+
+const MEMBERS_PERIOD: Duration = Duration::from_secs(1);
 
 impl Guardian {
     pub(crate) fn hear_agent(&mut self, agent: BorrowedFd) {
@@ -99,6 +102,16 @@ impl Guardian {
         self.heaps.retain(|&number, (heap, _)| {
             let heap = &mut *heap.borrow_mut();
             is_unsettled |= !heap.flush();
+            if heap.has_snapshots()
+                && commons.estates.has(number)
+                && heap.followed_at.take_if(|at| at.elapsed() >= MEMBERS_PERIOD).is_some()
+            {
+                let copies = Arc::clone(&heap.copies);
+                self.readers.start(move |_| {
+                    Effort::default().make(|patience| copies.follow_members(patience));
+                    Outcome::Followed(number)
+                });
+            }
             if heap.socket.is_some() || !heap.is_untrimmed {
                 return true;
             }

@@ -54,9 +54,14 @@ pub(crate) fn dial_by(
             Err(io::Error::new(io::ErrorKind::NotFound, "it has taken the job's memory back"))
         }
         (true, _) => Ok(stream),
-        (false, _) => Err(io::Error::new(io::ErrorKind::AddrInUse, "another lender answers at its address")),
+        (false, _) => Err(io::Error::new(io::ErrorKind::AddrInUse, Successor(found))),
     }
 }
+
+/// The lender that has answered in another's place.
+#[derive(Debug, thiserror::Error)]
+#[error("another lender answers at its address")]
+pub(crate) struct Successor(pub LenderId);
 
 /// The kernel reports a blocking socket's timeout as "would block", which tells a person nothing.
 fn name_silence(error: io::Error) -> io::Error {

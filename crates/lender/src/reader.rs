@@ -12,7 +12,7 @@ use farside_wire::{Checksum, Class, Epoch, Holder, JobId, LenderId, Member, Secr
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::caretaker::{Errand, Stock};
-use crate::dial::dial;
+use crate::dial::{Successor, dial};
 use crate::report::tell;
 use crate::rounds::run_there;
 
@@ -51,7 +51,7 @@ pub fn visit(
     run_there(dial(lender, address, secret, Role::Caretaker, timeout)?, errands)
 }
 
-/// The cluster's lenders, as one of them knows them.
+/// The cluster's lenders, as one of them knows them, or whichever has taken its address.
 pub fn list_members(
     lender: LenderId,
     address: SocketAddr,
@@ -59,7 +59,8 @@ pub fn list_members(
     job: JobId,
     timeout: Duration,
 ) -> io::Result<Vec<Member>> {
-    match tell(lender, address, secret, job.job(), Command::ListMembers, timeout)? {
+    let ask = |lender| tell(lender, address, secret, job.job(), Command::ListMembers, timeout);
+    match ask(lender).or_else(|error| ask(error.downcast::<Successor>()?.0))? {
         Outcome::Members(members) => Ok(members),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }

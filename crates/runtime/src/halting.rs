@@ -19,6 +19,7 @@
 //! Otherwise a thread could outlive its `SIGPIPE` or its alarm, and write a result that no stock run can.
 
 use std::cell::Cell;
+use std::sync::Once;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
@@ -115,20 +116,25 @@ fn block(signals: u64) {
 /// returns false. Says whether the exit may go on waiting.
 pub(crate) fn halt_the_program(listen: fn() -> bool) -> bool {
     if TICKS.fetch_add(1, SeqCst) > 0 {
-        return is_halted() || ARE_HELD.load(SeqCst);
+        return is_halted();
     }
     let is_allowed = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst);
     if has_other_threads() && is_allowed && !small_stacks::may_exist() && !small_stacks::is_any_full() && listen() {
         EXITING.store(std::process::id(), SeqCst);
         (0..SIGNALS).for_each(|_| send(std::process::id()));
-    } else if has_other_threads() {
-        ask_agent_to_hold();
     }
     if is_halted() {
         shut_out_signals();
         silence_timers();
     }
-    is_halted() || ARE_HELD.load(SeqCst)
+    is_halted()
+}
+
+/// For threads that could not be halted. They run on while the agent's answer is awaited, so ask only if the exit has much to gain.
+pub(crate) fn are_held_by_agent() -> bool {
+    static ASKED: Once = Once::new();
+    ASKED.call_once(ask_agent_to_hold);
+    ARE_HELD.load(SeqCst)
 }
 
 fn ask_agent_to_hold() {

@@ -237,10 +237,11 @@ fn leave(status: c_int) {
         halting::shut_out_signals();
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
-        fork::take_last_leave(halt_the_program);
+        let halt_or_hold = || halt_the_program() || halting::are_held_by_agent();
+        fork::take_last_leave(halt_the_program, halt_or_hold);
         farside_shelter::yield_to_ending();
-        job::finish(status, halt_the_program);
-        job::say_goodbye(halt_the_program);
+        job::finish(status, halt_or_hold);
+        job::say_goodbye(halt_or_hold);
         farside_shelter::yield_to_ending();
         exit_now(status)
     })

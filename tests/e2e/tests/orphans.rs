@@ -217,3 +217,18 @@ fn sigterm_ends_a_fork_that_waits_for_a_second_host() {
     job.signal(Signal::TERM);
     assert_eq!(job.wait(), 128 + Signal::TERM.as_raw());
 }
+
+#[test]
+fn a_child_needs_no_etcd_once_all_its_lenders_have_been_replaced() {
+    let mut cluster = Cluster::start(2, "384MiB");
+    let mut family = Family::start(&cluster, &["--unreachable-timeout=10s"], FIRST_PROCESS, "exits");
+    cluster.add_lender();
+    for lender in 0..2 {
+        assert_eq!(cluster.stop(lender), 0);
+        cluster.restart(lender);
+    }
+    cluster.etcd.kill();
+    assert_eq!(family.ask("check"), RIGHT, "{}", family.job.stderr());
+    cluster.etcd.restart().unwrap();
+    family.finish();
+}

@@ -115,14 +115,14 @@ pub(crate) fn take_leave() {
 }
 
 /// The same before an exit.
-pub(crate) fn take_last_leave(may_wait: fn() -> bool) {
+pub(crate) fn take_last_leave(may_wait: fn() -> bool, may_wait_for_a_rescue: fn() -> bool) {
     let Some(guardian) = get() else { return };
     guardian.state.lock().has_left = true;
     let has_snapshots = || guardian.state.lock().snapshots > 0;
     let are_children_left = has_snapshots() && guardian.ask(&Report::Leaving, ANSWER_TIME, may_wait) && has_snapshots();
     // Nobody would be left to free the heap, but it is not certain that the children die.
     if are_children_left && guardian.job.place.may_end_its_container() {
-        guardian.ask(&Report::Rescue, RESCUE_TIME, may_wait);
+        guardian.ask(&Report::Rescue, RESCUE_TIME, may_wait_for_a_rescue);
         guardian.job.place.commons.close(|seat| seat.is_far.load(SeqCst));
     }
 }
