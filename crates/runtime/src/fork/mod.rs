@@ -93,19 +93,14 @@ pub(crate) fn watch() -> io::Result<()> {
     register(before, after, after_in_child)
 }
 
-/// Takes the place of the function in which the C library's `fork` makes its system call. So the child is served before any code
-/// can touch far memory there, as the library does on its way to the handlers. Those alone must do if its code cannot be changed.
+/// Takes the place of the function in which the C library's `fork` makes its system call. So the child is served, and the parent's
+/// lines are thawed, before any code can touch far memory, as the library does on its way to the handlers. Those alone must do if its code cannot be changed.
 extern "C" fn fork_and_serve() -> pid_t {
     // SAFETY: that is the function that was called.
     let fork = || unsafe { diversion::wrapped() };
     let Some(prepared) = FORKING.take() else { return around(0, fork) };
     FORKING.set(Some(prepared));
-    hand_over();
-    let child = fork();
-    if child == 0 {
-        in_child();
-    }
-    child
+    complete(0, fork)
 }
 
 /// Keeps signals waiting during the forks of a profiling run. `fork` holds all of the allocator's locks, and the profiler
@@ -381,6 +376,11 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
 /// Makes a fork that the C library does not announce to its handlers. `fork` returns `in_the_child` there.
 fn around<T: PartialEq>(in_the_child: T, fork: impl FnOnce() -> T) -> T {
     prepare();
+    complete(in_the_child, fork)
+}
+
+/// Makes a fork that has been prepared.
+fn complete<T: PartialEq>(in_the_child: T, fork: impl FnOnce() -> T) -> T {
     hand_over();
     let result = fork();
     if result == in_the_child {
