@@ -15,3 +15,9 @@
 - **What is left:** if the job and its gatekeeper are both killed, and the children are not, those wait at their next missing page until somebody kills them.
 - **Attempts to break it:** a tester's notes: 20 jobs ended by SIGKILL or SIGSEGV, and 10 by killing the gatekeeper, with six children reading and three of them forking:
   no wrong byte, no process left; one message each in the first 20, and status 78 in the other 10.
+
+## Again, once the agent, the gatekeeper and the guardian were all killed
+
+A test from outside found it after [the guardian](../fork-guardian.md) had come: the parent no longer knew its children, so it ended with status 78 and left them waiting.
+A first process that ends without an agent now kills the job's others, unless one of those does. `a_job_that_loses_all_our_processes…` in `tests/e2e/tests/orphans.rs` was seen to fail without that.
+An orphan that loses all three, in a job with no far process left, still waits until it is killed.

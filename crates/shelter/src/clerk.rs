@@ -105,7 +105,7 @@ pub fn make(open: impl FnOnce() -> io::Result<OwnedFd> + Send) -> io::Result<Own
     make_or_replace(open, || None)
 }
 
-/// If the shelter is full, the file takes the number of one that is `spare`, which is never free meanwhile.
+/// The file takes the number of one that is `spare`, if there is one. That number is never free meanwhile.
 fn make_or_replace(
     open: impl FnOnce() -> io::Result<OwnedFd> + Send,
     spare: fn() -> Option<OwnedFd>,
@@ -113,14 +113,14 @@ fn make_or_replace(
     with_clerk(|clerk| {
         let Some(clerk) = clerk else { return try_shelter(open()?) };
         let turn = clerk.courier.lock().unwrap_or_else(PoisonError::into_inner);
-        let (courier, place) = (*turn, reserve(*turn).or_else(|error| spare().ok_or(error))?);
+        let (courier, place) = (*turn, spare().map_or_else(|| reserve(*turn), Ok)?);
         clerk.run(|| courier.collect(open()?.as_fd()))?;
         let _raised = crate::Raised::default();
         courier.deliver(place.as_fd()).map(|()| place)
     })
 }
 
-/// Like [`make`], for two descriptors that come into being together. If the shelter is full, they replace two that are `spare`.
+/// Like [`make`], for two descriptors that come into being together. They replace two that are `spare`, if there are any.
 pub fn make_pair(
     open: impl FnOnce() -> io::Result<(OwnedFd, OwnedFd)> + Send,
     spare: fn() -> Option<OwnedFd>,

@@ -141,17 +141,25 @@ fn leave(status: i32, wind_up: fn(i32), delay: Duration) -> ! {
     ending.wait_for(Step::FirstIsDone, WINDING_UP_TIME);
     if FIRST.is_ours() {
         ending.wait_for(Step::OthersAreStopped, if ending.has(Step::AgentIsGone) { HEAD_START } else { STOPPING_TIME });
+        // Forked children have no thread of ours, and would wait for their pages for ever.
+        if is_to_stand_in(ending) {
+            [Signal::STOP, Signal::KILL].into_iter().for_each(|signal| others::signal(ending, signal));
+        }
     } else if !std::ptr::eq(ending, &raw const ALONE) {
         outlast_the_others(ending, delay);
     }
     exit(status)
 }
 
+/// Whether the agent is gone, and the caller is the first to take its part.
+fn is_to_stand_in(ending: &Ending) -> bool {
+    ending.has(Step::AgentIsGone) && !ending.take_after(Step::AgentIsStoodInFor, Step::AgentIsStoodInFor)
+}
+
 /// Waits to be killed by the agent. If that is gone, or goes meanwhile, one of those that wait here does its work.
 fn outlast_the_others(ending: &Ending, delay: Duration) {
     let stand_in = || {
-        let is_chosen =
-            ending.has(Step::AgentIsGone) && !ending.take_after(Step::AgentIsStoodInFor, Step::AgentIsStoodInFor);
+        let is_chosen = is_to_stand_in(ending);
         if is_chosen {
             others::signal(ending, Signal::STOP);
             ending.take(Step::OthersAreStopped);

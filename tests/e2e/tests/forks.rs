@@ -147,9 +147,11 @@ fn named(name: &str, mark: &Path) -> u32 {
 #[test]
 fn a_fork_loses_no_descriptor_to_another_thread() {
     let cluster = Cluster::start(3, "256MiB");
-    let mut job = cluster.command("prlimit");
-    job.args(["--nofile=1024", "farside", "run", "--local-memory=64MiB"]);
-    assert_eq!(job.arg(Program::compile("workers/greedy_thread.c", &[]).stock).success(), "20\n");
+    for (limits, way) in [("1024", None), ("256:2048", None), ("256:2048", Some("closes"))] {
+        let mut job = cluster.command("prlimit");
+        job.arg(format!("--nofile={limits}")).args(["farside", "run", "--local-memory=64MiB"]);
+        assert_eq!(job.arg(Program::compile("workers/greedy_thread.c", &[]).stock).args(way).success(), "20\n");
+    }
 }
 
 #[test]

@@ -232,3 +232,23 @@ fn a_child_needs_no_etcd_once_all_its_lenders_have_been_replaced() {
     cluster.etcd.restart().unwrap();
     family.finish();
 }
+
+#[test]
+fn a_job_that_loses_all_our_processes_takes_its_child_along() {
+    let (cluster, mark) = (Cluster::start(2, "384MiB"), scratch());
+    let mut job = cluster.run(&["--local-memory=64MiB"], Program::compile("workers/late_fork.c", &[]).stock);
+    let mut family = Family { job: job.arg("stays").env("MARK", mark.path()).start(), mark };
+    assert_eq!([family.line(0), family.ask("")], ["ready\n", "child\n"]);
+    let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
+    for which in [Signal::STOP, Signal::KILL] {
+        ours.iter().for_each(|&process| signal(process, which));
+    }
+    family.await_end();
+    family.finish().failure(78, &[]);
+}
+
+#[test]
+fn a_rehearsal_is_not_refused_the_room_of_its_last_runs_orphan() {
+    let script = "import os, time; kept = b'x' * (200 << 20); os.fork() or time.sleep(8)";
+    farside_e2e::command("farside").args(["rehearse", "/usr/bin/python3", "-c", script]).success();
+}

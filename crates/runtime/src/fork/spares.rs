@@ -1,6 +1,6 @@
 //! Room for the descriptors that a fork needs, in a process that has used up its limit on open files.
 //!
-//! A few numbers are kept occupied by copies of one of our sockets, and make way for a fork that needs them. They lie in the
+//! A few numbers are kept occupied by copies of one of our sockets, and each fork uses those, so that no other thread can take or close its new ones. They lie in the
 //! shelter, unless the program lowers its hard limit below that. Then they are the highest that it may use, and it may take
 //! them over. Nothing here allocates. The callers take turns.
 
@@ -70,6 +70,7 @@ pub(super) fn close(file: OwnedFd, socket: BorrowedFd) {
     let is_owed = TAKEN.fetch_update(Relaxed, Relaxed, |taken| taken.checked_sub(1)).is_ok();
     let Some(place) = NUMBERS.iter().find(|number| is_owed && number.load(Relaxed) < 0) else { return };
     let arguments = [socket.as_raw_fd(), file.as_raw_fd(), libc::O_CLOEXEC].map(|word| word.cast_unsigned() as usize);
+    let _raised = farside_shelter::Raised::default();
     // SAFETY: both descriptors are ours.
     if unsafe { bypass(&Call::new(libc::SYS_dup3, &arguments)) }.is_ok() {
         place.store(file.into_raw_fd(), Relaxed);
