@@ -74,8 +74,8 @@ pub(crate) fn serve(call: &Call) -> Option<Verdict> {
 pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
     // SAFETY: passed on to the caller.
     let proceed = || unsafe { bypass(call) };
-    let [first, second, _, _, fifth, _] = call.arguments;
-    let (flags, stack) = match call.number {
+    let [first, second, third, _, fifth, _] = call.arguments;
+    let (flags, stack, words) = match call.number {
         libc::SYS_futex => {
             let word = if FIRST_WORD_WRITERS >> (second % 32) & 1 == 1 { first } else { fifth };
             wires::on_this_thread(|cache, thread| wires::set(cache, thread, Purpose::Futex(word), word));
@@ -86,12 +86,14 @@ pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
             wires::on_this_thread(|_, thread| wires::clear(thread, Purpose::Futex(word)));
             return Some(result);
         }
-        libc::SYS_fork => (0, 0),
-        libc::SYS_clone => (first as u64, second as u64),
-        libc::SYS_clone3 => CloneArguments::at(first).map(|arguments| (arguments.flags, arguments.stack))?,
+        libc::SYS_fork => (0, 0, [0; 4]),
+        libc::SYS_clone => (first as u64, second as u64, [third, 0, 0, 0]),
+        libc::SYS_clone3 => CloneArguments::at(first).map(|it| {
+            (it.flags, it.stack, [first, first.wrapping_add(second).wrapping_sub(1), it.handle, it.parent_id])
+        })?,
         _ => return None,
     };
-    (!has(flags, libc::CLONE_VM)).then(|| fork::by_system_call(flags, stack != 0, proceed))
+    (!has(flags, libc::CLONE_VM)).then(|| fork::by_system_call(flags, stack != 0, words, proceed))
 }
 
 fn refuse_bare_fork(name: &str) -> Verdict {
@@ -108,7 +110,9 @@ fn refuse_bare_fork(name: &str) -> Verdict {
 /// What matters here of the kernel's `struct clone_args`.
 struct CloneArguments {
     flags: u64,
+    handle: usize,
     child_id: usize,
+    parent_id: usize,
     stack: u64,
 }
 
@@ -118,7 +122,8 @@ impl CloneArguments {
         let mut fields = [0; 6 * 8];
         read_memory(address, &mut fields).filter(|&bytes| bytes == fields.len())?;
         let field = |index: usize| u64::from_ne_bytes(std::array::from_fn(|byte| fields[index * 8 + byte]));
-        Some(Self { flags: field(0), child_id: field(2).try_into().ok()?, stack: field(5) })
+        let [handle, child_id, parent_id] = [1, 2, 3].map(|index| field(index).try_into().unwrap_or(0));
+        Some(Self { flags: field(0), handle, child_id, parent_id, stack: field(5) })
     }
 }
 

@@ -183,6 +183,12 @@ fn a_child_that_has_no_room_for_our_threads_stays_local() {
 }
 
 #[test]
+fn a_fork_may_write_its_childs_id_to_far_memory() {
+    let (cluster, program) = (Cluster::start(3, "384MiB"), Program::compile("workers/far_child_id.c", &[]));
+    assert_eq!(cluster.run(&["--local-memory=48MiB"], program.stock).success(), "0 wrong\n");
+}
+
+#[test]
 fn a_rehearsal_fails_if_a_child_is_ended() {
     let mut rehearsal = command("farside");
     rehearsal.args(["rehearse", "--"]).arg(compile().far).args(["worker_that_cannot_fork", "4", "128"]);

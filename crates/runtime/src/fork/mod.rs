@@ -419,7 +419,9 @@ unsafe extern "C" fn clone(
     // The child's stack may be far, so it first goes on with its copy of ours, as after `fork`.
     let arguments = [flags.cast_unsigned() as usize, 0, parent_id.addr(), child_id.addr(), storage.addr()];
     // SAFETY: as above.
-    match by_system_call(arguments[0] as u64, false, || unsafe { bypass(&Call::new(libc::SYS_clone, &arguments)) }) {
+    match by_system_call(arguments[0] as u64, false, [parent_id.addr(), 0, 0, 0], || unsafe {
+        bypass(&Call::new(libc::SYS_clone, &arguments))
+    }) {
         // SAFETY: the caller gave this stack to the child.
         Ok(0) => exit_now(unsafe { call_on_stack(argument, start, stack) }),
         Ok(child) => c_int::try_from(child).unwrap_or(-1),
@@ -430,10 +432,12 @@ unsafe extern "C" fn clone(
     }
 }
 
-/// Makes a fork by `clone` or `clone3`, unless the child could not be served. The error is an `errno`.
+/// Makes a fork by `clone` or `clone3`, unless the child could not be served. The kernel may use those `words` in the parent,
+/// which cannot take a fault then. The error is an `errno`.
 pub(crate) fn by_system_call(
     flags: u64,
     has_own_stack: bool,
+    words: [usize; 4],
     fork: impl FnOnce() -> Result<usize, c_int>,
 ) -> Result<usize, c_int> {
     // The child would not return to us, or would close the job's descriptors, or would lose our thread-local variables.
@@ -446,7 +450,14 @@ pub(crate) fn by_system_call(
         });
         return Err(libc::EINVAL);
     }
-    around(Ok(0), fork)
+    let wires = Thread::current().inside(|| words.map(keep_writable));
+    let child = around(Ok(0), fork);
+    if child == Ok(0) {
+        std::mem::forget(wires)
+    } else {
+        Thread::current().inside(|| drop(wires))
+    }
+    child
 }
 
 #[unsafe(naked)]
