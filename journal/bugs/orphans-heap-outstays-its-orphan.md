@@ -12,4 +12,3 @@ A test from outside found these three within a quarter of an hour of [the guardi
 
 - **Rejected for the last:** saying goodbye regardless. The init may live on, and then the child would lose its heap.
 - **Cost:** such an exit takes the time of that copy, and a child that does live on is local, as it was before the guardian. If the copy cannot be made, this is [a killed container](killed-container-keeps-its-memory.md).
-- **A fourth:** `farside rehearse` began its next run while the last one's orphan held the room. It now cancels what each far run leaves.

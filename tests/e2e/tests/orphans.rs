@@ -246,9 +246,3 @@ fn a_job_that_loses_all_our_processes_takes_its_child_along() {
     family.await_end();
     family.finish().failure(78, &[]);
 }
-
-#[test]
-fn a_rehearsal_is_not_refused_the_room_of_its_last_runs_orphan() {
-    let script = "import os, time; kept = b'x' * (200 << 20); os.fork() or time.sleep(8)";
-    farside_e2e::command("farside").args(["rehearse", "/usr/bin/python3", "-c", script]).success();
-}

@@ -100,12 +100,8 @@ pub fn run(options: &Options) -> Result<i32> {
     for budget_bytes in options.local_memory.map_or_else(|| local.needs().budgets(), |bytes| vec![bytes]) {
         eprintln!("farside: running it with {} of local memory", show_size(budget_bytes));
         let mut command = cluster.farside();
-        command
-            .args(["run", "--name=rehearsal", &format!("--local-memory={budget_bytes}"), "--stats"])
-            .arg(&stats_path);
+        command.args(["run", &format!("--local-memory={budget_bytes}"), "--stats"]).arg(&stats_path);
         let far = record("far", command.arg("--").args(&options.command), Some(limit))?;
-        // What it has left behind would keep the next run's room. This fails if there is nothing.
-        cluster.farside().args(["cancel", "--grace=0s", "rehearsal"]).output()?;
         check_far_run(&far, budget_bytes)?;
         if !far.was_stopped {
             cluster.await_jobs(limit)?;
