@@ -23,6 +23,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Lenders that kept shedding connections could end a job](bugs/shed-connections-end-a-job.md)
+- [Lenders that were apart did not go through a job's new agent](bugs/lenders-do-not-bridge-through-a-new-agent.md)
 - [`status` took 3 s for each suspended job that no lender knew](bugs/status-waits-for-each-suspended-job.md)
 - [After an `exec` or a `free`, a job did not wait for a second host](bugs/last-step-does-not-wait-for-a-second-host.md)
 - [Restarts in the first ten seconds of a suspension voided a reservation](bugs/restarts-void-a-newly-suspended-jobs-reservation.md)

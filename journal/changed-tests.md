@@ -397,9 +397,9 @@ No second reader has seen these.
 | `a_job_leaves_the_allocator_of_glibc_alone` calls `__libc_mallinfo`, with the same limit | `mallinfo2` now counts the far heap too |
 | `a_reservation_takes_memory_only_where_it_is_open` trims the heap before it demands that the object has gone | Its addresses now stay for a while. It also demands that no line is committed before that |
 
-## Slow lenders, and one host
+## Slow lenders, and lenders that are apart
 
 | Change | Verdict |
 |---|---|
 | `--expect-slow-lenders` is gone | Stricter: every campaign fails on that notice again |
-| `one_host_is_given_nothing…` waits for its job to start before it kills the other host | As strict. The kill raced with the admission, which now asks for two hosts |
+| `lenders_that_cannot_call_each_other…` failed once, at a load average of 180 | Its proxy read the machine's whole table of sockets for each call, so calls timed out. By its log a slab was never repaired; `farside status`, whose calls took the same proxy, must have missed that slab, and the test killed its last copy. The proxy now looks only at the lenders' descriptors, and the test believes only a status in which all living lenders answer. Stricter: it also replaces the agent first |

@@ -229,7 +229,7 @@ impl Worker {
         let connections = self.connections.iter().map(|(_, connection)| connection);
         let mut idle: Vec<_> = connections.filter(is_idle).map(|it| (it.moved_at, it.id)).collect();
         idle.sort_unstable();
-        idle.iter().take(idle.len().div_ceil(8)).for_each(|&(_, id)| self.reject(id, &"descriptors are short"));
+        idle.iter().take(idle.len().div_ceil(8)).for_each(|&(_, id)| self.shed_one(id, "descriptors are short"));
         if idle.is_empty() {
             self.sweep_at = self.sweep_at.min(self.now + IDLE_AFTER);
         } else {
@@ -472,7 +472,7 @@ impl Worker {
             let is_session = |it: &Connection| it.queue() == Queue::Control && it.job().is_some();
             let stalled = self.holders().min_by_key(|it| (is_session(it), it.waits_for_lenders(), it.moved_at));
             let Some(stalled) = stalled else { return };
-            self.reject(stalled.id, &"it has stood still the longest, and buffers are short");
+            self.shed_one(stalled.id, "it has stood still the longest, and buffers are short");
         }
     }
 
@@ -484,6 +484,11 @@ impl Worker {
         for id in overstayers.map(|(_, connection)| connection.id).collect::<Vec<_>>() {
             self.close(id);
         }
+    }
+
+    fn shed_one(&mut self, id: ConnectionId, reason: &str) {
+        self.state.ledger.read().shed_connections.fetch_add(1, Ordering::Relaxed);
+        self.reject(id, &reason);
     }
 
     fn reject(&mut self, id: ConnectionId, reason: &dyn std::fmt::Display) {

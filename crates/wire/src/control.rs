@@ -370,6 +370,8 @@ pub struct Answer {
     pub served_bytes: u64,
     /// Likewise, all that has been written to it.
     pub written_bytes: u64,
+    /// How many connections it has closed because it was crowded. Losing one of those says nothing against the way to it.
+    pub shed_connections: u64,
     /// How long the slowest of the requests that are still moving, of any job, has lately been waited for. A connection
     /// that has been quiet for no longer than that may just be waiting its turn.
     pub slowest_request: Duration,

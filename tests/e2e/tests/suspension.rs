@@ -61,11 +61,18 @@ fn a_suspended_job_outlives_a_crash_of_each_lender_and_finds_their_successors_wi
 fn lenders_that_cannot_call_each_other_repair_and_drain_a_stopped_jobs_data_through_its_agent() {
     let mut cluster = Cluster::with_options(4, &["--capacity=160MiB", "--stop-timeout=1h", "--tls"], true);
     let mut ledger = Ledger::filled(&cluster, &[]);
+    let first = cluster.agents()[0];
+    signal(first, Signal::KILL);
+    wait_until("a new agent", || cluster.agents().iter().any(|&agent| agent != first));
     ledger.process.signal(Signal::STOP);
     let pids = Vec::from_iter((0..4).map(|lender| cluster.process(lender).pid()));
     (0..4).for_each(|lender| cluster.proxy(lender).refuse(&pids));
     cluster.kill(0);
-    cluster.wait_for_repair();
+    // A slab does not count if none of its lenders answers in time.
+    wait_until("repair", || {
+        let status = cluster.status();
+        status.under_replicated_bytes == 0 && status.lenders[1..].iter().all(|it| it.up && it.used_bytes > 0)
+    });
     assert_eq!(cluster.stop(1), 0);
     cluster.process(2).wait_for_output("goes through a job's agent");
     cluster.kill(2);

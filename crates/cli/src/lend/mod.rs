@@ -301,7 +301,13 @@ fn serve(
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
         }
         let states = watch.states(lender.jobs());
-        let agent = |&job| Some((job, agents.get(&job).copied().or_else(|| watch.agent_address(job))?));
+        // An agent may have been replaced. Reading every job's entry each time would cost a large cluster too much.
+        let reread = fastrand::choice(states.keys());
+        let agent = |job| {
+            let known = agents.get(job).copied();
+            let listed = (known.is_none() || reread == Some(job)).then(|| watch.agent_address(*job)).flatten();
+            Some((*job, listed.or(known)?))
+        };
         agents = states.keys().filter_map(agent).collect();
         lender.set_agents(agents.values().copied().collect());
         let absent = states.iter().filter(|&(&job, &state)| state == JobState::Lapsed && !lender.is_connected(job));

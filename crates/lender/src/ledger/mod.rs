@@ -189,6 +189,8 @@ pub struct Ledger<M> {
     lock: Option<(JobId, u64)>,
     /// The answer to [`Command::ListMembers`].
     pub members: Vec<Member>,
+    /// See [`Answer::shed_connections`].
+    pub shed_connections: AtomicU64,
     /// It has to be rid of all that it holds.
     pub is_draining: bool,
     /// Incomplete copies take no writes while their [notes](Fill) take more memory than this.
@@ -216,6 +218,7 @@ impl<M> Ledger<M> {
             ended: VecDeque::new(),
             lock: None,
             members: Vec::new(),
+            shed_connections: AtomicU64::new(0),
             is_draining: false,
             max_notes_bytes: usize::MAX,
             notes_bytes: Arc::default(),
@@ -509,6 +512,7 @@ impl<M> Ledger<M> {
             room: self.room(job),
             served_bytes: self.served_bytes(),
             written_bytes: 0,
+            shed_connections: self.shed_connections.load(Ordering::Relaxed),
             slowest_request: Duration::ZERO,
         }
     }

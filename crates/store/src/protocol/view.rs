@@ -89,6 +89,8 @@ pub(crate) struct Contact {
     pub is_copying: bool,
     /// Writes may be relayed from it and to it.
     pub relays: bool,
+    /// It has lately closed connections because it was crowded.
+    pub sheds: bool,
     /// How long it says that a request may take, rounded up so that this seldom changes.
     pub slowest_request: Duration,
 }

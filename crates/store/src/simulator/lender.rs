@@ -143,6 +143,10 @@ impl Lender {
         copies.find(|&(job, id, _)| (job, id) == (JOB, slab)).map(|(_, _, copy)| copy.memory().get())
     }
 
+    pub fn serves_data_on(&self, connection: u64) -> bool {
+        self.accepted.get(&connection).is_some_and(|accepted| !matches!(accepted.role, Role::Control(..)))
+    }
+
     pub fn is_applying(&self, connection: u64) -> bool {
         self.is_alive && self.accepted.get(&connection).is_some_and(|accepted| accepted.applying.is_some())
     }

@@ -320,6 +320,11 @@ fn slow_lenders_that_shed_connections_are_never_unreachable() {
 }
 
 #[test]
+fn nor_are_those_that_shed_every_connection_for_longer_than_the_timeout() {
+    run_each(0..50, |seed| World::new(seed).run_with_all_shed(seed));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..10), run(0..10));
 }

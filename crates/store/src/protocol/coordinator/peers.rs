@@ -87,6 +87,9 @@ pub(super) struct Lender {
     pub account: Option<u64>,
     pub served_bytes: Option<u64>,
     pub slowest_request: Duration,
+    shed_connections: Option<u64>,
+    /// When that last grew, if that was lately.
+    shed_at: Option<Duration>,
     /// The pulls that it is the source of, and the target of.
     pub pulls_out: usize,
     pub pulls_in: usize,
@@ -148,6 +151,8 @@ impl Lender {
             account: None,
             served_bytes: None,
             slowest_request: Duration::ZERO,
+            shed_connections: None,
+            shed_at: None,
             pulls_out: 0,
             pulls_in: 0,
             shunned_until: Duration::ZERO,
@@ -249,6 +254,7 @@ impl Lender {
             is_up: self.is_up(),
             is_copying: self.pulls_in + self.pulls_out > 0 || self.is_slow,
             relays: self.relays && !self.is_doubted && !self.is_slow,
+            sheds: self.shed_at.is_some(),
             slowest_request: self.slowest_request,
         }
     }
@@ -621,6 +627,10 @@ impl Peers {
             lender.is_listed_as_draining = answer.room.is_draining;
         }
         let has_changed = lender.update_member();
+        lender.shed_at.take_if(|at| self.now >= *at + 2 * HEARTBEAT_PERIOD);
+        if lender.shed_connections.replace(answer.shed_connections).is_some_and(|old| old < answer.shed_connections) {
+            lender.shed_at = Some(self.now);
+        }
         let slowest_request = round_up(answer.slowest_request);
         if std::mem::replace(&mut lender.slowest_request, slowest_request) != slowest_request || was_suspect {
             self.publish();

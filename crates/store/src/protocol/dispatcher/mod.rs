@@ -481,6 +481,7 @@ impl<P: Payload> Dispatcher<P> {
 
     fn clear(&mut self, link: LinkId) {
         let (&Queue { oldest_answered, advanced, .. }, mut is_failing) = (self.lenders.queue(link), false);
+        let may_be_shed = link.peers().any(|peer| self.lenders.contact(peer).sheds);
         for (place, slot) in self.lenders.clear(link).enumerate() {
             let request = &mut self.pending[slot];
             let has_moved_up = oldest_answered < request.serial;
@@ -489,7 +490,9 @@ impl<P: Payload> Dispatcher<P> {
             // A connection that answered others says little against it: a crowded lender sheds those.
             let has_hope = mute_since > losses.last_at;
             losses.excusable = if has_hope { 0 } else { losses.excusable.saturating_add((place < advanced).into()) };
-            if place >= advanced || has_hope || losses.excusable > EXCUSED_LOSSES {
+            if may_be_shed {
+                *losses = Losses::default();
+            } else if place >= advanced || has_hope || losses.excusable > EXCUSED_LOSSES {
                 losses.add(link.peer, self.now, mute_since);
                 is_failing |= losses.blame_lender(self.failing_after) && mute_since <= losses.first_at;
             }
@@ -643,8 +646,15 @@ mod tests {
     fn is_given_up(losses: u32, small_is_answered_first: bool) -> bool {
         let (view, peers, step) = (Arc::<View>::default(), [0, 1].map(Peer), Duration::from_millis(200));
         let address = ([127, 0, 0, 1], 1).into();
-        let contact =
-            Contact { id: LenderId(0), address, is_up: true, is_copying: false, relays: false, slowest_request: step };
+        let contact = Contact {
+            id: LenderId(0),
+            address,
+            is_up: true,
+            is_copying: false,
+            relays: false,
+            sheds: false,
+            slowest_request: step,
+        };
         let route = |slab, epoch| {
             let (id, copies, writing) = (Slab(slab).id(1), peers.into_iter().collect(), Writing::Open);
             Some(Route {

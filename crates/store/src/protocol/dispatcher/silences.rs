@@ -117,7 +117,8 @@ mod tests {
     fn with_a_read() -> Dispatcher<Read> {
         let (view, patience) = (Arc::<View>::default(), PATIENCE);
         let (id, address, slowest_request) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
-        let contact = Contact { id, address, is_up: true, is_copying: false, relays: false, slowest_request };
+        let contact =
+            Contact { id, address, is_up: true, is_copying: false, relays: false, sheds: false, slowest_request };
         let (id, epoch, copies, writing) = (Slab(0).id(1), Epoch(0), (0..2).map(Peer).collect(), Writing::Open);
         let route = Route { id, bytes: 0, epoch, floor: epoch, copies, filling: None, writing, lacks_room: false };
         view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));

@@ -130,6 +130,26 @@ impl World {
         self.recover()
     }
 
+    /// For many times the timeout, the lenders shed every data connection before it has answered. No request may fail.
+    pub fn run_with_all_shed(mut self, seed: u64) -> Tally {
+        let config =
+            Config { unreachable_timeout: Duration::from_secs(1), ..Config::new(JOB, Secret::from_bytes(b"")) };
+        self.channels = vec![Channel::new(&self.view, &config, seed)];
+        (self.is_reckless, self.is_skewed, self.may_crash) = (false, false, false);
+        self.lenders.iter_mut().for_each(|lender| lender.write_time = Duration::from_millis(10));
+        while self.network.now < 2 * FAULTY_TIME {
+            for (id, machine) in Vec::from_iter(self.network.connections.iter().map(|(&id, it)| (id, it.machine))) {
+                if self.network.now > FAULTY_TIME / 3 && self.lenders[machine].serves_data_on(id) {
+                    *self.lenders[machine].ledger.shed_connections.get_mut() += 1;
+                    self.network.cut(id, Loss::Broken);
+                }
+            }
+            self.allocate();
+            self.step(true);
+        }
+        self.recover()
+    }
+
     pub fn run(mut self) -> Tally {
         while self.network.now < FAULTY_TIME {
             if self.network.one_in(self.calm_steps) {
