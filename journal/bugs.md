@@ -333,6 +333,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [Large thread-local variables crashed a job](bugs/large-thread-locals-crash-the-runtime.md)
 - [A script's `$0` was an absolute path](bugs/script-sees-another-name-for-itself.md)
 - [A forked child needed etcd after a rolling restart](bugs/child-needs-etcd-after-a-rolling-restart.md)
 - [Go 1.26's heap turned local](bugs/go-heap-turns-local.md)

@@ -10,3 +10,4 @@
 - **Cost:** a rehearsal of such a job takes more of the machine's memory.
 - **Attempts to break it:** a second engineer tried large arrays that live for less than 5 ms. **Found, and mended:** they were missed. What a process has given
   back since its peak now counts too (the same test). **Still missed:** a read-only mapping, and one made in the run's last 5 ms. The rehearsal then fails, and says to raise `--capacity`.
+  On crowded cores a test from outside met it in 7 runs of 10. The resident size that the samples have missed, by the kernel's own peak, is now added.

@@ -36,7 +36,7 @@ pub use handover::{
 pub use invitation::{Door, Invitation};
 pub use layout::{allows_own_addresses, with_own_addresses};
 pub use link::Link;
-pub use program::{HAS_SANITIZER, check_program, is_executable, suits_a_child};
+pub use program::{HAS_SANITIZER, check_program, is_a_program, is_executable, suits_a_child};
 pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};

@@ -51,6 +51,11 @@ pub fn suits_a_child(path: &CStr) -> bool {
     with_executable(path, MAX_INTERPRETERS, |_, executable| executable.is_ok_and(suits)) == Some(true)
 }
 
+/// Whether the kernel would take the file at `path` for a program. A shell tries that even with a script that has no `#!` line.
+pub fn is_a_program(path: &CStr) -> bool {
+    with_executable(path, MAX_INTERPRETERS, |_, _| ()).is_some()
+}
+
 /// Whether `path` is a file that this process may execute.
 pub fn is_executable(path: impl Arg + Copy) -> bool {
     rustix::fs::stat(path).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_file())

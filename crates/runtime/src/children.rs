@@ -56,8 +56,9 @@ pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnc
     };
     let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
         // A search of `PATH` tries files that are not there, and the process goes on after that.
-        // SAFETY: the kernel checks the pointer.
-        let may_run = || unsafe { bypass(&Call::new(libc::SYS_access, &[path.addr(), libc::X_OK as usize])) }.is_ok();
+        // SAFETY: it has been found readable.
+        let may_run =
+            || environment::is_readable(path) && farside_launch::is_a_program(unsafe { CStr::from_ptr(path) });
         limits::before_stock_exec(may_run);
         return exec(given);
     };

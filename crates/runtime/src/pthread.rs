@@ -72,11 +72,15 @@ unsafe extern "C" fn pthread_create(
     let _inherited = SignalMask::block_for_new_thread();
     let must_stay = allocators::must_thread_stay();
     // SAFETY: Rust's standard library gives each thread initialised attributes.
-    let copy = match must_stay.then(|| unsafe { with_lasting_stack(*attributes) }).transpose() {
-        Ok(copy) => copy,
-        Err(error) => return error,
+    let copy = match unsafe { with_room_for_locals(*attributes) } {
+        // SAFETY: as above.
+        copy if must_stay => unsafe { with_lasting_stack(copy) },
+        copy => Ok(copy),
     };
-    let attributes = copy.as_ref().map_or(attributes, std::ptr::from_ref);
+    let attributes = match &copy {
+        Ok(copy) => std::ptr::from_ref(copy),
+        Err(error) => return *error,
+    };
     let start = Box::into_raw(Box::new((routine, argument, must_stay, Expected::new())));
     let error = loop {
         // SAFETY: as above, and `run_own` takes what `start` points to.
@@ -90,6 +94,23 @@ unsafe extern "C" fn pthread_create(
         drop(unsafe { Box::from_raw(start) });
     }
     error
+}
+
+/// glibc takes the program's thread-local variables out of every thread's stack.
+///
+/// # Safety
+/// `attributes` is a copy of initialised ones, and is never destroyed.
+unsafe fn with_room_for_locals(mut attributes: pthread_attr_t) -> pthread_attr_t {
+    let mut bytes = 0;
+    // SAFETY: the caller's, and that is its signature.
+    unsafe {
+        libc::pthread_attr_getstacksize(&raw const attributes, &raw mut bytes);
+        bytes += next!(c"__pthread_get_minstack" as unsafe extern "C" fn(*const pthread_attr_t) -> usize)(
+            &raw const attributes,
+        );
+        libc::pthread_attr_setstacksize(&raw mut attributes, bytes);
+    }
+    attributes
 }
 
 /// In a forked child glibc takes over the stacks that it has made for other threads, and in time frees those threads' blocks.

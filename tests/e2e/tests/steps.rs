@@ -92,3 +92,25 @@ fn a_step_with_far_memory_is_told_why_it_cannot_enter_a_namespace() {
         cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", "$0 fill=20 users; exit"]).arg(program).finish();
     assert!(outcome.stdout.ends_with("users: 22\n") && outcome.stderr.contains("several threads"), "{outcome:?}");
 }
+
+#[test]
+fn a_script_that_names_no_interpreter_runs_under_a_limit() {
+    let folder = scratch();
+    let script = folder.path().join("script").display().to_string();
+    let prelude =
+        format!("echo 'lines=$(seq 200000); echo ${{#lines}}' > {script}; chmod +x {script}; ulimit -v 4000000");
+    as_in_a_plain_run(&prelude, &[&script], "");
+}
+
+#[test]
+fn a_step_with_openmp_may_fork_after_its_script_has_limited_the_stack() {
+    and_then_far("ulimit -s 8192; export LD_PRELOAD=libgomp.so.1", &[FIRST, STEP], "fill=120 fork");
+}
+
+#[test]
+fn large_thread_local_variables_leave_our_threads_their_stacks() {
+    let folder = scratch();
+    let build = "echo '__thread char scratch[1 << 20];' | clang-22 -xc - -shared -fPIC -o locals.so";
+    command("sh").args(["-ec", build]).current_dir(&folder).success();
+    and_then_far(&format!("export LD_PRELOAD={}/locals.so", folder.path().display()), &[FIRST, STEP], "");
+}

@@ -36,7 +36,9 @@ pub struct Lenders {
 fn capacity_for(local: &Take) -> u64 {
     let share_of = |heap_bytes| (heap_bytes + EXTRA_HEAP_BYTES) / 100 * CAPACITY_PERCENT;
     let affordable_bytes = host::available_bytes().unwrap_or(u64::MAX) / 2 / LENDERS;
-    share_of(local.sizes.mapped_bytes).min(affordable_bytes).max(share_of(local.needs().data_bytes))
+    // The kernel's own peak shows what the looks have missed.
+    let missed_bytes = local.needs().data_bytes - local.sizes.data_bytes;
+    share_of(local.sizes.mapped_bytes + missed_bytes).min(affordable_bytes).max(share_of(local.needs().data_bytes))
 }
 
 /// A playground that lasts until its input is closed, so that it also ends if this process is killed.
