@@ -42,11 +42,13 @@ struct Lender {
     host: Option<String>,
     /// Unless it has answered since.
     failed_at: Option<Instant>,
+    /// It has said that it knows no members, as it does without etcd.
+    lacks_list: bool,
 }
 
 impl Known {
     fn lender(&mut self, id: LenderId, address: SocketAddr) -> &mut Lender {
-        self.lenders.entry(id).or_insert(Lender { address, host: None, failed_at: None })
+        self.lenders.entry(id).or_insert(Lender { address, host: None, failed_at: None, lacks_list: false })
     }
 }
 
@@ -137,25 +139,31 @@ impl Copies {
         self.ask(|_, _| true, |lender, address| visit(lender, address, &self.secret, &errands, patience));
     }
 
-    /// Keeps up with the members, lest all that are known have gone when a copy is sought. It asks one, if that answers.
+    /// Keeps up with the members, lest all that are known have gone when a copy is sought. It asks one, if that knows.
     pub fn follow_members(&self, patience: Duration) {
-        let best = self.known.lock().lenders.iter().min_by_key(|(_, lender)| lender.failed_at).map(|(&id, _)| id);
-        self.meet_members(|id, _| Some(id) == best, patience);
-        if best.is_some_and(|best| self.known.lock().lenders[&best].failed_at.is_some()) {
+        let rank = |lender: &Lender| (lender.failed_at, lender.lacks_list);
+        let best = self.known.lock().lenders.iter().min_by_key(|(_, lender)| rank(lender)).map(|(&id, _)| id);
+        if !self.meet_members(|id, _| Some(id) == best, patience) {
             self.meet_members(|_, _| true, patience);
         }
     }
 
-    /// Learns of the lenders that the chosen ones list. If none of those answers, the job's deputy reads the directory.
-    fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) {
-        let lists =
-            self.ask(is_chosen, |lender, address| list_members(lender, address, &self.secret, self.heap, patience));
-        let mut known = self.known.lock();
-        let is_cut_off = known.lenders.values().all(|lender| lender.failed_at.is_some());
-        let listed = is_cut_off.then(|| self.enquiry.ask()).flatten();
-        for member in lists.into_iter().map(|(.., list)| list).chain(listed).flatten() {
-            known.lender(member.id, member.address).host = Some(member.host);
+    /// Learns of the lenders that the chosen ones list, and says whether any has a list. If not, the job's deputy reads the directory.
+    fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) -> bool {
+        let answers =
+            self.ask(&is_chosen, |lender, address| list_members(lender, address, &self.secret, self.heap, patience));
+        let (mut known, mut members) = (self.known.lock(), Vec::new());
+        for (asked, address, (found, list)) in answers {
+            known.lender(asked, address).failed_at = (found != asked).then(Instant::now);
+            known.lender(found, address).lacks_list = list.is_empty();
+            members.extend(list);
         }
+        let has_list = !members.is_empty();
+        if !has_list && known.lenders.iter().any(|(&id, lender)| is_chosen(id, lender)) {
+            members = self.enquiry.ask().unwrap_or_default();
+        }
+        members.into_iter().for_each(|member| known.lender(member.id, member.address).host = Some(member.host));
+        has_list
     }
 
     /// Asks the chosen lenders what they have of the heap, and notes the good copies.

@@ -51,17 +51,17 @@ pub fn visit(
     run_there(dial(lender, address, secret, Role::Caretaker, timeout)?, errands)
 }
 
-/// The cluster's lenders, as one of them knows them, or whichever has taken its address.
+/// The cluster's lenders, as one of them knows them, or whichever has taken its address. That one's id comes too, as its list is empty without etcd.
 pub fn list_members(
     lender: LenderId,
     address: SocketAddr,
     secret: &Secret,
     job: JobId,
     timeout: Duration,
-) -> io::Result<Vec<Member>> {
-    let ask = |lender| tell(lender, address, secret, job.job(), Command::ListMembers, timeout);
+) -> io::Result<(LenderId, Vec<Member>)> {
+    let ask = |lender| tell(lender, address, secret, job.job(), Command::ListMembers, timeout).map(|it| (lender, it));
     match ask(lender).or_else(|error| ask(error.downcast::<Successor>()?.0))? {
-        Outcome::Members(members) => Ok(members),
+        (lender, Outcome::Members(members)) => Ok((lender, members)),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

@@ -288,6 +288,21 @@ fn a_thread_that_goes_on_does_not_wake_early() {
 }
 
 #[test]
+fn an_exit_that_needs_the_lock_of_a_thread_that_cannot_go_on_ends_the_job() {
+    let program = Program::compile("exits/exits.c", &["-DLOCKED_FILES"]).far;
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
+    let mut job = cluster.run(&["--local-memory=48MiB", "--stats=stats.json"], program);
+    job.arg("lock_in_select").current_dir(&folder).env("MARK", folder.path());
+    let outcome = job.finish();
+    // The child that had stopped the guardian has been killed.
+    processes_with(folder.path().to_str().unwrap()).into_iter().for_each(|id| {
+        command("kill").args(["-CONT", &id.to_string()]).finish();
+    });
+    outcome.failure(78, &["exit has stalled"]);
+    assert!(!outcome.stdout.contains("woke early"), "{outcome:#?}");
+}
+
+#[test]
 fn an_exit_overflows_no_other_threads_stack() {
     exit_cleanly(&[], &["full_stack_and_no_child"], "");
     exit_cleanly(&[], &["context", "fiber", "small_thread", "full_stack", "full_main_stack"], "child 1");

@@ -66,6 +66,8 @@ static void *wait_for_an_hour(void *is_by_select) {
     return dprintf(1, "woke early\n"), NULL;
 }
 
+static void *hold_lock_in_select(void *unused) { return pthread_mutex_lock(&lock), wait_for_an_hour(""); }
+
 static void *idle(void *unused) {
     for (is_ready = 1;;) pause();
 }
@@ -168,6 +170,7 @@ int main(int argc, char **argv) {
     if (!strcmp(name, "lock_and_sleep")) start(wait_for_an_hour, NULL, large);
     if (!strcmp(name, "lock_and_select")) start(wait_for_an_hour, "", large);
     if (strstr(name, "lock_and_s")) is_ready = 0, start(hold_lock, NULL, large);
+    if (!strcmp(name, "lock_in_select")) start(hold_lock_in_select, NULL, large);
     if (!strcmp(name, "context")) start(run_fiber, "", large);
     if (!strcmp(name, "fiber")) start(run_fiber, NULL, large);
     if (!strcmp(name, "small_thread")) start(fill_own_stack, NULL, 2 * STACK_BYTES);
