@@ -403,3 +403,5 @@ No second reader has seen these.
 |---|---|
 | `--expect-slow-lenders` is gone | Stricter: every campaign fails on that notice again |
 | `lenders_that_cannot_call_each_other…` failed once, at a load average of 180 | Its proxy read the machine's whole table of sockets for each call, so calls timed out. By its log a slab was never repaired; `farside status`, whose calls took the same proxy, must have missed that slab, and the test killed its last copy. The proxy now looks only at the lenders' descriptors, and the test believes only a status in which all living lenders answer. Stricter: it also replaces the agent first |
+
+`no_room_for_old_bytes` in `forks.rs` demanded status 78. It now demands the children's right bytes, and a twin whose child has synced demands the 78. No second reader has seen this.

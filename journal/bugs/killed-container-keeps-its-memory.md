@@ -4,6 +4,7 @@
 
 - **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** after `docker kill`, the lenders kept the job's memory for `--job-grace`, an hour.
+  So it is if a container ends under a forked child that has synced, or whose snapshot [the machine has no room for](orphans-heap-outstays-its-orphan.md).
 - **Cause:** nothing of the job is left to say that it has ended. Its kernel closes or resets its connections, and its lease lapses.
 - **Why that is no proof:** let a living job reach the cluster through a proxy, such as a container's port forwarder or a service mesh, and let that proxy be restarted slowly. Its kernel closes
   or resets every connection, to the lenders and to etcd, and the lease lapses. Lenders and etcd receive the very same packets as after the kill, and then nothing, in both cases.
