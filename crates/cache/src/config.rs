@@ -49,6 +49,8 @@ pub struct Standing {
     pub cached_bytes: usize,
     /// The size of the far heap.
     pub heap_bytes: usize,
+    /// Most of its recent faults were on pages that it had only just evicted.
+    pub is_starved: bool,
 }
 
 /// See [`Config::forks`].

@@ -3,8 +3,29 @@
 //! Needs are met in order of urgency, and equal needs evenly, so a small process is wholly local before a large one gets more. Nobody is
 //! given what another still holds: a share rises only as the others' sizes fall.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 /// A cache can work in this much, and a busy one may grow by as much again at each division.
 const STEP_BYTES: u64 = 16 << 20;
+
+/// Tells whether most of a process's recent faults were on pages that it had only just evicted.
+#[derive(Debug, Default)]
+pub struct Hunger(AtomicU32);
+
+impl Hunger {
+    const FAULTS: u32 = 256;
+
+    /// Of two threads that call it at once, one may go uncounted.
+    pub fn note_fault(&self, was_just_evicted: bool) {
+        let lead = self.0.load(Relaxed).saturating_add_signed(if was_just_evicted { 1 } else { -1 });
+        self.0.store(lead.min(2 * Self::FAULTS), Relaxed);
+    }
+
+    /// Whether a little more room would spare it most of its faults.
+    pub fn is_starved(&self) -> bool {
+        self.0.load(Relaxed) > Self::FAULTS
+    }
+}
 
 /// One process, as it was last measured.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,6 +40,8 @@ pub struct Claim {
     pub heap_bytes: u64,
     /// It has lately allocated, fetched or evicted.
     pub is_busy: bool,
+    /// See [`Hunger::is_starved`].
+    pub is_starved: bool,
 }
 
 impl Claim {
@@ -26,9 +49,10 @@ impl Claim {
         self.fixed_bytes + self.cached_bytes
     }
 
-    /// It gets this even if the budget is overrun.
+    /// It gets this even if the budget is overrun. If it is starved, that is about the cache of a lone process in the least budget.
     fn least_bytes(&self) -> u64 {
-        self.fixed_bytes + if self.is_busy { STEP_BYTES } else { STEP_BYTES.min(self.heap_bytes) }
+        let busy_bytes = if self.is_starved { 2 * STEP_BYTES } else { STEP_BYTES };
+        self.fixed_bytes + if self.is_busy { busy_bytes } else { STEP_BYTES.min(self.heap_bytes) }
     }
 
     /// In falling urgency: room to grow while it is busy, what it has, all of its heap, and whatever is left.
@@ -41,8 +65,13 @@ impl Claim {
 
 /// The next share of each claim. Processes without far memory have `others_bytes`. They cannot be made to shrink, so they count only up to
 /// half of the budget: beyond that, starving the rest would not keep it either.
-pub fn divide(budget_bytes: u64, others_bytes: u64, claims: &[Claim]) -> Vec<u64> {
-    let total_bytes = budget_bytes - others_bytes.min(budget_bytes / 2);
+///
+/// The claims count `repeated_bytes` of common code more than once. That figure lags, so it is used only as far as the caches would
+/// otherwise have less than half of the budget.
+pub fn divide(budget_bytes: u64, others_bytes: u64, repeated_bytes: u64, claims: &[Claim]) -> Vec<u64> {
+    let left_bytes = budget_bytes - others_bytes.min(budget_bytes / 2);
+    let wanted_bytes = budget_bytes / 2 + claims.iter().map(|claim| claim.fixed_bytes).sum::<u64>();
+    let total_bytes = wanted_bytes.clamp(left_bytes, left_bytes + repeated_bytes);
     let mut targets: Vec<_> = claims.iter().map(Claim::least_bytes).collect();
     for urgency in 0..4 {
         let wishes: Vec<_> = claims.iter().map(|claim| claim.wishes()[urgency]).collect();
@@ -84,13 +113,14 @@ mod tests {
             cached_bytes: cached * MIB,
             heap_bytes: heap * MIB,
             is_busy,
+            is_starved: false,
         })
     }
 
     /// Busy processes fill their shares at once, and all shrink by 50 MiB a turn. The sum must hold throughout.
     fn settle<const N: usize>(others_mib: u64, mut claims: [Claim; N]) -> [u64; N] {
         for _ in 0..100 {
-            let shares = divide(1000 * MIB, others_mib * MIB, &claims);
+            let shares = divide(1000 * MIB, others_mib * MIB, 0, &claims);
             for (claim, share_bytes) in claims.iter_mut().zip(shares) {
                 let wanted_bytes = if claim.is_busy { claim.heap_bytes } else { claim.cached_bytes };
                 let fitting_bytes = wanted_bytes.min(share_bytes - claim.fixed_bytes);
@@ -120,8 +150,20 @@ mod tests {
     }
 
     #[test]
+    fn common_code_counts_once_if_the_caches_are_short() {
+        let crowd = claims([(0, 0, 9000, true); 30]).map(|claim| Claim { fixed_bytes: 50 * MIB, ..claim });
+        assert_eq!(divide(1500 * MIB, 0, 29 * 30 * MIB, &crowd)[0], 75 * MIB);
+    }
+
+    #[test]
+    fn only_a_starved_process_gets_more_than_the_least_beyond_the_budget() {
+        let [fed] = claims([(0, 0, 100, true)]);
+        assert_eq!(divide(64 * MIB, 0, 0, &[fed, Claim { is_starved: true, ..fed }]), [36 * MIB, 52 * MIB]);
+    }
+
+    #[test]
     fn what_a_stopped_process_holds_is_given_to_nobody() {
-        let shares = divide(1000 * MIB, 0, &claims([(36, 780, 5000, false), (200, 180, 9000, true)]));
+        let shares = divide(1000 * MIB, 0, 0, &claims([(36, 780, 5000, false), (200, 180, 9000, true)]));
         assert_eq!(shares[1], 200 * MIB);
     }
 }

@@ -67,6 +67,8 @@ pub struct Seat {
     pub is_leaving: AtomicBool,
     /// That `exec` begins another job.
     pub is_seceding: AtomicBool,
+    /// Its cache is too small for the pages that it keeps using.
+    pub is_starved: AtomicBool,
     /// What it has on lenders or has asked them for, counting one copy.
     pub reserved_bytes: AtomicU64,
     /// Its measured size: what the budget bounds.
@@ -190,6 +192,7 @@ impl Seat {
             is_far,
             is_leaving,
             is_seceding,
+            is_starved,
             reserved_bytes,
             local_bytes,
             inherited_bytes,
@@ -198,7 +201,7 @@ impl Seat {
             heap_bytes,
             activity,
         } = self;
-        [is_far, is_leaving, is_seceding].iter().for_each(|flag| flag.store(false, SeqCst));
+        [is_far, is_leaving, is_seceding, is_starved].iter().for_each(|flag| flag.store(false, SeqCst));
         [share_bytes, reserved_bytes, local_bytes, inherited_bytes, fixed_bytes, cached_bytes, heap_bytes, activity]
             .iter()
             .for_each(|it| it.store(0, SeqCst));

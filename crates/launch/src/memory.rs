@@ -41,15 +41,20 @@ fn cgroup_spare_bytes(limit_file: &Path) -> Option<u64> {
 
 /// The size of a process's private writable mappings, touched or not, and of all that it has given back since it was largest.
 pub fn mapped_bytes(pid: u32) -> Option<u64> {
-    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
-    let [data, peak, size] =
-        ["VmData:", "VmPeak:", "VmSize:"].map(|key| find_bytes(&String::from_utf8_lossy(&status), key));
-    Some(data? + peak?.saturating_sub(size?))
+    let [data, peak, size] = process_sizes(pid, "status", ["VmData:", "VmPeak:", "VmSize:"])?;
+    Some(data + peak.saturating_sub(size))
 }
 
 /// The size after `key` in one of a process's files, such as `status`.
 pub fn process_bytes(pid: u32, file: &str, key: &str) -> Option<u64> {
-    find_bytes(&String::from_utf8_lossy(&std::fs::read(format!("/proc/{pid}/{file}")).ok()?), key)
+    process_sizes(pid, file, [key]).map(|[bytes]| bytes)
+}
+
+/// Several of those, from one reading.
+pub fn process_sizes<const N: usize>(pid: u32, file: &str, keys: [&str; N]) -> Option<[u64; N]> {
+    let bytes = std::fs::read(format!("/proc/{pid}/{file}")).ok()?;
+    let text = String::from_utf8_lossy(&bytes);
+    Vec::from_iter(keys.iter().filter_map(|key| find_bytes(&text, key))).try_into().ok()
 }
 
 fn meminfo_bytes(key: &str) -> Option<u64> {

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use farside_abi::LINE_BYTES;
 use farside_governor::paging::victims::{Need, QueueEntry, Queues, Rank, Victim};
+use farside_governor::processes::Hunger;
 
 use crate::address::{FAR_BYTES, LineId};
 use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure, Replies};
@@ -113,6 +114,7 @@ pub(crate) struct Budget {
     config: &'static Config,
     footprint: Footprint,
     pub grants: Box<Grants>,
+    pub hunger: Box<Hunger>,
 }
 
 /// A thread's attempts to get memory. After many it claims what it needs, so that small takers cannot starve it.
@@ -152,6 +154,7 @@ impl Budget {
             config,
             footprint: Footprint::default(),
             grants: Box::default(),
+            hunger: Box::default(),
         })
     }
 
@@ -233,6 +236,7 @@ impl Budget {
             fixed_bytes: fixed_bytes(),
             cached_bytes: measure.charged_bytes,
             heap_bytes: self.committed_bytes(),
+            is_starved: self.hunger.is_starved(),
         };
         (self.config.share)(standing).into_iter().for_each(|bytes| self.set_total_bytes(bytes));
         self.set_capacity(self.total_bytes().saturating_sub(fixed_bytes()));

@@ -91,6 +91,7 @@ impl Evictor {
     pub(crate) fn timing_regret<T>(&self, id: LineId, page: usize, fetch: impl FnOnce() -> T) -> T {
         let heat = self.lines.line_at(id.start()).map(|line| line.ghosts.heat(page, &self.turnover));
         let since_ns = (heat > Some(Heat::default())).then(sys::now_ns);
+        self.budget.hunger.note_fault(since_ns.is_some());
         let result = fetch();
         since_ns.inspect(|since_ns| self.budget.grants.note_regret(sys::now_ns() - since_ns));
         result

@@ -78,13 +78,33 @@ impl Forks {
         (self.lines.forks.add_snapshot(), self.lines.recorded().map(at_rest).filter_map(describe))
     }
 
-    /// Evicts whole dirty lines beyond `most_bytes`, as far as they will go. A child would keep them local for as long as it lives.
+    /// The size of the lines that a child would inherit whole and that hold any page.
+    pub fn touched_bytes(&self) -> usize {
+        let is_touched = |id: &&LineId| self.lines.present_pages(id.start()) != PageSet::default();
+        self.lines.budget.all_lines().iter().filter(is_touched).count() * LINE_BYTES
+    }
+
+    /// From now on far memory can leave the machine, although it fits there. So no child [inherits it wholly](Self::is_wholly_inherited).
+    pub fn begin_paging(&self) {
+        self.lines.start_intercepting(&self.lines.lock_layout());
+    }
+
+    /// Evicts what a child would inherit beyond `most_bytes`, as far as that will go. Whole lines go first, as the pages of split ones
+    /// were asked for one by one.
     pub fn lighten(&self, most_bytes: usize) {
-        let is_due = |line: &LineGuard| line.state() == State::Dirty && !line.is_stuck;
-        let mut lines = if self.is_wholly_inherited() { Vec::new() } else { self.lines.budget.all_lines() };
-        lines.retain(|&id| is_due(&self.lines.line(id)));
-        lines.truncate(lines.len().saturating_sub(most_bytes / LINE_BYTES));
-        for id in lines {
+        let is_due = |line: &LineGuard| {
+            matches!(line.state(), State::Clean | State::Dirty | State::DirtyPages) && !line.is_stuck
+        };
+        let all = if self.is_wholly_inherited() { Vec::new() } else { self.lines.budget.all_lines() };
+        let due = all.into_iter().map(|id| self.lines.line(id)).filter(is_due);
+        let mut lines: Vec<_> = due.map(|line| (line.id, line.pages().mapped.bytes())).collect();
+        lines.sort_by_key(|&(_, bytes)| bytes < LINE_BYTES);
+        let mut kept_bytes: usize = lines.iter().map(|(_, bytes)| bytes).sum();
+        for (id, bytes) in lines {
+            if kept_bytes <= most_bytes {
+                return;
+            }
+            kept_bytes -= bytes;
             let mut wait = SpinWait::default();
             while self.evictor.is_window_full() {
                 self.lanes.help_writes(&mut wait);

@@ -61,6 +61,15 @@ impl Userfault {
         Self::open_with(0, true, Self::device)
     }
 
+    /// Whether this thread has the right to open one.
+    pub fn is_allowed() -> bool {
+        // SAFETY: the call takes no pointer, and its descriptor is nobody else's.
+        let opened = unsafe {
+            checked(libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC)).map(|it| libc::syscall(libc::SYS_close, it))
+        };
+        opened.is_ok() || Self::device().is_some()
+    }
+
     /// The kernel's other way to grant the right is access to this device.
     pub fn device() -> Option<OwnedFd> {
         File::options().read(true).write(true).open("/dev/userfaultfd").ok().map(OwnedFd::from)

@@ -43,6 +43,9 @@ pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;
 
+/// A heap of up to this fraction of the budget, which has never left the machine, is inherited whole.
+const CROWDING_DIVISOR: usize = 3;
+
 /// Whether the C library's `fork` goes through [`fork_and_serve`].
 static IS_DIVERTED: AtomicBool = AtomicBool::new(false);
 /// The id of this process, if it is a forked child.
@@ -233,7 +236,7 @@ fn prepare() {
             farside_cache::set_inherited(true);
         }
         if Mode::get() == Mode::Far {
-            job.cache.forks.lighten(job.bytes_for_forks());
+            lighten(job);
             job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
             job.cache.forks.begin_fork();
         }
@@ -248,6 +251,24 @@ fn prepare() {
             _signals: signals,
         })));
     });
+}
+
+/// What a child inherits stays local for as long as any of its siblings holds it. So a heap that has so far fitted begins to
+/// page if it would crowd out the workers' own, and if they can be served.
+fn lighten(job: &Job) {
+    let (forks, most_bytes) = (&job.cache.forks, job.bytes_for_forks());
+    let can_serve = || {
+        let may_call = !filters::FORBIDS_USERFAULTFD.load(Relaxed);
+        filters::check().is_ok() && may_call && farside_shelter::privately(farside_cache::Userfault::is_allowed)
+    };
+    if forks.is_wholly_inherited()
+        && job.cache.space.committed_bytes() > most_bytes
+        && forks.touched_bytes() > most_bytes.max(job.budget_bytes / CROWDING_DIVISOR)
+        && can_serve()
+    {
+        forks.begin_paging();
+    }
+    forks.lighten(most_bytes);
 }
 
 /// The last step before the system call. Other threads may have to wait from here on, so this one must not wait for them.

@@ -133,7 +133,8 @@ pub(super) fn exchange(standing: Standing) -> Option<usize> {
     if older.is_some() && !has_far_children {
         return None;
     }
-    let Standing { local_bytes, fixed_bytes, cached_bytes, heap_bytes } = standing;
+    let Standing { local_bytes, fixed_bytes, cached_bytes, heap_bytes, is_starved } = standing;
+    seat.is_starved.store(is_starved, SeqCst);
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
     seat.activity.store(activity, SeqCst);
     for (figure, bytes) in [

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use farside_launch::Commons;
-use farside_launch::memory::process_bytes;
+use farside_launch::memory::{process_bytes, process_sizes};
 use rustix::process::{Pid, Signal, test_kill_process};
 
 use super::audience::Audience;
@@ -113,22 +113,20 @@ impl Locals {
 
     /// Starts the thread that measures them.
     pub fn watch(self: Arc<Self>, commons: &'static Commons, budget_bytes: u64) {
-        let (mut before, mut named, mut pause) = (BTreeMap::new(), BTreeSet::new(), SHORTEST_PAUSE);
+        let (mut before, mut named, mut pause) = (BTreeMap::<_, [_; 2]>::new(), BTreeSet::new(), SHORTEST_PAUSE);
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
                 let (start, pids) = (Instant::now(), if commons.has_spawned() { self.find([]) } else { Vec::new() });
                 let size = |pid| {
-                    Some((
-                        pid,
-                        process_bytes(pid, "smaps_rollup", "Pss_Anon:")
-                            .or_else(|| process_bytes(pid, "status", "RssAnon:"))?,
-                    ))
+                    let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
+                    Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
                 };
                 let now: BTreeMap<_, _> = pids.into_iter().filter_map(size).collect();
                 // Until its `exec`, a new child seems to have its parent's memory.
-                let lasting = || now.iter().filter_map(|(pid, &bytes)| Some((pid, u64::min(bytes, *before.get(pid)?))));
-                self.bytes.store(lasting().map(|(_, bytes)| bytes).sum(), Relaxed);
+                let lasting = || before.iter().filter_map(|(pid, &[old, _])| Some((pid, now.get(pid)?[0].min(old))));
+                // What a forked child reads of its parent's heap is in shared memory.
+                self.bytes.store(lasting().map(|(pid, bytes)| bytes + now[pid][1]).sum(), Relaxed);
                 for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
                     let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
                     if named.insert(name.clone()) {

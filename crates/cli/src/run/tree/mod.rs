@@ -3,6 +3,7 @@
 //! The job ends with its first process, unless a child has far memory then, or has just been started and soon gets some. In that case it ends with the last that has a seat.
 
 mod audience;
+mod census;
 mod ending;
 mod locals;
 
@@ -26,6 +27,7 @@ use super::notebook::{Key, Notebook, Pages};
 use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::watch::Watch;
 pub use audience::Audience;
+use census::Census;
 use ending::Ender;
 pub use locals::Locals;
 
@@ -83,6 +85,7 @@ pub struct Tree {
     notebook: Notebook,
     audience: Audience,
     locals: Arc<Locals>,
+    census: Arc<Census>,
     watch: Watch,
     ender: Ender,
     freer: Freer,
@@ -100,6 +103,10 @@ impl Tree {
         let commons = Commons::map(&commons_file)?;
         door.iter().for_each(|door| resume_on_news(&door.listener));
         Arc::clone(&locals).watch(commons, settings.local_memory_bytes);
+        let census = Census::new(commons);
+        if settings.has_far_children {
+            Arc::clone(&census).watch(Arc::clone(&locals), audience.clone(), settings.local_memory_bytes);
+        }
         let ender = Ender::start(&commons.ending, first.clone(), Arc::clone(&locals));
         let (callers, programs, heaps) = Default::default();
         Ok(Self {
@@ -115,6 +122,7 @@ impl Tree {
             notebook,
             audience,
             locals,
+            census,
             watch,
             ender,
             freer,
@@ -325,13 +333,14 @@ impl Tree {
             if first_members.is_some() {
                 others_bytes += size;
             } else {
-                let is_busy = activity.1.elapsed() < BUSY_TIME;
-                claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy });
+                let (is_busy, is_starved) = (activity.1.elapsed() < BUSY_TIME, seat.is_starved.load(SeqCst));
+                claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy, is_starved });
                 far.push(*seat);
             }
         }
-        others_bytes += far.iter().map(|seat| seat.inherited_bytes.load(SeqCst)).max().unwrap_or(0);
-        let shares = divide(self.settings.local_memory_bytes, others_bytes, &claims);
+        let sharing = self.census.sharing();
+        others_bytes += sharing.inherited_bytes;
+        let shares = divide(self.settings.local_memory_bytes, others_bytes, sharing.repeated_bytes, &claims);
         far.iter().zip(shares).for_each(|(seat, bytes)| seat.share_bytes.store(bytes, SeqCst));
         if self.programs.len() > 1 || others_bytes > 0 {
             let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
