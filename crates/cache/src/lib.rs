@@ -71,6 +71,7 @@ pub use protocol::Intent;
 pub use restrictions::{Attributes, Restrictions};
 pub use services::buffers::{Buffer, Buffers};
 pub use services::forks::{Forks, set_inherited};
+pub use services::protection::adoption::Adoption;
 pub use services::protection::{Change, Protection};
 pub use services::sync::copy_bytes;
 pub use sharing::Sharing;
@@ -79,7 +80,7 @@ pub use space::{AddressSpace, AllocError};
 pub use stats::{Peaks, Stats, Usage, own_stall_time};
 pub use sys::{
     Fault, FaultListener, SignalMask, Userfault, do_without_huge_page_switch, may_borrow_huge_page_switch,
-    trim_for_core_dump, with_huge_page_switch,
+    trim_for_core_dump, visit_unshared, with_huge_page_switch,
 };
 pub use table::object::{Object, ObjectSpec};
 pub use table::{Home, Homes, Table};

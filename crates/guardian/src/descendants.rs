@@ -90,6 +90,12 @@ impl Guardian {
                 Ok((Message::Sync, socket)) => keep(socket).into_iter().for_each(|socket| {
                     self.begin_sync(Sync { descendant: number, socket, least_unsaved: usize::MAX }, Effort::default());
                 }),
+                Ok((Message::Adopted(lines), socket)) => {
+                    if one.userfault.as_ref().is_some_and(|userfault| one.memory.let_go(&lines, userfault)) {
+                        let socket = socket.filter(|socket| rustix::io::ioctl_fionbio(socket, true).is_ok());
+                        socket.into_iter().for_each(|socket| _ = Message::Done.send(socket, None));
+                    }
+                }
                 Ok(_) if one.is_served => {}
                 Ok((Message::DeviceWanted, _)) => {
                     answer(socket, &Message::Done, self.device.as_ref().map(AsFd::as_fd))?

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use farside_abi::{FAR_RANGE, LINE_BYTES, PAGE_BYTES};
+use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_launch::forks::Mapping;
 use rangemap::RangeSet;
 
@@ -80,6 +80,14 @@ impl Memory {
             Err(error) if userfault.has_memory() => Err(Ending::unserved(error)),
             _ => Ok(()),
         }
+    }
+
+    /// Stops serving `lines`, so that another userfaultfd can have them. False if the kernel refuses that for a part.
+    pub fn let_go(&mut self, lines: &Range<usize>, userfault: &Userfault) -> bool {
+        [&mut self.inherited, &mut self.windowed].into_iter().all(|served| {
+            let parts: Vec<_> = served.overlapping(lines).map(|part| overlap(part, lines)).collect();
+            parts.into_iter().all(|part| userfault.unwatch(&part).map(|()| served.remove(part)).is_ok())
+        })
     }
 
     /// Returns the addresses that have to be read for it, and then [delivered](Self::deliver).
@@ -161,8 +169,8 @@ impl Memory {
         let without = |parts: Vec<Range<usize>>, set: &RangeSet<usize>| {
             parts.iter().flat_map(|part| set.gaps(part)).collect::<Vec<_>>()
         };
-        let past_alarm = self.start + PAGE_BYTES..FAR_RANGE.end;
-        let parts = mapped.overlapping(range).map(|part| overlap(&overlap(part, range), &past_alarm));
-        without(without(parts.filter(|part| !part.is_empty()).collect(), &self.discarded), &self.premature)
+        let alarm = RangeSet::from_iter(std::iter::once(self.start..self.start + PAGE_BYTES));
+        let parts = mapped.overlapping(range).map(|part| overlap(part, range)).collect();
+        [&alarm, &self.discarded, &self.premature].into_iter().fold(parts, without)
     }
 }

@@ -10,7 +10,9 @@ use linux_raw_sys::general::{
     UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_EVENT_UNMAP, UFFDIO_REGISTER_MODE_MINOR,
     UFFDIO_REGISTER_MODE_MISSING, uffd_msg,
 };
-use linux_raw_sys::ioctl::{UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_WAKE, UFFDIO_ZEROPAGE};
+use linux_raw_sys::ioctl::{
+    UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_ZEROPAGE,
+};
 
 /// The same bit for every way to fill a page.
 const DONT_WAKE: usize = 1;
@@ -63,6 +65,11 @@ impl Userfault {
         let mode = UFFDIO_REGISTER_MODE_MISSING | if is_file { UFFDIO_REGISTER_MODE_MINOR } else { 0 };
         // SAFETY: that is a `uffdio_register`.
         unsafe { self.request(UFFDIO_REGISTER, &mut [range.start, range.len(), mode as usize, 0]) }
+    }
+
+    pub fn unwatch(&self, range: &Range<usize>) -> Result<(), c_int> {
+        // SAFETY: that is a `uffdio_range`.
+        unsafe { self.request(UFFDIO_UNREGISTER, &mut [range.start, range.len()]) }
     }
 
     pub fn wake(&self, range: &Range<usize>) {

@@ -34,8 +34,9 @@ fn sync() -> Result<(), (c_int, String)> {
     let job = JOB.get().filter(|job| Mode::get() == Mode::Far && job.wake());
     let job = job.ok_or_else(|| (libc::ENOTSUP, IS_LOCAL.into()))?;
     crate::fork::sync_snapshots().map_err(|_| (libc::EIO, LACKS_COPIES.into()))?;
-    let inherited = job.older.map(|_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
-    let saved = job.cache.sync_with(|| local_ranges::all().into_iter().chain(inherited.clone()).collect());
+    let inherited = job.older.map_or(0..0, |_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
+    let save = |inherited: Vec<_>| job.cache.sync_with(|| [local_ranges::all(), inherited.clone()].concat());
+    let saved = crate::mappings::adoption::during_sync(inherited, save);
     saved.map_err(|why| (if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO }, why.to_string()))
 }
 

@@ -94,7 +94,7 @@ fn spec_of(address_bytes: usize, align_bytes: usize, Site { label, stripe_width,
     ObjectSpec { address_bytes, align_bytes, site: label, stripe_width, density }
 }
 
-fn exhausted(error: AllocError) -> Exhausted {
+pub(crate) fn exhausted(error: AllocError) -> Exhausted {
     Exhausted(match error {
         AllocError::Refused(_) => format!("{error}. `farside status` shows the cluster's capacity"),
         _ => error.to_string(),

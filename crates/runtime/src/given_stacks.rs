@@ -1,7 +1,7 @@
 //! Far memory that the program gives to a thread as its stack.
 //!
 //! A stack holds its thread's variables, ours too, which are used under locks that a fault needs. So it is local until its
-//! thread has gone. What a forked child has inherited needs none of the child's own locks, and is left as it is.
+//! thread has gone. What a forked child has inherited needs none of the child's own locks, unless that adopts it.
 
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 use rustix_futex_sync::Mutex;
 
 use crate::backing::is_far;
-use crate::mappings::set_stack;
+use crate::mappings::{adoption, set_stack};
 use crate::mode::is_own;
 use crate::stacks::{Routine, ThreadCall, before_routine};
 use crate::thread::Thread;
@@ -49,6 +49,10 @@ pub(crate) unsafe fn create_thread(
 ) -> c_int {
     // SAFETY: the caller's.
     let Some(pages) = (unsafe { attributes.as_ref() }).and_then(far_pages) else { return create(routine, argument) };
+    if !is_own(pages.end - 1) {
+        let kept = (SignalMask::block(), Thread::current().inside(|| adoption::keep_local(&pages))).1;
+        return kept.map_or(libc::EAGAIN, |()| create(routine, argument));
+    }
     let (routine, argument) = (routine as usize, argument.expose_provenance());
     let keep = || {
         let stack = Box::new(Stack {
@@ -95,8 +99,7 @@ fn far_pages(attributes: &pthread_attr_t) -> Option<Range<usize>> {
         libc::pthread_attr_getstacksize(attributes, &raw mut bytes);
     }
     // glibc keeps a stack's top, which is null until the program sets one.
-    let last =
-        Some(low.addr().wrapping_add(given_bytes).wrapping_sub(1)).filter(|&last| is_far(last) && is_own(last))?;
+    let last = Some(low.addr().wrapping_add(given_bytes).wrapping_sub(1)).filter(|&last| is_far(last))?;
     Some((last + 1).saturating_sub(bytes) / PAGE_BYTES * PAGE_BYTES..(last + 1).next_multiple_of(PAGE_BYTES))
 }
 

@@ -6,7 +6,7 @@
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use farside_cache::SignalMask;
 use farside_shelter::PerProcess;
@@ -34,6 +34,8 @@ static PERMITTED: AtomicU64 = AtomicU64::new(0);
 static SECURE_BITS: AtomicU32 = AtomicU32::new(0);
 static IS_ANNOUNCED: AtomicBool = AtomicBool::new(false);
 
+/// It is asked first about each signal, and says whether it has dealt with it.
+pub(crate) static OTHER_USES: OnceLock<fn(&siginfo_t, &mut libc::ucontext_t) -> bool> = OnceLock::new();
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
 /// Call it again in a forked child that starts threads of ours.
@@ -106,6 +108,11 @@ fn follow_caller() -> rustix::io::Result<()> {
 unsafe extern "C" fn take_turn(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has called this as a handler, and glibc's was set for this signal.
     unsafe {
+        if let Some(handle) = OTHER_USES.get()
+            && handle(&*info, &mut *context.cast())
+        {
+            return;
+        }
         if (*info).si_code != libc::SI_TKILL {
             return halting::on_signal(context.cast());
         }

@@ -108,6 +108,7 @@ fn admit_child(link: Link) -> Option<Admission> {
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
     fork::watch()?;
+    crate::small_children::prepare()?;
     let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
     let filters = crate::sandboxes::count_filters();
     commons.filters.fetch_max(filters, SeqCst);
@@ -184,6 +185,9 @@ fn start_heap(
     };
     job::JOB.get().inspect(|job| job.cache.lines.test_references_if(after_each_move));
     fork::start(guardian)?;
+    if let Some(worker) = job::JOB.get().filter(|job| job.older.is_some()) {
+        crate::mappings::adoption::start(worker, ids::wrap_handler)?;
+    }
     finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_clerk(gate)?;

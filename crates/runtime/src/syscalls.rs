@@ -129,6 +129,7 @@ pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
     };
     crate::stacks::expect_filter(call);
     let is_ours = is_ours_to_serve(call, caller);
+    is_ours.then(|| mappings::adoption::expect(call));
     // SAFETY: passed on to the caller.
     if let Some(result) = is_ours.then(|| unsafe { references::make(call) }).flatten() {
         return result;

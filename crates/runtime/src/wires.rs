@@ -43,17 +43,19 @@ pub(crate) fn this_thread() -> pid_t {
     rustix::thread::gettid().as_raw_pid()
 }
 
-/// Keeps the page of `address` mapped and writable, if it is far, while the result lives. In a forked child that lasts for
-/// good, since a page that it has written stays.
+/// Keeps the page of `address` mapped and writable, if it is far, while the result lives. In an inherited line that a worker has not
+/// adopted, that lasts for good.
 pub(crate) fn keep_writable(address: usize) -> Option<Wire> {
     let job = JOB.get().filter(|_| is_far(address))?;
     if is_own(address) {
         return job.cache.lines.wire(address);
     }
+    crate::spared::add(address, 1);
+    let wire = (Mode::get() == Mode::Far).then(|| job.cache.lines.wire(address)).flatten();
     let page = [address / PAGE_BYTES * PAGE_BYTES, PAGE_BYTES, libc::MADV_POPULATE_WRITE as usize];
     // SAFETY: the advice changes no byte.
     let _ = unsafe { bypass(&Call::new(libc::SYS_madvise, &page)) };
-    None
+    wire
 }
 
 /// Enters the runtime to set or clear the calling thread's wires. A forked child has none.

@@ -22,3 +22,36 @@ fn starved_workers_get_a_least_cache_and_the_job_says_that_it_is_over_its_budget
     job.wait_for_output("Its processes together cannot evict more");
     job.finish().success();
 }
+
+fn overwrites(how: &str, last_words: &str) {
+    let (cluster, program) = (Cluster::start(4, "512MiB"), Program::compile("workers/overwrites.c", &["-pthread"]));
+    let output = cluster.run(&["--local-memory=96MiB"], program.stock).arg(how).success();
+    assert_eq!(output, format!("small\nsmall\ngrandchild: 0 wrong\nchild: 0 wrong\ngrandchild: 0 wrong\n{last_words}"));
+}
+
+#[test]
+fn what_a_child_writes_over_its_parents_heap_is_evicted() {
+    overwrites("plain", "parent: 0 wrong\n");
+}
+
+#[test]
+fn no_store_is_lost_while_a_worker_adopts_its_line() {
+    overwrites("threads", "parent: 0 wrong\n");
+}
+
+#[test]
+fn what_a_child_adds_to_its_parents_break_is_far() {
+    overwrites("break", "");
+}
+
+#[test]
+fn what_a_child_opens_of_its_parents_reservation_is_evicted() {
+    overwrites("reserved", "");
+}
+
+#[test]
+fn a_full_cluster_refuses_a_childs_break() {
+    let (cluster, program) = (Cluster::start(3, "64MiB"), Program::compile("workers/overwrites.c", &["-pthread"]));
+    let outcome = cluster.run(&["--local-memory=96MiB"], program.stock).arg("break").finish();
+    outcome.failure(1, &["refused an allocation", "sbrk: Cannot allocate memory"]);
+}

@@ -214,6 +214,11 @@ impl Lines {
         }
     }
 
+    /// See [`visit_unshared`](crate::visit_unshared).
+    pub fn visit_unshared(&self, lines: &Range<usize>, visit: impl FnMut(usize, usize)) {
+        let _ = sys::visit_unshared(&self.page_map.0, lines, visit);
+    }
+
     /// Keeps lines from being committed, freed or moved while the guard lives.
     pub(crate) fn lock_layout(&self) -> Guard<'_, Layout> {
         self.layout.lock()

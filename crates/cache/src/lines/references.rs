@@ -136,6 +136,11 @@ impl Lines {
         test_if(&MAY_MIGRATE, || sys::resists_migration(&id.range())).inspect(|_| sys::reset_placement(&id.range()))
     }
 
+    /// Like [`Self::is_line_referenced`], but true if that cannot be found out.
+    pub(crate) fn may_be_referenced(&self, id: LineId) -> bool {
+        self.is_line_referenced(id) != Some(false)
+    }
+
     /// Whether the kernel is known to be given references that last.
     pub(super) fn expects_references(&self) -> bool {
         !self.budget.is_recycling()

@@ -195,6 +195,19 @@ impl Restrictions {
         self.ceded[id.index()].store(is_ceded.into(), SeqCst);
     }
 
+    /// Cedes a line that has never been restricted. The caller has locked it.
+    pub(crate) fn admit_ceded(&self, id: LineId) {
+        self.first_line.fetch_min(id.index(), SeqCst);
+        self.end_line.fetch_max(id.index() + 1, SeqCst);
+        self.set_ceded(id, true);
+    }
+
+    /// For a forked child: whether a page of `range` may have had such attributes at the fork. It never waits.
+    pub fn has_any(&self, range: &Range<usize>, is_such: fn(Attributes) -> bool) -> bool {
+        !self.is_plain(range)
+            && self.ranges.try_read().is_none_or(|ranges| ranges.current.overlapping(range).any(|it| is_such(*it.1)))
+    }
+
     /// The attributes of all of `range`, in pieces and in order.
     pub fn attributes(&self, range: &Range<usize>) -> Vec<(Range<usize>, Attributes)> {
         self.ranges.read().pieces(range)

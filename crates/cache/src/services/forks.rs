@@ -157,6 +157,7 @@ impl Forks {
             Home::Mapped => false,
             Home::Unsettled => self.lines.try_line(*id).is_some_and(|line| line.state() != State::DirtyPages),
         };
+        self.visit_adopted_lines_if(is_saved, &mut visit);
         // A line that was never committed may be protected all the same.
         let all = (0..if knows_protections { 0 } else { FAR_LINES }).map(LineId::new);
         let lines = all.chain(self.lines.recorded().take_while(|_| knows_protections));
@@ -167,6 +168,24 @@ impl Forks {
             if !run.is_empty() {
                 visit(run);
             }
+        }
+    }
+
+    /// In the child: visits the runs of lines that the cache has [adopted](crate::Adoption). It takes no lock and allocates nothing.
+    pub fn visit_adopted_lines(&self, visit: impl FnMut(Range<usize>)) {
+        self.visit_adopted_lines_if(|_| true, visit);
+    }
+
+    fn visit_adopted_lines_if(&self, is_meant: impl Fn(&LineId) -> bool, mut visit: impl FnMut(Range<usize>)) {
+        let inherited = self.lines.recorded().take_while(|id| id.start() < self.config.addresses.start);
+        let is_adopted =
+            |id: &LineId| self.table.object_at(id.start()).is_some() && !self.lines.restrictions.is_ceded(*id);
+        let mut lines = inherited.filter(is_adopted).filter(is_meant).map(LineId::range).peekable();
+        while let Some(mut run) = lines.next() {
+            while let Some(next) = lines.next_if(|next| next.start == run.end) {
+                run.end = next.end;
+            }
+            visit(run);
         }
     }
 

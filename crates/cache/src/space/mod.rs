@@ -1,5 +1,6 @@
 //! Creating, committing, resizing and freeing objects: what the heap asks of the cache.
 
+mod adopted;
 mod places;
 pub mod pool_room;
 mod stripe;
@@ -464,21 +465,32 @@ impl AddressSpace {
         if !lines.is_empty() {
             space.holding(object).committed.insert(lines.start - first..lines.end - first);
         }
-        let vacant: Vec<_> = lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_none()).collect();
-        let bytes = vacant.len() * LINE_BYTES;
-        let is_passthrough = self.lines.charge_passthrough(layout, bytes);
+        let vacant = self.vacant(lines);
+        let is_passthrough = self.lines.charge_passthrough(layout, vacant.len() * LINE_BYTES);
         self.prepare_records(layout, vacant.iter().copied());
         let _strays = self.clear_strays(&vacant);
-        for &id in &vacant {
+        self.occupy(space, object, &vacant, |line| {
+            if is_passthrough || line.is_ceded() {
+                line.must(Event::Release);
+            }
+        });
+    }
+
+    fn vacant(&self, lines: Range<usize>) -> Vec<LineId> {
+        lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_none()).collect()
+    }
+
+    /// Gives each of some vacant lines a place, and calls `finish` before it is unlocked.
+    fn occupy(&self, space: &mut Space, object: Object, vacant: &[LineId], finish: impl Fn(&mut LineGuard)) {
+        let bytes = vacant.len() * LINE_BYTES;
+        for &id in vacant {
             let Vacancy { slab, offset, is_stale } = space.places.occupy(object.id());
             let mut line = self.lines.line(id);
             line.commit(
                 Place { object: object.id(), slab, offset },
                 if is_stale { Backing::Stale } else { Backing::Zero },
             );
-            if is_passthrough || line.is_ceded() {
-                line.must(Event::Release);
-            }
+            finish(&mut line);
         }
         object.set_committed_bytes(object.committed_bytes() + bytes);
         object.span_at_least(vacant.last().map_or(0, |last| last.range().end - object.range().start));

@@ -56,17 +56,9 @@ impl Region {
         Ok(Self(start..start + bytes))
     }
 
-    /// Asks for huge pages, and keeps the region from forked children and from core dumps, which would both see zeros
-    /// wherever a page is missing.
+    /// See [`advise_as_frames`].
     pub fn for_frames(self) -> io::Result<Self> {
-        // SAFETY: none of this advice changes what this process reads.
-        unsafe {
-            // A kernel without huge pages refuses this, and is only slower.
-            let _ = advise(&self.0, libc::MADV_HUGEPAGE);
-            advise(&self.0, libc::MADV_DONTFORK)?;
-            advise(&self.0, libc::MADV_DONTDUMP)?;
-        }
-        Ok(self)
+        advise_as_frames(&self.0).map(|()| self)
     }
 
     /// Like [`Self::for_frames`], but a forked child finds zeros there.
@@ -105,6 +97,17 @@ impl Drop for Region {
 unsafe fn advise(range: &Range<usize>, advice: i32) -> io::Result<()> {
     // SAFETY: passed on to the caller.
     unless_dying(|| checked(unsafe { libc::syscall(libc::SYS_madvise, range.start, range.len(), advice) })).map(drop)
+}
+
+/// Asks for huge pages, and keeps `range` from forked children and from core dumps, which would both see zeros wherever a page is missing.
+pub(crate) fn advise_as_frames(range: &Range<usize>) -> io::Result<()> {
+    // SAFETY: none of this advice changes what this process reads.
+    unsafe {
+        // A kernel without huge pages refuses this, and is only slower.
+        let _ = advise(range, libc::MADV_HUGEPAGE);
+        advise(range, libc::MADV_DONTFORK)?;
+        advise(range, libc::MADV_DONTDUMP)
+    }
 }
 
 /// Frees the memory behind `range`, and the page table of each whole line in it.
@@ -279,7 +282,7 @@ fn status(returned: libc::c_long) -> Result<(), i32> {
 }
 
 /// This process's page tables. They tell a page that is swapped out from one that is missing, which `mincore` does not.
-pub(crate) struct PageMap(File);
+pub(crate) struct PageMap(pub File);
 
 impl PageMap {
     /// Call it at the start: the program may give up the right to.
@@ -334,7 +337,7 @@ pub(crate) fn visit_present(range: &Range<usize>, visit: impl FnMut(Range<usize>
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
-fn visit_present_except(
+pub(super) fn visit_present_except(
     pagemap: &File,
     range: &Range<usize>,
     excluded: u32,

@@ -2,6 +2,7 @@
 
 mod core_dump;
 mod huge_pages;
+mod inheritance;
 mod mapped_files;
 mod memory;
 mod remote_copies;
@@ -19,11 +20,15 @@ use farside_abi::{EXIT_REFUSED, FAR_RANGE, LINE_BYTES};
 
 pub(crate) use huge_pages::are_huge_pages_forbidden;
 pub use huge_pages::{do_without_huge_page_switch, may_borrow_huge_page_switch, with_huge_page_switch};
+pub(crate) use inheritance::move_mapping;
+pub use inheritance::visit_unshared;
 pub(crate) use mapped_files::mappings_of;
 pub(crate) use memory::{
     PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, page_out, populate, populate_readable, visit_present,
 };
-pub(crate) use memory::{allow_huge_pages, resists_collapse, resists_migration, split_huge_page, take_page};
+pub(crate) use memory::{
+    advise_as_frames, allow_huge_pages, resists_collapse, resists_migration, split_huge_page, take_page,
+};
 pub(crate) use memory::{
     collapse, lock, protect, renew_frame, replace_with_zeros, reset_placement, set_inherited, split_pieces, unlock,
 };

@@ -55,6 +55,7 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
     // The child has inherited all of a ceded line, which may not even be anonymous memory.
     let own = cache.restrictions.unceded_ranges().map(|range| range.start.max(cache.addresses().start)..range.end);
     own.filter(|range| !range.is_empty()).for_each(|range| say(Mapping::Inherited, range));
+    cache.forks.visit_adopted_lines(|range| say(Mapping::Inherited, range));
     cache.forks.unmap_premature_pages(|pages| say(Mapping::Premature, pages));
     // Without a window the child is right all the same, and only keeps what it reads.
     let Some(window) = (!FORBIDS_WINDOW.load(Relaxed)).then(new_window).flatten() else { return result };

@@ -38,7 +38,7 @@ use crate::withheld::Withheld;
 use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
-pub(crate) use filters::expect_filter;
+pub(crate) use filters::{FORBIDS_TIMERS, expect_filter};
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;
@@ -94,6 +94,12 @@ pub(crate) fn watch() -> io::Result<()> {
         handlers::watch_allocations();
     }
     register(before, after, after_in_child)
+}
+
+/// Registers one more handler for the child of the C library's `fork`.
+pub(crate) fn call_in_children(handler: Handler) -> io::Result<()> {
+    extern "C" fn nothing() {}
+    register(nothing, nothing, handler)
 }
 
 /// Takes the place of the function in which the C library's `fork` makes its system call. So the child is served, and the parent's
@@ -185,6 +191,17 @@ pub(crate) fn sync_snapshots() -> io::Result<()> {
     };
     let asked: Vec<_> = connection::servers().map(|(_, it)| without_forks(|| ask(it))).collect();
     asked.into_iter().try_for_each(|socket| Ok(Message::receive(socket?).map(drop)?))
+}
+
+/// Returns once the guardian has stopped serving `lines`, in which no page may be missing. Call it [`without_forks`].
+pub(crate) fn leave_snapshots(lines: &std::ops::Range<usize>) -> io::Result<()> {
+    connection::servers().try_for_each(|(_, connection)| {
+        let (ours, guardians) = pair()?;
+        let socket = connection.socket().ok_or(io::ErrorKind::NotConnected)?;
+        Message::Adopted(lines.clone()).send(socket, Some(guardians.as_fd()))?;
+        drop(guardians);
+        Ok(Message::receive(ours).map(drop)?)
+    })
 }
 
 /// Whether the guardian serves some of this process's faults.

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
-use super::{JOB, Job, rings};
+use super::{JOB, Job, meter, rings};
 use crate::glibc::say;
 use crate::mode::Mode;
 use crate::thread::Thread;
@@ -33,6 +33,7 @@ pub(crate) fn allow_worker() {
 
 /// Call it before this process sets a seccomp filter, which might kill at the calls of a start.
 pub(crate) fn forbid_workers() {
+    meter::stop();
     CANDIDATE.store(u32::MAX, Relaxed);
 }
 
@@ -61,6 +62,18 @@ pub(crate) fn wake_for_far_memory() -> bool {
     Mode::get() == Mode::Far && !STAYS_LOCAL.load(Relaxed) && thread.inside(|| JOB.get().is_some_and(Job::wake))
 }
 
+/// Call it on the [meter]'s signal, where the program could as well have allocated.
+pub(crate) fn look_for_growth() {
+    if JOB.get().is_some_and(|parent| Thread::current().inside(|| meter::has_grown(parent))) {
+        wake_for_far_memory();
+    }
+}
+
+/// Whether a worker may adopt what it has inherited. One that nobody serves is not woken for that, as its runtime may be retreating.
+pub(crate) fn wake_for_adoption(job: &Job, is_served: bool) -> bool {
+    !STAYS_LOCAL.load(Relaxed) && (job.place.is_far() || is_served && job.wake())
+}
+
 /// Whether a forked child, or one of its own children, could yet have far memory.
 pub(crate) fn may_become_worker() -> bool {
     CANDIDATE.load(Relaxed) != u32::MAX && JOB.get().is_some_and(|job| job.place.has_far_children)
@@ -77,12 +90,14 @@ pub(crate) fn expect_growth() {
 ///
 /// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
 pub(crate) fn become_worker() {
+    meter::stop();
     let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
     let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MOST_GENERATIONS);
     parent.into_iter().for_each(|parent| Thread::current().inside(|| start_worker(parent)));
 }
 
 fn start_worker(parent: &'static Job) {
+    STAYS_LOCAL.store(true, Relaxed);
     (parent.start_worker)(parent);
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return };
     // One is the gate's.

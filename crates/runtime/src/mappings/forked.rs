@@ -11,6 +11,7 @@ use std::ops::Range;
 use farside_cache::Change;
 use farside_gate::{Call, UNSEEN_ADVICE, Verdict, bypass};
 use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_READ, PROT_WRITE};
+use rangemap::RangeMap;
 
 use super::far::{change, pages};
 use super::growth::{copy_pages, protection_if_plain, protection_of};
@@ -28,17 +29,26 @@ pub(super) fn is_inherited(address: usize) -> bool {
     is_far(address) && !is_own(address)
 }
 
+/// The start and the size of each range that a call may change.
+pub(super) fn ranges_named_by(call: &Call) -> Option<[(usize, usize); 2]> {
+    let [address, bytes, new_bytes, _, target, _] = call.arguments;
+    Some(match call.number {
+        libc::SYS_shmat => [(call.arguments[1], placement::segment_bytes(call).unwrap_or(0)); 2],
+        libc::SYS_mremap if call.int(3) & MREMAP_FIXED != 0 => [(address, bytes), (target, new_bytes)],
+        libc::SYS_mmap if call.int(3) & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) == 0 => return None,
+        libc::SYS_mmap | libc::SYS_munmap | libc::SYS_mremap | libc::SYS_madvise | libc::SYS_mbind => {
+            [(address, bytes); 2]
+        }
+        libc::SYS_mprotect | libc::SYS_pkey_mprotect | libc::SYS_mseal => [(address, bytes); 2],
+        libc::SYS_mlock | libc::SYS_mlock2 | libc::SYS_munlock => [(address, bytes); 2],
+        _ => return None,
+    })
+}
+
 /// If a worker's call names such memory, says whether it names the worker's own too.
 pub(super) fn concerns_inherited_memory(call: &Call) -> Option<bool> {
-    let [address, bytes, new_bytes, _, target, _] = call.arguments;
-    let ends = |start: usize, bytes: usize| [start, start.saturating_add(bytes.saturating_sub(1))];
-    let ranges = match call.number {
-        libc::SYS_shmat => [ends(call.arguments[1], 0); 2],
-        libc::SYS_mremap if call.int(3) & MREMAP_FIXED != 0 => [ends(address, bytes), ends(target, new_bytes)],
-        libc::SYS_io_uring_setup | libc::SYS_process_madvise | libc::SYS_ioctl | libc::SYS_munlockall => return None,
-        _ => [ends(address, bytes); 2],
-    };
-    let mut named = ranges.into_iter().flatten();
+    let ends = |(start, bytes): (usize, usize)| [start, start.saturating_add(bytes.saturating_sub(1))];
+    let mut named = ranges_named_by(call)?.into_iter().flat_map(ends);
     named.clone().any(is_inherited).then(|| named.any(is_own))
 }
 
@@ -150,24 +160,31 @@ pub(super) fn protection_if_anonymous(range: &Range<usize>) -> Result<Option<usi
 }
 
 fn uniform_protection(range: &Range<usize>) -> Result<Option<usize>, c_int> {
+    let mappings = private_mappings()?;
+    let mut protections = mappings.overlapping(range).map(|(_, kind)| kind.protection.cast_unsigned() as usize);
+    let first = protections.next().filter(|_| mappings.gaps(range).next().is_none());
+    Ok(first.filter(|&first| protections.all(|other| other == first)))
+}
+
+/// How some memory is mapped that the program knows as private and anonymous.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Kind {
+    pub protection: c_int,
+    pub is_window: bool,
+}
+
+pub(super) fn private_mappings() -> Result<RangeMap<usize, Kind>, c_int> {
     let list = BufReader::new(File::open("/proc/thread-self/maps").map_err(|_| libc::ENOMEM)?);
-    let (mut covered_end, mut protection) = (range.start, None);
-    for line in list.split(b'\n').map_while(Result::ok) {
+    let parse = |line: Vec<u8>| {
         let line = String::from_utf8_lossy(&line);
-        let Some(mapping) = addresses_of(&line).filter(|mapping| mapping.end > covered_end) else { continue };
-        let [_, rights, _, _, inode, ref name @ ..] = line.split_whitespace().collect::<Vec<_>>()[..] else { break };
+        let [_, rights, _, _, inode, ref name @ ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            return None;
+        };
         let is_window = name.first().is_some_and(|name| name.ends_with(&*fork::WINDOW_NAME.to_string_lossy()));
-        let is_anonymous = rights.ends_with('p') && (inode == "0" || is_window);
-        let own = protection_of(rights).cast_unsigned() as usize;
-        if mapping.start > covered_end || !is_anonymous || *protection.get_or_insert(own) != own {
-            break;
-        }
-        covered_end = mapping.end;
-        if covered_end >= range.end {
-            return Ok(protection);
-        }
-    }
-    Ok(None)
+        let mapping = addresses_of(&line).filter(|_| rights.ends_with('p') && (inode == "0" || is_window))?;
+        Some((mapping, Kind { protection: protection_of(rights), is_window }))
+    };
+    Ok(list.split(b'\n').map_while(Result::ok).filter_map(parse).collect())
 }
 
 /// Makes `range` one mapping that is all local, and which the job does not serve.
@@ -189,7 +206,7 @@ fn replace_by_copy(range: &Range<usize>, protection: usize) -> Result<(), c_int>
         .inspect_err(|_| _ = (protect(range.start, protection), kernel(libc::SYS_munmap, &[copy, range.len()])))
 }
 
-fn kernel(number: libc::c_long, arguments: &[usize]) -> Result<usize, c_int> {
+pub(super) fn kernel(number: libc::c_long, arguments: &[usize]) -> Result<usize, c_int> {
     // SAFETY: the program has asked for each call, or for something that allows it.
     unsafe { bypass(&Call::new(number, arguments)) }
 }

@@ -6,6 +6,7 @@
 //!
 //! `journal/system-calls-that-change-mappings.md` has a row for each call. Errors are `errno`s.
 
+pub(crate) mod adoption;
 mod advice;
 mod far;
 pub(crate) mod flags;
@@ -34,8 +35,12 @@ use crate::backing::is_far;
 use crate::job::{self, local_ranges};
 use crate::mode::{Mode, is_own};
 
-/// Decides a call, and keeps track of the [local ranges](local_ranges) that it unmaps or moves.
 pub(crate) fn serve(call: &Call) -> Verdict {
+    adoption::around(call, || decide_and_note(call))
+}
+
+/// Decides a call, and keeps track of the [local ranges](local_ranges) that it unmaps or moves.
+fn decide_and_note(call: &Call) -> Verdict {
     let [address, bytes, new_bytes, ..] = call.arguments;
     let is_heap = || is_far(address) || local_ranges::contains(address);
     match call.number {

@@ -296,16 +296,22 @@ pub(super) fn attach(call: &Call) -> Verdict {
         | if flags & libc::SHM_EXEC == 0 { 0 } else { PROT_EXEC };
     let (claim, mut replacing) = (if flags & libc::SHM_REMAP == 0 { Claim::All } else { Claim::Rest }, *call);
     replacing.arguments[2] |= libc::SHM_REMAP as usize;
-    // SAFETY: the description is plain integers, which the first call fills. The second replaces the segment's size.
-    Verdict::Return(unsafe {
+    // SAFETY: the call replaces the segment's size.
+    let attach = |range: Range<usize>| {
+        with_addresses(&range, claim, || unsafe { overlay(range.clone(), protection, &replacing) })
+    };
+    let attached = segment_bytes(call).and_then(|bytes| pages(start, bytes)).and_then(attach);
+    Verdict::Return(attached.map_err(|error| if error == libc::EEXIST { libc::EINVAL } else { error }).map(|()| start))
+}
+
+/// The size of what a `shmat` attaches.
+pub(super) fn segment_bytes(call: &Call) -> Result<usize, c_int> {
+    // SAFETY: the description is plain integers, which the call fills.
+    unsafe {
         let mut segment: libc::shmid_ds = std::mem::zeroed();
         let asking = [call.arguments[0], libc::IPC_STAT as usize, (&raw mut segment).expose_provenance()];
-        bypass(&Call::new(libc::SYS_shmctl, &asking))
-            .and_then(|_| pages(start, segment.shm_segsz))
-            .and_then(|range| with_addresses(&range, claim, || overlay(range.clone(), protection, &replacing)))
-            .map_err(|error| if error == libc::EEXIST { libc::EINVAL } else { error })
-            .map(|()| start)
-    })
+        bypass(&Call::new(libc::SYS_shmctl, &asking)).map(|_| segment.shm_segsz)
+    }
 }
 
 /// The kernel lets no second userfaultfd register far memory, but before Linux 6.17 it lets one unregister ours.

@@ -77,7 +77,7 @@ impl Protection {
         is_vacant().then(|| self.lines.lock_layout()).filter(|_| is_vacant())
     }
 
-    fn cede_line(&self, id: LineId, is_dead: bool, change: Change) -> Result<(), c_int> {
+    pub(super) fn cede_line(&self, id: LineId, is_dead: bool, change: Change) -> Result<(), c_int> {
         let mut wait = SpinWait::default();
         loop {
             let mut line = self.lines.line_at(id.start()).ok_or(libc::ENOMEM)?;

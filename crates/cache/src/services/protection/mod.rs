@@ -3,6 +3,7 @@
 //! A change is first announced, which restricts its lines. Whatever was using them out of place is then ended, and lines
 //! are ceded where need be. Only then is the kernel told. Last, what is no longer called for is lifted.
 
+pub mod adoption;
 mod ceded;
 mod forced;
 

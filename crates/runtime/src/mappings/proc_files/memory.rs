@@ -43,7 +43,11 @@ fn serve_page(transfer: Transfer, bounce: &mut [u8]) -> Result<(), c_int> {
     let page = address - address % PAGE_BYTES..(address + 1).next_multiple_of(PAGE_BYTES);
     if !is_own(address) {
         local.by_kernel().or_else(|error| {
-            (0..ATTEMPTS).find_map(|_| fetch_inherited(&page).and_then(|()| local.by_kernel()).ok()).ok_or(error)
+            // A worker's cache protects the clean pages of the lines that it has adopted.
+            let is_written =
+                || intent == Intent::Write && populate(page.start, PAGE_BYTES, libc::MADV_POPULATE_WRITE).is_ok();
+            let fetches = (0..ATTEMPTS).filter(|_| is_written() || fetch_inherited(&page).is_ok());
+            fetches.map(|_| local.by_kernel()).find_map(Result::ok).ok_or(error)
         })?;
     } else if !holds(&page) || intent == Intent::Write && open(&page).is_err() {
         return Err(libc::EIO);

@@ -26,7 +26,7 @@ pub(super) fn serve(transfer: Transfer) -> Result<usize, c_int> {
         let address = address_at(transfer.offset + at);
         let may_hold_bytes = match is_own(address) {
             true => cache().home(address) != Home::Zero && !cache().forks.is_wholly_inherited(),
-            false => crate::fork::is_served(),
+            false => crate::fork::is_served() || !cache().forks.is_wholly_inherited(),
         };
         if is_far(address) && may_hold_bytes {
             let entry = std::ptr::with_exposed_provenance_mut::<u64>(transfer.buffer + at);
