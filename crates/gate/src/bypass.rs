@@ -14,7 +14,7 @@ use rustix::mm::{MapFlags, MprotectFlags, ProtFlags};
 
 use crate::Call;
 
-const PAGE: usize = FAR_RANGE.end + LINE_BYTES;
+pub(crate) const PAGE: usize = FAR_RANGE.end + LINE_BYTES;
 /// `syscall; ret`.
 const CODE: [u8; 3] = [0x0f, 0x05, 0xc3];
 /// The filter sees the address that follows the instruction.

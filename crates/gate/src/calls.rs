@@ -18,7 +18,7 @@ pub(crate) const MOST_GIVEN: usize = 8;
 /// Of verdicts that nobody has come back for, so many are kept.
 const MOST_UNCLAIMED: usize = 256;
 /// The kernel's `ERESTARTNOINTR`. It acts on this only if the thread has a signal or a stop to attend to.
-const RESTART: Verdict = Verdict::Return(Err(513));
+pub(crate) const RESTART: Verdict = Verdict::Return(Err(513));
 
 #[derive(Default)]
 pub(crate) struct Calls {

@@ -22,8 +22,9 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
-use crate::calls::{Calls, MOST_GIVEN};
+use crate::calls::{Calls, MOST_GIVEN, RESTART};
 use crate::children::{Children, is_fork};
+use crate::handing_back::{Unanswered, file_of};
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
 use crate::same_memory::{self, Sameness};
@@ -64,6 +65,7 @@ struct Gatekeeper {
     jobs: Vec<Job>,
     next_number: u64,
     children: Children,
+    unanswered: Unanswered,
 }
 
 struct Witness {
@@ -87,7 +89,7 @@ pub fn serve(socket: impl AsFd, greet: impl Fn(i32)) -> io::Result<()> {
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let (poller, (jobs, next_number, children)) = (Poller::new()?, Default::default());
     epoll::add(&poller, &listener.0, EventData::new_u64(Source::Listener.key()), EventFlags::IN)?;
-    Gatekeeper { listener, poller, jobs, next_number, children }.run(&greet)
+    Gatekeeper { listener, poller, jobs, next_number, children, unanswered: Unanswered::default() }.run(&greet)
 }
 
 impl Gatekeeper {
@@ -121,7 +123,7 @@ impl Gatekeeper {
     }
 
     fn route(&mut self, stopped: Stopped, greet: &dyn Fn(i32)) {
-        let Self { listener, poller, jobs, next_number, children } = self;
+        let Self { listener, poller, jobs, next_number, children, unanswered } = self;
         let (call, mut may_be_in_a_job) = (stopped.call(), false);
         let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
             jobs.iter().position(|job| {
@@ -140,6 +142,7 @@ impl Gatekeeper {
             }
             // To give a job a stranger's call would let the stranger change its memory.
             (None, _) if may_be_in_a_job && changes_far_memory(&call) => Err(Errno::PERM.into()),
+            (None, None) if unanswered.hand_back(&stopped) => return listener.answer(stopped.id, RESTART),
             (None, _) => match children.objection(&call, |process| {
                 has_thread(process, stopped.thread) || same_memory::by_kernel(process, stopped.thread) == Some(true)
             }) {
@@ -172,6 +175,11 @@ impl Gatekeeper {
                 parcel.and_then(|parcel| parcel.with(|parcel| listener.give(&stopped, parcel, Some(number)))?)
             }
             (Some(Request::Greet), _) => Ok(1),
+            (Some(Request::TakenBack), _) => (unanswered.hear(stopped.thread), Ok(0)).1,
+            (Some(Request::Mappings), _) => {
+                let list = std::fs::File::open(file_of(stopped.thread, "maps").unwrap_or_default());
+                list.and_then(|list| listener.give(&stopped, list.as_fd(), None))
+            }
             (Some(_), _) => Err(Errno::INVAL.into()),
         };
         let result = result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO));
@@ -265,11 +273,8 @@ impl Job {
         else {
             return;
         };
-        // Another namespace's /proc would speak of other processes.
-        let is_ours =
-            std::fs::read_link("/proc/self").is_ok_and(|id| id.as_os_str() == &*std::process::id().to_string());
-        let state = std::fs::read(format!("/proc/{process}/task/{}/stat", witness.thread)).unwrap_or_default();
-        if is_ours && state.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T")) {
+        let state = file_of(witness.thread, "stat").and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
+        if state.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T")) {
             self.calls.withdraw(listener, |thread| has_thread(process, thread));
         }
     }

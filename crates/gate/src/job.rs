@@ -81,7 +81,14 @@ pub fn is_behind_gate() -> bool {
     matches!(ask(Request::Greet), Ok(1))
 }
 
-fn ask(request: Request) -> io::Result<usize> {
+/// Opens the list of this process's mappings, if it cannot reach `/proc` itself.
+pub fn own_mappings() -> io::Result<OwnedFd> {
+    let number = RawFd::try_from(ask(Request::Mappings)?).map_err(|_| io::ErrorKind::InvalidData)?;
+    // SAFETY: the gatekeeper has made the descriptor for us.
+    Ok(unsafe { OwnedFd::from_raw_fd(number) })
+}
+
+pub(crate) fn ask(request: Request) -> io::Result<usize> {
     loop {
         // SAFETY: the call concerns no memory. A signal interrupts it only before the gatekeeper has seen it.
         match unsafe { bypass::by_the_gate(&request.call()) } {

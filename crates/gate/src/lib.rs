@@ -20,6 +20,7 @@ mod children;
 mod filter;
 mod foreign;
 pub mod gatekeeper;
+mod handing_back;
 pub mod instructions;
 mod job;
 mod listener;
@@ -34,7 +35,8 @@ pub use bypass::bypass;
 pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
-pub use job::{Gate, entrust_child, is_behind_gate};
+pub use handing_back::take_back;
+pub use job::{Gate, entrust_child, is_behind_gate, own_mappings};
 pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
 };

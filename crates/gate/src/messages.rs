@@ -28,6 +28,10 @@ pub(crate) enum Request {
     Entrust,
     /// Returns 1, which no kernel does. The Rust and Python APIs make this call too, where there is no runtime.
     Greet,
+    /// The thread has got the signal by which a call is [handed back](crate::handing_back).
+    TakenBack,
+    /// Returns the number of the thread's own `maps`, from `/proc`.
+    Mappings,
 }
 
 impl Request {
@@ -39,6 +43,8 @@ impl Request {
             Self::Deliver(number) => (3, number),
             Self::Entrust => (9, 0),
             Self::Greet => (20, 0),
+            Self::TakenBack => (30, 0),
+            Self::Mappings => (31, 0),
         };
         Call::new(libc::SYS_madvise, &[kind, 0, REQUEST_ADVICE as usize, number.cast_unsigned() as usize])
     }
@@ -50,6 +56,8 @@ impl Request {
             3 => Self::Deliver(call.int(3)),
             9 => Self::Entrust,
             20 => Self::Greet,
+            30 => Self::TakenBack,
+            31 => Self::Mappings,
             // An older runtime asks with 0, and would wait for the listener. The kernel refuses its call.
             _ => return None,
         };

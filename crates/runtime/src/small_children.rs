@@ -1,5 +1,6 @@
 //! What a small forked child does in a signal's handler, as it has no thread of ours.
 
+use std::ffi::c_int;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_cache::SignalMask;
@@ -12,15 +13,16 @@ use crate::caller::{C_LIBRARY, Caller};
 use crate::job::{self, JOB, meter};
 use crate::mode::Mode;
 use crate::signals::SIGSETXID;
+use crate::syscall_function::gated_syscall;
 use crate::thread::Thread;
-use crate::{fork, ids, small_stacks};
+use crate::{fork, glibc, ids, small_stacks};
 
 /// Call it once, after [`fork::watch`].
 pub(crate) fn prepare() -> std::io::Result<()> {
     extern "C" fn in_child() {
         let has_far_memory = std::iter::successors(JOB.get(), |job| job.older).any(|job| job.place.is_far());
         let may_interrupt = !small_stacks::may_exist() && !fork::FORBIDS_TIMERS.load(Relaxed);
-        if has_far_memory && may_interrupt && job::may_become_worker() && ids::wrap_handler() {
+        if ids::wrap_handler() && has_far_memory && may_interrupt && job::may_become_worker() {
             meter::start();
         }
     }
@@ -38,7 +40,19 @@ fn handle(info: &siginfo_t, context: &mut ucontext_t) -> bool {
         }
         _ => Brakes::heed(),
     }
-    info.si_code == libc::SI_TIMER
+    info.si_code == libc::SI_TIMER || farside_gate::take_back(info, context, make_bare_call)
+}
+
+/// Makes it as the C library's `syscall` would, and leaves `errno` alone.
+fn make_bare_call(call: &Call, return_address: usize) -> Result<usize, c_int> {
+    let ([first, second, third, fourth, fifth, sixth], kept) = (call.arguments, glibc::errno());
+    unblock();
+    // SAFETY: the program has asked for it.
+    let returned =
+        unsafe { gated_syscall(call.number, first, second, third, fourth, fifth, sixth, Caller(return_address)) };
+    let result = usize::try_from(returned).map_err(|_| glibc::errno());
+    glibc::set_errno(kept);
+    result
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]

@@ -81,7 +81,7 @@ extern "C" fn fail(negated_error: c_int) -> c_long {
     returned(Err(-negated_error))
 }
 
-unsafe extern "C" fn gated_syscall(
+pub(crate) unsafe extern "C" fn gated_syscall(
     number: c_long,
     first: usize,
     second: usize,

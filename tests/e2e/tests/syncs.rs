@@ -92,6 +92,12 @@ fn a_forked_child_saves_a_far_heap_and_what_it_has_written_over_that() {
 }
 
 #[test]
+fn a_small_forked_child_saves_what_it_has_mapped_by_a_bare_instruction() {
+    saves_all(FIRST_PROCESS, &["0 ss", "80 ss"], &[("BARE", "1")]);
+    saves_all(STEP, &["0 ss"], &[("BARE", "1")]);
+}
+
+#[test]
 fn a_grandchild_saves_the_heaps_of_all_its_ancestors() {
     saves_all(STEP, &["80 sss", "80 sgg"], &[]);
 }

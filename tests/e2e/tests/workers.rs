@@ -38,7 +38,7 @@ fn an_inherited_ring_gives_right_bytes() {
 
 #[test]
 fn a_ring_from_a_bare_instruction_gives_right_bytes() {
-    ring_gives_right_bytes("bare");
+    assert!(ring_gives_right_bytes("bare").is_none_or(|far_bytes| far_bytes >= 160 << 20));
 }
 
 #[test]
@@ -86,5 +86,16 @@ fn no_pipeline_goes_on_without_a_child_whose_parent_died_at_the_fork() {
         let outcome =
             cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", "\"$0\" | cat; echo next"]).arg(&program).finish();
         assert_eq!(outcome.success(), "32768\nnext\n");
+    }
+}
+
+#[test]
+fn a_small_child_remaps_what_it_has_inherited_by_a_bare_instruction_or_without_proc() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/remaps.c", &[]));
+    for how in ["bare", "chroot"] {
+        match &*cluster.run(&["--local-memory=64MiB"], &program.stock).arg(how).success() {
+            "unavailable\n" => skip("it needs the right to chroot"),
+            output => assert_eq!(output, "4 0 5 6, errno 33\n", "{how}"),
+        }
     }
 }

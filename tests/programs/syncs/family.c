@@ -11,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -38,6 +39,13 @@ static void *map(size_t bytes, int flags) {
   return mark(mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0), bytes);
 }
 
+static void map_by_a_bare_instruction(size_t bytes) {
+  register long flags __asm__("r10") = MAP_PRIVATE | MAP_ANONYMOUS, file __asm__("r8") = -1, offset __asm__("r9") = 0;
+  long result = SYS_mmap, access = PROT_READ | PROT_WRITE;
+  __asm__ volatile("syscall" : "+a"(result) : "D"(0L), "S"(bytes), "d"(access), "r"(flags), "r"(file), "r"(offset) : "rcx", "r11", "memory");
+  mark((void *)result, bytes);
+}
+
 static void overwrite_some(size_t first) {
   for (size_t region = first, end = count; region < end; region += 3)
     if (regions[region].bytes) mark(regions[region].start, regions[region].bytes);
@@ -55,6 +63,7 @@ static void write_every_kind(void) {
   mark(calloc(1, 512 * KIB), 512 * KIB);
   mark(realloc(malloc(200 * KIB), 600 * KIB), 600 * KIB);
   mark(aligned_alloc(PAGE, 16 * KIB), 16 * KIB);
+  if (getenv("BARE")) map_by_a_bare_instruction(MIB);
   if (getenv("SBRK")) mark(sbrk(256 * KIB), 256 * KIB);
   map(256 * KIB, MAP_STACK);
   map(256 * KIB, MAP_32BIT);

@@ -174,7 +174,8 @@ pub(super) struct Kind {
 }
 
 pub(super) fn private_mappings() -> Result<RangeMap<usize, Kind>, c_int> {
-    let list = BufReader::new(File::open("/proc/thread-self/maps").map_err(|_| libc::ENOMEM)?);
+    let list = File::open("/proc/thread-self/maps").or_else(|_| farside_gate::own_mappings().map(File::from));
+    let list = BufReader::new(list.map_err(|_| libc::ENOMEM)?);
     let parse = |line: Vec<u8>| {
         let line = String::from_utf8_lossy(&line);
         let [_, rights, _, _, inode, ref name @ ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
