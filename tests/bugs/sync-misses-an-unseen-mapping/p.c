@@ -1,4 +1,5 @@
-// A forked child maps 6 MiB, by a bare instruction if it has an argument, fills it and syncs.
+// The child of `_Fork` maps 6 MiB, by a bare instruction if it has an argument, fills it and syncs.
+#define _GNU_SOURCE
 #include <farside.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -17,7 +18,7 @@ static long *map_bare(void) {
 
 int main(int count, char **arguments) {
   int status;
-  if (fork()) return wait(&status) < 0 || status;
+  if (_Fork()) return wait(&status) < 0 || status;
   long *words = count > 1 ? map_bare() : mmap(NULL, BYTES, ACCESS, FLAGS, -1, 0);
   for (int i = 0; i < BYTES / 8; i++) words[i] = random();
   return farside_sync();
