@@ -33,7 +33,9 @@ class Stats:
 
 def _is_in_a_job() -> bool:
     """A job answers this advice for all of its descendants, and no kernel knows it."""
-    return bool(_process.madvise(ctypes.c_void_p(20), ctypes.c_size_t(0), int.from_bytes(b"FARS", "big")) == 1)
+    answer = _process.madvise(ctypes.c_void_p(20), ctypes.c_size_t(0), int.from_bytes(b"FARS", "big"))
+    # Only a call that is stopped can be interrupted.
+    return bool(answer == 1 or (answer < 0 and ctypes.get_errno() == errno.EINTR))
 
 
 def sync() -> None:

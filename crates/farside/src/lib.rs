@@ -41,5 +41,7 @@ pub fn sync() -> io::Result<()> {
 /// A job answers this advice for all of its descendants, and no kernel knows it.
 fn is_in_a_job() -> bool {
     // SAFETY: it names no bytes.
-    unsafe { libc::madvise(20 as *mut c_void, 0, c_int::from_be_bytes(*b"FARS")) == 1 }
+    let answer = unsafe { libc::madvise(20 as *mut c_void, 0, c_int::from_be_bytes(*b"FARS")) };
+    // Only a call that is stopped can be interrupted.
+    answer == 1 || answer < 0 && std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted
 }

@@ -43,6 +43,8 @@ pub struct Commons {
     pub peak_reserved_bytes: AtomicU64,
     /// The first is that of the process which `farside run` became.
     pub seats: [Seat; SEATS],
+    /// The agent's, for the heap in which it [saves](crate::proxy) those of local children.
+    pub proxy: Seat,
     /// Where a process asks for the lenders.
     pub enquiry: Enquiry,
     /// The heaps that forked children read.
@@ -149,7 +151,13 @@ impl Commons {
     /// To find those out takes system calls, which are saved if the sum is at most `harmless_bytes` anyway.
     pub fn count_reserved(&self, seat: &Seat, bytes: u64, harmless_bytes: u64) -> u64 {
         seat.reserved_bytes.store(bytes, SeqCst);
-        let heaps = || self.seats.iter().map(|seat| (seat, seat.reserved_bytes.load(SeqCst))).filter(|it| it.1 > 0);
+        let heaps = || {
+            self.seats
+                .iter()
+                .chain([&self.proxy])
+                .map(|seat| (seat, seat.reserved_bytes.load(SeqCst)))
+                .filter(|it| it.1 > 0)
+        };
         let left_bytes = self.estates.left_bytes.load(SeqCst);
         match left_bytes + heaps().map(|it| it.1).sum::<u64>() {
             sum if sum <= harmless_bytes => sum,

@@ -29,6 +29,15 @@ pub struct Invitation {
     runtime: (u64, u64),
 }
 
+/// Why a child calls.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    /// For a seat and a heap.
+    Join,
+    /// For a [sync by proxy](crate::proxy).
+    Sync,
+}
+
 /// Where the agent is called by those that have an invitation.
 pub struct Door {
     /// It does not block.
@@ -57,12 +66,12 @@ impl Door {
     }
 
     /// Returns the caller's process id, if it has been invited. In another namespace it could not tell which of the others live.
-    pub fn hear(&self, caller: UnixStream) -> Option<(u32, Link)> {
+    pub fn hear(&self, caller: UnixStream) -> Option<(u32, Link, Wish)> {
         let (pid, link) = (own_users_process(&caller)?, Link::new(caller));
         rustix::io::ioctl_fionbio(&link, true).ok()?;
-        let (token, own_pid): (String, u32) = link.receive().ok()?;
+        let (token, own_pid, wish): (String, u32, Wish) = link.receive().ok()?;
         rustix::io::ioctl_fionbio(&link, false).ok()?;
-        (token == self.invitation.token && own_pid == pid).then_some((pid, link))
+        (token == self.invitation.token && own_pid == pid).then_some((pid, link, wish))
     }
 }
 
@@ -85,20 +94,31 @@ impl Invitation {
     pub fn follow(value: &str) -> Option<io::Result<Link>> {
         let [MARK, socket_name, token, stack_limit] = value.split(':').collect::<Vec<_>>()[..] else { return None };
         layout::restore_stack_limit(stack_limit.parse().ok()?);
-        Some(call(socket_name, token))
+        Some(call(socket_name, token, Wish::Join))
+    }
+
+    /// The same for a [sync by proxy](crate::proxy).
+    pub fn follow_for_sync(value: &str) -> Option<io::Result<Link>> {
+        let [MARK, socket_name, token, _] = value.split(':').collect::<Vec<_>>()[..] else { return None };
+        Some(call(socket_name, token, Wish::Sync))
     }
 
     /// The same for a forked child, which has the invitation itself.
     pub fn call(&self) -> io::Result<Link> {
-        call(&self.socket_name, &self.token)
+        call(&self.socket_name, &self.token, Wish::Join)
+    }
+
+    /// The same for a [sync by proxy](crate::proxy).
+    pub fn call_for_sync(&self) -> io::Result<Link> {
+        call(&self.socket_name, &self.token, Wish::Sync)
     }
 }
 
-fn call(socket_name: &str, token: &str) -> io::Result<Link> {
+fn call(socket_name: &str, token: &str, wish: Wish) -> io::Result<Link> {
     let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(socket_name)?)?;
     own_users_process(&socket).ok_or(io::ErrorKind::PermissionDenied)?;
     let link = Link::new(socket);
-    link.send(&(token, std::process::id())).map(|()| link)
+    link.send(&(token, std::process::id(), wish)).map(|()| link)
 }
 
 fn identity(Stat { st_dev, st_ino, .. }: Stat) -> (u64, u64) {
@@ -121,7 +141,7 @@ mod tests {
             let mut value = Vec::new();
             invitation.write(&mut value).unwrap();
             let _link = Invitation::follow(str::from_utf8(&value).unwrap()).unwrap().unwrap();
-            door.hear(door.next_caller().unwrap()).map(|(pid, _)| pid)
+            door.hear(door.next_caller().unwrap()).map(|(pid, ..)| pid)
         };
         assert_eq!(call(&door.invitation), Some(std::process::id()));
         assert_eq!(call(&Invitation { token: "guess".into(), ..door.invitation.clone() }), None);

@@ -22,7 +22,7 @@ const END: u8 = b'\n';
 /// It never reads past a message's end, so `farside run` can take its message and leave the next for the job.
 #[derive(Debug)]
 pub struct Link {
-    socket: UnixStream,
+    pub(crate) socket: UnixStream,
     /// Keeps the messages of several threads apart.
     sending: Mutex<()>,
 }

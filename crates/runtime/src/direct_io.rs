@@ -23,7 +23,7 @@ use farside_shelter::PerProcess;
 use farside_shelter::shelter;
 use rustix::fs::FsWord;
 
-use crate::glibc::{end_job, read_memory, say};
+use crate::glibc::{end_job, post, read_memory, say};
 use crate::job::JOB;
 
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
@@ -103,7 +103,8 @@ fn try_to_test(cause: &str) -> bool {
     if may_test_references() && !IS_TESTING.load(SeqCst) {
         JOB.get().inspect(|job| job.cache.lines.try_reference_test());
         if may_test_references() && !IS_TESTING.swap(true, SeqCst) {
-            say(format_args!("{}. Each page is now tested before it is evicted, which is slower", danger(cause)));
+            // A line may be locked, which whoever holds standard error may be waiting for.
+            post(format_args!("{}. Each page is now tested before it is evicted, which is slower", danger(cause)));
         }
     }
     may_test_references()

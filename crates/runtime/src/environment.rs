@@ -13,6 +13,9 @@ const AT_IGNORE: usize = 1;
 /// What a job's first process has [taken](take_handover), and gives to its next program.
 pub(crate) static HANDOVER: OnceLock<Handover> = OnceLock::new();
 
+/// What a step was invited with.
+pub(crate) static INVITATION: OnceLock<String> = OnceLock::new();
+
 /// How a program comes to be in a job.
 pub(crate) enum Arrival {
     /// In the process that `farside run` became.
@@ -73,7 +76,10 @@ pub(crate) unsafe fn take_handover() -> Option<Arrival> {
     let handover = get(HANDOVER_VARIABLE)?.to_str()?;
     // SAFETY: passed on to the caller.
     let inherit = || unsafe { Handover::inherit(handover, runtime.into()) }.map(Arrival::First);
-    let handover = Invitation::follow(handover).map(Arrival::Child).or_else(inherit)?;
+    let handover = Invitation::follow(handover)
+        .inspect(|_| _ = INVITATION.set(handover.into()))
+        .map(Arrival::Child)
+        .or_else(inherit)?;
 
     let restored = users.and_then(|users| CString::new([PRELOAD_VARIABLE.as_bytes(), b"=", users].concat()).ok());
     let is_ours =

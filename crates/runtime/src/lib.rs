@@ -64,6 +64,7 @@ mod soft_dirty;
 mod spared;
 mod stacks;
 mod symbols;
+mod sync_by_proxy;
 mod syscall_function;
 mod syscalls;
 mod thread;

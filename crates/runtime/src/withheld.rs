@@ -1,19 +1,25 @@
 //! The far pages that the program keeps from forked children, by `MADV_DONTFORK`, or from core dumps, by `MADV_DONTDUMP`.
 //!
 //! The kernel cannot remember that advice, because the runtime gives and withdraws both kinds for the whole far range.
+//! Nor does it know which far pages are guards, as those are merely protected. A forked child has only this list of them.
 
 use std::ffi::c_int;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use farside_gate::{Call, bypass};
+use farside_gate::{Call, MADV_GUARD_INSTALL, bypass};
 use rangemap::RangeSet;
 use rustix_futex_sync::{Mutex, MutexGuard};
 
 /// Each kind of advice, with the one that withdraws it.
-const KINDS: [(c_int, c_int); 2] = [(libc::MADV_DONTFORK, libc::MADV_DOFORK), (libc::MADV_DONTDUMP, libc::MADV_DODUMP)];
+const KINDS: [(c_int, c_int); 3] = [
+    (libc::MADV_DONTFORK, libc::MADV_DOFORK),
+    (libc::MADV_DONTDUMP, libc::MADV_DODUMP),
+    (MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 1),
+];
 const CHILDREN: usize = 0;
 const DUMPS: usize = 1;
+const GUARDS: usize = 2;
 
 type Pages = [RangeSet<usize>; KINDS.len()];
 
@@ -41,7 +47,17 @@ pub(crate) fn within(range: &Range<usize>) -> Vec<(Range<usize>, c_int)> {
     }
     let clip = |piece: &Range<usize>| piece.start.max(range.start)..piece.end.min(range.end);
     let pages = PAGES.lock();
-    pages.iter().zip(KINDS).flat_map(|(set, (on, _))| set.overlapping(range).map(move |it| (clip(it), on))).collect()
+    pages[..GUARDS]
+        .iter()
+        .zip(KINDS)
+        .flat_map(|(set, (on, _))| set.overlapping(range).map(move |it| (clip(it), on)))
+        .collect()
+}
+
+/// The parts of `range` that are no guards, if any other is one.
+pub(crate) fn around_guards(range: Range<usize>) -> Option<Vec<Range<usize>>> {
+    let pages = IS_IN_USE.load(SeqCst).then(|| PAGES.lock())?;
+    pages[GUARDS].overlaps(&range).then(|| pages[GUARDS].gaps(&range).collect())
 }
 
 /// The mapping that had the advice has gone.

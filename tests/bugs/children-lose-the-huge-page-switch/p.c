@@ -23,6 +23,7 @@ int main(int count, char **words) {
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
+    if (count > 2) return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0);
     if (count > 1) {
         if (syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &(struct sock_fprog){4, code})) return 1;
         return execl(words[0], words[0], NULL);
@@ -35,7 +36,7 @@ int main(int count, char **words) {
     for (int round = 0; round < 300; round++) {
         int status;
         usleep(10000);
-        if (!fork()) _exit(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0));
+        if (!vfork()) execl(words[0], words[0], "tell", "it", NULL), _exit(1);
         if (wait(&status) > 0 && status == 0) _exit(3);
     }
     _exit(0);

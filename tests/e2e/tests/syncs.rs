@@ -98,6 +98,12 @@ fn a_small_forked_child_saves_what_it_has_mapped_by_a_bare_instruction() {
 }
 
 #[test]
+fn children_that_cannot_start_a_runtime_save_their_heap_through_the_agent() {
+    saves_all(FIRST_PROCESS, &["80 sf", "80 sc", "0 ggggg"], &[]);
+    saves_all("prlimit --nofile=500", &["0 g", "0 ss"], &[]);
+}
+
+#[test]
 fn a_grandchild_saves_the_heaps_of_all_its_ancestors() {
     saves_all(STEP, &["80 sss", "80 sgg"], &[]);
 }
@@ -172,7 +178,7 @@ fn a_sync_succeeds_once_the_parent_has_been_killed() {
 #[test]
 fn the_sync_of_a_child_that_runs_locally_fails() {
     let cluster = Cluster::start(LENDERS, "256MiB");
-    for (prefix, arguments) in [("FARSIDE_CHILDREN=local", "0 s"), ("prlimit --nofile=500", "0 s"), (STEP, "0 ggggg")] {
+    for (prefix, arguments) in [("FARSIDE_CHILDREN=local", "0 s"), ("prlimit --nofile=500 env", "0 s")] {
         let mut job = family(&cluster, prefix, arguments).start();
         assert_eq!(sync(&mut job).0, "EOPNOTSUPP", "{prefix} {arguments}");
         job.finish().success();
@@ -222,4 +228,16 @@ fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
         assert_sync_saves_all(&mut job, &cluster, 2..4, "after the loss");
         job.finish().success();
     }
+}
+
+#[test]
+fn a_librarys_sync_fails_in_a_child_without_a_runtime() {
+    let (cluster, folder) = (Cluster::start(LENDERS, "64MiB"), farside_e2e::scratch());
+    let mut build = farside_e2e::command("farside-cc");
+    build.args(["-O2", "-fPIC", "-shared", "-o", "saver.so"]).arg(root().join("tests/programs/syncs/library.c"));
+    build.current_dir(&folder).success();
+    let script = ["-c", "/usr/bin/python3 -c 'import ctypes; print(ctypes.CDLL(\"./saver.so\").save())'; exit"];
+    assert_eq!(farside_e2e::command("sh").args(script).current_dir(&folder).success(), "0\n");
+    let mut job = cluster.run(&["--local-memory=64MiB", "--children=local"], "sh");
+    assert_eq!(job.args(script).current_dir(&folder).success(), "95\n");
 }

@@ -99,3 +99,15 @@ fn a_small_child_remaps_what_it_has_inherited_by_a_bare_instruction_or_without_p
         }
     }
 }
+
+#[test]
+fn a_child_keeps_its_parents_guards_and_gets_no_withheld_page_that_is_being_moved() {
+    let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("workers/advice.c", &["-pthread"]));
+    assert_eq!(cluster.run(&["--local-memory=128MiB"], program.stock).success(), "0 guards lifted, 0 leaks\n");
+}
+
+#[test]
+fn a_forked_child_keeps_huge_pages_switched_off() {
+    let (cluster, program) = (Cluster::start(3, "384MiB"), Program::compile("workers/huge_pages.c", &["-pthread"]));
+    cluster.run(&["--local-memory=48MiB"], program.stock).arg("filter").success();
+}

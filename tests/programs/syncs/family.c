@@ -1,6 +1,6 @@
 // Each generation writes heap of every kind, and then forks the next. The last one syncs at each line of its input.
 // Arguments: the MiB of the first generation's table, and a letter for each generation: `s` stays small, `g` grows far, and `x` exits
-// without waiting for its child.
+// without waiting for its child. `f` is made by `_Fork`, and `c` leaves /proc behind if it may.
 //
 // Each word names its region and page, so that a test can look for it on the lenders. A sync prints the regions that must be there.
 #define _GNU_SOURCE
@@ -76,13 +76,14 @@ int main(int argc, char **argv) {
   static char output[BUFSIZ];
   setvbuf(stdout, output, _IOLBF, sizeof output);
   for (const char *role = argv[2]; *role; role++) {
+    if (*role == 'c' && chroot("/usr/share")) need(errno == EPERM, "chroot");
     if (mapping) move(mapping), overwrite_some(role - argv[2]);
     write_every_kind();
     mapping = count - 1;
     if (role == argv[2] && table_bytes) mark(malloc(table_bytes / 2), table_bytes / 2), map(table_bytes / 2, 0);
     if (*role == 'g') map(10 * MIB, 0);
     if (!role[1]) break;
-    pid_t parent = getpid(), child = fork();
+    pid_t parent = getpid(), child = role[1] == 'f' ? _Fork() : fork();
     int status = 0;
     need(child >= 0, "fork");
     if (child) return *role != 'x' && (wait(&status) != child || status);

@@ -1,17 +1,20 @@
 //! The switch by which a process forbids itself transparent huge pages, as Redis does: `PR_SET_THP_DISABLE`.
 //!
 //! One of the tests for references is to collapse a frame. So the cache turns the switch back for that one call. The program's own
-//! calls to set or read it wait meanwhile, and so it finds the switch as it has left it. A `fork` or an `exec` does not wait, and may lose it.
+//! calls to set or read it wait meanwhile, and so it finds the switch as it has left it. A `fork` or an `exec` does not wait. A forked child
+//! [sets it again](restore_huge_page_switch), but the next program may find it lost.
 
 use farside_shelter::PerProcess;
 use std::ffi::{c_int, c_long};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 
 use super::{Lock, checked};
 
 static TURN: PerProcess<Lock<()>> = PerProcess::empty();
 static MAY_SWITCH: AtomicBool = AtomicBool::new(true);
+/// What the program has left the switch as, if it has been borrowed while it was set. Otherwise 0.
+static BORROWED: AtomicI64 = AtomicI64::new(0);
 
 /// For a process whose seccomp filter forbids those calls.
 pub fn do_without_huge_page_switch() {
@@ -26,7 +29,20 @@ pub fn may_borrow_huge_page_switch() -> bool {
 /// Runs `work`, which may set or read the switch, while that is as the program has left it.
 pub fn with_huge_page_switch<T>(work: impl FnOnce() -> T) -> T {
     let _turn = TURN.lock();
-    work()
+    let result = work();
+    if BORROWED.load(SeqCst) != 0 {
+        BORROWED.store(control(libc::PR_GET_THP_DISABLE, 0, 0).unwrap_or(0), SeqCst);
+    }
+    result
+}
+
+/// Call it in a forked child.
+pub fn restore_huge_page_switch() {
+    if let state @ 1.. = BORROWED.swap(0, SeqCst)
+        && MAY_SWITCH.load(SeqCst)
+    {
+        let _ = control(libc::PR_SET_THP_DISABLE, state & 1, state & !1);
+    }
 }
 
 /// Whether the switch is set, so that the kernel makes no huge page for this process.
@@ -46,6 +62,7 @@ pub(super) fn with_huge_pages(call: impl Fn() -> io::Result<()>) -> io::Result<(
             with_huge_page_switch(|| {
                 // The lowest bit is the switch, and the others are the flags that it was set with.
                 let state = control(libc::PR_GET_THP_DISABLE, 0, 0)?;
+                BORROWED.store(state, SeqCst);
                 control(libc::PR_SET_THP_DISABLE, 0, 0)?;
                 let result = call();
                 control(libc::PR_SET_THP_DISABLE, state & 1, state & !1).and(result)

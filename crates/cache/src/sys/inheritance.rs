@@ -12,12 +12,17 @@ use super::checked;
 use super::memory::visit_present_except;
 use crate::address::{LINE_PAGES, PAGE_BYTES};
 
+/// Visits each run of pages in `range` that hold anonymous bytes, in memory or in swap.
+pub fn visit_private(page_map: &File, range: &Range<usize>, visit: impl FnMut(Range<usize>)) -> io::Result<()> {
+    visit_present_except(page_map, range, PAGE_IS_FILE | PAGE_IS_PFNZERO, visit)
+}
+
 /// Visits the start of each line of `lines` that has anonymous pages which no other process shares, with their size.
 pub fn visit_unshared(page_map: &File, lines: &Range<usize>, mut visit: impl FnMut(usize, usize)) -> io::Result<()> {
     const EXCLUSIVE: u64 = 1 << 56;
     const FILE: u64 = 1 << 61;
     let mut next = lines.start;
-    visit_present_except(page_map, lines, PAGE_IS_FILE | PAGE_IS_PFNZERO, |run| {
+    visit_private(page_map, lines, |run| {
         for start in (next.max(run.start - run.start % LINE_BYTES)..run.end).step_by(LINE_BYTES) {
             let mut entries = [[0; size_of::<u64>()]; LINE_PAGES];
             let _ = page_map.read_exact_at(entries.as_flattened_mut(), (start / PAGE_BYTES * size_of::<u64>()) as u64);

@@ -19,9 +19,11 @@ use std::time::Instant;
 use farside_abi::{EXIT_REFUSED, FAR_RANGE, LINE_BYTES};
 
 pub(crate) use huge_pages::are_huge_pages_forbidden;
-pub use huge_pages::{do_without_huge_page_switch, may_borrow_huge_page_switch, with_huge_page_switch};
+pub use huge_pages::{
+    do_without_huge_page_switch, may_borrow_huge_page_switch, restore_huge_page_switch, with_huge_page_switch,
+};
 pub(crate) use inheritance::move_mapping;
-pub use inheritance::visit_unshared;
+pub use inheritance::{visit_private, visit_unshared};
 pub(crate) use mapped_files::mappings_of;
 pub(crate) use memory::{
     PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, page_out, populate, populate_readable, visit_present,

@@ -17,10 +17,16 @@ local:
   ; ThreadSanitizer reserves those addresses too.
   %is_unsanitized = icmp eq ptr @__tsan_init, null
   %is_job = and i1 %is_mapped, %is_unsanitized
-  br i1 %is_job, label %unseen, label %done
+  br i1 %is_job, label %unseen, label %ask
+ask:
+  ; A job answers this advice, "FARS", for all of its descendants, and no kernel knows it.
+  %answer = call i64 asm sideeffect "syscall", "={rax},{rax},{rdi},{rsi},{rdx},~{rcx},~{r11},~{memory}"(i64 28, i64 20, i64 0, i64 1178686035)
+  switch i64 %answer, label %done [ i64 1, label %unseen
+                                    i64 -4, label %ask ] ; EINTR
 unseen:
+  %why = phi i32 [ 38, %local ], [ 95, %ask ] ; ENOSYS, ENOTSUP
   %errno = call ptr @__errno_location()
-  store i32 38, ptr %errno ; ENOSYS
+  store i32 %why, ptr %errno
   ret i32 -1
 done:
   ret i32 0

@@ -225,10 +225,13 @@ pub(crate) fn in_place<T>(end_threads: impl FnOnce() -> Option<T>) -> Option<T> 
     })
 }
 
-/// No other thread forks meanwhile.
+/// No other thread forks meanwhile. Calls may nest.
 pub(crate) fn without_forks<T>(work: impl FnOnce() -> T) -> T {
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-    work()
+    thread_local!(static HAS_TURN: Cell<bool> = const { Cell::new(false) });
+    let turn = (!HAS_TURN.replace(true)).then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner));
+    let result = work();
+    HAS_TURN.set(turn.is_none());
+    result
 }
 
 /// Runs a call that unmaps or discards far memory in a descendant. The guardian must know which side of a fork it is on.
@@ -371,6 +374,7 @@ fn in_child() {
             // The parent ends the job.
             exit_now(EXIT_REFUSED);
         }
+        farside_cache::restore_huge_page_switch();
         // The wires are the parent's.
         std::mem::forget(stack);
         let is_jobs_child = Mode::get() == Mode::Far;

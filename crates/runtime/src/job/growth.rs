@@ -37,6 +37,10 @@ pub(crate) fn forbid_workers() {
     CANDIDATE.store(u32::MAX, Relaxed);
 }
 
+pub(crate) fn are_workers_forbidden() -> bool {
+    CANDIDATE.load(Relaxed) == u32::MAX
+}
+
 /// Whether the program's new block of this size is to be far. If so, the mode is [`Mode::Far`] from now on.
 #[inline]
 pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
@@ -76,7 +80,7 @@ pub(crate) fn wake_for_adoption(job: &Job, is_served: bool) -> bool {
 
 /// Whether a forked child, or one of its own children, could yet have far memory.
 pub(crate) fn may_become_worker() -> bool {
-    CANDIDATE.load(Relaxed) != u32::MAX && JOB.get().is_some_and(|job| job.place.has_far_children)
+    !are_workers_forbidden() && JOB.get().is_some_and(|job| job.place.has_far_children)
 }
 
 /// Call it before the program starts a thread, after which a forked child could not [become a worker](become_worker).

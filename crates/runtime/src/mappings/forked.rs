@@ -78,6 +78,14 @@ pub(super) fn serve(call: &Call) -> Verdict {
             };
             in_turn(&|| tell().and(pages(address, bytes)).map(|range| withheld::advise(range, advice)).map(|()| 0))
         }
+        (libc::SYS_mprotect | libc::SYS_pkey_mprotect, _)
+            if let Some(parts) = pages(address, bytes).ok().and_then(withheld::around_guards) =>
+        {
+            let protect = |part: Range<usize>| {
+                kernel(call.number, &[part.start, part.len(), call.arguments[2], call.arguments[3]])
+            };
+            Verdict::Return(parts.into_iter().try_fold(0, |_, part| protect(part)))
+        }
         // A file's pages cannot be freed lazily.
         (libc::SYS_madvise, libc::MADV_FREE) => advise(libc::MADV_DONTNEED),
         (libc::SYS_madvise, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) => as_it_is(),
@@ -114,7 +122,7 @@ pub(super) fn copy_into_own(call: &Call) -> Option<Result<usize, c_int>> {
         false => protection_if_plain(&moving)?.cast_unsigned() as usize,
     };
     let on = |range: &Range<usize>, number, last| kernel(number, &[range.start, range.len(), last]);
-    Some(withheld::remap(&old, new_bytes, || {
+    Some(placement::remap_with_advice(&old, new_bytes, || {
         placement::renew(new.clone(), PROT_READ | PROT_WRITE)?;
         on(&moving, libc::SYS_mprotect, protection | PROT_READ as usize)?;
         // SAFETY: the old pages are readable, and the new ones are zeros.
@@ -168,12 +176,12 @@ fn uniform_protection(range: &Range<usize>) -> Result<Option<usize>, c_int> {
 
 /// How some memory is mapped that the program knows as private and anonymous.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Kind {
+pub(crate) struct Kind {
     pub protection: c_int,
     pub is_window: bool,
 }
 
-pub(super) fn private_mappings() -> Result<RangeMap<usize, Kind>, c_int> {
+pub(crate) fn private_mappings() -> Result<RangeMap<usize, Kind>, c_int> {
     let list = File::open("/proc/thread-self/maps").or_else(|_| farside_gate::own_mappings().map(File::from));
     let list = BufReader::new(list.map_err(|_| libc::ENOMEM)?);
     let parse = |line: Vec<u8>| {

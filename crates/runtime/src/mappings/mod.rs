@@ -28,6 +28,7 @@ use libc::PROT_READ;
 
 pub(crate) use self::far::read;
 use self::far::{change, holds, pages, refuse};
+pub(crate) use self::forked::private_mappings;
 pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{MAX_CHUNK_BYTES, lock_if_asked, map, may_be_a_reservation, set_stack};

@@ -156,13 +156,23 @@ pub(super) fn remap(call: &Call) -> Verdict {
     let ([address, bytes, new_bytes, _, target, _], flags) = (call.arguments, call.int(3));
     let is_fixed = flags & MREMAP_FIXED != 0;
     if is_far(address) {
-        let remap = |old| withheld::remap(&old, new_bytes, || remap_far(old.clone(), new_bytes, flags, target));
+        let remap = |old| remap_with_advice(&old, new_bytes, || remap_far(old.clone(), new_bytes, flags, target));
         return Verdict::Return(pages(address, bytes).and_then(remap));
     }
     if !(is_fixed && is_far(target)) {
         return Verdict::Proceed;
     }
     Verdict::Return(move_over(call))
+}
+
+/// See [`withheld::remap`]. No fork comes between the move of the bytes and that of their advice.
+pub(super) fn remap_with_advice(
+    old: &Range<usize>,
+    new_bytes: usize,
+    remap: impl FnOnce() -> Result<usize, c_int>,
+) -> Result<usize, c_int> {
+    let remap = || withheld::remap(old, new_bytes, remap);
+    if withheld::within(old).is_empty() { remap() } else { crate::fork::between_forks(remap) }
 }
 
 /// Has the kernel move a mapping that the cache does not serve, to addresses that it does.

@@ -6,6 +6,7 @@ mod audience;
 mod census;
 mod ending;
 mod locals;
+mod proxy;
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farside_governor::processes::{Claim, divide};
-use farside_launch::{Commons, Door, Link, Seat, Settings};
+use farside_launch::{Commons, Door, Link, Seat, Settings, Wish};
 use farside_wire::{JobId, Member, Whole};
 use rustix::event::{PollFd, PollFlags};
 
@@ -30,6 +31,7 @@ pub use audience::Audience;
 use census::Census;
 use ending::Ender;
 pub use locals::Locals;
+use proxy::Proxy;
 
 /// How often the budget is divided while there are several processes, and how often a lone one is looked at.
 const DIVIDING_PERIOD: Duration = Duration::from_millis(10);
@@ -86,6 +88,8 @@ pub struct Tree {
     audience: Audience,
     locals: Arc<Locals>,
     census: Arc<Census>,
+    /// `None` until a child needs it.
+    proxy: Option<Proxy>,
     watch: Watch,
     ender: Ender,
     freer: Freer,
@@ -123,6 +127,7 @@ impl Tree {
             audience,
             locals,
             census,
+            proxy: None,
             watch,
             ender,
             freer,
@@ -207,7 +212,7 @@ impl Tree {
             self.turn(Vec::new());
         }
         // Those that call from now on are local.
-        (self.door, self.callers) = (None, Vec::new());
+        (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
         self.programs.keys().for_each(|&seat| self.watch.end(seat));
         self.ender.finish()
     }
@@ -223,6 +228,7 @@ impl Tree {
 
         let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&seat, _)| seat).collect();
         ended.into_iter().for_each(|seat| self.retire(seat));
+        self.proxy.iter_mut().for_each(|proxy| proxy.tidy(self.audience.members()));
         self.answer_callers();
         self.guardian.end_job_if_killed();
         self.free_heaps();
@@ -239,7 +245,11 @@ impl Tree {
         self.callers.extend(std::iter::from_fn(|| door.next_caller()));
         let has_spoken = |it: &mut UnixStream| await_any(&mut [PollFd::new(it, PollFlags::IN)], Some(Duration::ZERO));
         let invited: Vec<_> = self.callers.extract_if(.., has_spoken).filter_map(|caller| door.hear(caller)).collect();
-        for (pid, link) in invited.into_iter().filter(|it| it.0 != self.first.0).collect::<Vec<_>>() {
+        for (pid, link, wish) in invited.into_iter().filter(|it| it.0 != self.first.0).collect::<Vec<_>>() {
+            if wish == Wish::Sync {
+                self.sync_for(pid, link);
+                continue;
+            }
             if let Some((&seat, _)) = self.programs.iter().find(|(_, program)| program.pid == pid) {
                 self.retire(seat);
             }
@@ -248,6 +258,18 @@ impl Tree {
             if let (Some(seat), Ok(process), true) = (free, handle_of(pid), self.heaps < JobId::HEAPS / 2) {
                 self.welcome(seat, pid, Arc::new(process), link);
             }
+        }
+    }
+
+    fn sync_for(&mut self, pid: u32, link: Link) {
+        if self.proxy.is_none() {
+            self.heaps += 1;
+            self.notebook.write(Key::Heaps, &self.heaps, &[]);
+            self.proxy =
+                Proxy::new(self.settings.job.heap(self.heaps), &self.settings, self.commons, &self.audience).ok();
+        }
+        if let Some(proxy) = self.proxy.as_mut().filter(|_| !self.commons.is_closed()) {
+            proxy.serve(pid, link);
         }
     }
 

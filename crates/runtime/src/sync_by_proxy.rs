@@ -1,0 +1,54 @@
+//! The part of a child that has to run locally in [a sync by proxy](farside_launch::proxy). It needs no thread, and no lock of the C library's.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use farside_abi::{FAR_BASE, PAGE_BYTES};
+use farside_cache::MAX_POOL_BYTES;
+use farside_launch::Invitation;
+use farside_launch::proxy::{Outcome, PIECE_BYTES, send_piece};
+
+use crate::glibc::read_memory;
+use crate::job::{JOB, local_ranges};
+use crate::{environment, mappings};
+
+/// Saves all but what the guardian serves. It fails if the agent cannot be reached, or cannot be given the heap.
+pub(crate) fn sync() -> io::Result<Outcome> {
+    let inherited = JOB.get().and_then(|job| job.place.invitation.as_ref()).map(Invitation::call_for_sync);
+    let link = inherited.or_else(|| Invitation::follow_for_sync(environment::INVITATION.get()?));
+    let link = link.ok_or(io::ErrorKind::NotConnected)??;
+    let page_map = File::from(farside_shelter::passing::receive(&link)?.ok_or(io::ErrorKind::ConnectionRefused)?);
+    let mut runs = Vec::new();
+    heap()?.iter().try_for_each(|range| farside_cache::visit_private(&page_map, range, |run| runs.push(run)))?;
+    // Only this file gives the pages that are protected. What it lacks has been unmapped meanwhile.
+    let memory = File::open("/proc/self/mem").ok();
+    let read = |address: usize, part: &mut [u8]| match &memory {
+        Some(memory) => (memory.read_at(part, address as u64), true).1,
+        None => read_memory(address, part) == Some(part.len()),
+    };
+    let (mut pages, mut piece) =
+        (runs.into_iter().flat_map(|run| run.step_by(PAGE_BYTES)).peekable(), vec![0; PIECE_BYTES]);
+    while pages.peek().is_some() {
+        if !piece.chunks_mut(PAGE_BYTES).zip(&mut pages).all(|(part, page)| read(page, part)) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        send_piece(&link, Some(&piece))?;
+    }
+    send_piece(&link, None)?;
+    link.receive()
+}
+
+/// A step that has never had a runtime has kept no list, and nothing in it is the runtime's.
+fn heap() -> io::Result<Vec<Range<usize>>> {
+    Ok(match JOB.get() {
+        Some(job) => {
+            let inherited = FAR_BASE - MAX_POOL_BYTES..job.cache.space.untouched().start;
+            local_ranges::all().into_iter().chain([inherited]).collect()
+        }
+        None => {
+            mappings::private_mappings().map_err(io::Error::from_raw_os_error)?.into_iter().map(|it| it.0).collect()
+        }
+    })
+}
