@@ -196,7 +196,7 @@ pub(crate) fn sync_snapshots() -> io::Result<()> {
 /// Returns once the guardian has stopped serving `lines`, in which no page may be missing. Call it [`without_forks`].
 pub(crate) fn leave_snapshots(lines: &std::ops::Range<usize>) -> io::Result<()> {
     connection::servers().try_for_each(|(_, connection)| {
-        let (ours, guardians) = pair()?;
+        let (ours, guardians) = pair(|| None)?;
         let socket = connection.socket().ok_or(io::ErrorKind::NotConnected)?;
         Message::Adopted(lines.clone()).send(socket, Some(guardians.as_fd()))?;
         drop(guardians);
