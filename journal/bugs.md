@@ -25,6 +25,11 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 - [Lenders that kept shedding connections could end a job](bugs/shed-connections-end-a-job.md)
 - [Lenders that were apart did not go through a job's new agent](bugs/lenders-do-not-bridge-through-a-new-agent.md)
+- [The notice that pages are tested was written under a line's lock](bugs/notice-is-written-under-a-lines-lock.md)
+- [A forked child lifted its parent's guards, and got withheld pages that were being moved](bugs/child-loses-its-parents-advice.md)
+- [A local child's sync failed on a healthy cluster, and a library's returned 0](bugs/local-childs-sync-fails.md)
+- [A small forked child's bare calls went unseen](bugs/small-childs-bare-calls-go-unseen.md)
+- [What a forked worker wrote over its inheritance, or added to its parent's break, stayed local](bugs/what-a-worker-writes-over-its-inheritance-stays-local.md)
 - [`status` took 3 s for each suspended job that no lender knew](bugs/status-waits-for-each-suspended-job.md)
 - [After an `exec` or a `free`, a job did not wait for a second host](bugs/last-step-does-not-wait-for-a-second-host.md)
 - [Restarts in the first ten seconds of a suspension voided a reservation](bugs/restarts-void-a-newly-suspended-jobs-reservation.md)
@@ -592,4 +597,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A healthy lender was called far slower than the others](bugs/healthy-lender-is-called-slow.md)
 - [The patch of a released slab held up a drain](bugs/released-patch-holds-up-a-drain.md)
 - [A wrong plan crawled wherever round trips were slow](bugs/wrong-plan-crawls-on-slow-round-trips.md)
-- [A pool of forked pandas workers thrashes in a small budget](bugs/far-workers-thrash-in-a-small-budget.md) (open)
+- [Pools of forked workers crawled, and could pass their budget in silence](bugs/far-workers-thrash-in-a-small-budget.md)

@@ -405,3 +405,13 @@ No second reader has seen these.
 | `lenders_that_cannot_call_each_other…` failed once, at a load average of 180 | Its proxy read the machine's whole table of sockets for each call, so calls timed out. By its log a slab was never repaired; `farside status`, whose calls took the same proxy, must have missed that slab, and the test killed its last copy. The proxy now looks only at the lenders' descriptors, and the test believes only a status in which all living lenders answer. Stricter: it also replaces the agent first |
 
 `no_room_for_old_bytes` in `forks.rs` demanded status 78. It now demands the children's right bytes, and a twin whose child has synced demands the 78. No second reader has seen this.
+
+## Forked workers
+
+No second reader has checked these yet.
+
+| Change | Why |
+|---|---|
+| `workers_that_cannot_be_served` makes its workers by `_Fork` | After `fork`, its bare `mremap` now works. What it demands is unchanged |
+| `the_sync_of_a_child_that_runs_locally_fails` lost two of its cases, and gained a local step's program | They demanded an error that was a bug. `children_that_cannot_start_a_runtime…` looks for their pages on the lenders |
+| The reproducers `sync-misses-an-unseen-mapping`, `local-childs-sync-fails` and `children-lose-the-huge-page-switch` | Each now shows the part of its bug that is left |

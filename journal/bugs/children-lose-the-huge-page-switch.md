@@ -1,6 +1,6 @@
 # Children lose the switch for huge pages
 
-**Status:** mended for filters. Open for `fork` and `exec`.
+**Status:** mended for filters, and for `fork`, whose child sets it again (`a_forked_child_keeps_huge_pages_switched_off`). Open for `exec`.
 
 - **Found by:** a tester of the runtime's fixes.
 - **How it showed:** where `mbind` is forbidden and pages are tested, half of the children of a job with `PR_SET_THP_DISABLE` had huge pages again. And a filter that trapped that call killed any job.
