@@ -48,7 +48,9 @@ fn heap() -> io::Result<Vec<Range<usize>>> {
             local_ranges::all().into_iter().chain([inherited]).collect()
         }
         None => {
-            mappings::private_mappings().map_err(io::Error::from_raw_os_error)?.into_iter().map(|it| it.0).collect()
+            let all = mappings::private_mappings().map_err(io::Error::from_raw_os_error)?;
+            // The kernel lists a page of its own too.
+            all.into_iter().map(|(range, _)| range).filter(|range| range.start.cast_signed() >= 0).collect()
         }
     })
 }
