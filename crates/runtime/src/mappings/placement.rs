@@ -306,8 +306,8 @@ pub(super) fn attach(call: &Call) -> Verdict {
         | if flags & libc::SHM_EXEC == 0 { 0 } else { PROT_EXEC };
     let (claim, mut replacing) = (if flags & libc::SHM_REMAP == 0 { Claim::All } else { Claim::Rest }, *call);
     replacing.arguments[2] |= libc::SHM_REMAP as usize;
-    // SAFETY: the call replaces the segment's size.
     let attach = |range: Range<usize>| {
+        // SAFETY: the call replaces the segment's size.
         with_addresses(&range, claim, || unsafe { overlay(range.clone(), protection, &replacing) })
     };
     let attached = segment_bytes(call).and_then(|bytes| pages(start, bytes)).and_then(attach);
