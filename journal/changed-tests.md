@@ -415,3 +415,5 @@ No second reader has checked these yet.
 | `workers_that_cannot_be_served` makes its workers by `_Fork` | After `fork`, its bare `mremap` now works. What it demands is unchanged |
 | `the_sync_of_a_child_that_runs_locally_fails` lost two of its cases, and gained a local step's program | They demanded an error that was a bug. `children_that_cannot_start_a_runtime…` looks for their pages on the lenders |
 | The reproducers `sync-misses-an-unseen-mapping`, `local-childs-sync-fails` and `children-lose-the-huge-page-switch` | Each now shows the part of its bug that is left |
+
+After a second reading: the plain drain is back as an expected failure, and the accepted one no longer waits for rest first. A sync's deadline is asserted on the simulator's clock, and its count of tries cannot be empty. The soak crowds eight generated programs onto four cores.

@@ -281,9 +281,10 @@ impl Connection {
                 *turn.state.heard_orders.lock() = Some(orders);
                 control::encode(&None::<Stock>)
             }
-            Word::Lender(lender, is_last) => {
+            Word::Lenders(some, is_last) => {
                 if let Phase::Errands(lenders) = &mut self.phase {
-                    lenders.extend((lenders.len() < MOST_LENDERS).then_some(lender));
+                    lenders.extend(some);
+                    lenders.truncate(MOST_LENDERS);
                     if is_last {
                         *turn.state.hearsay.lock() = std::mem::take(lenders);
                     }

@@ -17,14 +17,16 @@ use crate::state::State;
 
 /// The rest between a lender's calls, for each lender that there is and for at least ten.
 const REST: Duration = Duration::from_millis(100);
+/// So many fit in a message, even with the longest names of hosts.
+const LENDERS_PER_WORD: usize = 48;
 
 /// What one lender's caretaker says to another lender. Each is answered with a [`Stock`], or with `None`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Word {
     Errand(Errand),
     Orders(Orders),
-    /// One of the lenders, which come one after another, and whether it is the last.
-    Lender(Member, bool),
+    /// Some of the lenders, and whether they are the last.
+    Lenders(Vec<Member>, bool),
     /// This alone is answered otherwise: in kind.
     Probe(control::Padding),
 }
@@ -64,9 +66,10 @@ fn call_absentees(state: &Arc<State>) -> Duration {
         let (state, lenders) = (Arc::downgrade(state), Arc::clone(&lenders));
         let call = move || {
             let mut stream = dial_by(bridge, id, absentee.member.address, &secret, Role::Caretaker, PATIENCE)?;
-            let others = lenders.iter().filter(|it| it.id != id).map(|it| Word::Lender(it.clone(), false));
+            let others = Vec::from_iter(lenders.iter().filter(|it| it.id != id).cloned());
+            let others = others.chunks(LENDERS_PER_WORD).map(|some| Word::Lenders(some.to_vec(), false));
             let words = absentee.orders.map(Word::Orders).into_iter().chain(others);
-            let words = Vec::from_iter(words.chain([Word::Lender(absentee.member, true)]));
+            let words = Vec::from_iter(words.chain([Word::Lenders(vec![absentee.member], true)]));
             stream.write_all(&words.iter().flat_map(control::encode).collect::<Vec<_>>())?;
             stream.flush()?;
             let mut received = Vec::new();

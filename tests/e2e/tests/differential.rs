@@ -27,6 +27,16 @@ fn ten_programs_of_other_shapes_agree() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn eight_jobs_on_four_cores_call_no_lender_slow() {
+    const CROWDED: &str = r#"exec taskset -c "$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:4], sep=",")')" \
+        farside playground --lenders 4 --capacity 1600MiB -- farside-differential --count 8 --workers 8 --folder "$0""#;
+    let mut fuzzer = farside_e2e::command("sh");
+    fuzzer.args(["-c", CROWDED]).arg(root().join("target/differential/crowded"));
+    assert!(fuzzer.stdin(Stdio::null()).status().unwrap().success());
+}
+
+#[test]
 #[ignore = "takes hours"]
 fn five_thousand_programs_agree() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));

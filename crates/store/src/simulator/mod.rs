@@ -239,6 +239,13 @@ fn five_lenders_on_three_hosts_regain_their_room_without_the_further_lender() {
     capacity::run_tight(2635);
 }
 
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "never drained"]
+fn a_plain_drain_ends_on_shared_hosts_without_the_further_lender() {
+    (0..200).for_each(capacity::run_tight_with_plain_drains);
+}
+
 #[test]
 fn an_accepted_drain_ends_on_shared_hosts_without_the_further_lender() {
     run_in_clusters(0..200, capacity::run_tight_with_accepted_drains);

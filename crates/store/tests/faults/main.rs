@@ -276,7 +276,7 @@ fn repairs_that_move_nothing_fail_a_sync_after_one_timeout_however_many_slabs_ta
     });
     // Each try takes an epoch, and is twice as patient as the last.
     let most_tries = reports.iter().flat_map(|report| &report.copies).map(|copy| copy.epoch.0).max();
-    assert!(most_tries < Some(4), "{most_tries:?}");
+    assert!(matches!(most_tries, Some(1..4)), "{most_tries:?}");
 }
 
 #[test]

@@ -129,6 +129,19 @@ fn a_first_allocation_outlasts_a_pause_in_which_all_lenders_lose_their_leases() 
     }
 }
 
+/// The timeout is 5 s.
+#[test]
+fn a_sync_whose_repairs_move_nothing_fails_within_a_second_of_its_timeout() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::impatient(seed, &[(0, 100), (1, 100), (2, 100)]);
+        assert!(cluster.take(0, &[2; 30]) && cluster.sync());
+        (cluster.are_pulls_failing, cluster.lenders[0].ledger) = (true, None);
+        let began = cluster.now;
+        assert!(!cluster.sync());
+        assert_eq!((cluster.now - began).as_secs(), 5, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_full_cluster_of_two_hosts_repairs_any_loss_that_leaves_both() {
     let layouts = [&[(0, 100), (0, 100), (1, 30), (1, 30)][..], &[(1, 100), (0, 40), (0, 30), (0, 20)]];

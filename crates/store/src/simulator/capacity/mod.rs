@@ -28,7 +28,7 @@ pub use restarts::run as run_with_restarts;
 pub use shrinking::run as run_shrinking;
 pub use sizing::{
     run as run_sized, run_brim_full, run_brim_full_on_shared_hosts, run_on_two_hosts, run_tight,
-    run_tight_with_accepted_drains,
+    run_tight_with_accepted_drains, run_tight_with_plain_drains,
 };
 
 const STEP: Duration = Duration::from_millis(10);

@@ -78,9 +78,6 @@ impl Cluster {
                 job.coordinator.handle_release(job.slabs.swap_remove(self.rng.usize(..job.slabs.len())));
             }
         }
-        self.run_until("at rest", |it| {
-            it.jobs.iter().all(|job| job.coordinator.is_at_leisure()) && it.has_room_for_any_loss()
-        });
         self.lenders[index].member.draining = true;
         self.announce();
         let mut most_units = units;
@@ -120,6 +117,11 @@ pub fn run(seed: u64) {
 
 pub fn run_tight(seed: u64) {
     play(seed, Sizing::Tight, Cluster::drain_or_stop);
+}
+
+/// Every drain must end although its lender does not stop, even one that `farside drain` would refuse.
+pub fn run_tight_with_plain_drains(seed: u64) {
+    play(seed, Sizing::Tight, Cluster::drain);
 }
 
 /// Each drain that would be accepted must end, although its lender does not stop, and the jobs fill the cluster again meanwhile.
