@@ -180,4 +180,12 @@ fn the_kernel_splits_no_huge_page_in_a_move() {
             }
         }
     }
+
+    // Once references may last, far memory has no huge page at all: not one from before, nor a new or a fetched one.
+    let Some(old) = huge_line(cache) else { return };
+    cache.lines.expect_references();
+    let is_small = |far: &Far| !far.range().step_by(PAGE_BYTES).any(is_compound);
+    assert!(is_small(&old) && huge_line(cache).is_none());
+    evict_and_check(cache, &old, &others, "with references");
+    assert!(is_small(&old) && is_small(&others));
 }

@@ -142,6 +142,7 @@ pub struct Lines {
     needs_reference_test: OnceLock<fn() -> bool>,
     /// Held while a collapse takes 2 MiB that are not charged. The budget's slack has room for one such at a time.
     growing_by_a_line: Box<Lock<()>>,
+    without_huge_pages: std::sync::Once,
     /// How many lines are [kept small](Record::is_kept_small).
     kept_small: AtomicUsize,
     page_map: PageMap,
@@ -171,6 +172,7 @@ impl Lines {
             has_devices: AtomicBool::new(false),
             needs_reference_test: OnceLock::new(),
             growing_by_a_line: Box::new(Lock::new(())),
+            without_huge_pages: std::sync::Once::new(),
             kept_small: AtomicUsize::new(0),
             page_map: PageMap::open()?,
             end_chunk: AtomicUsize::new(0),
@@ -305,6 +307,7 @@ impl LineGuard<'_> {
         self.place = Some(place);
         self.line.backing = backing;
         self.must(Event::Commit);
+        self.is_small = self.lines.expects_references() && !self.is_ceded();
     }
 
     /// Fires an event that the caller has seen to be possible.

@@ -6,7 +6,8 @@
 //! huge page to a bare slot, or small pages, which we have split ourselves.
 //!
 //! The kernel shows whether a line is mapped as one huge page, but not whether its pages are *pieces* of one, as they are after
-//! a `fork` or an `mprotect` of a part. `journal/bugs/moving-part-of-a-huge-page-hangs.md` has the races that this leaves.
+//! a `fork` or an `mprotect` of a part. That leaves races, which are harmless only while every reference is brief. So before a job hands out
+//! its first lasting one, its lines [give up huge pages](Lines::give_up_huge_pages) for good.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +18,9 @@ use crate::budget::{Frame, SPARSE_SLOTS};
 use crate::protocol::{Event, State};
 use crate::restrictions::frozen::Frozen;
 use crate::sys;
+
+/// So many pages are copied at a time, which the budget does not count twice.
+const COPIED_PAGES: usize = 64;
 
 /// What a line's memory consists of.
 #[derive(PartialEq)]
@@ -137,7 +141,8 @@ impl LineGuard<'_> {
             return Grain::Huge;
         }
         // The kernel joins no pages that have different protections.
-        if self.is_small && (is_divided || self.is_kept_small || sys::are_huge_pages_forbidden())
+        let is_kept_small = self.is_kept_small || self.lines.expects_references();
+        if self.is_small && (is_divided || is_kept_small || sys::are_huge_pages_forbidden())
             || self.missing_pages() == PageSet::ALL
         {
             self.is_small = true;
@@ -147,7 +152,12 @@ impl LineGuard<'_> {
         self.make_pages_our_own(pages);
         sys::split_pieces(&self.id.range());
         let turn = self.lines.growing_by_a_line.lock();
+        let allow = |is_allowed| {
+            _ = self.lines.expects_references().then(|| sys::allow_huge_pages(&self.id.range(), is_allowed))
+        };
+        allow(true);
         let collapsed = sys::collapse(&self.id.range());
+        allow(false);
         drop(turn);
         let is_unreferenced = match collapsed.map_err(|error| error.raw_os_error()) {
             Ok(()) => {
@@ -209,7 +219,7 @@ impl LineGuard<'_> {
     pub(super) fn stop_keeping_small(&mut self) {
         if std::mem::take(&mut self.is_kept_small) {
             self.lines.kept_small.fetch_sub(1, Relaxed);
-            let _ = sys::allow_huge_pages(&self.id.range(), true);
+            let _ = sys::allow_huge_pages(&self.id.range(), !self.lines.expects_references());
         }
     }
 
@@ -248,21 +258,40 @@ impl LineGuard<'_> {
 }
 
 impl Lines {
-    /// Maps some of a frame's pages at the same offsets in a line. If a huge page is still being read through a reference,
-    /// the line gets a copy, as it would after an eviction.
+    /// Splits the huge pages of all lines, and forbids the kernel to make more. Frames arrive by a copy already, and so as small pages.
+    pub(super) fn give_up_huge_pages(&self) {
+        let _layout = self.lock_layout();
+        // A kernel without huge pages refuses.
+        if sys::allow_huge_pages(&self.budget.far_addresses(), false)
+            .is_err_and(|it| it.raw_os_error() == Some(libc::EINVAL))
+        {
+            return;
+        }
+        for mut line in self.budget.all_lines().into_iter().map(|id| self.line(id)) {
+            // The kernel may have joined its pages until just now.
+            line.is_small &=
+                line.is_kept_small || sys::are_huge_pages_forbidden() || self.restrictions.frozen(line.id).is_divided();
+            if matches!(line.state(), State::Clean | State::Dirty) {
+                line.prepare_to_divide();
+            } else {
+                line.is_small |= line.pages().dirty != PageSet::ALL;
+            }
+        }
+    }
+
+    /// Maps some of a frame's pages at the same offsets in a line. In a job that hands out references, the line gets a copy.
     ///
     /// # Safety
     /// Nothing is mapped at their destination.
     pub(super) unsafe fn move_from_frame(&self, frame: &Frame, pages: PageSet, to: LineId) {
-        let is_huge = || self.page_map.is_huge(&frame.range());
-        let is_held = frame.was_mapped && self.expects_references() && is_huge() && {
-            let _ = sys::split_huge_page(&frame.range());
-            is_huge()
-        };
-        for run in pages.runs() {
+        let may_move = !self.expects_references();
+        let step = if may_move { LINE_PAGES } else { COPIED_PAGES };
+        for run in
+            pages.runs().flat_map(|run| run.clone().step_by(step).map(move |first| first..run.end.min(first + step)))
+        {
             // SAFETY: passed on to the caller.
             unsafe {
-                self.move_or_copy(&page_range(frame.start(), &run), page_range(to.start(), &run).start, !is_held)
+                self.move_or_copy(&page_range(frame.start(), &run), page_range(to.start(), &run).start, may_move)
             };
         }
     }

@@ -96,7 +96,10 @@ impl Lines {
     /// From now on the kernel may refer to any page that has been mapped, for as long as it likes. Memory that leaves a
     /// line then goes back to the kernel, which frees it with the last reference, and is not used for the next line.
     pub fn expect_references(&self) {
-        self.budget.stop_recycling();
+        self.without_huge_pages.call_once(|| {
+            self.budget.stop_recycling();
+            self.give_up_huge_pages();
+        });
     }
 
     /// From now on, whenever pages have been moved out, `is_needed` says whether they must be tested for references. It
@@ -142,7 +145,7 @@ impl Lines {
     }
 
     /// Whether the kernel is known to be given references that last.
-    pub(super) fn expects_references(&self) -> bool {
+    pub(crate) fn expects_references(&self) -> bool {
         !self.budget.is_recycling()
     }
 

@@ -134,6 +134,10 @@ impl Protection {
             return;
         }
         let watch = || {
+            // What has taken a file's place is a new mapping.
+            if self.lines.expects_references() {
+                let _ = sys::allow_huge_pages(&id.range(), false);
+            }
             self.userfault
                 .watch(&id.range())
                 .unwrap_or_else(|error| sys::broken("intercept faults on far memory", &error));
