@@ -1,9 +1,10 @@
 // Finds written pages as a collector does, by the kernel's soft-dirty bits. Once tuned, its stores go straight to the lenders.
-// Usage: soft_dirty MIB STORES, with at least 1000 stores. Prints "unavailable" on a kernel without those bits.
+// Usage: soft_dirty MIB STORES [raw], with at least 1000 stores. Prints "unavailable" on a kernel without those bits.
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 enum { PAGE = 4096, PAGE_WORDS = PAGE / 8, SOFT_DIRTY_BIT = 55 };
@@ -28,7 +29,8 @@ int main(int count, char **arguments) {
     // After these rounds a tuned loop has its buffers, and needs to evict nothing more.
     for (int round = 0; round < 3; round++) scatter(heap, pages, stores);
     if (!is_soft_dirty(page_map, &missed)) return puts("unavailable"), 0;
-    if (write(open("/proc/self/clear_refs", O_WRONLY), "4", 1) != 1) abort();
+    int clearing = open("/proc/self/clear_refs", O_WRONLY);
+    if ((count > 3 ? syscall(SYS_write, clearing, "4", 1) : write(clearing, "4", 1)) != 1) abort();
     scatter(heap, pages, stores);
     for (uint64_t store = 0; store < 1000; store++) missed += !is_soft_dirty(page_map, heap + word_of(store, pages));
     printf("missed %zu\n", missed);

@@ -86,7 +86,7 @@ macro_rules! addresses {
     ($($case:ident)*) => {$(#[test] fn $case() { check_everywhere("advice/addresses.c", &[stringify!($case)]) })*};
 }
 
-addresses!(holes freed_addresses file_in_a_reservation small_reservations growth_without_a_start locked_growth);
+addresses!(holes many_holes freed_addresses file_in_a_reservation small_reservations growth_without_a_start locked_growth);
 
 #[test]
 fn tuned_loops_see_such_a_file() {

@@ -96,9 +96,19 @@ static void locked_growth(size_t unused) {
     CHECK(madvise(start + MIB - PAGE, PAGE, MADV_DONTNEED) == -1 && is_all(start, MIB / 2, 7) && !munmap(start, MIB));
 }
 
+// On Linux these 8,000 pieces are as many mappings, and their holes are none.
+static void many_holes(void) {
+    char *start = map(16000 * PAGE), line[999];
+    int mappings = 0;
+    for (int i = 0; i < 8000; i++) CHECK(!munmap(start + 2 * i * PAGE, PAGE));
+    for (FILE *list = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, list);) mappings++;
+    CHECK(mappings < 10000);
+}
+
 int main(int count, char **arguments) {
     become("worker");
     munmap(map(16 * MIB), 16 * MIB);
+    if (!strcmp(arguments[1], "many_holes")) many_holes(), puts("done");
 #define CASE(name) for (int i = 0; i < 3 && !strcmp(arguments[1], #name); i++) name(SIZES[i]), printf(i == 2 ? "done\n" : "");
     CASE(holes) CASE(freed_addresses) CASE(file_in_a_reservation) CASE(small_reservations) CASE(growth_without_a_start) CASE(locked_growth)
 }

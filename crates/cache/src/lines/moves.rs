@@ -160,15 +160,15 @@ impl LineGuard<'_> {
         allow(false);
         drop(turn);
         let is_unreferenced = match collapsed.map_err(|error| error.raw_os_error()) {
-            Ok(()) => {
+            Ok(()) if self.is_huge() => {
                 self.is_small = false;
                 return Grain::Huge;
             }
             Err(Some(libc::EAGAIN)) => false,
             // It has found no huge page, for which it looks only when it has counted the references.
             Err(Some(libc::ENOMEM | libc::EBUSY)) if !self.lines.page_map.has_gaps(&self.id.range()) => true,
-            // The line has several protections, or gaps, or the process has no huge pages.
-            Err(_) => self.seems_unreferenced(),
+            // The line is several mappings, or has gaps, or the process has no huge pages.
+            _ => self.seems_unreferenced(),
         };
         self.is_small = is_unreferenced;
         if is_unreferenced { Grain::Small } else { Grain::Held }

@@ -169,6 +169,7 @@ impl Protection {
             line.fill_holes(PageSet::ALL);
         }
         self.restrictions.set_ceded(id, false);
+        line.is_small = false;
         line.requeue(None);
     }
 }
