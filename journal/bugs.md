@@ -338,6 +338,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A position-independent Go program without cgo crashes](bugs/go-pie-without-cgo-crashes.md)
 - [Large thread-local variables crashed a job](bugs/large-thread-locals-crash-the-runtime.md)
 - [A script's `$0` was an absolute path](bugs/script-sees-another-name-for-itself.md)
 - [A forked child needed etcd after a rolling restart](bugs/child-needs-etcd-after-a-rolling-restart.md)

@@ -29,7 +29,12 @@
   The first `mprotect` of part of a mapped line can take a collapse. The line is then marked `MADV_NOHUGEPAGE` until it leaves: without that, protecting a page and opening it again took 7.5 ms for 31 µs.
   So is a split line, just before the last of its pages becomes writable. The kernel can then never have joined them, so none of the races below concerns it.
   A whole line of small pages now stays local while the kernel refers to one of them.
-- **What is left,** by reading:
+- **A second fix:** the races below last only as long as their reference. So before a job's first `io_uring`, `vmsplice`, zero-copy send or device, its lines are split, and the far range is marked `MADV_NOHUGEPAGE`.
+  Frames then arrive by a copy. Splitting them would be cheaper, but nothing shows that a split has worked. The end of `huge_pages.rs` tests it; it was not seen to fail without the fix.
+  In such a job, three passes over 512 MiB in 96 took 7.4, 9.8 and 9.7 s of CPU time, against 4.5, 5.9 and 3.9 s (alternating, on a crowded machine).
+- **A bug of the first fix,** found by a test from outside: a collapse reports success on a line that is two mappings, as after a file was there. The line passed for pinned, and `mremap` failed with `EFAULT`.
+  The result is now checked. That test's sequence of 2,950 calls passes; no shorter one was found, so the project has no test of it.
+- **What is left,** by reading, for a network file system's direct I/O, and for lines that were ceded or inherited:
   - In the table's fourth row, a reference that is there during the split, gone during the test, and back before the move. Without `mbind`, a line with several protections or gaps is not tested at all:
     it stays if it may be in pieces and the job is known to hand out references, and moves otherwise.
   - A reference that is taken within the microseconds of our own split, or a page of the line that the program drops between our look and the move.

@@ -1,6 +1,6 @@
 # An unmapped far page still passes for mapped
 
-**Status:** mended.
+**Status:** mended, but for the last two items.
 
 - **Found by:** a test of stock and tuned programs from outside, at 1a2f8d8f.
 - **How it showed:** after `munmap` of one page, `msync`, `mincore` and `write` succeed on it, and an access does not fault.
@@ -9,4 +9,6 @@
   and the gate answers `msync` and `mincore` there. The last 16 empty areas stay, until a large mapping could take their addresses, as it might on Linux.
 - **Test:** `holes` in `advice.rs`, in a first process, a step and a worker; seen to fail without the fix.
 - **Cost:** an `mprotect` for each `munmap`, and another when the addresses are used again. Tuned loops do not prefetch in the 2 MiB around a hole.
+  Mapping 1 MiB, touching it and unmapping it took 92 µs against 17 (one run each, on a crowded machine).
+- **A bug of the fix:** a test from outside used up `vm.max_map_count` with 39,000 holes. Only 2,048 are now protected, and the others do not fault. The test is `many_holes`.
 - **What is left:** to `msync` and `mincore` in a forked child, a hole that its parent has made passes for mapped. An access faults.

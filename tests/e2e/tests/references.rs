@@ -162,6 +162,8 @@ fn a_job_that_tracks_its_writes_by_soft_dirty_bits_misses_none() {
             "missed 0
 "
         );
+        let raw = cluster.run(&["--local-memory", "64MiB"], build).args(["128", stores, "raw"]).finish();
+        raw.failure(78, &["soft-dirty bits"]);
     }
 }
 
