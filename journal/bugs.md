@@ -433,6 +433,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [After a downgrade, a newly tuned program ends with 127](bugs/new-tuning-ends-with-127-after-a-downgrade.md)
+- [A lender that was away for over an hour listed an ended job again](bugs/lender-misses-the-notice-of-an-exit.md)
 - [IPv6 hosts gave bad URLs, and a name could be advertised as loopback](bugs/addresses-that-no-other-machine-can-use.md)
 - [Each of etcd's elections prolonged every entry](bugs/elections-prolong-entries.md)
 - [With another secret `--history` said that no job had ended](bugs/new-secret-empties-the-history.md)

@@ -1,12 +1,13 @@
-//! The jobs that have lately ended. Nothing depends on these entries: they are for people.
+//! The jobs that have lately ended. These entries are for people, and for a lender that has missed the notice of an exit.
 
 use std::time::Duration;
 
-use etcd_client::{Client, GetOptions};
+use etcd_client::{Client, GetOptions, KeyValue};
 use serde::{Deserialize, Serialize};
 
-use crate::records::{self, HISTORY};
-use crate::{Directory, Error, signed, text};
+use crate::connection::Connection;
+use crate::records::{self, HISTORY, JobRecord};
+use crate::{Directory, Error, access, signed, text};
 
 const KEEPING_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 const MOST_LISTED: i64 = 1000;
@@ -42,10 +43,25 @@ pub struct EndedJob {
     pub thrashing_seconds: f64,
 }
 
+fn prefix_of(ended_at: u64) -> String {
+    format!("{HISTORY}{:016x}-", u64::MAX - ended_at)
+}
+
+/// Whether the history has this job.
+pub(crate) async fn has_ended(connection: &Connection, job: &JobRecord) -> Result<bool, Error> {
+    let (id, mut has_ended) = (job.id.to_string(), false);
+    let is_its =
+        |pair: &KeyValue| pair.key().ends_with(id.as_bytes()) && signed::open(&connection.secret, pair).is_some();
+    let since_its_start = (HISTORY, access::end_of(&prefix_of(job.submitted_at)));
+    let search = |page: Vec<KeyValue>| has_ended |= page.iter().any(is_its);
+    access::read_range(connection, &mut connection.client().await?, since_its_start, search).await?;
+    Ok(has_ended)
+}
+
 impl Directory {
     /// Lists a job in the [history](Self::history) for a week.
     pub fn remember(&self, job: &EndedJob) -> Result<(), Error> {
-        let key = format!("{HISTORY}{:016x}-{}", u64::MAX - job.ended_at, job.id);
+        let key = prefix_of(job.ended_at) + &job.id;
         self.put(&key, &records::encode(job), Some(KEEPING_TIME))
     }
 

@@ -9,6 +9,7 @@
 
 mod access;
 mod connection;
+mod exits;
 mod history;
 mod lease;
 mod local;
@@ -30,6 +31,7 @@ use tokio::runtime::Runtime;
 
 use connection::Connection;
 pub use connection::{Cluster, Error, Pem, Tls};
+use exits::{EXIT_NOTICE_TIME, announce_exit};
 pub use history::EndedJob;
 pub use lease::{LEASE_TIME, Registration, SETTLING_TIME};
 pub use local::LocalEtcd;
@@ -39,9 +41,6 @@ pub use orders::{OrderWatch, Orders};
 pub use records::{Activity, Cancellation, JobRecord, Jobs, LenderRecord};
 use records::{Entries, Lenders, MARK};
 pub use text::{printable, whole_name};
-
-/// How long the notice of a job's exit stays, for lenders that were cut off when it was posted.
-const EXIT_NOTICE_TIME: Duration = Duration::from_secs(3600);
 
 /// A call gets this long even after the [deadline](Directory::set_deadline), so that one try can be made in no time.
 const LEAST_CALL_TIME: Duration = Duration::from_secs(2);
@@ -308,18 +307,6 @@ impl Directory {
             access::read_range(&self.connection, client, range, |page| pairs.extend(page)).await.map(|_| pairs)
         }))
     }
-}
-
-async fn announce_exit(connection: Connection, job: JobId) -> Result<(), Error> {
-    let (mut client, lease) = connection.grant(EXIT_NOTICE_TIME).await?;
-    let key = records::exit_key(job);
-    let notice = signed::sign(&connection.secret, &key, MARK);
-    let changes = [
-        TxnOp::put(key, notice, Some(PutOptions::new().with_lease(lease))),
-        TxnOp::delete(records::job_key(job), None),
-        TxnOp::delete(records::started_key(job), None),
-    ];
-    connection.bounded(client.txn(Txn::new().and_then(changes))).await.map(drop)
 }
 
 /// A job in the queue holds nothing, so it leaves with its lease.

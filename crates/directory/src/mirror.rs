@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE, root_cause};
 use crate::records::{self, Cancellation, Entries, JobRecord};
-use crate::{access, signed};
+use crate::{access, exits, history, signed};
 
 /// The copy; `None` while etcd is out of reach, for then nothing is known.
 pub(crate) type Mirror = watch::Receiver<Option<Entries>>;
@@ -153,6 +153,13 @@ impl JobWatch {
 /// Writes the entry of each job that still has none, and has not exited. What fails is tried again by the next call.
 async fn relist(connection: Connection, jobs: Vec<(JobId, Vec<u8>)>) {
     for (job, entry) in jobs {
+        // The notice of its exit may have come and gone while this lender was away.
+        let Ok(record) = serde_json::from_slice(&entry) else { continue };
+        let Ok(has_ended) = history::has_ended(&connection, &record).await else { continue };
+        if has_ended {
+            let _ = exits::announce_exit(connection.clone(), job).await;
+            continue;
+        }
         let key = records::started_key(job);
         let are_absent = [&key, &records::exit_key(job)].map(|key| Compare::version(key.as_str(), CompareOp::Equal, 0));
         let put = TxnOp::put(key.as_str(), signed::sign(&connection.secret, &key, &entry), None);

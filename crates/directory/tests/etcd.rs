@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use farside_directory::{
-    Cancellation, Cluster, Directory, Error, JobRecord, JobState, JobWatch, LenderRecord, LocalEtcd,
+    Cancellation, Cluster, Directory, EndedJob, Error, JobRecord, JobState, JobWatch, LenderRecord, LocalEtcd,
 };
 use farside_wire::{JobId, LenderId, Member, Secret};
 
@@ -83,6 +83,45 @@ fn a_job_is_running_then_exited_and_unknown_without_etcd() {
 
     etcd.kill();
     wait_for_state(&mut watch, JobId(1), JobState::Unknown);
+}
+
+#[test]
+fn a_lender_that_has_missed_the_notice_of_an_exit_finds_the_job_in_the_history() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    let (mut watch, both) = (directory.watch_jobs(), [JobId(1), JobId(2)].into());
+    let leases = [1, 2].map(|id| directory.register_job(&job(id)).unwrap());
+    wait_for_state(&mut watch, JobId(2), JobState::Running);
+    watch.keep_listed(&both);
+    drop(leases);
+    let ended = EndedJob {
+        id: JobId(1).to_string(),
+        name: "job".into(),
+        owner: "alice".into(),
+        host: "host".into(),
+        ended_at: 0,
+        seconds: 0,
+        status: None,
+        local_memory_bytes: 0,
+        peak_local_bytes: 0,
+        peak_reserved_bytes: 0,
+        thrashing_seconds: 0.0,
+    };
+    directory.remember(&ended).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut client = etcd_client::Client::connect([etcd.address()], None).await.unwrap();
+        client.delete("/farside/1/jobs/", Some(etcd_client::DeleteOptions::new().with_prefix())).await.unwrap();
+    });
+    wait_for_state(&mut watch, JobId(2), JobState::Lapsed);
+
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !directory.jobs().unwrap().lapsed.contains(&job(2)) {
+        assert!(Instant::now() < deadline);
+        watch.keep_listed(&both);
+        watch.wait(Duration::from_millis(100));
+    }
+    assert!(directory.has_exited(JobId(1)).unwrap());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Ledger, Run, Running, Signal, command, listening, signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Proxy, Run, Running, Signal, command, listening, signal, wait_for, wait_until};
 
 fn curl(arguments: &[&str]) -> String {
     command("curl").args(["--silent", "--noproxy", "*", "--write-out", " %{http_code}"]).args(arguments).success()
@@ -140,26 +140,35 @@ fn a_job_stays_in_the_queue_while_etcd_is_full() {
     waits_because(&third, "quota");
 }
 
-#[test]
-fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
+fn restart_etcd_after(cluster: &mut Cluster, script: &str) {
+    cluster.etcd.kill();
+    command("sh").args(["-c", script]).current_dir(cluster.secret_file().parent().unwrap()).success();
+    cluster.etcd.restart().unwrap();
+}
+
+const RESTORE: &str = "rm -r etcd && cp -r backup etcd";
+
+/// A cluster with a quota and a backup, whose lenders reach etcd through a proxy; and the option that sends a job through that.
+fn cluster_with_a_backup() -> (Cluster, Proxy, String) {
     let mut cluster = Cluster::start(0, "192MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();
     for _ in 0..3 {
         cluster.add_lender_with(&["--capacity=192MiB", &through_proxy]);
     }
     cluster.farside(&["quota", "alice", "80MiB"]).success();
-    let restart_after = |cluster: &mut Cluster, script| {
-        cluster.etcd.kill();
-        command("sh").args(["-c", script]).current_dir(cluster.secret_file().parent().unwrap()).success();
-        cluster.etcd.restart().unwrap();
-    };
     // This etcd does not sync its log.
     std::thread::sleep(Duration::from_secs(1));
-    restart_after(&mut cluster, "cp -r etcd backup");
+    restart_etcd_after(&mut cluster, "cp -r etcd backup");
+    (cluster, proxy, through_proxy)
+}
+
+#[test]
+fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
+    let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
     let first = submit(&cluster, &[&through_proxy]);
     first.wait_for_output("started");
     proxy.set_cut(true);
-    restart_after(&mut cluster, "rm -r etcd && mv backup etcd");
+    restart_etcd_after(&mut cluster, RESTORE);
     cluster.farside(&["quota", "alice", "80MiB"]).success();
     let second = submit(&cluster, &[]);
     waits_because(&second, "waiting");
@@ -167,6 +176,43 @@ fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
     waits_because(&second, "quota");
     drop(first);
     second.wait_for_output("started");
+}
+
+#[test]
+fn a_rerun_that_is_retried_as_etcd_is_restored_ends_the_old_job() {
+    let (mut cluster, _proxy, _) = cluster_with_a_backup();
+    let start = |cluster: &Cluster| {
+        wait_for("a try that is admitted", || {
+            let mut shell = cluster.run(&["--local-memory=48MiB", "--name=nightly", "--replaces=nightly"], "sh");
+            let mut job = shell.args(["-c", "echo started; read line"]).start();
+            wait_until("a verdict", || !job.stdout().is_empty() || !job.is_running());
+            assert!(!job.stdout().is_empty() || job.wait() == 75, "{}", job.stderr());
+            (!job.stdout().is_empty()).then_some(job)
+        })
+    };
+    let mut old = start(&cluster);
+    for _ in 0..4 {
+        restart_etcd_after(&mut cluster, RESTORE);
+        let new = start(&cluster);
+        wait_until("the old job's end", || !old.is_running());
+        assert!(new.is_running());
+        old = new;
+    }
+}
+
+#[test]
+fn a_rerun_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
+    let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
+    let old = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
+    let id = cluster.directory().jobs().unwrap().leased[0].id;
+    proxy.set_cut(true);
+    restart_etcd_after(&mut cluster, RESTORE);
+    let rerun = cluster.run(&["--local-memory=48MiB", "--replaces=nightly"], "true").start();
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(rerun.is_running() || cluster.directory().has_exited(id).unwrap());
+    proxy.set_cut(false);
+    rerun.finish().success();
+    wait_until("the old job's end", || !old.process.is_running());
 }
 
 #[test]

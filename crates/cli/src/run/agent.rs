@@ -259,8 +259,11 @@ impl Agent {
             (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
 
+        if record.replaces.is_some() {
+            replacing::await_entries(&known, self.deadline, directory).map_err(cluster::with_cure)?;
+        }
         let say = |line| _ = link.send(&Verdict::Waiting(line));
-        let mut replaced = replacing::find(record, &known, directory, say).map_err(cluster::with_cure)?;
+        let mut replaced = replacing::find(record, directory, say).map_err(cluster::with_cure)?;
         let listing = Listing::new(directory.register_job(record).map_err(cluster::with_cure)?);
         self.is_listed = true;
         *earlier_reruns = replacing::earlier_reruns(record, directory).map_err(cluster::with_cure)?;

@@ -17,24 +17,25 @@ use crate::jobs;
 const ENDING_TIME: Duration = Duration::from_secs(2);
 const VIGIL_PERIOD: Duration = Duration::from_millis(250);
 
+/// Waits for etcd to list the jobs that are `known` to lenders, but not beyond the `deadline`.
+pub fn await_entries(known: &[JobId], deadline: Option<Instant>, directory: &Directory) -> Result<(), Error> {
+    let end = deadline.into_iter().fold(Instant::now() + jobs::RELISTING_TIME, Instant::min);
+    while Instant::now() < end
+        && jobs::is_any_unlisted(known.iter().copied(), &jobs::all(directory.jobs()?), directory)?
+    {
+        std::thread::sleep(VIGIL_PERIOD);
+    }
+    Ok(())
+}
+
 /// The jobs that `new` is to replace. It gets the best of their places. `say` is told of any that it names in vain.
 ///
 /// It leaves word for any that is not listed. That comes before `new` registers, so it ends no job that registers later.
-/// But first it waits for etcd to list the jobs that are `known` to lenders.
-pub fn find(
-    new: &mut JobRecord,
-    known: &[JobId],
-    directory: &Directory,
-    say: impl Fn(String),
-) -> Result<Vec<JobRecord>, Error> {
+pub fn find(new: &mut JobRecord, directory: &Directory, say: impl Fn(String)) -> Result<Vec<JobRecord>, Error> {
     if new.replaces.is_none() {
         return Ok(Vec::new());
     }
-    let (mut old, began) = (jobs::all(directory.jobs()?), Instant::now());
-    while began.elapsed() < jobs::RELISTING_TIME && jobs::is_any_unlisted(known.iter().copied(), &old, directory)? {
-        std::thread::sleep(VIGIL_PERIOD);
-        old = jobs::all(directory.jobs()?);
-    }
+    let mut old = jobs::all(directory.jobs()?);
     for job in old.extract_if(.., |job| !is_meant(job, new)).filter(|job| is_named(job, new)) {
         say(format!("--replaces leaves the job {} alone, as it has another owner or account ({})", job.id, job.owner));
     }
