@@ -13,7 +13,7 @@ use std::path::Path;
 use rustix::fs::{Access, Stat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Link, layout};
+use crate::{Admission, Link, layout};
 
 /// Begins the value of [`HANDOVER_VARIABLE`](crate::HANDOVER_VARIABLE) for a child.
 const MARK: &str = "child";
@@ -90,11 +90,11 @@ impl Invitation {
         write!(to, "{MARK}:{}:{}:{}", self.socket_name, self.token, layout::stack_limit())
     }
 
-    /// The child's part: calls the agent that `value` names. `None` if that is no invitation.
-    pub fn follow(value: &str) -> Option<io::Result<Link>> {
+    /// The child's part: the way to the agent that `value` names. `None` if that is no invitation.
+    pub fn follow(value: &str) -> Option<Call> {
         let [MARK, socket_name, token, stack_limit] = value.split(':').collect::<Vec<_>>()[..] else { return None };
         layout::restore_stack_limit(stack_limit.parse().ok()?);
-        Some(call(socket_name, token, Wish::Join))
+        Some(Call { socket_name: socket_name.into(), token: token.into() })
     }
 
     /// The same for a [sync by proxy](crate::proxy).
@@ -104,13 +104,28 @@ impl Invitation {
     }
 
     /// The same for a forked child, which has the invitation itself.
-    pub fn call(&self) -> io::Result<Link> {
-        call(&self.socket_name, &self.token, Wish::Join)
+    pub fn call(&self) -> Call {
+        Call { socket_name: self.socket_name.clone(), token: self.token.clone() }
     }
 
     /// The same for a [sync by proxy](crate::proxy).
     pub fn call_for_sync(&self) -> io::Result<Link> {
         call(&self.socket_name, &self.token, Wish::Sync)
+    }
+}
+
+/// A call to the agent that has yet to be made.
+pub struct Call {
+    socket_name: String,
+    token: String,
+}
+
+impl Call {
+    /// Asks to join the job. An agent hangs up if it refuses, but also if it dies, and then its successor takes the next call.
+    pub fn make(&self) -> io::Result<Admission> {
+        const MOST_CALLS: usize = 4;
+        let ask = || call(&self.socket_name, &self.token, Wish::Join).and_then(Admission::receive);
+        (1..MOST_CALLS).fold(ask(), |answer, _| answer.or_else(|_| ask()))
     }
 }
 
@@ -135,12 +150,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_child_that_is_hung_up_on_calls_again() {
+        let door = Door::open("/".as_ref(), "/".as_ref()).unwrap();
+        let (call, mut calls) = (door.invitation.call(), 0);
+        let child = std::thread::spawn(move || call.make().is_err());
+        while !child.is_finished() {
+            calls += usize::from(door.next_caller().is_some());
+        }
+        assert!(calls > 1);
+    }
+
+    #[test]
     fn only_a_caller_with_the_token_is_heard() {
         let door = Door::open("/".as_ref(), "/".as_ref()).unwrap();
         let call = |invitation: &Invitation| {
             let mut value = Vec::new();
             invitation.write(&mut value).unwrap();
-            let _link = Invitation::follow(str::from_utf8(&value).unwrap()).unwrap().unwrap();
+            let Call { socket_name, token } = Invitation::follow(str::from_utf8(&value).unwrap()).unwrap();
+            let _link = call(&socket_name, &token, Wish::Join).unwrap();
             door.hear(door.next_caller().unwrap()).map(|(pid, ..)| pid)
         };
         assert_eq!(call(&door.invitation), Some(std::process::id()));

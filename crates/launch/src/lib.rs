@@ -34,7 +34,7 @@ pub use handover::{
     Admission, CHILDREN_VARIABLE, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, accept,
     send_admission,
 };
-pub use invitation::{Door, Invitation, Wish};
+pub use invitation::{Call, Door, Invitation, Wish};
 pub use layout::{allows_own_addresses, with_own_addresses};
 pub use link::Link;
 pub use program::{HAS_SANITIZER, check_program, is_a_program, is_executable, suits_a_child};

@@ -4,7 +4,7 @@ use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-use farside_launch::{HANDOVER_VARIABLE, Handover, Invitation, Link, PADDING_VARIABLE, PRELOAD_VARIABLE};
+use farside_launch::{HANDOVER_VARIABLE, Handover, Invitation, PADDING_VARIABLE, PRELOAD_VARIABLE};
 
 use crate::glibc::read_memory;
 
@@ -21,7 +21,7 @@ pub(crate) enum Arrival {
     /// In the process that `farside run` became.
     First(Handover),
     /// In a descendant, which has called the agent.
-    Child(std::io::Result<Link>),
+    Child(farside_launch::Call),
 }
 
 /// A list of C strings that ends in a null.

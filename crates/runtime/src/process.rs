@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_gate::{Call, bypass};
-use farside_launch::{Admission, Commons, Feed, Link, Settings};
+use farside_launch::{Admission, Commons, Feed, Settings};
 use rustix::fs::{FileType, OFlags, makedev};
 
 use crate::environment::{self, Arrival, Strings};
@@ -83,9 +83,9 @@ fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
             descriptors::open_shelter();
             Ok(Some(environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?))
         }
-        Arrival::Child(link) => {
+        Arrival::Child(call) => {
             let has_addresses = job::check_addresses().is_ok();
-            Ok(link.ok().filter(|_| has_addresses && can_have_threads()).and_then(admit_child))
+            Ok(Some(call).filter(|_| has_addresses && can_have_threads()).and_then(admit_child))
         }
     }
 }
@@ -96,10 +96,10 @@ fn can_have_threads() -> bool {
     namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children")
 }
 
-fn admit_child(link: Link) -> Option<Admission> {
+fn admit_child(call: farside_launch::Call) -> Option<Admission> {
     let can_be_far =
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
-    let admission = can_be_far.then(|| Admission::receive(link))?.ok()?;
+    let admission = can_be_far.then(move || call.make())?.ok()?;
     let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
     (is_unconfined && crate::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
 }
@@ -138,7 +138,7 @@ fn start_worker(parent: &'static Job) {
     let may_start = has_room && can_have_threads() && pthread::all_threads() == Some(1);
     fork::without_forks(|| {
         let invitation = parent.place.invitation.as_ref().filter(|_| may_start);
-        let Some(admission) = invitation.and_then(|it| it.call().ok()).and_then(admit_child) else { return };
+        let Some(admission) = invitation.map(farside_launch::Invitation::call).and_then(admit_child) else { return };
         let start = || {
             farside_shelter::begin_anew();
             farside_shelter::share_ending(&admission.commons.ending, false);

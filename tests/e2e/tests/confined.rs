@@ -8,6 +8,8 @@ fn memory_after(cluster: &Cluster, steps: &str) -> Vec<u8> {
     let mut job = cluster.run(&["--local-memory=64MiB"], Program::compile("confined.c", &[]).stock);
     let outcome = job.args(steps.split(' ')).arg("print").output().unwrap();
     let said = String::from_utf8_lossy(&outcome.stderr);
+    // That notice depends on how busy the machine is.
+    let said = String::from_iter(said.split_inclusive('\n').filter(|line| !line.contains("this job is thrashing")));
     assert!(outcome.status.success() && said == "child: 0\n".repeat(steps.matches("fork").count()), "{steps}: {said}");
     outcome.stdout
 }
