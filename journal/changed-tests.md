@@ -366,7 +366,9 @@ Three of the tests that kept children local run under the default options again.
 
 Tests in `leases.rs`, `deputy.rs`, `suspension.rs` and `endings.rs` killed a job's agent in order to have a job without one. They now pass the hidden `--only-one-agent`, so the fault is the same as before.
 Nothing else in them has changed. The expected failure `stop-needs-the-agent` now also stops the gatekeeper, and its old case is an ordinary test.
-`one_host_is_given_nothing…` killed a host while its job was starting, which is now refused with 75. It first waits for the job to run. No second reader has seen this.
+`one_host_is_given_nothing…` killed a host while its job was starting, which is now refused with 75. It first waits for the job to run.
+`confined.rs` demanded an exact standard error, and on crowded cores got a true notice of thrashing. It now ignores that one line.
+A second reader found that three deleted reproducers had checked more than their tests: a first try and a child after the lenders' replacement, no wait for a silent lender, and the history of a refused `exec`. `due.rs`, `freeing.rs` and `retries.rs` now check those. No second reader has seen this.
 
 ## A guardian serves forked children
 

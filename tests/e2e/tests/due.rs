@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Signal, signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, signal, wait_for, wait_until};
 
 fn held(cluster: &Cluster) -> Vec<u64> {
     cluster.status().lenders.iter().filter(|it| it.up).map(|it| it.held_bytes).collect()
@@ -107,25 +107,27 @@ fn and_before_a_drain_or_a_departure() {
 
 #[test]
 fn the_next_step_knows_the_lenders_that_have_come_while_the_job_was_cut_off_from_etcd() {
-    let mut cluster = Cluster::start(2, "128MiB");
+    let mut cluster = Cluster::start(2, "384MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();
-    let mut ledger = Ledger::filled(&cluster, &[&through_proxy, "--unreachable-timeout=5s"]);
+    let options = [&through_proxy, "--unreachable-timeout=15s"];
+    let (mut child, mut ledger) = (script(&cluster, &options), Ledger::filled(&cluster, &options));
     proxy.set_cut(true);
     for old in 0..2 {
         cluster.add_lender();
         std::thread::sleep(Duration::from_secs(2));
         assert_eq!(cluster.stop(old), 0);
     }
-    ledger.run(&["check", "exec"]);
-    assert!((0..5).any(|_| ledger.ask("allocate 96") == "ok"), "{}", ledger.process.stderr());
-    ledger.run(&["write", "check"]);
+    ledger.run(&["check", "exec", "allocate 96", "write", "check"]);
+    child.process.send_line("");
+    child.run(&["allocate 96", "write", "check"]);
 }
 
 #[test]
 fn a_silent_lender_is_called_once_and_not_for_each_ended_step() {
-    let cluster = Cluster::start(3, "256MiB");
+    let cluster = Cluster::start(4, "256MiB");
+    let later = "/usr/bin/python3 -c 'import os; kept = bytes(9 << 20); input(f\"{os.getpid()} waits\\n\")'";
     let step = "/usr/bin/python3 -c 'bytes(9 << 20)'";
-    let script = format!("echo ready; read _; seq 64 | xargs -P16 -n1 {step}; echo done; read _");
+    let script = format!("echo ready; read _; seq 64 | xargs -P16 -n1 {step}; echo done; while {later}; do :; done");
     let mut job = cluster.run(&["--local-memory=1GiB"], "sh").args(["-c", &script]).start();
     job.wait_for_output("ready");
     cluster.pause(0);
@@ -134,7 +136,20 @@ fn a_silent_lender_is_called_once_and_not_for_each_ended_step() {
     wait_until("the steps", || {
         let calls = farside_e2e::command("ss").args(["-tnpH", "dst", &cluster.address(0).to_string()]).success();
         most = most.max(calls.matches(&sockets).count());
-        job.stdout().contains("done")
+        job.stdout().contains("done") && most > 0
     });
     assert!(most <= 2, "{most} calls at once");
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.agents()[0])).unwrap().count();
+    assert!(threads < 48, "{threads} threads");
+
+    let mut steps = 0;
+    wait_until("a step that does not call it, once it is unlisted", || {
+        let line = wait_for("a step", || {
+            job.stdout().lines().filter(|it| it.ends_with(" waits")).nth(steps).map(String::from)
+        });
+        let calls = farside_e2e::command("ss").args(["-tnpH", "dst", &cluster.address(0).to_string()]).success();
+        steps += 1;
+        job.send_line("");
+        !calls.contains(&format!("pid={},", line.trim_end_matches(" waits")))
+    });
 }

@@ -172,6 +172,18 @@ mod tests {
     }
 
     #[test]
+    fn a_silent_lender_is_waited_for_only_once() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = silent.local_addr().unwrap();
+        let members = [Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false }];
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Notebook::default());
+        freer.free_heap(JobId(1), &members);
+        freer.wait();
+        freer.free_heap(JobId(2), &members);
+        assert!(!freer.is_busy());
+    }
+
+    #[test]
     fn a_report_is_repeated_while_the_network_is_unreachable() {
         // The kernel has no route for TCP to a multicast address.
         let address = SocketAddr::from(([224, 0, 0, 1], 7400));
