@@ -13,7 +13,7 @@ use std::path::Path;
 use rustix::fs::{Access, Stat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Link, layout};
+use crate::{Link, layout};
 
 /// Begins the value of [`HANDOVER_VARIABLE`](crate::HANDOVER_VARIABLE) for a child.
 const MARK: &str = "child";
@@ -122,9 +122,9 @@ pub struct Call {
 
 impl Call {
     /// Asks to join the job. An agent hangs up if it refuses, but also if it dies, and then its successor takes the next call.
-    pub fn make(&self) -> io::Result<Admission> {
+    pub fn make<T>(&self, receive: fn(Link) -> io::Result<T>) -> io::Result<T> {
         const MOST_CALLS: usize = 4;
-        let ask = || call(&self.socket_name, &self.token, Wish::Join).and_then(Admission::receive);
+        let ask = || call(&self.socket_name, &self.token, Wish::Join).and_then(receive);
         (1..MOST_CALLS).fold(ask(), |answer, _| answer.or_else(|_| ask()))
     }
 }
@@ -153,7 +153,7 @@ mod tests {
     fn a_child_that_is_hung_up_on_calls_again() {
         let door = Door::open("/".as_ref(), "/".as_ref()).unwrap();
         let (call, mut calls) = (door.invitation.call(), 0);
-        let child = std::thread::spawn(move || call.make().is_err());
+        let child = std::thread::spawn(move || call.make(|link| link.receive::<u8>()).is_err());
         while !child.is_finished() {
             calls += usize::from(door.next_caller().is_some());
         }

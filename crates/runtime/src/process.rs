@@ -99,7 +99,7 @@ fn can_have_threads() -> bool {
 fn admit_child(call: farside_launch::Call) -> Option<Admission> {
     let can_be_far =
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
-    let admission = can_be_far.then(move || call.make())?.ok()?;
+    let admission = can_be_far.then(move || call.make(Admission::receive))?.ok()?;
     let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
     (is_unconfined && crate::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
 }
