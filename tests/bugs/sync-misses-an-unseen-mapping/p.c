@@ -1,6 +1,6 @@
-// The child of `_Fork` maps 6 MiB, by a bare instruction if it has an argument, fills it and syncs.
-#define _GNU_SOURCE
+// A forked child blocks every signal and maps 6 MiB, by a bare instruction if it has an argument, fills it and syncs.
 #include <farside.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -18,8 +18,10 @@ static long *map_bare(void) {
 
 int main(int count, char **arguments) {
   int status;
-  if (_Fork()) return wait(&status) < 0 || status;
+  if (fork()) return wait(&status) < 0 || status;
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(long){-1}, NULL, 8);
   long *words = count > 1 ? map_bare() : mmap(NULL, BYTES, ACCESS, FLAGS, -1, 0);
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(long){0}, NULL, 8);
   for (int i = 0; i < BYTES / 8; i++) words[i] = random();
   return farside_sync();
 }
