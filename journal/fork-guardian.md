@@ -35,6 +35,7 @@ All but the last were rejected on paper.
 - That a read in the floor's epoch would find any good copy. A lender refuses an epoch that is older than its copy's first, so the stock has to name it.
 - That a socket delivers all that was sent before it reports its peer's death. If the peer left a message unread, the reset comes first. Stopping there would have lost a dead parent's last move.
 - That our handler could thaw the parent. glibc first reads its list of handlers, which may be far, and that fault needed an eviction. An older test then hung in 2 of 4 runs on busy cores. So did a `clone` that had the child's id written to far memory; such words now stay mapped.
+- That the gatekeeper could go on killing unserved children at once. After the guardian's death it raced with the agent, and a pipeline could end with status 0. It now waits 30 s.
 - That nothing else relied on the wait at an exit. The playground killed the orphans of its command, so it now gives them 10 s.
 
 ## What it costs

@@ -2,7 +2,7 @@
 //!
 //! A job's guardian serves such a child's page faults. If the child's userfaultfd were closed with that process, the child would read
 //! zeros. So each child entrusts the gatekeeper with a copy, and with a *lifeline* whose other end only the guardian has. The children
-//! with one lifeline are a *family*. Once it has closed, they are killed together if any of them needs a page.
+//! with one lifeline are a *family*. Some time after it has closed, they are killed together if any of them needs a page.
 //!
 //! A process can do this only to itself and to a family that it was born into, so it gains no power over strangers.
 
@@ -18,6 +18,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::SendFlags;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 
 use crate::Call;
 use crate::messages::Message;
@@ -27,6 +28,7 @@ use crate::sources::Source;
 /// This advice empties pages without an event on the userfaultfd, so a child's job would fill them again. Or it undoes such advice.
 pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 1, libc::MADV_WIPEONFORK];
 
+const ENDING_TIME: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 const UFFDIO_WAKE: libc::Ioctl = 0x8010_aa02;
 const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
 /// A `uffd_msg` has this size, and begins with the kind of its event.
@@ -54,6 +56,8 @@ struct Child {
 enum Family {
     /// The guardian lives, and this is the lifeline.
     Served(Kept),
+    /// It has just gone, and this timer gives the job's agent time to end the whole job. Nobody must see a child die before that.
+    Bereaved(Kept),
     Orphaned,
     Condemned,
 }
@@ -135,11 +139,19 @@ impl Children {
         Ok(())
     }
 
-    /// A family's guardian has gone.
+    /// A family's guardian has gone, or its timer has run out.
     pub fn hear_lifeline(&mut self, poller: &Poller, cookie: u64) {
-        let Some(Family::Served(lifeline)) = self.families.get(&cookie) else { return };
-        poller.remove(lifeline);
-        self.set_fate(poller, cookie, Family::Orphaned);
+        let Some(family @ (Family::Served(file) | Family::Bereaved(file))) = self.families.get(&cookie) else { return };
+        poller.remove(file);
+        let start_timer = || {
+            let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+            let once = Itimerspec { it_interval: Timespec::default(), it_value: ENDING_TIME };
+            timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
+            let timer = Kept::new(timer)?;
+            poller.add(&timer, Source::Lifeline(cookie).key(), EventFlags::IN).map(|()| timer)
+        };
+        let timer = matches!(family, Family::Served(_)).then(start_timer).and_then(io::Result::ok);
+        self.set_fate(poller, cookie, timer.map_or(Family::Orphaned, Family::Bereaved));
     }
 
     pub fn hear_userfault(&mut self, poller: &Poller, number: u64) {
@@ -173,7 +185,7 @@ impl Children {
         child.userfault.iter().for_each(|userfault| poller.remove(userfault));
         if let Some(cookie) = child.family
             && self.all.values().all(|other| other.family != child.family)
-            && let Some(Family::Served(lifeline)) = self.families.remove(&cookie)
+            && let Some(Family::Served(lifeline) | Family::Bereaved(lifeline)) = self.families.remove(&cookie)
         {
             poller.remove(&lifeline);
         }
@@ -195,7 +207,7 @@ impl Child {
                 .is_ok()
         };
         let may_live = match family {
-            Family::Served(_) => true,
+            Family::Served(_) | Family::Bereaved(_) => true,
             Family::Orphaned => self.userfault.as_ref().is_some_and(watch),
             Family::Condemned => false,
         };

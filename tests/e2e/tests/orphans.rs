@@ -246,3 +246,17 @@ fn a_job_that_loses_all_our_processes_takes_its_child_along() {
     family.await_end();
     family.finish().failure(78, &[]);
 }
+
+#[test]
+fn no_pipeline_sees_an_orphan_die_of_its_guardians_death() {
+    let cluster = Cluster::start(3, "384MiB");
+    let mut family = Family::start(&cluster, &[], STEP, "is-killed");
+    let agent = family.process("agent");
+    signal(agent, Signal::STOP);
+    signal(family.process("guardian"), Signal::KILL);
+    family.job.send_line("check");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    signal(agent, Signal::CONT);
+    family.await_end();
+    family.finish().failure(78, &["guardian has been killed"]);
+}
