@@ -59,8 +59,6 @@ impl Guardian {
                 Some(Ok((Report::Birth { fork, start }, socket))) => {
                     let snapshot = snapshot(fork);
                     *unborn = None;
-                    // A child that finds its connection closed ends the job, so the true reason must be on record first.
-                    let _still_open = socket.as_ref().map(|socket| rustix::io::fcntl_dupfd_cloexec(socket, 0));
                     let admitted = self.admit(socket, Memory::new(start), snapshot);
                     admitted.err().into_iter().for_each(|ending| self.refuse(&ending));
                 }

@@ -256,7 +256,7 @@ fn no_pipeline_sees_an_orphan_die_of_its_guardians_death() {
     signal(family.process("guardian"), Signal::KILL);
     family.job.send_line("check");
     std::thread::sleep(std::time::Duration::from_secs(1));
-    signal(agent, Signal::CONT);
+    cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::CONT));
     family.await_end();
     family.finish().failure(78, &["guardian has been killed"]);
 }

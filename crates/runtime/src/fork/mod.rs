@@ -408,7 +408,8 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
         let _ = Message::Failed(error.raw_os_error().unwrap_or(libc::EINVAL)).send(&socket, None);
         // The job must not see this child end.
         while Message::receive(&socket).is_ok() {}
-        // A guardian that has heard has ended the job already, with its own message.
+        // A guardian that lives has a truer message. The kernel closes a connection for which it has no descriptor before it knows.
+        job.place.commons.ending.wait_for(farside_shelter::Step::Decided, farside_shelter::WINDING_UP_TIME);
         glibc::end_job(forks::WITHOUT_GUARDIAN)
     });
     farside_cache::set_inherited(false);
