@@ -25,6 +25,8 @@
 | And 1 | | over 20 s, 198 MiB | over 30 s, 178 MiB |
 | And 4 | | 11 s, 285 MiB | 18 s, 252 MiB |
 
+In 192 MiB the pandas job still pages heavily. At a load average of about 130 on 32 cores it took 77 and 79 s, and one of the reproducer's two runs passed its limit of 100 s.
+
 **A wrong guess:** that read-ahead was pushing out a small working set. A trace of the faults showed single pages, at random, in seven lines.
 
 **Not chosen:** evicting a fitted heap only once the workers lack room. Every process that shares a page would have to write its own copy, and an idle one cannot be made to.
