@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A forked child's timer wrote over its heap](bugs/childs-timer-overruns-its-stack.md)
 - [A step ran locally if the agent died at its start](bugs/step-is-local-if-the-agent-dies-at-its-start.md)
 - [Lenders that kept shedding connections could end a job](bugs/shed-connections-end-a-job.md)
 - [Lenders that were apart did not go through a job's new agent](bugs/lenders-do-not-bridge-through-a-new-agent.md)

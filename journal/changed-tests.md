@@ -419,3 +419,53 @@ No second reader has checked these yet.
 | The reproducers `sync-misses-an-unseen-mapping`, `local-childs-sync-fails` and `children-lose-the-huge-page-switch` | Each now shows the part of its bug that is left |
 
 After a second reading: the plain drain is back as an expected failure, and the accepted one no longer waits for rest first. A sync's deadline is asserted on the simulator's clock, and its count of tries cannot be empty. The soak crowds eight generated programs onto four cores.
+
+## A second reading, from 0e2a4fd6 to be41cf73
+
+The reader wrote none of these changes.
+
+| Test | Verdict |
+|---|---|
+| `pandas-process-pool-breaks` and `workers-starve-if-the-parent-fitted-the-budget`, now `pools.rs` | **Eased.** Small C programs check the causes. Nothing runs the pandas or the DuckDB job against its limit, which the pandas job still missed once on crowded cores |
+| `confined.rs` ignores the notice of thrashing | **Eased** by that one line of standard error |
+| The fork in `children-lose-the-huge-page-switch`, now `a_forked_child_keeps_huge_pages_switched_off` | **Eased** from 300 rounds of a race to 60 |
+| `next-step-knows-only-departed-lenders`, now `the_next_step_knows_the_lenders…` | Was eased to five tries, without a child. Now as strict |
+| `scripts-ulimit-breaks-later-steps`, now `steps.rs` | Covered. The OpenMP step after `ulimit -s` was missing, and has been added |
+| `silent-lender-delays-every-step-for-good`, now `a_silent_lender_is_called_once…` | Had lost the delay of later steps. It now checks that they neither wait for that lender nor call it, in place of a time |
+| `history-calls-a-refused-job-killed`, now `a_job_that_never_starts…` | Had lost the refused `exec`. Now as strict |
+| `job-admitted-before-etcd-has-caught-up`, now in `lists.rs` | Had lost `--replaces` after a restore. Now as strict |
+| `small-step-has-a-jobs-limits`, now `steps.rs` and three tests with default options | **Eased** for the three cases of `intruder.c`, which run only with local children. The other five are covered |
+| `sync-outwaits-its-timeout`, now `repairs_that_move_nothing_fail_a_sync…` | Had lost its deadline. Now as strict, on the simulator's clock |
+| `healthy-lender-is-called-slow`, and `--expect-slow-lenders` | Stricter: every campaign fails on the notice. The crowded run was missing, and is now in the soak |
+| Four tests of children that were too large to leave | Follow the demanded change. The ending "the job's exit has stalled" had lost its only test, and has a new one |
+| `a_job_that_tracks_its_writes_by_soft_dirty_bits…`, and `soft-dirty-bits-end-the-job` | Stricter for the program's own `write`. The ending after a raw one had lost its test, and has it again |
+| `a_plain_drain_ends…`, now `an_accepted_drain_ends…` | Was replaced by an easier story. The old one is back as an expected failure; the new one uses the command's own bound, and no longer waits for rest |
+| `tight_clusters_of_any_seed…` is gone | No loss: any failure satisfied it. In the new expected failure, seed 234 hides seed 515 |
+| Four simulator tests lost `should_panic` | Stricter. The suspended job's has a bridge now, and its old story stays as an expected failure |
+| `a_step_that_must_have_one_thread…`, now in `steps.rs` | Follows the demanded change. It checks the message's reason, and no longer its advice |
+| Children's output in place of a refusal or a death, in `forks.rs`, `addresses.rs`, `endings.rs`, `syncs.rs` and `workers.rs` | Follow the demanded change, and are stricter |
+| `LOOKALIKE` in `anew.c`, and `a_call_is_an_instruction…` | Gone with the search that they tested |
+| `no_child_is_left_waiting_when_the_job_cannot_keep_its_files` | Stricter: its case must succeed, and the guardian meets the fault |
+| Slow exits stop the guardian; those that need a lock have `--stats` | As strict: the same assertions, and the exit waits 5 s |
+| `parking.rs`, `huge_pages.rs` | As strict. Parking skips only pages that the child inherits |
+| `daemon.c` syncs once | Stricter |
+| Limits on memory must work; `mappings.rs` and the 32-bit test have default options | Stricter |
+| `refused_calls` | Follows the demanded change. The refusal is still checked, at another address |
+| `__libc_mallinfo`; `a_reservation_takes_memory_only_where_it_is_open` | As strict |
+| `--only-one-agent` in four files | As strict: the same fault. `succession.rs` has the default |
+| `stop-needs-the-agent` also stops the gatekeeper | As strict: its old case is `a_process_stops_although_the_agent_is_stopped` |
+| `one_host_is_given_nothing…` waits for its job | As strict |
+| `gate.rs` counts four processes | As strict, and the guardian gets the signals too |
+| `tuned_packages.rs` counts voluntary switches, accepts a tracer's stop, and poses other versions | As strict |
+| `no_room_for_old_bytes` | Stricter: it demands the right bytes, and a twin demands the old 78 |
+| `lenders_that_cannot_call_each_other…` waits until all living lenders answer | Stricter |
+| `writes_wait_for_a_second_host…`, for the outside case with a bad lender | Follows the demanded change. The same fault lasts throughout; it forbids any copy to the bad lender, where the old one measured a rate |
+| The hot lender's load | Stricter: it fails if it does not aim at one pair |
+| `pagemap-calls-evicted-pages-untouched` | Covered by `proc_files.c`. The raw read is a new expected failure |
+| `workers_that_cannot_be_served` uses `_Fork`; `the_sync_of_a_child_that_runs_locally_fails` lost two cases | Follow the demanded change. Those syncs must now succeed, and a forked child's bare `mremap` must work |
+| `a_ring_from_a_bare_instruction…` | Stricter: the heap must be far |
+| `sync-misses-an-unseen-mapping` and `local-childs-sync-fails` show what is left | As strict: their old cases are in `syncs.rs` |
+| The other 39 reproducers that are gone | Each case has an ordinary test. Julia and Maxima themselves run only in the soak, where installed |
+
+After that reading, the pandas pool's reproducer is back as an expected failure, and the race of the huge-page switch has its 300 rounds again.
+`overwrites.c` was then **eased**: its child allocates a byte now and then, since [its timer is gone](bugs/childs-timer-overruns-its-stack.md). The old case is an expected failure.

@@ -39,3 +39,9 @@ Each ran once, between cbfed3af and 769f60a3, far below its size and on a crowde
 | The same | 40 jobs, 120 lenders, twice | **Collapsed:** reads waited for seconds, in one run even with no prefetching. 640 threads shared the five cores. No older commit was run beside it |
 | The flood's `lines` | 3 jobs of 8 threads, 12 lenders | 90-101 MB/s and waits of 10-14 ms with prefetching, and nothing unused. Without it 109 MB/s, so the throughput **missed**. Cut off before the modest job. An earlier run, beside the large `records`, collapsed too |
 | `mixed` | 6 jobs of 4 threads, 18 lenders | 6 of 6 right through a kill. **Missed:** 2.8% of the prefetched bytes were unused, and 5% of one join's |
+
+## The packages' own tests
+
+`tests/numpy/check --tuned`, just before 00d6e31a, on four crowded cores. The outcomes were the stock wheels' for numpy's `lib`, `linalg` and `ma`, pandas' `reshape` and `libs`, and `test_unchanged`.
+So they were for all 15,832 passing tests of `scipy.sparse`, but that run was stopped as it thrashed in pytest's last collections. `_core` was stopped after 18 minutes, at 7% of its tests, in `gc.collect`; it had exceeded its budget.
+`groupby` was stopped at a quarter, `test_algos` before its verdict, and the other three did not run. All sixteen of the given Python jobs were right with the tuned folder, at 400 MB in 384 MiB.

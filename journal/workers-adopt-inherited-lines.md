@@ -22,6 +22,8 @@ is adopted at once as zeros, and is refused if the lenders are full. Its own chi
 | A timer on a small child's processor time notices that it writes | Starting a runtime at each fork costs 10 ms, and its threads forbid `unshare`. A signal from the agent would make a sleeping call fail with `EINTR` |
 | The same timers hold the program's threads back during an adoption | Holding its faults in the guardian does nothing for pages that the kernel fills |
 
+Both kinds of timer [corrupted small stacks, and are gone](bugs/childs-timer-overruns-its-stack.md). What follows was written with them.
+
 ## Results
 
 Peaks of the processes' proportional sizes, sampled from outside, in single runs on a busy machine. A child and then a grandchild each write 160 MiB.

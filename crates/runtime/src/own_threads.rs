@@ -28,10 +28,6 @@ pub(crate) fn is_own_thread() -> bool {
     IS_OWN.get()
 }
 
-pub(crate) fn has(thread: libc::pid_t) -> bool {
-    IDS.lock().contains(&(thread.cast_unsigned() as usize))
-}
-
 pub(crate) fn count() -> usize {
     COUNT.load(SeqCst)
 }

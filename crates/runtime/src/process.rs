@@ -186,7 +186,7 @@ fn start_heap(
     job::JOB.get().inspect(|job| job.cache.lines.test_references_if(after_each_move));
     fork::start(guardian)?;
     if let Some(worker) = job::JOB.get().filter(|job| job.older.is_some()) {
-        crate::mappings::adoption::start(worker, ids::wrap_handler)?;
+        crate::mappings::adoption::start(worker)?;
     }
     finish();
     pthread::end_with_the_last_thread()?;

@@ -1,46 +1,26 @@
 //! What a small forked child does in a signal's handler, as it has no thread of ours.
 
 use std::ffi::c_int;
-use std::sync::atomic::Ordering::Relaxed;
 
-use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
 use libc::{siginfo_t, ucontext_t};
 
-use crate::backing::is_far;
-use crate::brakes::Brakes;
-use crate::caller::{C_LIBRARY, Caller};
-use crate::job::{self, JOB, meter};
-use crate::mode::Mode;
+use crate::caller::Caller;
 use crate::signals::SIGSETXID;
 use crate::syscall_function::gated_syscall;
-use crate::thread::Thread;
-use crate::{fork, glibc, ids, small_stacks};
+use crate::{fork, glibc, ids};
 
 /// Call it once, after [`fork::watch`].
 pub(crate) fn prepare() -> std::io::Result<()> {
     extern "C" fn in_child() {
-        let has_far_memory = std::iter::successors(JOB.get(), |job| job.older).any(|job| job.place.is_far());
-        let may_interrupt = !small_stacks::may_exist() && !fork::FORBIDS_TIMERS.load(Relaxed);
-        if ids::wrap_handler() && has_far_memory && may_interrupt && job::may_become_worker() {
-            meter::start();
-        }
+        ids::wrap_handler();
     }
     ids::OTHER_USES.get_or_init(|| handle);
     fork::call_in_children(in_child)
 }
 
 fn handle(info: &siginfo_t, context: &mut ucontext_t) -> bool {
-    match Mode::get() {
-        _ if info.si_code != libc::SI_TIMER || !could_allocate(context) => {}
-        Mode::Forked if small_stacks::may_exist() => meter::stop(),
-        Mode::Forked => {
-            unblock();
-            job::look_for_growth();
-        }
-        _ => Brakes::heed(),
-    }
-    info.si_code == libc::SI_TIMER || farside_gate::take_back(info, context, make_bare_call)
+    farside_gate::take_back(info, context, make_bare_call)
 }
 
 /// Makes it as the C library's `syscall` would, and leaves `errno` alone.
@@ -53,20 +33,6 @@ fn make_bare_call(call: &Call, return_address: usize) -> Result<usize, c_int> {
     let result = usize::try_from(returned).map_err(|_| glibc::errno());
     glibc::set_errno(kept);
     result
-}
-
-#[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
-fn register(context: &ucontext_t, name: i32) -> usize {
-    context.uc_mcontext.gregs[name.cast_unsigned() as usize].cast_unsigned() as usize
-}
-
-/// Whether the thread was interrupted where it holds none of the locks that a worker's start needs: in the program's code, or
-/// where the C library fills far memory for it, as `memcpy` and `read` do.
-fn could_allocate(context: &ucontext_t) -> bool {
-    let [code, first, second] = [libc::REG_RIP, libc::REG_RDI, libc::REG_RSI].map(|name| register(context, name));
-    let is_in_c_library = C_LIBRARY.get().is_none_or(|library| library.contains(code));
-    let is_in_runtime = Thread::current().is_inside() || farside_critical::is_critical() || SignalMask::is_held();
-    Caller(code).is_program() && !is_in_runtime && (!is_in_c_library || is_far(first) || is_far(second))
 }
 
 /// The threads of a worker that starts now would inherit the handler's mask.

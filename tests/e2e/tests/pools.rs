@@ -55,3 +55,14 @@ fn a_full_cluster_refuses_a_childs_break() {
     let outcome = cluster.run(&["--local-memory=96MiB"], program.stock).arg("break").finish();
     outcome.failure(1, &["refused an allocation", "sbrk: Cannot allocate memory"]);
 }
+
+#[test]
+fn no_signal_of_ours_lands_on_a_childs_small_or_alternate_stack() {
+    let cluster = Cluster::start(3, "128MiB");
+    let cases = [("small_fibers", "8192"), ("alternate_stack", "used"), ("alternate_stack", "small")];
+    for (name, argument) in cases {
+        let program = Program::compile(&format!("workers/{name}.c"), &[]);
+        let output = cluster.run(&["--local-memory=1GiB"], &program.stock).arg(argument).success();
+        assert_eq!(output, program.stock_output(&[argument]));
+    }
+}

@@ -33,7 +33,7 @@ int main(int count, char **words) {
     open("/proc/self/stat", O_DIRECT);
     pthread_t thread;
     pthread_create(&thread, NULL, sweep, NULL);
-    for (int round = 0; round < 60; round++) {
+    for (int round = 0; round < 300; round++) {
         int status;
         usleep(10000);
         if (!fork()) _exit(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0));

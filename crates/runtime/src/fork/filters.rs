@@ -14,14 +14,12 @@ const NEEDED: [(&str, c_long); 3] =
 pub(super) static FORBIDS_WINDOW: AtomicBool = AtomicBool::new(false);
 /// The device can make a userfaultfd too.
 pub(super) static FORBIDS_USERFAULTFD: AtomicBool = AtomicBool::new(false);
-pub(crate) static FORBIDS_TIMERS: AtomicBool = AtomicBool::new(false);
 static FORBIDDEN_NEED: OnceLock<&str> = OnceLock::new();
 
 /// Call it before this process sets a filter.
 pub(crate) fn expect_filter(kills: impl Fn(c_long) -> bool) {
     FORBIDS_WINDOW.fetch_or(FOR_WINDOW.into_iter().any(&kills), Relaxed);
     FORBIDS_USERFAULTFD.fetch_or(kills(libc::SYS_userfaultfd), Relaxed);
-    FORBIDS_TIMERS.fetch_or(crate::cpu_timer::CALLS.into_iter().chain([libc::SYS_getrusage]).any(&kills), Relaxed);
     NEEDED.into_iter().find(|&(_, number)| kills(number)).map(|(name, _)| FORBIDDEN_NEED.set(name));
 }
 

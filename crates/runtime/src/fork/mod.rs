@@ -38,7 +38,7 @@ use crate::withheld::Withheld;
 use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
-pub(crate) use filters::{FORBIDS_TIMERS, expect_filter};
+pub(crate) use filters::expect_filter;
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;

@@ -33,7 +33,6 @@ pub(crate) fn allow_worker() {
 
 /// Call it before this process sets a seccomp filter, which might kill at the calls of a start.
 pub(crate) fn forbid_workers() {
-    meter::stop();
     CANDIDATE.store(u32::MAX, Relaxed);
 }
 
@@ -52,7 +51,10 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
     match Mode::get() {
         Mode::Far if STAYS_LOCAL.load(Relaxed) => false,
         Mode::Far => job.place.has_woken().unwrap_or_else(|| has_grown() && wake_for_far_memory()),
-        Mode::Forked => has_grown() && wake_for_far_memory(),
+        Mode::Forked => {
+            (has_grown() || IS_MAIN_THREAD.get() && may_become_worker() && meter::has_grown(job))
+                && wake_for_far_memory()
+        }
         _ => false,
     }
 }
@@ -64,13 +66,6 @@ pub(crate) fn wake_for_far_memory() -> bool {
         expect_growth();
     }
     Mode::get() == Mode::Far && !STAYS_LOCAL.load(Relaxed) && thread.inside(|| JOB.get().is_some_and(Job::wake))
-}
-
-/// Call it on the [meter]'s signal, where the program could as well have allocated.
-pub(crate) fn look_for_growth() {
-    if JOB.get().is_some_and(|parent| Thread::current().inside(|| meter::has_grown(parent))) {
-        wake_for_far_memory();
-    }
 }
 
 /// Whether a worker may adopt what it has inherited. One that nobody serves is not woken for that, as its runtime may be retreating.
@@ -94,7 +89,6 @@ pub(crate) fn expect_growth() {
 ///
 /// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
 pub(crate) fn become_worker() {
-    meter::stop();
     let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
     let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MOST_GENERATIONS);
     parent.into_iter().for_each(|parent| Thread::current().inside(|| start_worker(parent)));

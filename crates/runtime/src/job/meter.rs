@@ -1,14 +1,14 @@
 //! Notices that a small forked child has grown by writing over what it has inherited, which takes no call that we could see.
-//! Such a child has no thread of ours, so a timer interrupts it now and then.
+//! Such a child has no thread of ours, and a signal could overrun its stack. So it looks when it next allocates.
 
 use std::cell::Cell;
 use std::fs::File;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_abi::{FAR_BASE, PAGE_BYTES};
 
 use super::Job;
-use crate::cpu_timer::CpuTimer;
+use crate::thread::Thread;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
 /// A look is followed by a pause of this many times as long.
@@ -20,38 +20,26 @@ const BUDGET_DIVISOR: usize = 16;
 const LEAST_BYTES: usize = 16 << 20;
 
 thread_local! {
-    /// With the mark of the process that has it.
-    static TIMER: Cell<Option<(u32, CpuTimer)>> = const { Cell::new(None) };
-    /// What [`faulted_bytes`] was at the last look.
-    static LAST_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// The mark of the process that looked last, when the next look is due, and what [`faulted_bytes`] was at the last count.
+    static LAST: Cell<Option<(u32, Instant, usize)>> = const { Cell::new(None) };
 }
 
-fn timer() -> Option<CpuTimer> {
-    TIMER.get().filter(|&(owner, _)| owner == farside_shelter::process_mark()).map(|(_, timer)| timer)
-}
-
-/// Call it on a new child's only thread, once the timer's signal comes to us.
-pub(crate) fn start() {
-    let timer = CpuTimer::new(rustix::thread::gettid().as_raw_pid());
-    TIMER.set(timer.map(|timer| (farside_shelter::process_mark(), timer)));
-    LAST_BYTES.set(0);
-    timer.inspect(|timer| timer.set(SHORTEST_PAUSE));
-}
-
-pub(crate) fn stop() {
-    timer().into_iter().for_each(CpuTimer::delete);
-    TIMER.set(None);
-}
-
-/// Call it inside the runtime when the signal has come.
 pub(super) fn has_grown(parent: &Job) -> bool {
-    let Some(timer) = timer().filter(|_| faulted_bytes() >= LAST_BYTES.get() + STEP_BYTES) else { return false };
-    LAST_BYTES.set(faulted_bytes());
-    let (start, inherited, mut bytes) = (used_time(), FAR_BASE..parent.cache.space.untouched().start, 0);
-    timer.set(Duration::ZERO);
-    let count = |page_map| farside_cache::visit_unshared(&page_map, &inherited, |_, more| bytes += more);
-    let _ = File::open("/proc/self/pagemap").and_then(count);
-    timer.set(SHORTEST_PAUSE.max(PAUSE_FACTOR * used_time().saturating_sub(start)));
+    let has_far_memory = std::iter::successors(Some(parent), |job| job.older).any(|job| job.place.is_far());
+    let (thread, is_due) = (Thread::current(), || LAST.get().is_none_or(|(_, due, _)| Instant::now() >= due));
+    has_far_memory && !thread.is_inside() && is_due() && thread.inside(|| look(parent))
+}
+
+fn look(parent: &Job) -> bool {
+    let (mark, start, mut bytes) = (farside_shelter::process_mark(), Instant::now(), 0);
+    let mut counted_at = LAST.get().filter(|last| last.0 == mark).map_or(0, |last| last.2);
+    if faulted_bytes() >= counted_at + STEP_BYTES {
+        counted_at = faulted_bytes();
+        let inherited = FAR_BASE..parent.cache.space.untouched().start;
+        let count = |page_map| farside_cache::visit_unshared(&page_map, &inherited, |_, more| bytes += more);
+        let _ = File::open("/proc/self/pagemap").and_then(count);
+    }
+    LAST.set(Some((mark, Instant::now() + SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()), counted_at)));
     bytes > LEAST_BYTES.max(parent.budget_bytes / BUDGET_DIVISOR)
 }
 
@@ -67,8 +55,4 @@ fn faulted_bytes() -> usize {
     let [faults, peak_kib] =
         [usage.ru_minflt + usage.ru_majflt, usage.ru_maxrss].map(|it| usize::try_from(it).unwrap_or(0));
     faults * PAGE_BYTES + (peak_kib << 10)
-}
-
-fn used_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

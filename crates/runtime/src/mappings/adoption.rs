@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use farside_abi::{FAR_BASE, LINE_BYTES, PAGE_BYTES};
@@ -17,10 +16,9 @@ use rangemap::{RangeMap, RangeSet};
 use rustix_futex_sync::Mutex;
 
 use super::forked::{self, kernel};
-use crate::brakes::Brakes;
 use crate::job::{self, JOB, Job};
 use crate::mode::Mode;
-use crate::{fork, small_stacks, spared};
+use crate::{fork, spared};
 
 /// A worker keeps this much of its own pages in inherited lines, or half as much as its cache may hold if that is more.
 const LEAST_KEPT_BYTES: usize = 8 << 20;
@@ -66,8 +64,8 @@ pub(crate) fn keep_local(pages: &Range<usize>) -> Result<(), c_int> {
     state().map_or(Ok(()), |state| state.lock().give_back(lines_around(pages.start, pages.len())))
 }
 
-/// Call it when a forked child has become a worker. `take_signal` says whether the signal of [`Brakes`] comes to us.
-pub(crate) fn start(job: &'static Job, take_signal: fn() -> bool) -> std::io::Result<()> {
+/// Call it when a forked child has become a worker.
+pub(crate) fn start(job: &'static Job) -> std::io::Result<()> {
     let (adoption, (adopted, unfit)) = (Adoption::new(job.cache.space, &job.cache.protection), Default::default());
     let state = STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unfit, syncs: 0 }));
     let (mut least_bytes, mut due) = (0, Instant::now());
@@ -77,7 +75,7 @@ pub(crate) fn start(job: &'static Job, take_signal: fn() -> bool) -> std::io::Re
             let bytes = job.cache.usage().other_bytes;
             least_bytes = bytes.min(least_bytes);
             if bytes >= least_bytes + LINE_BYTES || Instant::now() >= due {
-                (least_bytes, due) = (bytes, Instant::now() + adopt_surplus(state, take_signal));
+                (least_bytes, due) = (bytes, Instant::now() + adopt_surplus(state));
             }
         }
     };
@@ -85,16 +83,14 @@ pub(crate) fn start(job: &'static Job, take_signal: fn() -> bool) -> std::io::Re
 }
 
 /// Returns the pause that is to follow.
-fn adopt_surplus(state: &Mutex<State>, take_signal: fn() -> bool) -> Duration {
-    let may_interrupt = || !small_stacks::may_exist() && !fork::FORBIDS_TIMERS.load(Relaxed) && take_signal();
+fn adopt_surplus(state: &Mutex<State>) -> Duration {
     loop {
         let (start, mut state) = (Instant::now(), state.lock());
         let surplus = state.surplus();
         if surplus.is_empty() || !job::wake_for_adoption(state.job, fork::is_served()) {
             return SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()).min(PAUSE_AFTER_REFUSAL);
         }
-        let adopted = (may_interrupt().then(Brakes::apply), state.adopt(surplus)).1;
-        if adopted.is_err() {
+        if state.adopt(surplus).is_err() {
             drop(state);
             std::thread::sleep(PAUSE_AFTER_REFUSAL);
         }
