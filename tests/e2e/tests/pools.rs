@@ -66,3 +66,10 @@ fn no_signal_of_ours_lands_on_a_childs_small_or_alternate_stack() {
         assert_eq!(output, program.stock_output(&[argument]));
     }
 }
+
+#[test]
+fn a_worker_can_discard_a_page_beside_a_locked_robust_mutex() {
+    let (cluster, program) = (Cluster::start(4, "256MiB"), Program::compile("workers/beside_a_mutex.c", &["-pthread"]));
+    let output = cluster.run(&["--local-memory=96MiB"], program.stock).args(["1", "1"]).success();
+    assert_eq!(output, "madvise 0, then reads 0; munmap 0\n");
+}

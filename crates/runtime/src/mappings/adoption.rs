@@ -147,7 +147,8 @@ pub(super) fn around(call: &Call, decide: impl FnOnce() -> Verdict) -> Verdict {
         }
         state.unfit.remove(lines.clone());
         if let Some(Err(error)) = (effect != Effect::None).then(|| state.give_back(lines)) {
-            return Verdict::Return(Err(error));
+            let only_empties = effect == Effect::Empties && call.number != libc::SYS_mmap;
+            return Verdict::Return(if only_empties { state.empty_in_place(call) } else { Err(error) });
         }
     }
     let mut blank = opened_by(call).map(|pages| lines_inside(&pages)).filter(|lines| state.is_blank(lines, effect));
@@ -278,6 +279,19 @@ impl State {
             job.cache.restrictions.has_any(&(line..line + LINE_BYTES), |it| it.stays_local() || it.is_guard)
         };
         !spared::contains(line) && !std::iter::successors(self.job.older, |job| job.older).any(had_to_stay)
+    }
+
+    /// Discards or unmaps pages although a line cannot be given back, as the kernel uses a page of it. There they become zeros.
+    fn empty_in_place(&self, call: &Call) -> Result<usize, c_int> {
+        let (pages, heap) =
+            (super::far::pages(call.arguments[0], call.arguments[1])?, crate::mode::HEAP.get().ok_or(libc::ENOMEM)?);
+        for run in self.adopted.overlapping(&pages) {
+            heap.backing().give_up(run.start.max(pages.start)..run.end.min(pages.end));
+        }
+        let on = |rest: Range<usize>| {
+            fork::between_forks(|| kernel(call.number, &[rest.start, rest.len(), libc::MADV_DONTNEED as usize]))
+        };
+        self.adopted.gaps(&pages).try_fold(0, |_, rest| on(rest))
     }
 
     fn give_back(&mut self, lines: Range<usize>) -> Result<(), c_int> {
