@@ -290,7 +290,7 @@ It demands that the job wakes whole, that `farside resize` names the cure, and t
 
 `forked_descendants_change_their_mappings…` has the default options back, and runs with local children too. Four other tests still need local children.
 Their cases ran by default in `tests/bugs/small-step-has-a-jobs-limits`, and all fail. The gate's crowd is not among them: its processes join the gate by hand and never answer it, so each run would leave 200 waiting.
-The cases of bare exits that had come to demand status 78 demand their child's output again, in `tests/bugs/bare-call-forbids-a-fork`.
+The cases of bare exits that had come to demand status 78 demand their child's output again, in `tests/bugs/bare-call-forbids-a-fork`. Both folders have [since](#small-steps) become ordinary tests.
 
 `a_sync_beside_a_forked_child_fails_in_an_outage` failed in three runs of ten. Its program wrote its byte during the outage, which needs a fetch, and both of that page's lenders could be paused. It now writes before the outage.
 
