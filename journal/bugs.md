@@ -341,6 +341,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A loop that is kept from its cores loses what it has prefetched](bugs/paused-loop-loses-its-sectors.md)
 - [A position-independent Go program without cgo crashes](bugs/go-pie-without-cgo-crashes.md)
 - [Large thread-local variables crashed a job](bugs/large-thread-locals-crash-the-runtime.md)
 - [A script's `$0` was an absolute path](bugs/script-sees-another-name-for-itself.md)
