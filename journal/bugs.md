@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Two tunings at once destroy a library](bugs/two-tunings-destroy-a-library.md)
 - [A worker could not discard a page beside a locked robust mutex](bugs/workers-madvise-fails-beside-a-robust-mutex.md)
 - [A forked child's timer wrote over its heap](bugs/childs-timer-overruns-its-stack.md)
 - [A step ran locally if the agent died at its start](bugs/step-is-local-if-the-agent-dies-at-its-start.md)

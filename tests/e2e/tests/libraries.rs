@@ -105,6 +105,19 @@ fn a_library_that_is_built_again_during_its_tuning_stays() {
 }
 
 #[test]
+fn two_tunings_of_one_library_take_turns() {
+    // The first one's run lasts until the second has either ended or said that it waits.
+    check(
+        "run='./host 500000 chase lib/one.so lib/two.so'
+         farside tune -l lib -- sh -c \"$run; touch begun; until test -s said; do sleep 0.1; done\" &
+         until test -e begun; do sleep 0.1; done
+         farside tune -l lib/two.so -l lib/one.so -- $run 2> said || echo failed >> said
+         echo ended >> said; wait $!
+         grep 'waiting for another tuning' said; if grep failed said; then exit 1; fi",
+    );
+}
+
+#[test]
 fn what_an_earlier_release_has_tuned_is_refused() {
     let (folder, cluster) = (scratch(), Cluster::start(2, "16MiB"));
     for name in ["farside_grow_stacks", "farside_sort_begin"] {

@@ -14,6 +14,7 @@ mod allocators;
 mod image;
 mod net;
 mod program;
+mod turn;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -148,7 +149,7 @@ impl Tune {
         workload.each_run(None, Output::Dropped, |command| packages::survey(command, &mut files))?;
         let packages = Packages::build(&files, &overlay, &progress)?;
 
-        let libraries = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
+        let (libraries, _turns) = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
         let workload = workload.with_packages(overlay.draft_path()?, packages.trainings());
         if !libraries.is_empty() {
             self.tune(&Vec::from_iter(libraries.iter().map(|it| (it, &*it.path))), &workload, &progress)?;
@@ -172,7 +173,7 @@ impl Tune {
 
     fn tune_files(&self, program: &Program, output: PathBuf) -> Result<String> {
         let tunes_program = self.libraries.is_empty() || self.output.is_some() || program.bundle().is_ok();
-        let libraries = Program::find_libraries(&self.libraries)?;
+        let (libraries, _turns) = Program::find_libraries(&self.libraries)?;
         let in_place = libraries.iter().map(|library| (library, &*library.path));
         let files: Vec<_> = tunes_program.then_some((program, &*output)).into_iter().chain(in_place).collect();
         let progress = Progress::start(self.keep.is_some());

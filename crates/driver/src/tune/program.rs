@@ -1,6 +1,6 @@
 //! The executable or shared library that is being tuned or explained.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
+use super::turn::Turn;
 use crate::link::{Bundle, Interface, Relink, replace};
 use crate::{seal, section, toolchain};
 
@@ -36,23 +37,21 @@ impl Program {
     }
 
     /// Opens each of `paths` that is a file, and in each folder the shared libraries that were built with Farside.
-    pub fn find_libraries(paths: &[PathBuf]) -> Result<Vec<Self>> {
+    ///
+    /// No other tuning changes them while the turns are held.
+    pub fn find_libraries(paths: &[PathBuf]) -> Result<(Vec<Self>, Vec<Turn>)> {
+        let files = paths.iter().map(|path| possible_libraries(path)).collect::<Result<Vec<_>>>()?;
+        // All take their turns in one order, so none waits for another that waits for it.
+        let folders: BTreeSet<_> = files.iter().flatten().filter_map(|file| file.parent()).collect();
+        let turns = folders.into_iter().map(Turn::take).collect::<Result<_, _>>()?;
+
         let mut found = BTreeMap::new();
-        for path in paths {
-            let is_folder = path.is_dir();
-            let mut has_any = false;
-            for entry in WalkDir::new(path).into_iter().filter_entry(|entry| !is_ours(entry.path())) {
-                let entry = entry.with_context(|| format!("cannot read {}", path.display()))?;
-                if !is_folder || (entry.path().is_file() && entry.file_name().to_string_lossy().contains(".so")) {
-                    // The file is replaced, and the links to it stay.
-                    let real = entry.path().canonicalize()?;
-                    restore(&real);
-                    let library = Self { is_library: true, ..Self::open(real.as_os_str())? };
-                    if !is_folder || library.section(Bundle::SECTION).is_some() {
-                        has_any = true;
-                        found.insert(real, library);
-                    }
-                }
+        for (path, files) in paths.iter().zip(files) {
+            let has_any = !files.is_empty();
+            for real in files {
+                restore(&real);
+                let library = Self { is_library: true, ..Self::open(real.as_os_str())? };
+                found.insert(real, library);
             }
             ensure!(
                 has_any,
@@ -60,7 +59,7 @@ impl Program {
                 path.display()
             );
         }
-        Ok(found.into_values().collect())
+        Ok((found.into_values().collect(), turns))
     }
 
     /// Puts the file `new` in a library's place, with the same owners and mode.
@@ -129,6 +128,26 @@ impl Program {
         libraries.extend(paths.map(|path| (path.to_owned(), path.into())));
         Ok(libraries)
     }
+}
+
+/// The real path of the file `path`, or of each library in that folder that Farside has built or that stands in for one.
+fn possible_libraries(path: &Path) -> Result<Vec<PathBuf>> {
+    let (is_folder, mut found) = (path.is_dir(), Vec::new());
+    for entry in WalkDir::new(path).into_iter().filter_entry(|entry| !is_ours(entry.path())) {
+        let entry = entry.with_context(|| format!("cannot read {}", path.display()))?;
+        if is_folder {
+            if !entry.path().is_file() || !entry.file_name().to_string_lossy().contains(".so") {
+                continue;
+            }
+            let library = Program::open(entry.path().as_os_str())?;
+            if [Bundle::SECTION, Relink::TEMPORARY_SECTION].iter().all(|name| library.section(name).is_none()) {
+                continue;
+            }
+        }
+        // The file is replaced, and the links to it stay.
+        found.push(entry.path().canonicalize()?);
+    }
+    Ok(found)
 }
 
 /// Where a library is kept while an instrumented one stands in for it.

@@ -2,13 +2,13 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::io::Seek;
+use std::io::{ErrorKind, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farside_plan::{Document, PROFILE_VARIABLE, Profile};
 
 use super::program::{Program, original, restore};
@@ -166,9 +166,13 @@ impl<'a> StandIn<'a> {
     fn put(real: &'a Program, stand_in: &Path) -> Result<Self> {
         let library = &real.path;
         let cannot = || format!("cannot replace {}; tune a copy that you may write to", library.display());
-        fs::hard_link(library, original(library))
-            .or_else(|_| replace(&original(library), library))
-            .with_context(cannot)?;
+        match fs::hard_link(library, original(library)) {
+            // Other machines and containers take no turns with us.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                bail!("another tuning is using {}; try again when that has ended", library.display())
+            }
+            outcome => outcome.or_else(|_| replace(&original(library), library)).with_context(cannot)?,
+        }
         let guard = Self(library);
         real.replace_by(stand_in).with_context(|| format!("cannot replace {}", library.display()))?;
         Ok(guard)
