@@ -438,6 +438,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [A test demanded that a step get its share before it had filled its heap](bugs/step-outruns-its-share.md)
 - [After a downgrade, a newly tuned program ends with 127](bugs/new-tuning-ends-with-127-after-a-downgrade.md)
 - [A lender that was away for over an hour listed an ended job again](bugs/lender-misses-the-notice-of-an-exit.md)
 - [IPv6 hosts gave bad URLs, and a name could be advertised as loopback](bugs/addresses-that-no-other-machine-can-use.md)

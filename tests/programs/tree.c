@@ -3,6 +3,7 @@
 //   tree work MIB      fills so much, and checks it
 //   tree grow MIB      the same, in one block that grows by realloc
 //   tree hold MIB FILE the same, but in between says its process id and waits for FILE to exist
+//   tree use MIB FILE  the same, and checks it again and again while it waits
 //   tree HOW MIB       has a child do the work, beside a heap of its own of that size
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -46,7 +47,8 @@ int main(int argc, char **argv) {
     for (size_t filled = 0; filled < count; filled += step) words = fill(realloc(words, 8 * (filled + step)), filled, filled + step);
     if (argc > 3) {
         printf("holding %d\n", getpid()), fflush(stdout);
-        while (access(argv[3], F_OK)) usleep(1000);
+        for (; access(argv[3], F_OK); usleep(1000))
+            if (!strcmp(argv[1], "use")) check(words, count);
     } else if (strcmp(argv[1], "work") && strcmp(argv[1], "grow") && start(argv[1], (char *[]){argv[0], "work", argv[2], NULL})) {
         return 2;
     }

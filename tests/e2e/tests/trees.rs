@@ -87,11 +87,11 @@ fn steps_side_by_side_share_the_budget_and_outlive_a_lender() {
 #[test]
 fn a_killed_step_gives_back_its_far_memory_and_its_share() {
     let night = Night::new();
-    let job = night.script(&[], "$TREE hold 300 never; $TREE hold 120 go; true").start();
+    let job = night.script(&[], "$TREE hold 300 never; $TREE use 120 go; true").start();
     let [first] = holders(&job);
     signal(first, Signal::KILL);
     let [_, second] = holders(&job);
-    assert!(resident_bytes(second) > 120 * MIB);
+    wait_until("the second heap to be wholly local", || resident_bytes(second) > 120 * MIB);
     wait_until("the first heap to go", || night.cluster.status().jobs[0].far_bytes < 200 * MIB);
     night.let_go();
     job.finish().success();
