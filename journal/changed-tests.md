@@ -469,3 +469,13 @@ The reader wrote none of these changes.
 
 After that reading, the pandas pool's reproducer is back as an expected failure, and the race of the huge-page switch has its 300 rounds again.
 `overwrites.c` was then **eased**: its child allocates a byte now and then, since [its timer is gone](bugs/childs-timer-overruns-its-stack.md). The old case is an expected failure.
+
+## Local children's syncs, and signals to small children
+
+| Test | Change |
+|---|---|
+| `overwrites.c` | Put back: its child allocates nothing |
+| `a_killed_step_gives_back_its_far_memory_and_its_share` | [It asserted a speed](bugs/step-outruns-its-share.md). It now waits for the same size |
+| `the_sync_of_a_child_that_runs_locally_fails`, `a_librarys_sync_fails…` | Those syncs must now succeed. The first one's pages are looked for on the lenders |
+| `workers_that_cannot_be_served` | Its children block every signal, as a bare `mremap` now works after `_Fork` |
+| `child-that-never-allocates-stays-local` | It shows the part that is left |

@@ -18,4 +18,10 @@
   The library's calls of that allocator are now [watched](../../crates/runtime/src/fork/handlers.rs) in this case, and the list stays mapped during a fork. A list of our own was rejected, as it would have to follow `dlclose`.
 - **A second C library's fork** got the far range if it fell within another thread's fork, and else crashed at its first use of the heap. Its `_Fork` now jumps to the first library's, so that child is served too.
 - **Tests:** `a_child_finds_its_handlers_where_no_code_can_be_changed` and `the_child_of_a_second_c_library_is_served` in `tests/e2e/tests/forks.rs`; both seen to fail without their fixes. The first was tried with `PR_SET_MDWE`, under which no job starts at all.
-- **What is left:** both at once: a second library's fork where no code can be diverted.
+
+## Both at once
+
+- **Fix:** where no code can be changed, a table of symbols still can. As the second library is mapped, its `__libc_early_init` is [made to name ours](../../crates/runtime/src/fork/copies.rs), which registers our handlers with that library. Its `_Fork` names ours too.
+- **Not chosen:** standing in for its whole `fork`. The heap would be frozen while that library's other handlers ran.
+- **Test:** `the_child_of_a_second_c_library_is_served_where_no_code_can_be_changed` in `forks.rs`; its program failed before.
+- **What is left, by reading:** glibc before 2.32 has no such function, and an auditing library's copy is loaded before the runtime starts.

@@ -1,12 +1,21 @@
 # A small forked child's bare calls went unseen
 
-**Status:** mended in part. A call is still unseen in the child of `_Fork` or `clone`, in one that has blocked that signal by a bare instruction, or in one whose `/proc` the gatekeeper may not read.
+**Status:** mended, but for a bare `mremap` of far memory in a child that has blocked the signal by a bare instruction.
 
 - **Found by:** reading, and tests from outside.
 - **How it showed:** a sync returned 0 without what the child had mapped by a bare instruction. Its bare `mremap` of far memory failed, or ended the job. After a bare `io_uring_setup`, as liburing makes, its whole heap stayed local. And any `mremap` failed after `chroot`.
 - **Cause:** such a child has no thread of ours to decide a stopped call, and the gatekeeper cannot learn a call's result. Only `/proc` says how inherited pages are protected.
 - **Fix:** the gatekeeper hands the call back. It sends the caller the C library's own signal and restarts the call, which the handler then makes as `syscall` would. It also opens a process's own `maps` for it.
 - **Test:** `syncs.rs`: `a_small_forked_child_saves_what_it_has_mapped_by_a_bare_instruction`. `workers.rs`: `a_small_child_remaps…`, and `a_ring_from_a_bare_instruction…`, which now demands far memory too.
-- **Cost:** each such call reads two files of `/proc`, and needs room for a signal on the caller's stack.
+- **Cost:** each such call reads two files of `/proc`.
 
 **Not chosen:** having a sync copy every anonymous mapping that `/proc` lists. The runtime's own cannot be told from the program's, and they hold its keys.
+
+## Where no signal can be sent
+
+- **How it showed:** a sync still missed the mapping after `_Fork` or `clone`, or if the signal was blocked. After `_Fork` a bare `mremap` failed. And on a nearly full stack the signal's frame overwrote what lay below.
+- **Fix:** the handler is set at the job's start, so every kind of fork passes it on. A small child has [an alternate stack of ours](../../crates/runtime/src/landing.rs), hidden from the program, until that sets its own.
+  Without that stack no `mmap` is handed back. The gatekeeper [notes which addresses were free](../../crates/gate/src/unseen.rs) at such a call, and before a sync or a fork the child asks what lies there now. If the gatekeeper could not look, the sync fails.
+- **Not chosen:** reading the caller's stack pointer from outside. A fiber's stack may be a local array of the main one.
+- **Test:** `syncs.rs`: `so_does_a_child_to_which_no_call_can_be_handed_back…`. `pools.rs`: `a_small_childs_bare_mmap_needs_no_room_on_its_stack`. The `_Fork` case of `a_small_child_remaps…`.
+- **Cost:** two or three more calls in each fork. A small child with an alternate stack of its own does not become a worker by bare `mmap`s. Its bare `mremap` or `mlock` of far memory still takes a signal on that stack.

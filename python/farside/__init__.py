@@ -12,6 +12,7 @@ __all__ = ["Stats", "stats", "sync"]
 
 # The runtime is part of this process only if `farside run` has put it there.
 _process = ctypes.CDLL(None, use_errno=True)
+_ADVICE, _GREET, _SYNC = int.from_bytes(b"FARS", "big"), 20, 21
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,11 +32,12 @@ class Stats:
     under_replicated_bytes: int
 
 
-def _is_in_a_job() -> bool:
-    """A job answers this advice for all of its descendants, and no kernel knows it."""
-    answer = _process.madvise(ctypes.c_void_p(20), ctypes.c_size_t(0), int.from_bytes(b"FARS", "big"))
-    # Only a call that is stopped can be interrupted.
-    return bool(answer == 1 or (answer < 0 and ctypes.get_errno() == errno.EINTR))
+def _ask_the_job(question: int) -> int:
+    """A job answers this advice for all of its descendants, and no kernel knows it. An `errno` is negated."""
+    while (answer := _process.madvise(ctypes.c_void_p(question), ctypes.c_size_t(0), _ADVICE)) < 0:
+        if ctypes.get_errno() != errno.EINTR:
+            return -ctypes.get_errno()
+    return int(answer)
 
 
 def sync() -> None:
@@ -43,7 +45,7 @@ def sync() -> None:
     if hasattr(_process, "farside_sync"):
         number = ctypes.get_errno() if _process.farside_sync() != 0 else 0
     else:
-        number = errno.ENOTSUP if _is_in_a_job() else 0
+        number = max(0, -_ask_the_job(_SYNC)) if _ask_the_job(_GREET) == 1 else 0
     if number:
         raise OSError(number, f"cannot sync far memory: {os.strerror(number)}")
 

@@ -14,7 +14,7 @@ use std::{io, mem};
 ///
 /// # Errors
 ///
-/// If some write could not be saved twice, as when only one lender is left, or in a job's child that runs in local memory.
+/// If some write could not be saved twice, as when only one lender is left.
 ///
 /// # Examples
 ///
@@ -28,7 +28,7 @@ pub fn sync() -> io::Result<()> {
     // SAFETY: the name is a C string.
     let symbol = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"farside_sync".as_ptr()) };
     if symbol.is_null() {
-        return if is_in_a_job() { Err(io::Error::from_raw_os_error(libc::ENOTSUP)) } else { Ok(()) };
+        return if is_in_a_job() { sync_from_outside() } else { Ok(()) };
     }
     // SAFETY: `farside.h` gives the symbol this signature.
     let farside_sync = unsafe { mem::transmute::<*mut c_void, extern "C" fn() -> c_int>(symbol) };
@@ -39,9 +39,21 @@ pub fn sync() -> io::Result<()> {
 }
 
 /// A job answers this advice for all of its descendants, and no kernel knows it.
+fn ask_the_job(question: usize) -> io::Result<c_int> {
+    loop {
+        // SAFETY: it names no bytes.
+        match unsafe { libc::madvise(question as *mut c_void, 0, c_int::from_be_bytes(*b"FARS")) } {
+            -1 if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {}
+            -1 => return Err(io::Error::last_os_error()),
+            answer => return Ok(answer),
+        }
+    }
+}
+
+fn sync_from_outside() -> io::Result<()> {
+    ask_the_job(21).map(drop)
+}
+
 fn is_in_a_job() -> bool {
-    // SAFETY: it names no bytes.
-    let answer = unsafe { libc::madvise(20 as *mut c_void, 0, c_int::from_be_bytes(*b"FARS")) };
-    // Only a call that is stopped can be interrupted.
-    answer == 1 || answer < 0 && std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted
+    matches!(ask_the_job(20), Ok(1))
 }

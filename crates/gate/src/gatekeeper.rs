@@ -9,9 +9,10 @@
 //! - The gatekeeper never waits for a job's socket, and keeps a bounded number of its files. Those of all jobs and children
 //!   together [may exceed](Kept) its limit on open files.
 
-use std::ffi::c_long;
+use std::ffi::{c_int, c_long};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farside_abi::FAR_RANGE;
@@ -24,11 +25,14 @@ use zerocopy::IntoBytes;
 
 use crate::calls::{Calls, MOST_GIVEN, RESTART};
 use crate::children::{Children, is_fork};
-use crate::handing_back::{Unanswered, file_of};
+use crate::handing_back::Unanswered;
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
 use crate::same_memory::{self, Sameness};
 use crate::sources::Source;
+use crate::syncs::{Syncer, Syncs};
+use crate::threads::file_of;
+use crate::unseen::Unseen;
 use crate::{Call, Verdict};
 
 /// So many sources are heard in one round.
@@ -60,12 +64,14 @@ struct Job {
 }
 
 struct Gatekeeper {
-    listener: Listener,
+    listener: Arc<Listener>,
     poller: Poller,
     jobs: Vec<Job>,
     next_number: u64,
     children: Children,
     unanswered: Unanswered,
+    unseen: Unseen,
+    syncs: Syncs,
 }
 
 struct Witness {
@@ -82,14 +88,20 @@ pub fn hand_over(listener: OwnedFd, socket: impl AsFd) -> io::Result<()> {
 /// Takes the listener from `socket`, and serves it until no process is behind the gate any more.
 ///
 /// `greet` is given the thread of each `mmap` that is no job's, while that waits. Every dynamically linked program makes one as it starts.
-pub fn serve(socket: impl AsFd, greet: impl Fn(i32)) -> io::Result<()> {
-    let Some(listener) = passing::receive(socket)?.map(Listener) else { return Ok(()) };
+/// `save` makes a sync from outside, on another thread; its error is an `errno`.
+pub fn serve(
+    socket: impl AsFd,
+    greet: impl Fn(i32),
+    save: impl Fn(Syncer) -> Result<(), c_int> + Send + Sync + 'static,
+) -> io::Result<()> {
+    let Some(listener) = passing::receive(socket)?.map(Listener).map(Arc::new) else { return Ok(()) };
     // Each job takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let (poller, (jobs, next_number, children)) = (Poller::new()?, Default::default());
+    let (poller, (jobs, next_number, children, unanswered, unseen)) = (Poller::new()?, Default::default());
     epoll::add(&poller, &listener.0, EventData::new_u64(Source::Listener.key()), EventFlags::IN)?;
-    Gatekeeper { listener, poller, jobs, next_number, children, unanswered: Unanswered::default() }.run(&greet)
+    let syncs = Syncs::new(Arc::clone(&listener), Arc::new(save));
+    Gatekeeper { listener, poller, jobs, next_number, children, unanswered, unseen, syncs }.run(&greet)
 }
 
 impl Gatekeeper {
@@ -123,7 +135,7 @@ impl Gatekeeper {
     }
 
     fn route(&mut self, stopped: Stopped, greet: &dyn Fn(i32)) {
-        let Self { listener, poller, jobs, next_number, children, unanswered } = self;
+        let Self { listener, poller, jobs, next_number, children, unanswered, unseen, syncs } = self;
         let (call, mut may_be_in_a_job) = (stopped.call(), false);
         let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
             jobs.iter().position(|job| {
@@ -142,7 +154,7 @@ impl Gatekeeper {
             }
             // To give a job a stranger's call would let the stranger change its memory.
             (None, _) if may_be_in_a_job && changes_far_memory(&call) => Err(Errno::PERM.into()),
-            (None, None) if unanswered.hand_back(&stopped) => return listener.answer(stopped.id, RESTART),
+            (None, None) if unanswered.hand_back(&stopped, unseen) => return listener.answer(stopped.id, RESTART),
             (None, _) => match children.objection(&call, |process| {
                 has_thread(process, stopped.thread) || same_memory::by_kernel(process, stopped.thread) == Some(true)
             }) {
@@ -157,6 +169,7 @@ impl Gatekeeper {
                     }
                     stays
                 });
+                unseen.forget(stopped.thread);
                 *next_number += 1;
                 give_socket(listener, &stopped, |socket| {
                     Job::new(poller, *next_number, stopped.thread, socket).map(|job| jobs.push(job))
@@ -175,6 +188,8 @@ impl Gatekeeper {
                 parcel.and_then(|parcel| parcel.with(|parcel| listener.give(&stopped, parcel, Some(number)))?)
             }
             (Some(Request::Greet), _) => Ok(1),
+            (Some(Request::Sync(list)), _) => return syncs.begin(stopped, list),
+            (Some(Request::Unseen(index)), _) => unseen.edge(stopped.thread, index),
             (Some(Request::TakenBack), _) => (unanswered.hear(stopped.thread), Ok(0)).1,
             (Some(Request::Mappings), _) => {
                 let list = std::fs::File::open(file_of(stopped.thread, "maps").unwrap_or_default());

@@ -1,6 +1,7 @@
 //! A job's end of the gate.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
 use farside_shelter::{Courier, shelter};
@@ -8,7 +9,7 @@ use rustix::net::RecvFlags;
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::listener::Stopped;
-use crate::messages::{Message, Request};
+use crate::messages::{List, Message, Request};
 use crate::{Call, Verdict, bypass, same_memory};
 
 /// Where a job receives its stopped calls.
@@ -86,6 +87,25 @@ pub fn own_mappings() -> io::Result<OwnedFd> {
     let number = RawFd::try_from(ask(Request::Mappings)?).map_err(|_| io::ErrorKind::InvalidData)?;
     // SAFETY: the gatekeeper has made the descriptor for us.
     Ok(unsafe { OwnedFd::from_raw_fd(number) })
+}
+
+/// Has the gatekeeper save these addresses, or else all private, anonymous memory. It makes no other system call.
+pub fn sync_from_outside(heap: Option<&[Range<usize>]>) -> io::Result<()> {
+    let edges = Vec::from_iter(heap.into_iter().flatten().map(|range| [range.start, range.end]));
+    ask(Request::Sync(heap.map(|_| List { address: edges.as_ptr().expose_provenance(), count: edges.len() }))).map(drop)
+}
+
+/// Visits what this small forked child may have mapped by calls that were not handed back. False if nobody can tell.
+/// Only one thread may ask at a time.
+pub fn unseen_mappings(mut visit: impl FnMut(Range<usize>)) -> bool {
+    for index in (0..).step_by(2) {
+        match ask(Request::Unseen(index)) {
+            Ok(0) => break,
+            Ok(start) => ask(Request::Unseen(index + 1)).into_iter().for_each(|end| visit(start..end)),
+            Err(error) => return error.raw_os_error() != Some(libc::ENODATA),
+        }
+    }
+    true
 }
 
 pub(crate) fn ask(request: Request) -> io::Result<usize> {

@@ -23,23 +23,30 @@ pub mod gatekeeper;
 mod handing_back;
 pub mod instructions;
 mod job;
+mod landing;
 mod listener;
 mod messages;
 mod rules;
 mod same_memory;
 mod sources;
+mod syncs;
+mod threads;
 mod trial;
+mod unseen;
 
 pub use addresses::{LOW_ADDRESSES, main_stacks, usual_range_at};
 pub use bypass::bypass;
 pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
-pub use handing_back::take_back;
-pub use job::{Gate, entrust_child, is_behind_gate, own_mappings};
+pub use handing_back::{is_nudge, nudge, take_back};
+pub use job::{Gate, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
+pub use landing::show_landing;
 pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
 };
+pub use syncs::Syncer;
+pub use threads::{addresses_of, file_of};
 pub use trial::run_filter;
 
 use std::ffi::{c_int, c_long};

@@ -32,21 +32,36 @@ pub(crate) enum Request {
     TakenBack,
     /// Returns the number of the thread's own `maps`, from `/proc`.
     Mappings,
+    /// Returns 1 once the process's heap has been [saved from outside](crate::syncs). Without a list, that is all of its private,
+    /// anonymous memory. The Rust and Python APIs make this call too.
+    Sync(Option<List>),
+    /// Returns the start or the end with this index among its [unseen](crate::unseen) mappings, or 0 after the last.
+    Unseen(usize),
+}
+
+/// So many pairs of a start and an end, in the caller's memory.
+#[derive(Clone, Copy)]
+pub(crate) struct List {
+    pub address: usize,
+    pub count: usize,
 }
 
 impl Request {
     /// A `madvise` of no bytes.
     pub fn call(self) -> Call {
-        let (kind, number) = match self {
-            Self::Join => (1, 0),
-            Self::Witness => (2, 0),
-            Self::Deliver(number) => (3, number),
-            Self::Entrust => (9, 0),
-            Self::Greet => (20, 0),
-            Self::TakenBack => (30, 0),
-            Self::Mappings => (31, 0),
+        let (kind, [first, second]) = match self {
+            Self::Join => (1, [0; 2]),
+            Self::Witness => (2, [0; 2]),
+            Self::Deliver(number) => (3, [number.cast_unsigned() as usize, 0]),
+            Self::Entrust => (9, [0; 2]),
+            Self::Greet => (20, [0; 2]),
+            Self::Sync(None) => (21, [0; 2]),
+            Self::Sync(Some(List { address, count })) => (22, [address, count]),
+            Self::TakenBack => (30, [0; 2]),
+            Self::Mappings => (31, [0; 2]),
+            Self::Unseen(index) => (32, [index, 0]),
         };
-        Call::new(libc::SYS_madvise, &[kind, 0, REQUEST_ADVICE as usize, number.cast_unsigned() as usize])
+        Call::new(libc::SYS_madvise, &[kind, 0, REQUEST_ADVICE as usize, first, second])
     }
 
     pub fn of(call: &Call) -> Option<Self> {
@@ -56,8 +71,11 @@ impl Request {
             3 => Self::Deliver(call.int(3)),
             9 => Self::Entrust,
             20 => Self::Greet,
+            21 => Self::Sync(None),
+            22 => Self::Sync(Some(List { address: call.arguments[3], count: call.arguments[4] })),
             30 => Self::TakenBack,
             31 => Self::Mappings,
+            32 => Self::Unseen(call.arguments[3]),
             // An older runtime asks with 0, and would wait for the listener. The kernel refuses its call.
             _ => return None,
         };

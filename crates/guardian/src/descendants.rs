@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
+use std::time::Instant;
 
 use farside_launch::forks::Message;
 use farside_shelter::Kept;
@@ -38,8 +39,20 @@ impl Guardian {
         let (socket, number) = (keep_socket(socket)?, self.next_number);
         self.poller.add(&socket, Source::Messages(number).key(), EventFlags::IN)?;
         let (socket, (userfault, is_served, is_estranged, process_id)) = (Some(socket), Default::default());
-        self.descendants
-            .insert(number, Descendant { socket, userfault, is_served, is_estranged, process_id, memory, snapshot });
+        self.descendants.insert(
+            number,
+            Descendant {
+                socket,
+                userfault,
+                is_served,
+                is_estranged,
+                process_id,
+                looked_at: Instant::now(),
+                nudged_at_kib: 0,
+                memory,
+                snapshot,
+            },
+        );
         self.next_number += 1;
         Ok(number)
     }
@@ -125,6 +138,7 @@ impl Guardian {
     }
 
     pub(crate) fn hear_events(&mut self, number: u64) -> Result<(), Ending> {
+        self.descendants.entry(number).and_modify(|one| one.nudge_if_due(&self.settings));
         for _ in 0..TURN {
             let Some(Descendant { userfault: Some(userfault), memory, snapshot, .. }) =
                 self.descendants.get_mut(&number)

@@ -45,6 +45,7 @@ use crate::userfault::Userfault;
 /// The time between looks at what brings no event: while something is about to end, and while there are descendants.
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(250);
+const NUDGE_PAUSE: Duration = Duration::from_millis(4);
 /// One descendant has this many of its messages or events heard at a time.
 const TURN: usize = 64;
 
@@ -80,6 +81,9 @@ struct Descendant {
     /// It has become another user, or descends from one that has.
     is_estranged: bool,
     process_id: Option<Pid>,
+    /// When its size was last looked at, and what that was at its last nudge.
+    looked_at: Instant,
+    nudged_at_kib: u64,
     memory: Memory,
     snapshot: Shared<Snapshot>,
 }
@@ -137,6 +141,15 @@ impl Source {
 impl Descendant {
     fn has_memory(&self) -> bool {
         self.userfault.as_ref().is_some_and(Userfault::has_memory)
+    }
+
+    /// Call it while the process waits for a page. One that only writes over its inheritance would never notice that it has grown.
+    fn nudge_if_due(&mut self, settings: &Settings) {
+        let is_due = settings.has_far_children && !self.is_estranged && self.looked_at.elapsed() >= NUDGE_PAUSE;
+        if let Some(id) = self.process_id.filter(|_| is_due && self.has_memory()) {
+            farside_gate::nudge(id.as_raw_pid(), &mut self.nudged_at_kib);
+            self.looked_at = Instant::now();
+        }
     }
 
     fn kill(&self) {

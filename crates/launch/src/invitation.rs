@@ -36,6 +36,8 @@ pub enum Wish {
     Join,
     /// For a [sync by proxy](crate::proxy).
     Sync,
+    /// For the same, in the name of the process with this id, whose memory the caller reads.
+    SyncFor(u32),
 }
 
 /// Where the agent is called by those that have an invitation.
@@ -111,6 +113,11 @@ impl Invitation {
     /// The same for a [sync by proxy](crate::proxy).
     pub fn call_for_sync(&self) -> io::Result<Link> {
         call(&self.socket_name, &self.token, Wish::Sync)
+    }
+
+    /// The same in the name of another process.
+    pub fn call_for_sync_of(&self, pid: u32) -> io::Result<Link> {
+        call(&self.socket_name, &self.token, Wish::SyncFor(pid))
     }
 }
 

@@ -1,9 +1,10 @@
 //! A sync by proxy: a child that cannot start a runtime sends its heap to the agent, which saves it.
 //!
 //! The agent first sends the child its `pagemap`, as it may have no `/proc`. The child then sends pieces, each after a byte that says
-//! that one follows, and the agent answers with an [`Outcome`].
+//! that one follows, and the agent answers with an [`Outcome`]. For a child that cannot call the agent, the gatekeeper sends the pieces.
 
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::fd::AsFd;
 
 use rustix::net::SendFlags;
@@ -16,8 +17,23 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// The error has an `errno`, and the reason.
 pub type Outcome = Result<(), (i32, String)>;
 
+/// Sends these runs of pages, each page as `read` gives it, and waits for the answer.
+pub fn send_heap(link: &Link, runs: Vec<Range<usize>>, read: impl Fn(usize, &mut [u8]) -> bool) -> io::Result<Outcome> {
+    const PAGE_BYTES: usize = 4096;
+    let (mut pages, mut piece) =
+        (runs.into_iter().flat_map(|run| run.step_by(PAGE_BYTES)).peekable(), vec![0; PIECE_BYTES]);
+    while pages.peek().is_some() {
+        if !piece.chunks_mut(PAGE_BYTES).zip(&mut pages).all(|(part, page)| read(page, part)) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        send_piece(link, Some(&piece))?;
+    }
+    send_piece(link, None)?;
+    link.receive()
+}
+
 /// Sends a piece, or else the end.
-pub fn send_piece(link: &Link, piece: Option<&[u8]>) -> io::Result<()> {
+fn send_piece(link: &Link, piece: Option<&[u8]>) -> io::Result<()> {
     for mut bytes in [&[u8::from(piece.is_some())], piece.unwrap_or_default()] {
         while !bytes.is_empty() {
             bytes =

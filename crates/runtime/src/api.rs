@@ -33,12 +33,12 @@ fn sync() -> Result<(), (c_int, String)> {
         "this child of a job runs in local memory, and the job's agent cannot save that. See docs/limits/processes.md";
     const LACKS_COPIES: &str = "the heap that this process has inherited is not on two lenders that answer";
     let job = JOB.get().filter(|job| Mode::get() == Mode::Far && job.wake());
-    if job.is_none() && job::are_workers_forbidden() {
+    if job.is_none() && !crate::fork::may_sync() || !local_ranges::complete() {
         return Err((libc::ENOTSUP, IS_LOCAL.into()));
     }
     crate::fork::sync_snapshots().map_err(|_| (libc::EIO, LACKS_COPIES.into()))?;
     let Some(job) = job else {
-        return crate::sync_by_proxy::sync().unwrap_or_else(|_| Err((libc::ENOTSUP, IS_LOCAL.into())));
+        return crate::sync_by_proxy::sync().unwrap_or_else(|| Err((libc::ENOTSUP, IS_LOCAL.into())));
     };
     let inherited = job.older.map_or(0..0, |_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
     let save = |inherited: Vec<_>| job.cache.sync_with(|| [local_ranges::all(), inherited.clone()].concat());

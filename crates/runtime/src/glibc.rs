@@ -140,8 +140,4 @@ pub(crate) fn read_text(path: &std::ffi::CStr) -> String {
     String::from_utf8_lossy(&text).into_owned()
 }
 
-/// The addresses in a line of `/proc/self/maps` or `smaps`. `None` unless it begins a mapping's entry.
-pub(crate) fn addresses_of(line: &str) -> Option<Range<usize>> {
-    let (start, end) = line.split_once(' ')?.0.split_once('-')?;
-    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
-}
+pub(crate) use farside_gate::addresses_of;

@@ -34,6 +34,7 @@ mod imitated;
 mod interruptions;
 mod job;
 mod jumps;
+mod landing;
 mod limits;
 mod local;
 mod local_heap;

@@ -108,7 +108,6 @@ fn admit_child(call: farside_launch::Call) -> Option<Admission> {
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
     fork::watch()?;
-    crate::small_children::prepare()?;
     let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
     let filters = crate::sandboxes::count_filters();
     commons.filters.fetch_max(filters, SeqCst);
@@ -125,6 +124,7 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
         signals::stand_in_for_core_dumps();
         signals::divert_glibc();
         children::prepare();
+        crate::small_children::prepare();
         signals::let_default_actions_through();
         crate::core_dump::allow_for_a_debugger();
         farside_critical::shield_thread_ends();

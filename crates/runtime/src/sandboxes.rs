@@ -110,7 +110,8 @@ pub(crate) fn serve(call: &Call) -> Verdict {
             new_filter.as_ref().filter(|_| Mode::get() == Mode::Forked || JOB.get().is_some_and(Job::is_this_process))
         {
             crate::job::forbid_workers();
-            crate::fork::expect_filter(|number| kills(filter, number, &[]));
+            crate::fork::expect_filter(|number, arguments| kills(filter, number, arguments));
+            crate::landing::forbid();
         }
         let Some(change) = &new_limit else { return Verdict::Proceed };
         if change.resource == libc::RLIMIT_NOFILE {

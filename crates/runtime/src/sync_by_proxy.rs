@@ -5,17 +5,30 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use farside_abi::{FAR_BASE, PAGE_BYTES};
+use farside_abi::FAR_BASE;
 use farside_cache::MAX_POOL_BYTES;
 use farside_launch::Invitation;
-use farside_launch::proxy::{Outcome, PIECE_BYTES, send_piece};
+use farside_launch::proxy::{Outcome, send_heap};
 
 use crate::glibc::read_memory;
-use crate::job::{JOB, local_ranges};
+use crate::job::{self, JOB, local_ranges};
 use crate::{environment, mappings};
 
-/// Saves all but what the guardian serves. It fails if the agent cannot be reached, or cannot be given the heap.
-pub(crate) fn sync() -> io::Result<Outcome> {
+/// Saves all but what the guardian serves. `None` if the heap cannot be brought to the agent.
+pub(crate) fn sync() -> Option<Outcome> {
+    let by_itself = (!job::are_workers_forbidden()).then(send_to_agent).and_then(io::Result::ok);
+    by_itself.or_else(|| {
+        let heap = JOB.get().map(|_| heap()).transpose().ok()?;
+        match farside_gate::sync_from_outside(heap.as_deref()).map_err(|error| error.raw_os_error()) {
+            Ok(()) => Some(Ok(())),
+            Err(Some(libc::ENOMEM)) => Some(Err((libc::ENOMEM, "there is no room for a copy of this heap".into()))),
+            Err(Some(libc::EIO)) => Some(Err((libc::EIO, "two lenders were not in reach".into()))),
+            Err(_) => None,
+        }
+    })
+}
+
+fn send_to_agent() -> io::Result<Outcome> {
     let inherited = JOB.get().and_then(|job| job.place.invitation.as_ref()).map(Invitation::call_for_sync);
     let link = inherited.or_else(|| Invitation::follow_for_sync(environment::INVITATION.get()?));
     let link = link.ok_or(io::ErrorKind::NotConnected)??;
@@ -28,16 +41,7 @@ pub(crate) fn sync() -> io::Result<Outcome> {
         Some(memory) => (memory.read_at(part, address as u64), true).1,
         None => read_memory(address, part) == Some(part.len()),
     };
-    let (mut pages, mut piece) =
-        (runs.into_iter().flat_map(|run| run.step_by(PAGE_BYTES)).peekable(), vec![0; PIECE_BYTES]);
-    while pages.peek().is_some() {
-        if !piece.chunks_mut(PAGE_BYTES).zip(&mut pages).all(|(part, page)| read(page, part)) {
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
-        send_piece(&link, Some(&piece))?;
-    }
-    send_piece(&link, None)?;
-    link.receive()
+    send_heap(&link, runs, read)
 }
 
 /// A step that has never had a runtime has kept no list, and nothing in it is the runtime's.

@@ -30,6 +30,7 @@ static BEFORE_EXIT: OnceLock<fn(c_int)> = OnceLock::new();
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
     retreat::make_way_for(call);
+    crate::fork::expect_copy(call);
     match call.number {
         libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(),
         libc::SYS_exit_group => {

@@ -161,6 +161,13 @@ fn the_child_of_a_second_c_library_is_served() {
 }
 
 #[test]
+fn the_child_of_a_second_c_library_is_served_where_no_code_can_be_changed() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]).stock);
+    let mut job = cluster.command(Program::compile("workers/fixed_code.c", &[]).stock);
+    assert_eq!(job.args(["farside", "run", "--local-memory=48MiB"]).arg(program).success(), "0 wrong\n");
+}
+
+#[test]
 fn a_child_finds_its_handlers_where_no_code_can_be_changed() {
     let program = Program::compile("workers/handlers.c", &["-u", "malloc", "-l:libjemalloc_pic.a", "-lm"]).stock;
     let cluster = Cluster::start(3, "384MiB");

@@ -68,6 +68,15 @@ fn no_signal_of_ours_lands_on_a_childs_small_or_alternate_stack() {
 }
 
 #[test]
+fn a_small_childs_bare_mmap_needs_no_room_on_its_stack() {
+    let (cluster, program) = (Cluster::start(3, "64MiB"), Program::compile("workers/full_fiber.c", &[]));
+    for how in ["none", "alternate"] {
+        let output = cluster.run(&["--local-memory=64MiB"], &program.stock).arg(how).success();
+        assert_eq!(output, program.stock_output(&[how]), "{how}");
+    }
+}
+
+#[test]
 fn a_worker_can_discard_a_page_beside_a_locked_robust_mutex() {
     let (cluster, program) = (Cluster::start(4, "256MiB"), Program::compile("workers/beside_a_mutex.c", &["-pthread"]));
     let output = cluster.run(&["--local-memory=96MiB"], program.stock).args(["1", "1"]).success();

@@ -98,6 +98,11 @@ fn a_small_forked_child_saves_what_it_has_mapped_by_a_bare_instruction() {
 }
 
 #[test]
+fn so_does_a_child_to_which_no_call_can_be_handed_back_and_its_own_child() {
+    saves_all(FIRST_PROCESS, &["0 sb", "0 sbs", "0 sf", "0 sk"], &[("BARE", "1")]);
+}
+
+#[test]
 fn children_that_cannot_start_a_runtime_save_their_heap_through_the_agent() {
     saves_all(FIRST_PROCESS, &["80 sf", "80 sc", "0 ggggg"], &[]);
     saves_all("prlimit --nofile=500", &["0 g", "0 ss"], &[]);
@@ -176,19 +181,28 @@ fn a_sync_succeeds_once_the_parent_has_been_killed() {
 }
 
 #[test]
-fn the_sync_of_a_child_that_runs_locally_fails() {
+fn children_that_cannot_reach_the_agent_are_saved_from_outside() {
+    saves_all("FARSIDE_CHILDREN=local", &["0 s", "0 ss"], &[]);
+    saves_all("prlimit --nofile=500 env", &["0 s"], &[]);
+    saves_all(FIRST_PROCESS, &["80 su", "0 sn", "80 sk"], &[]);
+    saves_all(STEP, &["0 k"], &[]);
+}
+
+#[test]
+fn a_script_that_runs_locally_syncs_for_as_long_as_there_are_lenders() {
+    const SCRIPT: &str = "import errno, farside, mmap, sys
+page = mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE)
+page[:8] = (0xfa751d << 40).to_bytes(8, 'little')
+while sys.stdin.readline():
+    try: farside.sync(); print('saved 1', flush=True)
+    except OSError as error: print(errno.errorcode[error.errno], flush=True)";
     let cluster = Cluster::start(LENDERS, "256MiB");
-    for (prefix, arguments) in [("FARSIDE_CHILDREN=local", "0 s"), ("prlimit --nofile=500 env", "0 s")] {
-        let mut job = family(&cluster, prefix, arguments).start();
-        assert_eq!(sync(&mut job).0, "EOPNOTSUPP", "{prefix} {arguments}");
-        job.finish().success();
-    }
-    let mut script = cluster.run(&["--local-memory=64MiB", "--children=local"], "sh");
-    script
-        .args(["-c", "/usr/bin/python3 -Bc 'import farside; farside.sync()'; exit"])
-        .env("PYTHONPATH", root().join("python"));
-    let outcome = script.finish();
-    assert!(outcome.status == 1 && outcome.stderr.contains("Operation not supported"), "{outcome:#?}");
+    let mut job = cluster.run(&["--local-memory=64MiB", "--children=local", "--unreachable-timeout=5s"], "sh");
+    let mut job =
+        job.args(["-c", "/usr/bin/python3 -Bc \"$0\"; exit", SCRIPT]).env("PYTHONPATH", root().join("python")).start();
+    assert_sync_saves_all(&mut job, &cluster, 0..LENDERS, "python");
+    (0..LENDERS).for_each(|lender| cluster.kill(lender));
+    assert_eq!(sync(&mut job).0, "EIO");
 }
 
 fn fails_in_an_outage_and_the_job_goes_on(obstacle: &str) {
@@ -231,7 +245,7 @@ fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
 }
 
 #[test]
-fn a_librarys_sync_fails_in_a_child_without_a_runtime() {
+fn a_librarys_sync_succeeds_in_a_child_without_a_runtime() {
     let (cluster, folder) = (Cluster::start(LENDERS, "64MiB"), farside_e2e::scratch());
     let mut build = farside_e2e::command("farside-cc");
     build.args(["-O2", "-fPIC", "-shared", "-o", "saver.so"]).arg(root().join("tests/programs/syncs/library.c"));
@@ -239,5 +253,5 @@ fn a_librarys_sync_fails_in_a_child_without_a_runtime() {
     let script = ["-c", "/usr/bin/python3 -c 'import ctypes; print(ctypes.CDLL(\"./saver.so\").save())'; exit"];
     assert_eq!(farside_e2e::command("sh").args(script).current_dir(&folder).success(), "0\n");
     let mut job = cluster.run(&["--local-memory=64MiB", "--children=local"], "sh");
-    assert_eq!(job.args(script).current_dir(&folder).success(), "95\n");
+    assert_eq!(job.args(script).current_dir(&folder).success(), "0\n");
 }

@@ -92,7 +92,7 @@ fn no_pipeline_goes_on_without_a_child_whose_parent_died_at_the_fork() {
 #[test]
 fn a_small_child_remaps_what_it_has_inherited_by_a_bare_instruction_or_without_proc() {
     let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/remaps.c", &[]));
-    for how in ["bare", "chroot"] {
+    for how in ["bare", "_Fork", "chroot"] {
         match &*cluster.run(&["--local-memory=64MiB"], &program.stock).arg(how).success() {
             "unavailable\n" => skip("it needs the right to chroot"),
             output => assert_eq!(output, "4 0 5 6, errno 33\n", "{how}"),

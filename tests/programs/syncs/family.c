@@ -1,16 +1,21 @@
 // Each generation writes heap of every kind, and then forks the next. The last one syncs at each line of its input.
 // Arguments: the MiB of the first generation's table, and a letter for each generation: `s` stays small, `g` grows far, and `x` exits
 // without waiting for its child. `f` is made by `_Fork`, and `c` leaves /proc behind if it may.
+// If they may, `u` becomes another user, and `n` enters a network of its own. `b` blocks every signal, and `k` is killed at any `connect`.
 //
 // Each word names its region and page, so that a test can look for it on the lenders. A sync prints the regions that must be there.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -70,6 +75,16 @@ static void write_every_kind(void) {
   map(256 * KIB, 0);
 }
 
+static void forbid_connecting(void) {
+  struct sock_filter filter[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_connect, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+  };
+  need(!prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) && !prctl(PR_SET_SECCOMP, 2L, &(struct sock_fprog){4, filter}), "seccomp");
+}
+
 int main(int argc, char **argv) {
   int (*sync)(void) = dlsym(RTLD_DEFAULT, "farside_sync");
   size_t table_bytes = atol(argv[1]) * MIB, mapping = 0;
@@ -77,6 +92,10 @@ int main(int argc, char **argv) {
   setvbuf(stdout, output, _IOLBF, sizeof output);
   for (const char *role = argv[2]; *role; role++) {
     if (*role == 'c' && chroot("/usr/share")) need(errno == EPERM, "chroot");
+    if (*role == 'u' && setuid(65534)) need(errno == EPERM, "setuid");
+    if (*role == 'n' && unshare(CLONE_NEWNET)) need(errno == EPERM, "unshare");
+    if (*role == 'b') syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(long){-1}, NULL, 8);
+    if (*role == 'k') forbid_connecting();
     if (mapping) move(mapping), overwrite_some(role - argv[2]);
     write_every_kind();
     mapping = count - 1;

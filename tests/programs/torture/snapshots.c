@@ -290,11 +290,14 @@ static void overwrite_beside_children(int first_syncs) {
 CASE(no_room_for_old_bytes) { overwrite_beside_children(0); }
 CASE(no_room_for_synced_bytes) { overwrite_beside_children(1); }
 
-// The job cannot follow this in the child of `_Fork`, and must not go on without its workers.
+// The job cannot follow this in a child that has blocked every signal, and must not go on without its workers.
 CASE(workers_that_cannot_be_served) {
     uint8_t *data = evicted(1);
     for (int worker = 0; worker < 3; worker++)
-        if (!_Fork()) bare_syscall(SYS_mremap, (long)data, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP), sleep(600), _exit(0);
+        if (!_Fork()) {
+            bare_syscall(SYS_rt_sigprocmask, SIG_SETMASK, (long)&(long){-1}, 0, 8);
+            bare_syscall(SYS_mremap, (long)data, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP), sleep(600), _exit(0);
+        }
     while (wait(NULL) > 0) {}
 }
 

@@ -1,4 +1,4 @@
-// remaps HOW: a small forked child grows a mapping that it has inherited, and moves a part of another: by a `bare` instruction, or after `chroot`.
+// remaps HOW: a small forked child grows a mapping that it has inherited, and moves a part of another: by a `bare` instruction, the same after `_Fork`, or after `chroot`.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -24,8 +24,8 @@ static char *remap(int is_bare, char *old, size_t bytes, size_t new_bytes, long 
 
 int main(int count, char **arguments) {
   char *growing = filled(6 * MIB, 4), *moving = filled(6 * MIB, 5), *ballast = filled(96 * MIB, 6);
-  int status, is_bare = !strcmp(arguments[1], "bare");
-  if (fork()) return wait(&status) < 0 || status;
+  int status, is_bare = strcmp(arguments[1], "chroot");
+  if (strcmp(arguments[1], "_Fork") ? fork() : _Fork()) return wait(&status) < 0 || status;
   if (!is_bare && chroot("/usr/share")) return puts("unavailable") < 0;
   errno = EDOM;
   growing = remap(is_bare, growing, 6 * MIB, 12 * MIB, MREMAP_MAYMOVE, NULL);

@@ -1,13 +1,16 @@
 //! Putting the job behind the gate, and the process that keeps it. That process also [starts the job's agents](super::succession).
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use farside_gate::gatekeeper;
-use farside_launch::Link;
+use farside_gate::{Syncer, gatekeeper};
+use farside_launch::proxy::{Outcome, send_heap};
+use farside_launch::{Invitation, Link};
 use farside_shelter::passing;
 use rustix::process::{PTracer, Pid, set_ptracer};
 
@@ -31,7 +34,7 @@ impl Keeper {
         let (ours, theirs) = UnixStream::pair()?;
         spawn_detached("gatekeeper", OwnedFd::from(theirs)).context("cannot start the job's gatekeeper")?;
         let link = Link::new(ours);
-        passing::send(&link, std::fs::File::open(runtime)?).context(ENDED)?;
+        passing::send(&link, File::open(runtime)?).context(ENDED)?;
         let (pid, file): (i32, i32) = link.receive().context(ENDED)?;
         // Where Yama lets only ancestors trace a process, this gives leave to the gatekeeper's children, the agents. Elsewhere it fails.
         let _ = Pid::from_raw(pid).map(|pid| set_ptracer(PTracer::ProcessID(pid)));
@@ -60,9 +63,23 @@ pub fn keep() -> Result<()> {
     let request: Request = pages.read(Key::Request).context("there is no request")?;
     let mark = Mark::of(request.record.id);
     Mark::shed();
+    let invitation = request.settings.invitation.clone();
+    let save = move |syncer| {
+        let outcome = invitation.as_ref().and_then(|invitation| sync_for(&syncer, invitation).ok());
+        outcome.ok_or(libc::ENOTSUP)?.map_err(|(errno, _)| errno)
+    };
     let succession = succession::start(request, pages)?;
     // The socket of a `farside run` that has been refused may be reset.
-    let served = gatekeeper::serve(link, |thread| mark.renew_on(thread));
+    let served = gatekeeper::serve(link, |thread| mark.renew_on(thread), save);
     let _ = succession.join();
     Ok(served?)
+}
+
+/// Takes a child's part in a sync by proxy.
+fn sync_for(Syncer { process, thread, memory, heap }: &Syncer, invitation: &Invitation) -> io::Result<Outcome> {
+    let (page_map, mut runs) = (File::open(farside_gate::file_of(*thread, "pagemap").unwrap_or_default())?, Vec::new());
+    heap.iter().try_for_each(|range| farside_cache::visit_private(&page_map, range, |run| runs.push(run)))?;
+    // What the file lacks has been unmapped meanwhile.
+    let read = |address, page: &mut [u8]| (memory.read_at(page, address as u64), true).1;
+    send_heap(&invitation.call_for_sync_of(process.cast_unsigned())?, runs, read)
 }

@@ -21,10 +21,17 @@ local:
 ask:
   ; A job answers this advice, "FARS", for all of its descendants, and no kernel knows it.
   %answer = call i64 asm sideeffect "syscall", "={rax},{rax},{rdi},{rsi},{rdx},~{rcx},~{r11},~{memory}"(i64 28, i64 20, i64 0, i64 1178686035)
-  switch i64 %answer, label %done [ i64 1, label %unseen
+  switch i64 %answer, label %done [ i64 1, label %save
                                     i64 -4, label %ask ] ; EINTR
+save:
+  ; The job copies this process's heap from outside.
+  %saved = call i64 asm sideeffect "syscall", "={rax},{rax},{rdi},{rsi},{rdx},~{rcx},~{r11},~{memory}"(i64 28, i64 21, i64 0, i64 1178686035)
+  %negated = trunc i64 %saved to i32
+  %failure = sub i32 0, %negated
+  switch i64 %saved, label %unseen [ i64 1, label %done
+                                     i64 -4, label %save ]
 unseen:
-  %why = phi i32 [ 38, %local ], [ 95, %ask ] ; ENOSYS, ENOTSUP
+  %why = phi i32 [ 38, %local ], [ %failure, %save ] ; ENOSYS
   %errno = call ptr @__errno_location()
   store i32 %why, ptr %errno
   ret i32 -1

@@ -8,6 +8,7 @@
 
 mod child;
 mod connection;
+mod copies;
 mod filters;
 mod guardian;
 mod handlers;
@@ -38,6 +39,7 @@ use crate::withheld::Withheld;
 use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
+pub(crate) use copies::expect_copy;
 pub(crate) use filters::expect_filter;
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
@@ -92,14 +94,24 @@ pub(crate) fn watch() -> io::Result<()> {
     IS_DIVERTED.store(diversion::wrap(c"_Fork", (fork_and_serve as *const ()).addr()), Relaxed);
     if !IS_DIVERTED.load(Relaxed) {
         handlers::watch_allocations();
+        watch_copies();
     }
     register(before, after, after_in_child)
 }
 
-/// Registers one more handler for the child of the C library's `fork`.
-pub(crate) fn call_in_children(handler: Handler) -> io::Result<()> {
-    extern "C" fn nothing() {}
-    register(nothing, nothing, handler)
+/// The first C library knows nothing of another's fork, so that is served as `_Fork` is.
+fn watch_copies() {
+    extern "C" fn before() {
+        prepare();
+        hand_over();
+    }
+    extern "C" fn after() {
+        in_parent();
+    }
+    extern "C" fn after_in_child() {
+        in_child();
+    }
+    copies::watch([before, after, after_in_child], (_Fork as *const ()).addr());
 }
 
 /// Takes the place of the function in which the C library's `fork` makes its system call. So the child is served, and the parent's
@@ -182,6 +194,12 @@ fn raise_alarm(ancestor: &Job) -> ! {
     exit_now(EXIT_REFUSED)
 }
 
+/// Whether this process's own seccomp filters let it ask others to sync for it.
+pub(crate) fn may_sync() -> bool {
+    let may_ask_guardian = filters::check().is_ok() && !filters::FORBIDS_SYNC.load(Relaxed);
+    !filters::FORBIDS_REQUESTS.load(Relaxed) && (may_ask_guardian || !is_served())
+}
+
 /// Returns once two lenders hold all that the guardian serves to this process.
 pub(crate) fn sync_snapshots() -> io::Result<()> {
     let ask = |connection: &Connection| {
@@ -259,6 +277,9 @@ fn prepare() {
             lighten(job);
             job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
             job.cache.forks.begin_fork();
+        }
+        if !filters::FORBIDS_REQUESTS.load(Relaxed) {
+            local_ranges::complete();
         }
         let (_ranges, withheld) = (local_ranges::hold(), Withheld::hold());
         FORKING.set(Some(ManuallyDrop::new(Forking {
@@ -361,10 +382,12 @@ fn in_parent() {
 
 /// It takes no lock and allocates nothing, for only `fork` itself makes the C library's locks usable in a child.
 fn in_child() {
+    let forking = FORKING.take();
+    let is_prepared = forking.is_some();
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
         let (Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack }), Some(job)) =
-            (take_forking(), JOB.get())
+            (forking.map(ManuallyDrop::into_inner), JOB.get())
         else {
             return;
         };
@@ -397,6 +420,9 @@ fn in_child() {
         }
         withheld.unmap_in_child();
     });
+    if is_prepared {
+        crate::landing::offer();
+    }
 }
 
 fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
-use super::{JOB, Job, meter, rings};
+use super::{JOB, Job, local_ranges, meter, rings};
 use crate::glibc::say;
 use crate::mode::Mode;
 use crate::thread::Thread;
@@ -59,6 +59,14 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
     }
 }
 
+/// Makes a small child a worker if it has written over much of what it has inherited.
+pub(crate) fn look_for_growth() {
+    let may = Mode::get() == Mode::Forked && IS_MAIN_THREAD.get() && may_become_worker();
+    if JOB.get().is_some_and(|parent| may && Thread::current().inside(|| meter::look(parent))) {
+        wake_for_far_memory();
+    }
+}
+
 /// Lets this process have far memory, however small it is. False if it has to stay local.
 pub(crate) fn wake_for_far_memory() -> bool {
     let thread = Thread::current();
@@ -96,6 +104,7 @@ pub(crate) fn become_worker() {
 
 fn start_worker(parent: &'static Job) {
     STAYS_LOCAL.store(true, Relaxed);
+    local_ranges::complete();
     (parent.start_worker)(parent);
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return };
     // One is the gate's.

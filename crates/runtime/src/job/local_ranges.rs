@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::ffi::c_void;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use farside_abi::PAGE_BYTES;
@@ -19,6 +19,8 @@ use crate::thread::Thread;
 static RANGES: Mutex<Option<RangeSet<usize>>> = Mutex::new(None);
 /// How often a range has been forgotten.
 static REMOVALS: AtomicUsize = AtomicUsize::new(0);
+/// A mapping may be missing from the list.
+static HAS_GAPS: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// The start and the end of the range that this thread last added to, and the removals until then. Most blocks lie there too.
@@ -41,6 +43,15 @@ fn with_ranges<T>(work: impl FnOnce(&mut RangeSet<usize>) -> T) -> T {
 fn pages_around(start: usize, bytes: usize) -> Option<Range<usize>> {
     let end = start.checked_add(bytes)?.checked_next_multiple_of(PAGE_BYTES)?;
     (bytes > 0 && matches!(Mode::get(), Mode::Far | Mode::Forked)).then_some(start - start % PAGE_BYTES..end)
+}
+
+/// Adds what a small child has mapped by bare instructions, and says whether the list is then whole. Call it before a sync, and before the list is
+/// passed on to a child or a worker.
+pub(crate) fn complete() -> bool {
+    if Mode::get() == Mode::Forked && !with_ranges(|ranges| farside_gate::unseen_mappings(|it| ranges.insert(it))) {
+        HAS_GAPS.store(true, SeqCst);
+    }
+    !HAS_GAPS.load(SeqCst)
 }
 
 pub(crate) fn all() -> Vec<Range<usize>> {

@@ -246,8 +246,8 @@ impl Tree {
         let has_spoken = |it: &mut UnixStream| await_any(&mut [PollFd::new(it, PollFlags::IN)], Some(Duration::ZERO));
         let invited: Vec<_> = self.callers.extract_if(.., has_spoken).filter_map(|caller| door.hear(caller)).collect();
         for (pid, link, wish) in invited.into_iter().filter(|it| it.0 != self.first.0).collect::<Vec<_>>() {
-            if wish == Wish::Sync {
-                self.sync_for(pid, link);
+            if wish != Wish::Join {
+                self.sync_for(pid, link, wish);
                 continue;
             }
             if let Some((&seat, _)) = self.programs.iter().find(|(_, program)| program.pid == pid) {
@@ -261,7 +261,7 @@ impl Tree {
         }
     }
 
-    fn sync_for(&mut self, pid: u32, link: Link) {
+    fn sync_for(&mut self, pid: u32, link: Link, wish: Wish) {
         if self.proxy.is_none() {
             self.heaps += 1;
             self.notebook.write(Key::Heaps, &self.heaps, &[]);
@@ -269,7 +269,7 @@ impl Tree {
                 Proxy::new(self.settings.job.heap(self.heaps), &self.settings, self.commons, &self.audience).ok();
         }
         if let Some(proxy) = self.proxy.as_mut().filter(|_| !self.commons.is_closed()) {
-            proxy.serve(pid, link);
+            proxy.serve(pid, link, wish);
         }
     }
 

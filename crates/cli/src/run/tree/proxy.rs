@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use farside_abi::LINE_BYTES;
 use farside_launch::proxy::{Outcome, PIECE_BYTES, receive_piece};
-use farside_launch::{Commons, Link, Settings};
+use farside_launch::{Commons, Link, Settings, Wish};
 use farside_store::{Class, Config, Op, Placement, Request, Slab, Store};
 use farside_wire::{JobId, Member};
 
@@ -68,12 +68,15 @@ impl Proxy {
     }
 
     /// Starts one sync. If that fails, the child finds its link closed.
-    pub fn serve(&mut self, pid: u32, link: Link) {
+    pub fn serve(&mut self, caller: u32, link: Link, wish: Wish) {
+        let pid = if let Wish::SyncFor(pid) = wish { pid } else { caller };
         let (Ok(process), store) = (handle_of(pid), Arc::clone(&self.store)) else { return };
         let new = || Arc::new(HeapCopy { process, store, slabs: Mutex::default() });
         let copy = Arc::clone(self.copies.entry(pid).or_insert_with(new));
         let _ = std::thread::Builder::new().spawn(move || {
-            farside_shelter::passing::send(&link, File::open(format!("/proc/{pid}/pagemap"))?)?;
+            if wish == Wish::Sync {
+                farside_shelter::passing::send(&link, File::open(format!("/proc/{pid}/pagemap"))?)?;
+            }
             link.send(&copy.save(&link)?)
         });
     }
