@@ -523,6 +523,11 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
+    /// All that any lane has read from the lenders.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.store.stats().fetched_bytes
+    }
+
     pub fn new(
         store: Arc<Store>,
         cores: usize,

@@ -28,8 +28,11 @@ use crate::table::{Home, Table};
 
 /// Sectors take at most this fraction of the budget.
 const BUDGET_DIVISOR: usize = 8;
-/// When no sector has been used for this long, all lines are recalled, and the memory goes back to the budget.
-const IDLE: Duration = Duration::from_millis(25);
+/// How often the sectors' use is looked at.
+const TICK: Duration = Duration::from_millis(25);
+/// When this much has been fetched or evicted since a sector was last used, all lines are recalled, and the memory goes back to the budget.
+/// Time alone says nothing, as the loop may be paused, kept from its cores, or waiting for a lender.
+const IDLE_BYTES: u64 = 8 * LINE_BYTES as u64;
 /// A page that a fault has mapped stays this long, so that the thread that faulted gets to use it.
 const GRACE_NS: u64 = 200_000;
 /// A line that others keep busy for this long is used in place.
@@ -91,10 +94,17 @@ impl Sharing {
     /// Starts the thread that notices when a phase has ended.
     pub(crate) fn start(&'static self) -> io::Result<()> {
         sys::spawn("farside-sectors", move || {
+            let mut idle_since = None;
             loop {
-                std::thread::sleep(IDLE);
+                std::thread::sleep(TICK);
                 self.announce_unsent_stores();
-                if !self.sectors.take_was_used() && !self.is_unsaved.load(Relaxed) {
+                if self.sectors.take_was_used() || !self.has_sectors() || self.is_unsaved.load(Relaxed) {
+                    idle_since = None;
+                    continue;
+                }
+                let moved_bytes = self.lanes.fetched_bytes() + self.evictor.evicted_bytes.load(Relaxed) as u64;
+                let idle_bytes = moved_bytes.saturating_sub(*idle_since.get_or_insert(moved_bytes));
+                if idle_bytes >= IDLE_BYTES || self.budget.overflows() {
                     self.try_recall_all(sys::now_ns());
                 }
             }
