@@ -7,11 +7,13 @@
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use farside_abi::LLVM_MAJOR;
 
+use crate::link::crates::Settings;
 use crate::toolchain;
 
 const TARGET: &str = "x86_64-unknown-linux-gnu";
@@ -45,7 +47,7 @@ pub fn main() -> Result<ExitCode> {
             },
             Some(_) => cargo(rest)?,
         },
-        (Some((program, rest)), Some(wrapper)) => rustc(&wrapper, program, rest),
+        (Some((program, rest)), Some(wrapper)) => rustc(&wrapper, program, rest)?,
         _ => bail!("run this program as `cargo farside SUBCOMMAND`"),
     };
     Err(toolchain::become_tool(&mut command))
@@ -119,13 +121,25 @@ fn check_rustc() -> Result<()> {
     Ok(())
 }
 
-fn rustc(users_wrapper: &OsStr, program: &OsStr, arguments: &[OsString]) -> Command {
+fn rustc(users_wrapper: &OsStr, program: &OsStr, arguments: &[OsString]) -> Result<Command> {
     let mut command = Command::new(if users_wrapper.is_empty() { program } else { users_wrapper });
     command.args((!users_wrapper.is_empty()).then_some(program)).args(rustc_arguments(arguments));
-    let mut options = (0..arguments.len()).rev().map(|at| codegen_option(&arguments[at..]).0);
-    let lto = options.find_map(|option| option.strip_prefix("lto")).map(|value| value.trim_start_matches('='));
-    command.envs(lto.map(|value| (crate::link::crates::LTO_VARIABLE, value)));
-    command
+    let option = |name: &str| {
+        let options = (0..arguments.len()).rev().map(|at| codegen_option(&arguments[at..]).0);
+        options.map(|it| it.split_once('=').unwrap_or((it, ""))).find_map(|(key, value)| (key == name).then_some(value))
+    };
+    let value = |name: &str| arguments.windows(2).find(|pair| pair[0] == name).map(|pair| &pair[1]);
+    if value("--target").is_some_and(|target| target == TARGET) {
+        let library = value("--out-dir").zip(value("--crate-name")).map(|(folder, name)| {
+            Path::new(folder).join(format!(
+                "lib{}{}.rlib",
+                name.display(),
+                option("extra-filename").unwrap_or_default()
+            ))
+        });
+        Settings::new(option).record(&mut command, library.as_deref())?;
+    }
+    Ok(command)
 }
 
 fn rustc_arguments(cargos: &[OsString]) -> Vec<OsString> {
@@ -165,6 +179,7 @@ fn codegen_option(arguments: &[OsString]) -> (&str, usize) {
     let text = |index: usize| arguments.get(index).and_then(|argument| argument.to_str());
     match (text(0), text(1)) {
         (Some("-C" | "--codegen"), Some(option)) => (option, 2),
+        (Some("-O"), _) => ("opt-level=3", 1),
         (Some("-g"), _) => ("debuginfo=2", 1),
         (first, _) => (first.and_then(|first| first.strip_prefix("-C")).unwrap_or_default(), 1),
     }

@@ -60,6 +60,7 @@ pub fn canonicalise(
     instructions.filter(|&call| defines_a_label(call)).for_each(|call| call.add_call_attribute("noduplicate"));
     frames::limit_frames(module);
     plain::copy_early(module.unit());
+    frames::kept_calls::release(module.unit());
     allow_optimisation(module);
     let idle = module.unit().definitions().into_iter().filter(|function| is_idle(&function.name()));
     let calls = idle.flat_map(Function::instructions).filter(|call| call.callee().is_some_and(Function::is_defined));

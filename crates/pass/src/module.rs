@@ -8,6 +8,7 @@ use llvm_sys::analysis::{LLVMVerifierFailureAction, LLVMVerifyModule};
 use llvm_sys::bit_writer::LLVMWriteBitcodeToMemoryBuffer;
 use llvm_sys::core::*;
 use llvm_sys::ir_reader::LLVMParseIRInContext2;
+use llvm_sys::linker::LLVMLinkModules2;
 use llvm_sys::prelude::*;
 
 use farside_plan::{Code, FunctionId};
@@ -38,6 +39,27 @@ impl Module {
         self.unit().symbols().into_iter().map(|symbol| symbol.name()).collect()
     }
 
+    /// Those that its object will hold.
+    pub fn defined_names(&self) -> Vec<String> {
+        self.unit().symbols().into_iter().filter(|symbol| symbol.is_emitted()).map(|symbol| symbol.name()).collect()
+    }
+
+    /// Makes those local for which `is_private` holds.
+    pub fn internalise(&self, is_private: impl Fn(&str) -> bool) {
+        for symbol in self.unit().symbols().into_iter().filter(|one| one.is_emitted() && !one.is_local()) {
+            if is_private(&symbol.name()) {
+                symbol.set_linkage(llvm_sys::LLVMLinkage::LLVMInternalLinkage);
+            }
+        }
+    }
+
+    /// Merges another module into this one.
+    pub fn link(&self, bitcode: &[u8]) -> Result<(), LlvmError> {
+        // SAFETY: the context is live, and the linker disposes of the other module.
+        let failed = unsafe { LLVMLinkModules2(self.raw, parse_in(self.context, bitcode)?) != 0 };
+        if failed { Err(LlvmError { action: "merge modules", message: String::new() }) } else { Ok(()) }
+    }
+
     /// Whether it has constructors or destructors.
     pub fn has_structors(&self) -> bool {
         self.unit().symbols().into_iter().any(|symbol| symbol.lists_structors())
@@ -45,17 +67,10 @@ impl Module {
 
     /// Reads bitcode or textual IR.
     pub fn parse(bytes: &[u8]) -> Result<Self, LlvmError> {
-        // SAFETY: the buffer is a copy, which the parser only borrows; the context is disposed of exactly once.
+        // SAFETY: the context is disposed of exactly once.
         unsafe {
             let context = LLVMContextCreate();
-            let buffer = LLVMCreateMemoryBufferWithMemoryRangeCopy(bytes.as_ptr().cast(), bytes.len(), c"".as_ptr());
-            let (mut raw, mut message) = (null_mut(), null_mut());
-            let failed = LLVMParseIRInContext2(context, buffer, &mut raw, &mut message) != 0;
-            LLVMDisposeMemoryBuffer(buffer);
-            if failed {
-                LLVMContextDispose(context);
-                return Err(LlvmError { action: "read a module", message: take_message(message) });
-            }
+            let raw = parse_in(context, bytes).inspect_err(|_| LLVMContextDispose(context))?;
             LLVMContextSetDiagnosticHandler(context, Some(report_errors), null_mut());
             Ok(Self { context, raw })
         }
@@ -172,6 +187,19 @@ impl Drop for Module {
             LLVMDisposeModule(self.raw);
             LLVMContextDispose(self.context);
         }
+    }
+}
+
+/// # Safety
+/// `context` is live.
+unsafe fn parse_in(context: LLVMContextRef, bytes: &[u8]) -> Result<LLVMModuleRef, LlvmError> {
+    // SAFETY: the buffer is a copy, which the parser only borrows; the message is ours.
+    unsafe {
+        let buffer = LLVMCreateMemoryBufferWithMemoryRangeCopy(bytes.as_ptr().cast(), bytes.len(), c"".as_ptr());
+        let (mut raw, mut message) = (null_mut(), null_mut());
+        let failed = LLVMParseIRInContext2(context, buffer, &mut raw, &mut message) != 0;
+        LLVMDisposeMemoryBuffer(buffer);
+        if failed { Err(LlvmError { action: "read a module", message: take_message(message) }) } else { Ok(raw) }
     }
 }
 

@@ -184,15 +184,36 @@ fn cargo_with_fat_lto_and_stripping() {
     assert!(check("crate", script).contains("main.rs:11"));
 }
 
+/// As [`check`], for a package of `powf`s under each of these settings of its profile.
+fn check_powers(settings: &[&str]) {
+    for setting in settings {
+        let install = format!("$CARGO install -q --path . --root . --config 'profile.release.{setting}' 2> log");
+        check("powers", &format!("unset CARGO_INCREMENTAL; {install}; cp bin/powers ../out/job"));
+    }
+}
+
 #[test]
 fn rusts_powers_are_folded_only_where_the_stock_build_folds_them() {
-    for setting in ["lto=false", "lto=true", "incremental=true", "opt-level=0"] {
-        check(
-            "powers",
-            &format!(
-                "unset CARGO_INCREMENTAL; $CARGO install -q --path . --root . --config profile.release.{setting} 2> log; cp bin/powers ../out/job"
-            ),
-        );
+    check_powers(&["lto=false", "lto=true", "incremental=true", "opt-level=0"]);
+}
+
+#[test]
+fn so_they_are_where_rustc_inlines_less() {
+    check_powers(&["package.power.opt-level=0", "codegen-units=1", "lto=\"off\""]);
+}
+
+#[test]
+fn a_recursion_gains_no_variables_that_rustc_keeps_apart() {
+    // Under `incremental` each module is a unit of its own. A profiling run has larger frames.
+    for incremental in [0, 1] {
+        let build = format!("CARGO_INCREMENTAL={incremental} $CARGO install -q --path . --root ../out 2> log");
+        let (stock, far) = (Folder::with("levels"), Folder::with("levels"));
+        stock.build(STOCK, &build);
+        far.build(FAR, &build);
+        far.shell("out/bin", "farside tune -o tuned ./levels; farside tune --scope ran -o cut ./levels").success();
+        for (folder, program) in [(&stock, "./levels"), (&far, "./levels"), (&far, "./tuned"), (&far, "./cut")] {
+            assert_eq!(folder.shell("out/bin", program).success(), "true\n".repeat(3), "{program} of {build}");
+        }
     }
 }
 

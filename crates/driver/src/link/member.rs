@@ -102,8 +102,19 @@ pub fn is_rusts(name: &str) -> bool {
 /// The bitcode that Rust's `core` and `alloc` carry. With it tuning can follow a loop through them, as when it formats a far
 /// string.
 pub fn rust_library_bitcode<'a>(name: &str, contents: &'a [u8]) -> Option<&'a [u8]> {
-    let is_library = ["core-", "alloc-"].iter().any(|stem| name.starts_with(stem)) && is_rusts(name);
-    is_library.then(|| section::find(contents, ".llvmbc"))?.filter(|bitcode| is_bitcode(bitcode))
+    ["core-", "alloc-"].iter().any(|stem| name.starts_with(stem)).then(|| rusts_embedded_bitcode(name, contents))?
+}
+
+/// The bitcode that rustc has put beside an object's machine code, for its own LTO.
+pub fn rusts_embedded_bitcode<'a>(name: &str, contents: &'a [u8]) -> Option<&'a [u8]> {
+    is_rusts(name).then(|| section::find(contents, EMBEDDED_SECTION))?.filter(|bitcode| is_bitcode(bitcode))
+}
+
+/// The symbols for which the machine code would take another file's definition.
+pub fn wanted(contents: &[u8]) -> Vec<String> {
+    let Ok(file) = object::File::parse(contents) else { return Vec::new() };
+    let wanted = file.symbols().filter(|symbol| symbol.is_undefined() || symbol.is_weak());
+    wanted.filter_map(|symbol| Some(symbol.name().ok()?.to_owned())).collect()
 }
 
 /// The names of the inline functions and variables of which the machine code has a copy. Every file that needs one has its own.

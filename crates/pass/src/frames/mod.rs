@@ -7,6 +7,7 @@
 
 pub mod cycles;
 pub mod frozen;
+pub mod kept_calls;
 pub mod plain;
 
 use std::collections::{HashMap, HashSet};

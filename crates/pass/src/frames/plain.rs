@@ -37,6 +37,10 @@ const ASK_FOR_CALLER: &[&str] = &["llvm.returnaddress", "llvm.addressofreturnadd
 ///
 /// A jump that passes a record on has been a source of LLVM's bugs, and a call would leave a frame behind.
 pub fn can_have_copy(function: Function) -> bool {
+    !function.is_imported() && can_be_copied(function)
+}
+
+fn can_be_copied(function: Function) -> bool {
     let asks_for_caller = |callee: Function| ASK_FOR_CALLER.iter().any(|name| callee.name().starts_with(name));
     let is_fit = |one: Value| match one.opcode() {
         Some(Opcode::LLVMIndirectBr | Opcode::LLVMCallBr) => false,
@@ -44,8 +48,7 @@ pub fn can_have_copy(function: Function) -> bool {
             !one.is_call() || one.call_attribute("noduplicate").is_none() && !one.callee().is_some_and(asks_for_caller)
         }
     };
-    !function.is_imported()
-        && !function.is_variadic()
+    !function.is_variadic()
         && !function.takes_a_record()
         && ["naked", "presplitcoroutine"].iter().all(|name| function.attribute(name).is_none())
         && function.blocks().into_iter().all(|block| block.address().is_none())
@@ -82,6 +85,7 @@ pub fn copy_early(unit: Unit) {
     while let Some(function) = pending.pop() {
         copies.entry(function).or_insert_with(|| {
             pending.extend(callees(function).filter(|&callee| callee.is_local() && can_have_copy(callee)));
+            pending.extend(inlined_by_link(function));
             function.copy("plain")
         });
     }
@@ -109,6 +113,9 @@ pub fn copy_early(unit: Unit) {
         pretend_to_call(function, copy, unknown);
         pins.extend([function.as_value(), copy.as_value()]);
     }
+    // LLVM inlines a local function of any size at its only call.
+    let shared = unit.definitions().into_iter().filter(|&function| !function.is_local() && !has_copy(function));
+    pins.extend(shared.filter_map(|function| Some(copies.get(&function)?.as_value())));
     unit.add_opaque_variable(PINS, unit.pointer().constant_array(&pins));
 }
 
@@ -120,6 +127,19 @@ pub fn freeze_copies(unit: Unit) {
 fn callees(function: Function) -> impl Iterator<Item = Function> {
     let mut seen = HashSet::new();
     function.instructions().into_iter().filter_map(Value::callee).filter(move |&callee| seen.insert(callee))
+}
+
+/// The small callees that the stock link may yet inline. Their own bodies would bring along whatever tuning inlines into them.
+fn inlined_by_link(function: Function) -> impl Iterator<Item = Function> {
+    let calls = if is_stock_inlined(function) { Vec::new() } else { function.instructions() };
+    let callees =
+        calls.into_iter().filter_map(|call| call.callee().filter(|_| call.call_attribute("noinline").is_none()));
+    callees.filter(|&callee| {
+        callee.is_defined()
+            && !callee.is_interposable()
+            && callee.instructions().len() <= STOCK_IMPORT_INSTRUCTIONS
+            && can_be_copied(callee)
+    })
 }
 
 fn stays_alone(function: Function) -> bool {

@@ -234,6 +234,11 @@ impl Value {
         ffi!(LLVMAddCallSiteAttribute(self.0, FUNCTION, attribute));
     }
 
+    /// Removes a call's note.
+    pub fn remove_call_note(self, key: &str) {
+        ffi!(LLVMRemoveCallSiteStringAttribute(self.0, FUNCTION, key.as_ptr().cast(), count(key.len())));
+    }
+
     /// The note that a call has under this key.
     pub fn call_note(self, key: &str) -> Option<String> {
         assert!(self.is_call());

@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::fs;
 
 use anyhow::Result;
-use object::{Object, ObjectSymbol};
 
 use super::{MERGED, Relink};
+use crate::link::member;
 use crate::link::passes::{Passes, lto_level, optimises};
 
 impl Relink {
@@ -14,10 +14,7 @@ impl Relink {
     pub fn exposed(&self) -> Result<HashSet<String>> {
         let mut names: HashSet<_> = self.first.symbols.iter().cloned().collect();
         for input in self.inputs.iter().filter(|input| !input.is_lazy && input.bitcode.is_none()) {
-            let contents = fs::read(self.folder().join(&input.name))?;
-            let Ok(file) = object::File::parse(&*contents) else { continue };
-            let wanted = file.symbols().filter(|symbol| symbol.is_undefined() || symbol.is_weak());
-            names.extend(wanted.filter_map(|symbol| Some(symbol.name().ok()?.to_owned())));
+            names.extend(member::wanted(&fs::read(self.folder().join(&input.name))?));
         }
         // Only the start of the program calls it.
         names.remove("main");

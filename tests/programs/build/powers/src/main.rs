@@ -16,4 +16,8 @@ fn main() {
     print_bits(|base| own::power(base, -1.));
     print_bits(|base| own::large_power(base, -1.));
     print_bits(|base| own::large_power(base, 2.));
+    print_bits(|base| power::huge_power(base, -1.));
+    print_bits(|base| own::huge_power(base, -1.));
+    print_bits(power::inverse::of);
+    print_bits(own::inverse::of);
 }
