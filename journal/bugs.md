@@ -318,6 +318,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## A tuned program was not the program that was built
 
+- [Under two settings of a profile, the last bit of Rust's `powf` still differed](bugs/rusts-powers-differ-under-some-profiles.md)
+- [In Rust, each level of a recursion gained the variables of another crate's function](bugs/rust-recursion-gains-another-crates-variables.md)
 - [Tuning a library undid its rebuild, opened it to all, and broke its other users](bugs/tuning-a-library-in-place.md)
 - [A program that 0.3.0 had tuned gave its old wrong answers](bugs/last-releases-tuning-is-not-refused.md)
 - [The handler of a fault in a tuned loop did not see its own thread's stores](bugs/fault-handler-reads-old-values.md)

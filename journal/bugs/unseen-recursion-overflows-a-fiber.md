@@ -1,6 +1,6 @@
 # A recursion whose cycle could not be seen overflowed a fiber's stack
 
-**Status:** mended in tuning. Two relatives are open: [a constant excess](programs-own-stack-guard-trips-once-tuned.md), and inlining between Rust's crates.
+**Status:** mended in tuning. It has two relatives: [a constant excess](programs-own-stack-guard-trips-once-tuned.md), and [inlining between Rust's crates](rust-recursion-gains-another-crates-variables.md).
 
 - **Found by:** reading; and a test from outside, at 1a2f8d8f, in which a callback of `twalk` overwrote the table below its stack.
 - **How it showed:** a function that recurses as the callback of `lfind` took 336 bytes a level on a fiber once tuned, and 112 in the stock build.
@@ -16,5 +16,3 @@
   Copies had no source lines, which now showed in the core of every overflow; they have them.
 - **Test:** `a_recursion_through_a_library_keeps_its_frames_on_a_fiber` and `so_do_recursions_in_rust` in `tests/e2e/tests/sameness.rs`; both seen to fail without the fix.
 - **Cost:** more functions are compiled twice, and ask the runtime at each call. Below the first level of a recursion on a fiber, its local callees go by page faults too. The core jobs' counts are as recorded; times were not measured.
-- **Open:** `cargo farside` inlines between crates even untuned. A level that calls another crate's helper then took 224 bytes, and 32 in the stock build: `tests/bugs/rust-recursion-gains-another-crates-variables`.
-  A cure would find the cycles before the first link, and forbid those calls to be inlined. It has not been tried.
