@@ -474,6 +474,9 @@ After that reading, the pandas pool's reproducer is back as an expected failure,
 
 | Test | Change |
 |---|---|
+| The tests of a killed gatekeeper or guardian | They demand 75 in place of 78, as a retry helps |
+| `intruder.c` | Each case also runs under the default options, started by a static program |
+| `confined.rs` | A further test demands the exact standard error, in a budget that cannot thrash |
 | `overwrites.c` | Put back: its child allocates nothing |
 | `a_killed_step_gives_back_its_far_memory_and_its_share` | [It asserted a speed](bugs/step-outruns-its-share.md). It now waits for the same size |
 | `the_sync_of_a_child_that_runs_locally_fails`, `a_librarys_sync_fails…` | Those syncs must now succeed. The first one's pages are looked for on the lenders |

@@ -53,6 +53,7 @@ mod stats;
 mod sys;
 mod table;
 
+pub use crate::eviction::failures::is_outage;
 pub use farside_shared_cache::{BlockAround, PeekContext, SectorBytes, Want, own_sector_misses, take_small_trip};
 pub use farside_store::{Class, Gather, Holders, Op, Refused, Slab, Store, Unreachable};
 

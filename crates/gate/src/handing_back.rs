@@ -21,7 +21,7 @@ use crate::threads::{self, Mappings, Status};
 use crate::unseen::Unseen;
 
 /// glibc's `SIGSETXID`, which programs cannot block or handle.
-const SIGNAL: c_int = 33;
+pub const SIGNAL: c_int = 33;
 const MARK: c_int = crate::REQUEST_ADVICE;
 /// In the place of a call's number.
 const NUDGE: c_long = -1;

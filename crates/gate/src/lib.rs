@@ -39,7 +39,7 @@ pub use bypass::bypass;
 pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
-pub use handing_back::{is_nudge, nudge, take_back};
+pub use handing_back::{SIGNAL as CHILDRENS_SIGNAL, is_nudge, nudge, take_back};
 pub use job::{Gate, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
 pub use landing::show_landing;
 pub use rules::{

@@ -18,7 +18,7 @@ use crate::snapshot::Snapshot;
 use crate::userfault::Userfault;
 use crate::{Descendant, Guardian, Source, TURN, keep, keep_socket};
 
-/// A user can have only as many files waiting in sockets as the limit on open files. Ours stay within this fraction of that.
+/// A user can have only as many files waiting in sockets as the limit on open files. The children that have two each stay within this fraction of that.
 const PARKED_DIVISOR: u64 = 16;
 
 fn answer(socket: &Kept, message: &Message, file: Option<BorrowedFd>) -> Result<(), Ending> {
@@ -27,6 +27,11 @@ fn answer(socket: &Kept, message: &Message, file: Option<BorrowedFd>) -> Result<
         // Otherwise the process has gone, or does not listen.
         _ => Ok(()),
     }
+}
+
+fn confirm(socket: Option<OwnedFd>) {
+    let socket = socket.filter(|socket| rustix::io::ioctl_fionbio(socket, true).is_ok());
+    socket.into_iter().for_each(|socket| _ = Message::Done.send(socket, None));
 }
 
 impl Guardian {
@@ -105,9 +110,12 @@ impl Guardian {
                 }),
                 Ok((Message::Adopted(lines), socket)) => {
                     if one.userfault.as_ref().is_some_and(|userfault| one.memory.let_go(&lines, userfault)) {
-                        let socket = socket.filter(|socket| rustix::io::ioctl_fionbio(socket, true).is_ok());
-                        socket.into_iter().for_each(|socket| _ = Message::Done.send(socket, None));
+                        confirm(socket);
                     }
+                }
+                Ok((Message::Kept(lines), socket)) => {
+                    one.userfault.iter().try_for_each(|userfault| one.memory.take_back(&lines, userfault))?;
+                    confirm(socket);
                 }
                 Ok(_) if one.is_served => {}
                 Ok((Message::DeviceWanted, _)) => {
@@ -127,6 +135,8 @@ impl Guardian {
                         answer(socket, &Message::Done, lifeline)?;
                         // This is never read. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
                         userfault.0.with(|userfault| answer(socket, &Message::Userfault, Some(userfault)))??;
+                        let alarm = process_id.and_then(|id| self.alarm.for_child(id));
+                        alarm.into_iter().for_each(|alarm| _ = answer(socket, &Message::Done, Some(alarm.as_fd())));
                     } else {
                         answer(socket, &Message::KeepUserfault, lifeline)?;
                     }

@@ -3,7 +3,7 @@
 //! The process says that before each fork. Before it changes such a place, it copies the line, and says where the copy is. So
 //! **a read is good if the place is still the snapshot's after the read, once all that the process has sent has been heard.**
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -152,9 +152,9 @@ impl Heap {
         }
     }
 
-    /// Whether all of a fork's snapshot is on the lenders.
-    pub fn is_far(&self, fork: u64) -> bool {
-        self.lines.values().flatten().all(|version| version.bytes.is_none() || !version.forks.contains(&fork))
+    /// The lines of a fork's snapshot that have been rescued, by their addresses.
+    pub fn rescued_lines(&self, fork: u64) -> BTreeMap<usize, Arc<Vec<u8>>> {
+        self.lines.keys().filter_map(|&start| Some((start, self.version(fork, start)?.bytes.clone()?))).collect()
     }
 
     pub fn has_snapshots(&self) -> bool {

@@ -8,6 +8,7 @@
 //!
 //! **Invariant: a child gets no key, and can ask only for its own snapshot.**
 
+mod alarm;
 mod copies;
 mod descendants;
 mod heap;
@@ -35,6 +36,7 @@ use farside_store::Unreachable;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal};
 
+use crate::alarm::Alarm;
 use crate::heap::{Heap, Place};
 use crate::memory::{Ending, Memory};
 use crate::readers::{Effort, Readers};
@@ -58,6 +60,7 @@ struct Guardian {
     device: Option<File>,
     /// Each descendant gives the second end to the gatekeeper, who thereby knows if the guardian has been killed.
     lifeline: (OwnedFd, OwnedFd),
+    alarm: Alarm,
     /// By their numbers; each with the snapshot that is being listed.
     heaps: HashMap<u32, (Shared<Heap>, Option<Shared<Snapshot>>)>,
     descendants: HashMap<u64, Descendant>,
@@ -96,6 +99,10 @@ enum Outcome {
         sync: u64,
         unsaved: usize,
         effort: Effort,
+    },
+    Copied {
+        sync: u64,
+        result: Result<(), i32>,
     },
     /// It has asked for the members, for the heap with this number.
     Followed(u32),
@@ -186,6 +193,7 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
         has_agent: true,
         device: File::options().read(true).write(true).open("/dev/userfaultfd").ok(),
         lifeline: forks::pair()?,
+        alarm: Alarm::new()?,
         heaps,
         descendants,
         syncs,
@@ -200,6 +208,7 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
         epoll::add(&guardian.poller, file, EventData::new_u64(source.key()), EventFlags::IN)?;
     }
     guardian.run(agent);
+    guardian.alarm.await_readers_end();
     Ok(())
 }
 
@@ -240,6 +249,7 @@ impl Guardian {
                 ended.unwrap_or_else(|ending| self.refuse(&ending));
             }
             Outcome::Counted { sync, unsaved, effort } => self.end_sync(sync, unsaved, effort),
+            Outcome::Copied { sync, result } => self.syncs.remove(&sync).into_iter().for_each(|it| it.answer(result)),
             Outcome::Rescued(rescue, result) => match self.hear_parent(rescue.heap) {
                 Ok(()) => self.take_rescued(rescue, result),
                 Err(ending) => self.refuse(&ending),

@@ -47,6 +47,8 @@ pub(crate) struct Memory {
     premature: RangeSet<usize>,
     /// A page that is missing there reads as zeros.
     discarded: RangeSet<usize>,
+    /// The parts of the window that have been let go last.
+    last_let_go: Vec<Range<usize>>,
     last_read: Range<usize>,
     /// Of the heap's addresses. The page there is only for raising an alarm.
     start: usize,
@@ -84,10 +86,22 @@ impl Memory {
 
     /// Stops serving `lines`, so that another userfaultfd can have them. False if the kernel refuses that for a part.
     pub fn let_go(&mut self, lines: &Range<usize>, userfault: &Userfault) -> bool {
+        self.last_let_go = self.windowed.overlapping(lines).map(|part| overlap(part, lines)).collect();
         [&mut self.inherited, &mut self.windowed].into_iter().all(|served| {
             let parts: Vec<_> = served.overlapping(lines).map(|part| overlap(part, lines)).collect();
             parts.into_iter().all(|part| userfault.unwatch(&part).map(|()| served.remove(part)).is_ok())
         })
+    }
+
+    /// Serves the window in `lines` again, which has just been [let go](Self::let_go). Otherwise a page that is discarded there would get the file's bytes.
+    pub fn take_back(&mut self, lines: &Range<usize>, userfault: &Userfault) -> Result<(), Ending> {
+        for part in std::mem::take(&mut self.last_let_go).into_iter().filter(|part| lines.contains(&part.start)) {
+            match userfault.watch(&part, true) {
+                Err(error) if userfault.has_memory() => return Err(Ending::unserved(error)),
+                _ => [&mut self.windowed, &mut self.discarded].into_iter().for_each(|set| set.insert(part.clone())),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the addresses that have to be read for it, and then [delivered](Self::deliver).

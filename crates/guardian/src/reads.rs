@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::EXIT_UNREACHABLE;
+use farside_abi::{EXIT_UNREACHABLE, LINE_BYTES};
 use farside_launch::forks::Message;
+use farside_launch::proxy::{persist, send_heap};
 use farside_shelter::Kept;
 use farside_store::Unreachable;
 
@@ -32,6 +33,13 @@ pub(crate) struct Sync {
     pub socket: Kept,
     /// The fewest slabs that have been seen to lack a copy. A repair may take any time, so long as it goes on.
     pub least_unsaved: usize,
+}
+
+impl Sync {
+    /// The error is an `errno`.
+    pub fn answer(self, result: Result<(), i32>) {
+        let _ = self.socket.with(|socket| result.map_or_else(Message::Failed, |()| Message::Done).send(socket, None));
+    }
 }
 
 impl Guardian {
@@ -90,11 +98,8 @@ impl Guardian {
     pub(crate) fn begin_sync(&mut self, sync: Sync, mut effort: Effort) {
         let Some(one) = self.descendants.get(&sync.descendant) else { return };
         let ((heap, fork), number) = (one.snapshot.borrow().origin(), self.next_number);
-        if !heap.borrow().is_far(fork) {
-            return;
-        }
-        heap.borrow_mut().synced.insert(fork);
         let (slabs, copies) = (heap.borrow().slabs(Some(fork)), Arc::clone(&heap.borrow().copies));
+        heap.borrow_mut().synced.extend((!slabs.is_empty()).then_some(fork));
         let (is_thorough, awaits_second_host) = (sync.least_unsaved < usize::MAX, self.settings.awaits_second_host);
         self.syncs.insert(number, sync);
         self.next_number += 1;
@@ -107,10 +112,31 @@ impl Guardian {
         });
     }
 
+    /// The last step of a sync. What has been [rescued](crate::rescue) is on no lender, so the job's agent saves a copy for the descendant.
+    fn copy_rescued_lines(&mut self, number: u64, sync: Sync) {
+        let Some(one) = self.descendants.get(&sync.descendant) else { return };
+        let (heap, fork) = one.snapshot.borrow().origin();
+        let (lines, part) = (heap.borrow().rescued_lines(fork), heap.borrow().number);
+        if lines.is_empty() {
+            return sync.answer(Ok(()));
+        }
+        let Some((invitation, id)) = self.settings.invitation.clone().zip(one.process_id) else { return };
+        self.syncs.insert(number, sync);
+        self.readers.start(move |_| {
+            let read = |address: usize, page: &mut [u8]| {
+                page.copy_from_slice(&lines[&(address - address % LINE_BYTES)][address % LINE_BYTES..][..page.len()]);
+                true
+            };
+            let runs = || lines.keys().map(|&start| start..start + LINE_BYTES).collect();
+            let send = || send_heap(&invitation.call_for_sync_of(id.as_raw_pid().cast_unsigned(), part)?, runs(), read);
+            Outcome::Copied { sync: number, result: persist(send).map_or(Err(libc::EIO), |it| it.map_err(|why| why.0)) }
+        });
+    }
+
     pub(crate) fn end_sync(&mut self, number: u64, unsaved: usize, effort: Effort) {
         let Some(sync) = self.syncs.remove(&number) else { return };
         if unsaved == 0 {
-            let _ = sync.socket.with(|socket| Message::Done.send(socket, None));
+            self.copy_rescued_lines(number, sync);
         } else if unsaved < sync.least_unsaved {
             self.begin_sync(Sync { least_unsaved: unsaved, ..sync }, Effort::default());
         } else if !effort.has_outlasted(self.settings.unreachable_timeout) {

@@ -78,10 +78,12 @@ pub enum Message {
     Failed(c_int),
     /// The child has become another user. Whatever it or its descendants do from now on ends only themselves.
     Estranged,
-    /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been.
+    /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been, or `Failed` why not.
     Sync,
     /// The child has every page of these lines, and will serve them itself. With a socket, on which `Done` says that they are let go.
     Adopted(Range<usize>),
+    /// The child could not take those lines after all. It still has every page there. With such a socket too.
+    Kept(Range<usize>),
     /// The guardian's answer. To `DeviceWanted` it comes with the device, and to `Ready` with the lifeline.
     Done,
     /// The same answer to `Ready`, if the child must keep its userfaultfd open itself.
@@ -128,6 +130,7 @@ impl Message {
             Self::KeepUserfault => [10, 0, 0],
             Self::Sync => [12, 0, 0],
             Self::Adopted(ref lines) => [30, lines.start as u64, lines.end as u64],
+            Self::Kept(ref lines) => [32, lines.start as u64, lines.end as u64],
             Self::Estranged => [20, 0, 0],
             Self::Released(fork) => [30, fork, 0],
             Self::NewHeap(heap) => [31, heap.into(), 0],
@@ -156,6 +159,7 @@ impl Message {
             10 => Self::KeepUserfault,
             12 => Self::Sync,
             30 if start < end => Self::Adopted(start..end),
+            32 if start < end => Self::Kept(start..end),
             20 => Self::Estranged,
             30 => Self::Released(first),
             31 => Self::NewHeap(first.try_into().map_err(|_| Errno::PIPE)?),

@@ -36,8 +36,8 @@ pub enum Wish {
     Join,
     /// For a [sync by proxy](crate::proxy).
     Sync,
-    /// For the same, in the name of the process with this id, whose memory the caller reads.
-    SyncFor(u32),
+    /// For the same, in the name of the process with this id, whose memory the caller reads. The second number tells its copies apart.
+    SyncFor(u32, u32),
 }
 
 /// Where the agent is called by those that have an invitation.
@@ -115,9 +115,9 @@ impl Invitation {
         call(&self.socket_name, &self.token, Wish::Sync)
     }
 
-    /// The same in the name of another process.
-    pub fn call_for_sync_of(&self, pid: u32) -> io::Result<Link> {
-        call(&self.socket_name, &self.token, Wish::SyncFor(pid))
+    /// The same in the name of another process. Its `part` 0 is what it would send itself.
+    pub fn call_for_sync_of(&self, pid: u32, part: u32) -> io::Result<Link> {
+        call(&self.socket_name, &self.token, Wish::SyncFor(pid, part))
     }
 }
 

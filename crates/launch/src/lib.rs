@@ -45,7 +45,7 @@ pub use stats::{BudgetSample, LenderStats, LineStats, Overhead, PrefetchStats, S
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;
-/// The status of a job that could not start now, but may if it is tried again (`EX_TEMPFAIL`).
+/// The status of a job that could not start now, or has lost a helper process, and may succeed if it is tried again (`EX_TEMPFAIL`).
 pub const EXIT_TRY_AGAIN: i32 = 75;
 /// The status of a job that has thrashed for longer than it was allowed to.
 pub const EXIT_THRASHED: i32 = 71;

@@ -17,6 +17,14 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// The error has an `errno`, and the reason.
 pub type Outcome = Result<(), (i32, String)>;
 
+/// Makes a sync again if the agent has died meanwhile, or has answered `EAGAIN` because it had to give up a lost part of the copy.
+pub fn persist(mut sync: impl FnMut() -> io::Result<Outcome>) -> io::Result<Outcome> {
+    const MOST_TRIES: usize = 4;
+    let again = |result, _| if matches!(result, Err(_) | Ok(Err((libc::EAGAIN, _)))) { sync() } else { result };
+    let outcome = (0..MOST_TRIES).fold(Err(io::ErrorKind::NotConnected.into()), again)?;
+    Ok(outcome.map_err(|(errno, why)| (if errno == libc::EAGAIN { libc::EIO } else { errno }, why)))
+}
+
 /// Sends these runs of pages, each page as `read` gives it, and waits for the answer.
 pub fn send_heap(link: &Link, runs: Vec<Range<usize>>, read: impl Fn(usize, &mut [u8]) -> bool) -> io::Result<Outcome> {
     const PAGE_BYTES: usize = 4096;

@@ -36,7 +36,10 @@ fn sync() -> Result<(), (c_int, String)> {
     if job.is_none() && !crate::fork::may_sync() || !local_ranges::complete() {
         return Err((libc::ENOTSUP, IS_LOCAL.into()));
     }
-    crate::fork::sync_snapshots().map_err(|_| (libc::EIO, LACKS_COPIES.into()))?;
+    crate::fork::sync_snapshots().map_err(|error| match error.raw_os_error() {
+        Some(libc::ENOMEM) => (libc::ENOMEM, "there is no room for a copy of the inherited heap".into()),
+        _ => (libc::EIO, LACKS_COPIES.to_owned()),
+    })?;
     let Some(job) = job else {
         return crate::sync_by_proxy::sync().unwrap_or_else(|| Err((libc::ENOTSUP, IS_LOCAL.into())));
     };

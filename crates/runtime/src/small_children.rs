@@ -21,6 +21,11 @@ pub(crate) fn prepare() {
 }
 
 fn handle(info: &siginfo_t, context: &mut ucontext_t) -> bool {
+    /// The kernel's reason for the guardian's alarm.
+    const POLL_IN: c_int = 1;
+    if info.si_code == POLL_IN {
+        farside_shelter::end_job(farside_launch::EXIT_TRY_AGAIN, farside_launch::forks::WITHOUT_GUARDIAN);
+    }
     if !farside_gate::is_nudge(info) {
         return farside_gate::take_back(info, context, make_bare_call);
     }

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use farside_abi::FAR_BASE;
 use farside_cache::MAX_POOL_BYTES;
 use farside_launch::Invitation;
-use farside_launch::proxy::{Outcome, send_heap};
+use farside_launch::proxy::{Outcome, persist, send_heap};
 
 use crate::glibc::read_memory;
 use crate::job::{self, JOB, local_ranges};
@@ -16,7 +16,7 @@ use crate::{environment, mappings};
 
 /// Saves all but what the guardian serves. `None` if the heap cannot be brought to the agent.
 pub(crate) fn sync() -> Option<Outcome> {
-    let by_itself = (!job::are_workers_forbidden()).then(send_to_agent).and_then(io::Result::ok);
+    let by_itself = (!job::are_workers_forbidden()).then(|| persist(send_to_agent)).and_then(io::Result::ok);
     by_itself.or_else(|| {
         let heap = JOB.get().map(|_| heap()).transpose().ok()?;
         match farside_gate::sync_from_outside(heap.as_deref()).map_err(|error| error.raw_os_error()) {

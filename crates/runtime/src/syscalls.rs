@@ -10,7 +10,7 @@ use std::sync::{Once, OnceLock};
 use farside_cache::SignalMask;
 use farside_critical::Critical;
 use farside_gate::{CLibrary, Call, Gate, Verdict, bypass};
-use farside_launch::EXIT_REFUSED;
+use farside_launch::EXIT_TRY_AGAIN;
 
 use crate::caller::{C_LIBRARY, Caller};
 use crate::glibc::{self, say};
@@ -78,7 +78,7 @@ pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>)
         while gate.serve_one(decide) {
             retreat::end_if_left_behind();
         }
-        farside_shelter::end_job(EXIT_REFUSED, FORSAKEN)
+        farside_shelter::end_job_after(EXIT_TRY_AGAIN, FORSAKEN, crate::job::abandon)
     };
     // The threads come first. If the program has another C library than `farside run`, starting one is a stopped call.
     (0..GATE_THREADS)

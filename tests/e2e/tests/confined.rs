@@ -15,6 +15,16 @@ fn memory_after(cluster: &Cluster, steps: &str) -> Vec<u8> {
 }
 
 #[test]
+fn a_job_with_room_says_nothing_of_such_children() {
+    let cluster = Cluster::with_options(3, &["--capacity=256MiB", "--tls"], false);
+    for steps in ["grow fork", "fork thread", "fork grow check", "fork exec", "fork exec grow check"] {
+        let mut job = cluster.run(&["--local-memory=512MiB"], Program::compile("confined.c", &[]).stock);
+        let outcome = job.args(steps.split(' ')).finish();
+        assert!(outcome.status == 0 && outcome.stderr == "child: 0\n", "{steps}: {outcome:#?}");
+    }
+}
+
+#[test]
 fn no_child_has_the_clusters_key() {
     let cluster = Cluster::with_options(3, &["--capacity=256MiB", "--tls"], false);
     let secret = Secret::from_bytes(&std::fs::read(cluster.secret_file()).unwrap());

@@ -100,7 +100,7 @@ fn nor_if_the_gatekeeper_has_died_too() {
     night.cluster.agents().into_iter().chain([gatekeeper]).for_each(|pid| signal(pid, Signal::KILL));
     wait_until("every process to end", || night.processes().is_empty());
     let outcome = job.finish();
-    outcome.failure(78, &["gatekeeper"]);
+    outcome.failure(75, &["gatekeeper"]);
     assert_eq!(outcome.stdout, "");
 }
 

@@ -367,7 +367,7 @@ fn a_job_whose_gatekeeper_is_killed_ends_with_its_children_and_one_message() {
     signal(named("gatekeeper", folder.path()), Signal::KILL);
     wait_until("the job's processes to go", || !running.is_running() && processes().is_empty());
     let outcome = running.finish();
-    outcome.failure(78, &[]);
+    outcome.failure(75, &[]);
     assert_eq!(outcome.stderr.matches("gatekeeper").count(), 1, "{outcome:#?}");
 }
 

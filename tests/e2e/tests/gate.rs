@@ -8,6 +8,11 @@ use farside_e2e::{
 
 const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
 
+/// The intruder plays a runtime's part towards the gatekeeper, so it must not have one. A static program starts it without.
+fn launcher() -> std::path::PathBuf {
+    Program::compile("process/intruder.c", &["-static", "-DLAUNCHER"]).stock
+}
+
 #[test]
 fn a_process_that_asks_to_be_a_job_gains_no_power_over_others() {
     let (program, cluster) = (Program::compile("process/intruder.c", &[]), Cluster::start(3, "64MiB"));
@@ -15,6 +20,8 @@ fn a_process_that_asks_to_be_a_job_gains_no_power_over_others() {
         let said =
             cluster.run(&OPTIONS, &program.stock).arg(attack).env("FARSIDE_CHILDREN", "local").finish().success();
         assert_eq!(said, "status 0, 0 failures\n", "{attack}");
+        let said = cluster.run(&OPTIONS, &program.stock).arg(attack).env("LAUNCHER", launcher()).success();
+        assert_eq!(said, "status 0, 0 failures\n", "{attack}, under the default options");
     }
 }
 
@@ -25,6 +32,9 @@ fn no_crowd_of_descendants_uses_up_the_gatekeepers_descriptors() {
     // At a job's addresses their exits would be stopped, and would wait for ever at the sockets that they never read.
     job.args(["--nofile=512", "farside", "run", "--children=local"]).args(OPTIONS).arg(&program.stock).arg("hoard");
     assert_eq!(job.success(), "status 0, 0 failures\n");
+    let mut job = cluster.command("prlimit");
+    job.args(["--nofile=512", "farside", "run"]).args(OPTIONS).arg(&program.stock).arg("hoard");
+    assert_eq!(job.env("LAUNCHER", launcher()).success(), "status 0, 0 failures\n");
 }
 
 #[test]

@@ -137,7 +137,7 @@ fn a_job_whose_guardian_is_killed_ends_with_its_children() {
         let family = Family::start(&cluster, &[], STEP, fate);
         signal(family.process("guardian"), Signal::KILL);
         family.await_end();
-        family.finish().failure(78, &["guardian has been killed"]);
+        family.finish().failure(75, &["guardian has been killed"]);
     }
 }
 
@@ -244,7 +244,19 @@ fn a_job_that_loses_all_our_processes_takes_its_child_along() {
         ours.iter().for_each(|&process| signal(process, which));
     }
     family.await_end();
-    family.finish().failure(78, &[]);
+    family.finish().failure(75, &[]);
+}
+
+#[test]
+fn an_orphan_that_loses_all_our_processes_ends_and_says_why() {
+    let cluster = Cluster::start(3, "384MiB");
+    let mut family = Family::start(&cluster, &[], FIRST_PROCESS, "exits");
+    let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
+    ours.iter().for_each(|&process| signal(process, Signal::STOP));
+    family.job.send_line("check");
+    ours.iter().for_each(|&process| signal(process, Signal::KILL));
+    family.await_end();
+    assert!(family.job.stderr().contains("guardian has been killed"));
 }
 
 #[test]
@@ -258,5 +270,5 @@ fn no_pipeline_sees_an_orphan_die_of_its_guardians_death() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::CONT));
     family.await_end();
-    family.finish().failure(78, &["guardian has been killed"]);
+    family.finish().failure(75, &["guardian has been killed"]);
 }

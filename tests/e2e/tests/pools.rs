@@ -1,6 +1,6 @@
 //! A pool of forked workers neither starves nor leaves its job's budget in silence.
 
-use farside_e2e::{Cluster, Program, Run, Running};
+use farside_e2e::{Cluster, Program, Run, Running, wait_until};
 
 fn pool(cluster: &Cluster, budget: &str, arguments: [&str; 3]) -> Running {
     cluster.run(&[budget], Program::compile("workers/pool.c", &[]).stock).args(arguments).start()
@@ -74,6 +74,17 @@ fn a_small_childs_bare_mmap_needs_no_room_on_its_stack() {
         let output = cluster.run(&["--local-memory=64MiB"], &program.stock).arg(how).success();
         assert_eq!(output, program.stock_output(&[how]), "{how}");
     }
+}
+
+#[test]
+fn what_a_worker_discards_is_zeros_although_its_lines_could_not_be_adopted() {
+    let (cluster, program) = (Cluster::start(3, "512MiB"), Program::compile("workers/discards.c", &[]).stock);
+    let mut job = cluster.command(&program).args(["farside", "run", "--local-memory=96MiB"]).arg(&program).start();
+    job.wait_for_output("written\n");
+    // Each line gets its room before it is tried.
+    wait_until("most lines to be tried", || cluster.status().used_bytes() >= 2 * (290 << 20));
+    job.send_line("");
+    assert_eq!(job.finish().success(), "written\n0 wrong\n0 wrong\n");
 }
 
 #[test]

@@ -7,12 +7,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use farside_e2e::{Cluster, Program, Run, Running, Signal, root, wait_for, wait_until};
+use farside_e2e::{Cluster, Program, Run, Running, Signal, root, signal, wait_for, wait_until};
 
 const LENDERS: usize = 3;
 const PAGE_BYTES: usize = 4096;
 const FIRST_PROCESS: &str = "exec";
 const STEP: &str = "";
+const LOCAL_STEP: &str = "FARSIDE_CHILDREN=local";
 
 fn family(cluster: &Cluster, prefix: &str, arguments: &str) -> Command {
     family_with(cluster, &[], prefix, arguments)
@@ -182,7 +183,7 @@ fn a_sync_succeeds_once_the_parent_has_been_killed() {
 
 #[test]
 fn children_that_cannot_reach_the_agent_are_saved_from_outside() {
-    saves_all("FARSIDE_CHILDREN=local", &["0 s", "0 ss"], &[]);
+    saves_all(LOCAL_STEP, &["0 s", "0 ss"], &[]);
     saves_all("prlimit --nofile=500 env", &["0 s"], &[]);
     saves_all(FIRST_PROCESS, &["80 su", "0 sn", "80 sk"], &[]);
     saves_all(STEP, &["0 k"], &[]);
@@ -228,7 +229,7 @@ fn a_sync_beside_a_forked_child_fails_in_an_outage() {
 
 #[test]
 fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
-    for prefix in [FIRST_PROCESS, STEP] {
+    for prefix in [FIRST_PROCESS, STEP, LOCAL_STEP] {
         let mut cluster = Cluster::start(2, "64MiB");
         let mut job = family_with(&cluster, &["--unreachable-timeout=5s"], prefix, "0 s")
             .env("ONE_BLOCK", "1")
@@ -237,11 +238,32 @@ fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
         assert_sync_saves_all(&mut job, &cluster, 0..2, "before the loss");
         (0..2).for_each(|_| _ = cluster.add_lender());
         (0..2).for_each(|lender| cluster.process(lender).signal(Signal::KILL));
-        wait_until("both losses", || job.stderr().matches("lost lender").count() >= 2);
+        // The agent, which has a local step's copy, does not speak of them.
+        wait_until("both losses", || prefix == LOCAL_STEP || job.stderr().matches("lost lender").count() >= 2);
         wait_until("a sync to succeed", || sync(&mut job).0 == "saved");
         assert_sync_saves_all(&mut job, &cluster, 2..4, "after the loss");
         job.finish().success();
     }
+}
+
+#[test]
+fn a_local_childs_copy_does_not_outlast_the_agent_that_has_made_it() {
+    let cluster = Cluster::start(2, "160MiB");
+    let mut job = family(&cluster, LOCAL_STEP, "90 s").start();
+    assert_sync_saves_all(&mut job, &cluster, 0..2, "by the first agent");
+    cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::KILL));
+    assert_sync_saves_all(&mut job, &cluster, 0..2, "by its successor");
+    job.finish().success();
+}
+
+#[test]
+fn a_child_saves_a_snapshot_that_has_had_to_become_local() {
+    let cluster = Cluster::start(2, "112MiB");
+    let mut job = cluster.run(&["--local-memory=48MiB"], Program::compile("syncs/rescued.c", &[]).far).start();
+    job.wait_for_output("now in local memory");
+    wait_until("the parent's room to come back", || sync(&mut job).0 != "ENOMEM");
+    assert_sync_saves_all(&mut job, &cluster, 0..2, "rescued");
+    job.finish().success();
 }
 
 #[test]

@@ -104,6 +104,9 @@ static int child(char *program, const char *attack) {
 }
 
 int main(int argc, char **argv) {
+#ifdef LAUNCHER
+  return execv(argv[0], argv);
+#endif
   if (strcmp(argv[1], "successor") == 0) return alarm(60), stopped_call() != 0;
   int hoards = strcmp(argv[1], "hoard") == 0, lifetime[2];
   if (argc > 2 && hoards) return hoard();
@@ -111,7 +114,8 @@ int main(int argc, char **argv) {
   if (argc > 2) return child(argv[0], argv[1]);
   pid_t pid;
   int status, failures = 0;
-  if (posix_spawn(&pid, argv[0], NULL, NULL, (char *[]){argv[0], argv[1], "child", NULL}, environ)) return 2;
+  char *program = getenv("LAUNCHER") ?: argv[0];
+  if (posix_spawn(&pid, program, NULL, NULL, (char *[]){argv[0], argv[1], "child", NULL}, environ)) return 2;
   while (!waitpid(pid, &status, WNOHANG)) failures += stopped_call() != 0;
   printf("status %d, %d failures\n", status, failures);
   return hoards && (fflush(stdout) || go_on(argv[0]));

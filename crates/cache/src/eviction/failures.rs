@@ -25,7 +25,7 @@ impl From<Refused> for SyncError {
 }
 
 /// Whether lenders are lacking, and not room.
-pub(crate) fn is_outage(refused: &Refused) -> bool {
+pub fn is_outage(refused: &Refused) -> bool {
     refused.answering_hosts < 2 && refused.limit_bytes.is_none()
 }
 

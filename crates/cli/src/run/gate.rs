@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use farside_gate::{Syncer, gatekeeper};
-use farside_launch::proxy::{Outcome, send_heap};
+use farside_launch::proxy::{Outcome, persist, send_heap};
 use farside_launch::{Invitation, Link};
 use farside_shelter::passing;
 use rustix::process::{PTracer, Pid, set_ptracer};
@@ -65,7 +65,7 @@ pub fn keep() -> Result<()> {
     Mark::shed();
     let invitation = request.settings.invitation.clone();
     let save = move |syncer| {
-        let outcome = invitation.as_ref().and_then(|invitation| sync_for(&syncer, invitation).ok());
+        let outcome = invitation.as_ref().and_then(|invitation| persist(|| sync_for(&syncer, invitation)).ok());
         outcome.ok_or(libc::ENOTSUP)?.map_err(|(errno, _)| errno)
     };
     let succession = succession::start(request, pages)?;
@@ -81,5 +81,5 @@ fn sync_for(Syncer { process, thread, memory, heap }: &Syncer, invitation: &Invi
     heap.iter().try_for_each(|range| farside_cache::visit_private(&page_map, range, |run| runs.push(run)))?;
     // What the file lacks has been unmapped meanwhile.
     let read = |address, page: &mut [u8]| (memory.read_at(page, address as u64), true).1;
-    send_heap(&invitation.call_for_sync_of(process.cast_unsigned())?, runs, read)
+    send_heap(&invitation.call_for_sync_of(process.cast_unsigned(), 0)?, runs, read)
 }

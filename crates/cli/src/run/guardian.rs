@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use farside_launch::forks::{self, Message, WITHOUT_GUARDIAN};
-use farside_launch::{Commons, EXIT_REFUSED, Link, Settings};
+use farside_launch::{Commons, EXIT_TRY_AGAIN, Link, Settings};
 use farside_shelter::passing;
 use farside_wire::JobId;
 use rustix::io::Errno;
@@ -65,7 +65,7 @@ impl Guardian {
         self.commons.estates.remove(|_, guardian| {
             let has_gone = handle_of(guardian)
                 .map_or_else(|error| error == Errno::SRCH, |it| has_ended(&it, Some(Duration::ZERO)));
-            has_gone.then(|| self.commons.ending.decide(EXIT_REFUSED, WITHOUT_GUARDIAN)).is_some()
+            has_gone.then(|| self.commons.ending.decide(EXIT_TRY_AGAIN, WITHOUT_GUARDIAN)).is_some()
         });
     }
 }

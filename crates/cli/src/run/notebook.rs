@@ -36,6 +36,8 @@ pub enum Key {
     Seat(usize),
     /// An ended heap of which some lender has not heard.
     Unfreed(JobId),
+    /// The heap in which an agent saves those of local children. It ends with that agent.
+    Proxy(JobId),
     /// A descendant that is no part of the job, with its process.
     Seceded(u32),
     Figures,

@@ -79,8 +79,13 @@ pub(crate) const HOOKS: ForkHooks =
 fn redirect_snapshots(from: StoredLine, to: StoredLine) {
     let guardian = GUARDIAN.get().expect("it has been told of the snapshots");
     if Report::Moved(from, to).send(&guardian.socket, None).is_err() {
-        guardian.job.cache.forks.end_job(WITHOUT_GUARDIAN);
+        end_job();
     }
+}
+
+/// Call it if the guardian has been killed, and is needed.
+pub(super) fn end_job() -> ! {
+    farside_shelter::end_job_after(farside_launch::EXIT_TRY_AGAIN, WITHOUT_GUARDIAN, crate::job::abandon)
 }
 
 fn rescue_snapshots() -> bool {
@@ -157,7 +162,7 @@ impl Guardian {
             }
         }
         if self.state.lock().snapshots > 0 {
-            self.job.cache.forks.end_job(WITHOUT_GUARDIAN);
+            end_job();
         }
     }
 }

@@ -27,7 +27,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use farside_abi::{EXIT_REFUSED, PAGE_BYTES};
 use farside_cache::{SignalMask, Wire};
 use farside_gate::{Call, bypass};
+use farside_launch::EXIT_TRY_AGAIN;
 use farside_launch::forks::{self, Message};
+use farside_shelter::Step;
 use libc::pid_t;
 
 use crate::glibc::{self, __clone, Start, exit_now, say};
@@ -208,18 +210,38 @@ pub(crate) fn sync_snapshots() -> io::Result<()> {
         Ok::<_, io::Error>(ours)
     };
     let asked: Vec<_> = connection::servers().map(|(_, it)| without_forks(|| ask(it))).collect();
-    asked.into_iter().try_for_each(|socket| Ok(Message::receive(socket?).map(drop)?))
+    asked.into_iter().try_for_each(|socket| match Message::receive(socket?)?.0 {
+        Message::Failed(errno) => Err(io::Error::from_raw_os_error(errno)),
+        _ => Ok(()),
+    })
 }
 
-/// Returns once the guardian has stopped serving `lines`, in which no page may be missing. Call it [`without_forks`].
-pub(crate) fn leave_snapshots(lines: &std::ops::Range<usize>) -> io::Result<()> {
-    connection::servers().try_for_each(|(_, connection)| {
-        let (ours, guardians) = pair(|| None)?;
-        let socket = connection.socket().ok_or(io::ErrorKind::NotConnected)?;
-        Message::Adopted(lines.clone()).send(socket, Some(guardians.as_fd()))?;
+/// Calls `take` once the guardian has stopped serving `lines`, in which no page may be missing. If anything fails, the guardian serves
+/// them again. Call it [`without_forks`].
+pub(crate) fn leave_snapshots(lines: &std::ops::Range<usize>, take: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let ask = |socket, message: Message, (ours, guardians): (OwnedFd, OwnedFd)| {
+        message.send(socket, Some(guardians.as_fd()))?;
         drop(guardians);
-        Ok(Message::receive(ours).map(drop)?)
+        io::Result::Ok(Message::receive(ours).map(drop)?)
+    };
+    let mut ways_back = Vec::new();
+    let left = connection::servers().try_for_each(|(_, connection)| {
+        let socket = connection.socket().ok_or(io::ErrorKind::NotConnected)?;
+        ways_back.push((socket, pair(|| None)?));
+        ask(socket, Message::Adopted(lines.clone()), pair(|| None)?)
+    });
+    left.and_then(|()| take()).inspect_err(|_| {
+        if ways_back.into_iter().any(|(socket, pair)| ask(socket, Message::Kept(lines.clone()), pair).is_err()) {
+            end_without_guardian();
+        }
     })
+}
+
+/// Call it when the guardian has hung up.
+fn end_without_guardian() -> ! {
+    // A guardian that lives has a truer message. The kernel closes a connection for which it has no descriptor before it knows.
+    JOB.get().inspect(|job| _ = job.place.commons.ending.wait_for(Step::Decided, farside_shelter::WINDING_UP_TIME));
+    farside_shelter::end_job(EXIT_TRY_AGAIN, forks::WITHOUT_GUARDIAN)
 }
 
 /// Whether the guardian serves some of this process's faults.
@@ -366,6 +388,9 @@ fn in_parent() {
         if Mode::get() == Mode::Far {
             job.cache.forks.end_fork();
             if let Some(error) = &forking.failure {
+                if matches!(error.raw_os_error(), Some(libc::EPIPE | libc::ECONNRESET)) {
+                    guardian::end_job();
+                }
                 job.cache.forks.end_job(&format!("cannot give the child of a `fork` its far memory: {error}"));
             }
         } else if is_served() {
@@ -434,9 +459,7 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
         let _ = Message::Failed(error.raw_os_error().unwrap_or(libc::EINVAL)).send(&socket, None);
         // The job must not see this child end.
         while Message::receive(&socket).is_ok() {}
-        // A guardian that lives has a truer message. The kernel closes a connection for which it has no descriptor before it knows.
-        job.place.commons.ending.wait_for(farside_shelter::Step::Decided, farside_shelter::WINDING_UP_TIME);
-        glibc::end_job(forks::WITHOUT_GUARDIAN)
+        end_without_guardian()
     });
     farside_cache::set_inherited(false);
     Connection::to(job).set(socket, status.st_ino);

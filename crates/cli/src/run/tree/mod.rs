@@ -146,6 +146,9 @@ impl Tree {
             if let Key::Unfreed(heap) = key {
                 self.guardian.bequeath(heap);
                 self.free_heaps();
+            } else if let Key::Proxy(heap) = key {
+                self.freer.free_heap(heap, &self.audience.members());
+                self.notebook.erase(key);
             } else if let Key::Seat(index) = key
                 && let Some(((pid, heap), mut files)) = pages.take(key)
                 && let Some(process) = files.next().or_else(|| handle_of(pid).ok()).map(Arc::new)
@@ -265,8 +268,11 @@ impl Tree {
         if self.proxy.is_none() {
             self.heaps += 1;
             self.notebook.write(Key::Heaps, &self.heaps, &[]);
-            self.proxy =
-                Proxy::new(self.settings.job.heap(self.heaps), &self.settings, self.commons, &self.audience).ok();
+            let heap = self.settings.job.heap(self.heaps);
+            self.notebook.write(Key::Proxy(heap), &(), &[]);
+            // It may need the room of an earlier agent's.
+            self.freer.wait();
+            self.proxy = Proxy::new(heap, &self.settings, self.commons, &self.audience).ok();
         }
         if let Some(proxy) = self.proxy.as_mut().filter(|_| !self.commons.is_closed()) {
             proxy.serve(pid, link, wish);

@@ -5,13 +5,13 @@ use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use farside_abi::LINE_BYTES;
 use farside_launch::proxy::{Outcome, PIECE_BYTES, receive_piece};
 use farside_launch::{Commons, Link, Settings, Wish};
-use farside_store::{Class, Config, Op, Placement, Request, Slab, Store};
+use farside_store::{Class, Config, Op, Placement, Refused, Request, Slab, Store};
 use farside_wire::{JobId, Member};
 
 use super::audience::Audience;
@@ -20,17 +20,32 @@ use crate::run::processes::{handle_of, has_ended};
 static COMMONS: OnceLock<&'static Commons> = OnceLock::new();
 
 pub(super) struct Proxy {
-    store: Arc<Store>,
+    heap: Arc<Heap>,
     members: Vec<Member>,
-    /// By process id.
-    copies: BTreeMap<u32, Arc<HeapCopy>>,
+    /// By process id, and part.
+    copies: BTreeMap<(u32, u32), Arc<HeapCopy>>,
+    next_number: u64,
+}
+
+struct Heap {
+    store: Arc<Store>,
+    slabs: Mutex<Slabs>,
+}
+
+#[derive(Default)]
+struct Slabs {
+    /// By the number of their copy, and their place in it. Each is one line.
+    all: BTreeMap<(u64, usize), Slab>,
+    /// How many have been given up for lost.
+    losses: usize,
 }
 
 struct HeapCopy {
     process: OwnedFd,
-    store: Arc<Store>,
-    /// Each is one line.
-    slabs: Mutex<Vec<Slab>>,
+    heap: Arc<Heap>,
+    number: u64,
+    /// Held during a sync.
+    turn: Mutex<()>,
 }
 
 fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
@@ -42,7 +57,7 @@ fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
 
 impl Proxy {
     pub fn new(heap: JobId, settings: &Settings, commons: &'static Commons, audience: &Audience) -> io::Result<Self> {
-        COMMONS.get_or_init(|| commons).proxy.pid.store(std::process::id(), SeqCst);
+        COMMONS.get_or_init(|| commons).proxy.clear(std::process::id());
         let store = Store::new(Config {
             unreachable_timeout: settings.unreachable_timeout,
             awaits_second_host: settings.awaits_second_host,
@@ -55,7 +70,12 @@ impl Proxy {
         let members = audience.members();
         store.set_members(members.clone());
         store.inherit(audience.whole());
-        Ok(Self { store, members, copies: BTreeMap::new() })
+        Ok(Self {
+            heap: Arc::new(Heap { store, slabs: Mutex::default() }),
+            members,
+            copies: BTreeMap::new(),
+            next_number: 0,
+        })
     }
 
     /// Frees the copies of those that have ended, and follows the cluster.
@@ -63,16 +83,17 @@ impl Proxy {
         self.copies.retain(|_, copy| !has_ended(&copy.process, Some(Duration::ZERO)));
         if members != self.members {
             self.members.clone_from(&members);
-            self.store.set_members(members);
+            self.heap.store.set_members(members);
         }
     }
 
     /// Starts one sync. If that fails, the child finds its link closed.
     pub fn serve(&mut self, caller: u32, link: Link, wish: Wish) {
-        let pid = if let Wish::SyncFor(pid) = wish { pid } else { caller };
-        let (Ok(process), store) = (handle_of(pid), Arc::clone(&self.store)) else { return };
-        let new = || Arc::new(HeapCopy { process, store, slabs: Mutex::default() });
-        let copy = Arc::clone(self.copies.entry(pid).or_insert_with(new));
+        let (pid, part) = if let Wish::SyncFor(pid, part) = wish { (pid, part) } else { (caller, 0) };
+        let (Ok(process), heap) = (handle_of(pid), Arc::clone(&self.heap)) else { return };
+        self.next_number += 1;
+        let new = || Arc::new(HeapCopy { process, heap, number: self.next_number, turn: Mutex::default() });
+        let copy = Arc::clone(self.copies.entry((pid, part)).or_insert_with(new));
         let _ = std::thread::Builder::new().spawn(move || {
             if wish == Wish::Sync {
                 farside_shelter::passing::send(&link, File::open(format!("/proc/{pid}/pagemap"))?)?;
@@ -82,20 +103,55 @@ impl Proxy {
     }
 }
 
+impl Heap {
+    fn slabs(&self) -> MutexGuard<'_, Slabs> {
+        self.slabs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Gives back a copy's slabs from this place on.
+    fn truncate(&self, number: u64, lines: usize) {
+        let all = &mut self.slabs().all;
+        self.store
+            .release(&Vec::from_iter(all.extract_if((number, lines)..(number + 1, 0), |_, _| true).map(|it| it.1)));
+    }
+
+    /// Gives up the slabs that would fail every sync, whoever's they are. Returns the losses so far.
+    fn give_up_lost_slabs(&self) -> usize {
+        let slabs = &mut *self.slabs();
+        if self.store.has_replaceable_slabs() {
+            let lost =
+                Vec::from_iter(slabs.all.extract_if(.., |_, slab| self.store.is_out_of_reach(*slab)).map(|it| it.1));
+            self.store.release(&lost);
+            slabs.losses += lost.len();
+        }
+        slabs.losses
+    }
+}
+
+fn errno_of(refused: &Refused) -> i32 {
+    if farside_cache::is_outage(refused) { libc::EIO } else { libc::ENOMEM }
+}
+
 impl HeapCopy {
     fn save(&self, link: &Link) -> io::Result<Outcome> {
-        let mut slabs = self.slabs.lock().unwrap_or_else(PoisonError::into_inner);
-        let (mut channel, mut placement, mut bytes) = (self.store.channel(), Placement::new(0), 0);
+        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
+        let (store, losses) = (&self.heap.store, self.heap.give_up_lost_slabs());
+        let (mut channel, mut placement, mut bytes) = (store.channel(), Placement::expendable(), 0);
+        let lines_before = self.heap.slabs().all.range((self.number, 0)..(self.number + 1, 0)).count();
+        let lost = || (libc::EAGAIN, "lenders keep failing".to_owned());
         let mut write = |piece: &[u8]| {
-            if bytes == slabs.len() * LINE_BYTES {
-                let slab = self.store.reserve(&[LINE_BYTES as u64], &mut placement);
-                slabs.extend(slab.map_err(|why| (libc::ENOMEM, why.to_string()))?);
+            let key = (self.number, bytes / LINE_BYTES);
+            let is_new = !self.heap.slabs().all.contains_key(&key);
+            if is_new {
+                let new = store
+                    .reserve(&[LINE_BYTES as u64], &mut placement)
+                    .map_err(|why| (errno_of(&why), why.to_string()))?;
+                self.heap.slabs().all.insert(key, new[0]);
             }
             let op = Op::Write { offset: u32::try_from(bytes % LINE_BYTES).expect("a line is short"), from: piece };
             // SAFETY: the piece is borrowed until the write has completed.
-            unsafe {
-                channel.submit(Request { slab: slabs[bytes / LINE_BYTES], class: Class::WriteBack, op, token: 0 })
-            };
+            let submit = |&slab| unsafe { channel.submit(Request { slab, class: Class::WriteBack, op, token: 0 }) };
+            self.heap.slabs().all.get(&key).map(submit).ok_or_else(lost)?;
             let mut completions = Vec::new();
             while completions.is_empty() {
                 channel.wait(&mut completions, Duration::from_secs(1));
@@ -107,13 +163,16 @@ impl HeapCopy {
         while receive_piece(link, &mut piece)? {
             outcome = outcome.and_then(|()| write(&piece));
         }
-        self.store.release(&slabs.split_off(bytes.div_ceil(LINE_BYTES)));
-        Ok(outcome.and_then(|()| self.store.sync().map_err(|why| (libc::EIO, why.to_string()))))
+        // A copy that cannot be whole would only take the others' room.
+        let is_refused = matches!(outcome, Err((libc::ENOMEM, _)));
+        self.heap.truncate(self.number, if is_refused { lines_before } else { bytes.div_ceil(LINE_BYTES) });
+        let outcome = outcome.and_then(|()| store.sync().map_err(|why| (libc::EIO, why.to_string())));
+        Ok(if self.heap.give_up_lost_slabs() == losses { outcome } else { Err(lost()) })
     }
 }
 
 impl Drop for HeapCopy {
     fn drop(&mut self) {
-        self.store.release(self.slabs.get_mut().unwrap_or_else(PoisonError::into_inner));
+        self.heap.truncate(self.number, 0);
     }
 }
