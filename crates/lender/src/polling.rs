@@ -61,7 +61,12 @@ impl Polling {
 
     /// Yields between two polls. False, without a yield, if the worker is to sleep.
     pub fn pause(&mut self, now: Instant) -> bool {
-        now < self.until && self.spinner.pause(now)
+        now < self.until && self.pass_a_moment(now)
+    }
+
+    /// The same, for a wait that is shorter than a sleep would be.
+    pub fn pass_a_moment(&mut self, now: Instant) -> bool {
+        self.spinner.pause(now)
     }
 }
 

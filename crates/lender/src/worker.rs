@@ -29,8 +29,8 @@ use crate::service::Turn;
 use crate::state::State;
 use crate::tempo::Tempo;
 
-/// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for: on a
-/// shared core each yield forfeits a time slice.
+/// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for, or on
+/// a crowded core, where each yield forfeits a time slice.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A connection that has had nothing to do for this long is not moving.
@@ -416,10 +416,7 @@ impl Worker {
         let sleep = openings.chain(departure).fold(self.sweep_at, Instant::min).saturating_duration_since(self.now);
         if sleep.is_zero() || sleep < SHORTEST_SLEEP.min(self.tempo.poll_after_request) {
             // Only an injected latency or a limited link makes such waits. Another lender on this core may have real work.
-            if !sleep.is_zero() {
-                std::thread::yield_now();
-            }
-            return Duration::ZERO;
+            return if sleep.is_zero() || self.polling.pass_a_moment(self.now) { Duration::ZERO } else { sleep };
         }
         if self.state.pool.scrub_one() {
             return Duration::ZERO;
