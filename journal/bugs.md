@@ -404,6 +404,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [On crowded cores an injected latency of 20 µs took 8 ms](bugs/injected-latency-crawls-on-crowded-cores.md)
 - [A command failed while etcd's leader hung](bugs/paused-etcd-leader-fails-commands.md)
 - [A job outlasted its `--reserve-timeout` while etcd was down](bugs/reserve-timeout-hangs-without-etcd.md)
 - [A healthy lender stayed out of the list](bugs/living-lender-stays-unlisted.md)
@@ -441,6 +442,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 ## Suspected then, or found while mending the others
 
 - [A test demanded that a step get its share before it had filled its heap](bugs/step-outruns-its-share.md)
+- [The short checker failed once beside the pool of tests](bugs/short-checker-failed-beside-the-pool.md)
 - [After a downgrade, a newly tuned program ends with 127](bugs/new-tuning-ends-with-127-after-a-downgrade.md)
 - [A lender that was away for over an hour listed an ended job again](bugs/lender-misses-the-notice-of-an-exit.md)
 - [IPv6 hosts gave bad URLs, and a name could be advertised as loopback](bugs/addresses-that-no-other-machine-can-use.md)
