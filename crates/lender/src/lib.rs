@@ -86,6 +86,7 @@ impl Config {
         Self {
             listen,
             capacity_bytes,
+            deferred_bytes: 0,
             secret,
             // TLS, the delay and the limits are off, as in `farside lend`, whose options say what each gains and when
             // to turn it on. See journal/transport-tls.md and journal/scale-sixteen-threads.md.
@@ -168,6 +169,7 @@ impl Lender {
     /// Takes memory from the machine until it has `bytes`, or all that it started with. Says whether it took any.
     pub fn commit_up_to(&self, bytes: u64) -> bool {
         let (pool, before_bytes) = (&self.state.pool, self.state.pool.committed_bytes());
+        let bytes = bytes.min(self.state.config.capacity_bytes.saturating_sub(self.state.config.deferred_bytes));
         pool.grow_to(bytes / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES);
         pool.committed_bytes() > before_bytes
     }
@@ -183,8 +185,8 @@ impl Lender {
         let State { pool, ledger, config, .. } = &*self.state;
         let mut target_bytes = target_bytes.min(config.capacity_bytes) / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
         if !is_draining {
-            pool.grow_to(target_bytes);
-            target_bytes = target_bytes.min(pool.committed_bytes());
+            pool.grow_to(target_bytes.saturating_sub(config.deferred_bytes));
+            target_bytes = target_bytes.min(pool.committed_bytes().saturating_add(config.deferred_bytes));
         }
         let mut ledger = ledger.write();
         ledger.resize(target_bytes);
@@ -192,7 +194,7 @@ impl Lender {
         let capacity_bytes = ledger.capacity_bytes();
         let kept_bytes = if is_draining { ledger.needed_bytes() } else { capacity_bytes };
         drop(ledger);
-        pool.grow_to(kept_bytes);
+        pool.grow_to(kept_bytes.saturating_sub(config.deferred_bytes));
         pool.shrink_to(if pool.ran_out_within(RECOMMITTED_TIME) { capacity_bytes } else { kept_bytes });
         target_bytes
     }

@@ -149,24 +149,26 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    /// Takes real memory from the machine, so that no grant can fail later.
-    pub fn commit(bytes: u64) -> io::Result<Arc<Self>> {
-        let units = usize::try_from(bytes / SLAB_UNIT_BYTES).map_err(io::Error::other)?;
+    /// Takes real memory from the machine, so that no grant can fail later. A further `released_bytes` begin as released.
+    pub fn commit(bytes: u64, released_bytes: u64) -> io::Result<Arc<Self>> {
+        let units_in = |bytes| usize::try_from(bytes / SLAB_UNIT_BYTES).map_err(io::Error::other);
+        let (committed, units) = (units_in(bytes)?, units_in(bytes + released_bytes)?);
         let mapping = Mapping::for_lending(units, MapFlags::empty())?;
         // Populating holds the lock of the whole address space, and a virtual machine may take seconds to find its
         // pages. In one call that would stop every thread of the process that maps memory, another lender's too.
-        for unit in 0..units {
+        for unit in 0..committed {
             // SAFETY: the unit lies in the new mapping, and this advice changes no contents.
             unsafe { madvise(mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxPopulateWrite)? };
         }
-        let is_free = Mutex::new(vec![true; units]);
+        let is_free = Mutex::new((0..units).map(|unit| unit < committed).collect());
+        let released = Mutex::new((committed..units).rev().collect());
         let units = (0..units).map(|_| Unit::default()).collect();
         Ok(Arc::new(Self {
             mapping,
             units,
             is_free,
             to_scrub: Mutex::default(),
-            released: Mutex::default(),
+            released,
             ran_out_at: Mutex::default(),
             spare_mappings: AtomicUsize::new(mapping_allowance()),
             annex: Mutex::default(),
@@ -428,7 +430,7 @@ mod tests {
 
     #[test]
     fn only_free_memory_is_released_and_it_comes_back_zeroed() {
-        let pool = Pool::commit(4 * SLAB_UNIT_BYTES).unwrap();
+        let pool = Pool::commit(4 * SLAB_UNIT_BYTES, 0).unwrap();
         let [freed, kept] = [2, 1].map(|units| pool.allocate(units * SLAB_UNIT_BYTES).unwrap());
         [&freed, &kept].into_iter().for_each(use_up);
         drop(freed);
@@ -443,7 +445,7 @@ mod tests {
 
     #[test]
     fn scattered_regions_are_granted_without_further_mappings_when_those_run_out() {
-        let pool = Pool::commit(24 * SLAB_UNIT_BYTES).unwrap();
+        let pool = Pool::commit(24 * SLAB_UNIT_BYTES, 0).unwrap();
         pool.spare_mappings.store(7, Ordering::Relaxed);
         let mut regions: Vec<_> = (0..24).map(|_| pool.allocate(SLAB_UNIT_BYTES)).collect();
         regions.iter().flatten().for_each(use_up);
@@ -462,7 +464,7 @@ mod tests {
 
     #[test]
     fn a_fragmented_pool_grants_all_that_is_free_and_zeroed() {
-        let pool = Pool::commit(6 * SLAB_UNIT_BYTES).unwrap();
+        let pool = Pool::commit(6 * SLAB_UNIT_BYTES, 0).unwrap();
         let mut regions: Vec<_> = (0..6).map(|_| pool.allocate(SLAB_UNIT_BYTES)).collect();
         regions.iter().flatten().for_each(use_up);
         assert!(pool.allocate(SLAB_UNIT_BYTES).is_none());

@@ -32,6 +32,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The memory to commit at start, rounded down to 2 MiB. It includes the slack for repair.
     pub capacity_bytes: u64,
+    /// So much of that is committed only as it is granted. That holds requests up, so it is only for a rehearsal's lenders.
+    pub deferred_bytes: u64,
     /// What every connection must prove that it knows.
     pub secret: Secret,
     /// Whether every connection to this lender is encrypted.
@@ -146,11 +148,12 @@ impl State {
         let pool_bytes = capacity_bytes;
         #[cfg(feature = "regenerating")]
         let pool_bytes = if config.regenerates { 0 } else { pool_bytes };
+        let deferred_bytes = config.deferred_bytes.min(pool_bytes);
         let mut ledger = Ledger::new(capacity_bytes);
         ledger.max_notes_bytes = config.workers * config.buffer_bytes / 4;
         Ok(Self {
             id: LenderId(u64::from_le_bytes(random_bytes()?)),
-            pool: Pool::commit(pool_bytes)?,
+            pool: Pool::commit(pool_bytes - deferred_bytes, deferred_bytes)?,
             ledger: RwLock::new(ledger),
             connected: Mutex::default(),
             inbound: Throttle::new(config.bandwidth_bytes_per_s),

@@ -56,6 +56,14 @@ fn its_cluster_has_room_for_what_the_job_maps_and_never_touches() {
     }
 }
 
+/// No look at the local run can see this mapping.
+#[test]
+fn its_cluster_has_room_for_a_mapping_that_was_not_measured() {
+    let job = "import mmap, os
+if 'FARSIDE_CLUSTER' in os.environ: mmap.mmap(-1, 400 << 20, flags=mmap.MAP_PRIVATE)[-1] = 1";
+    assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("outputs are the same"));
+}
+
 #[test]
 fn it_tells_a_job_that_differs_on_far_memory_from_one_that_never_repeats() {
     let differs = rehearse(&["--compare=out", "sh", "-c", "echo same > out; echo ${FARSIDE_CLUSTER:+far} >> out"]);

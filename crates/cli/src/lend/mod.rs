@@ -68,6 +68,11 @@ pub struct Options {
     /// Give memory back while the machine or the cgroup has less than this to spare; 0 never does [default: 1/32 of all]
     #[arg(long, value_name = "SIZE", value_parser = values::large_size)]
     keep_free: Option<u64>,
+    /// Commit this much of the capacity only as it is granted
+    // A rehearsal then needs no exact measure of its job. Off by default because committing holds requests up, and the
+    // machine may by then have no memory. See journal/bugs/rehearse-fails-on-plain-numpy.md.
+    #[arg(long, hide = true, default_value_t = 0)]
+    deferred_bytes: u64,
     /// For tests: read this instead of the kernel's file
     #[arg(long, hide = true, default_value = host::MEMINFO)]
     meminfo: PathBuf,
@@ -154,6 +159,7 @@ pub fn run(options: &Options) -> Result<()> {
         latency: options.latency,
         bandwidth_bytes_per_s: options.bandwidth,
         job_bandwidth: job_bandwidth.map(|(bytes_per_s, file)| JobBandwidth { bytes_per_s, file }),
+        deferred_bytes: options.deferred_bytes,
         workers: workers.count,
         buffer_bytes: workers.buffer_bytes,
         job_silence: options.job_silence.unwrap_or(caretaker::SILENCE),

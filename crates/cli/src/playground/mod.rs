@@ -69,6 +69,9 @@ pub struct Options {
     // lenders with `--tls`. See journal/transport-tls.md.
     #[arg(long)]
     tls: bool,
+    /// Each lender's --deferred-bytes
+    #[arg(long, hide = true, default_value_t = 0)]
+    deferred_bytes: u64,
     /// Be the keeper, and use this folder
     #[arg(long, hide = true)]
     keeper_in: Option<PathBuf>,
@@ -152,6 +155,7 @@ fn start_lenders(options: &Options, environment: &Environment, folder: &Path) ->
         let log = folder.join(format!("lender-{index}.log"));
         let mut command = crate::tools::ourselves();
         command.args(["lend", "--listen=127.0.0.1:0"]).arg(format!("--capacity={}", options.capacity));
+        command.arg(format!("--deferred-bytes={}", options.deferred_bytes));
         // Each stands for a machine of its own, as two copies never share a host.
         command.arg(format!("--host=playground-{index}"));
         command.arg(format!("--latency={}ns", options.latency.as_nanos()));

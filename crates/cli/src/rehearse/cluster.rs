@@ -18,7 +18,7 @@ const EXTRA_HEAP_BYTES: u64 = 96 << 20;
 
 #[derive(clap::Args)]
 pub struct Lenders {
-    /// The memory of each of the four lenders [default: three quarters of the most that the local run had mapped]
+    /// The memory of each of the four lenders [default: what the job needs, up to an eighth of this machine's free memory]
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     capacity: Option<u64>,
     /// Added to each round trip
@@ -32,13 +32,18 @@ pub struct Lenders {
     job_bandwidth: Option<u64>,
 }
 
-/// Each lender's memory. Mappings that the job never touched are given room only within half of the machine's free memory.
-fn capacity_for(local: &Take) -> u64 {
+/// What each lender commits at its start, and its capacity.
+///
+/// Looks at the local run can miss a mapping, so they only spare the far runs the time of committing. Mappings that the job never
+/// touched are given room within half of the machine's free memory, whether or not they were seen.
+fn sizes_for(local: &Take) -> [u64; 2] {
     let share_of = |heap_bytes| (heap_bytes + EXTRA_HEAP_BYTES) / 100 * CAPACITY_PERCENT;
     let affordable_bytes = host::available_bytes().unwrap_or(u64::MAX) / 2 / LENDERS;
     // The kernel's own peak shows what the looks have missed.
     let missed_bytes = local.needs().data_bytes - local.sizes.data_bytes;
-    share_of(local.sizes.mapped_bytes + missed_bytes).min(affordable_bytes).max(share_of(local.needs().data_bytes))
+    let seen_bytes = share_of(local.sizes.mapped_bytes + missed_bytes);
+    let capacity_bytes = affordable_bytes.max(share_of(local.needs().data_bytes));
+    [seen_bytes.min(capacity_bytes), capacity_bytes]
 }
 
 /// A playground that lasts until its input is closed, so that it also ends if this process is killed.
@@ -51,13 +56,15 @@ impl PrivateCluster {
     const VARIABLES: [&str; 2] = [variables::CLUSTER, variables::SECRET_FILE];
 
     pub fn start(options: &Lenders, local: &Take) -> Result<Self> {
-        let capacity_bytes = options.capacity.unwrap_or_else(|| capacity_for(local));
+        let [first_bytes, capacity_bytes] = options.capacity.map_or_else(|| sizes_for(local), |bytes| [bytes; 2]);
         eprintln!(
-            "farside: starting lenders, which take {} of this machine's memory",
-            show_size(LENDERS * capacity_bytes)
+            "farside: starting lenders, which take {} of this machine's memory{}",
+            show_size(LENDERS * first_bytes),
+            if first_bytes < capacity_bytes { ", or more if the job needs it" } else { "" }
         );
         let mut command = crate::tools::ourselves();
         command.args(["playground", &format!("--lenders={LENDERS}")]).arg(format!("--capacity={capacity_bytes}"));
+        command.arg(format!("--deferred-bytes={}", capacity_bytes - first_bytes));
         command.arg(format!("--latency={}ns", options.latency.as_nanos()));
         command.args(options.job_bandwidth.map(|rate| format!("--job-bandwidth={rate}")));
         command.args(["--", "sh", "-c", r#"printenv "$@"; read -r _"#, "sh"]).args(Self::VARIABLES);

@@ -95,7 +95,7 @@ impl Trial<'_> {
 }
 
 fn region() -> Region {
-    Pool::commit(UNITS as u64 * SLAB_UNIT_BYTES).unwrap().allocate(BYTES as u64).unwrap()
+    Pool::commit(UNITS as u64 * SLAB_UNIT_BYTES, 0).unwrap().allocate(BYTES as u64).unwrap()
 }
 
 #[test]
