@@ -53,6 +53,11 @@ pub(crate) fn prepare() {
     MAY_END_A_CONTAINER.store(getppid().is_none_or(Pid::is_init), Relaxed);
 }
 
+/// For the default actions that the program restores from now on.
+pub(crate) fn do_without_stand_ins() {
+    [&IS_ENABLED, &MAY_END_A_CONTAINER].iter().for_each(|flag| flag.store(false, Relaxed));
+}
+
 pub(crate) fn is_enabled() -> bool {
     IS_ENABLED.load(Relaxed)
 }

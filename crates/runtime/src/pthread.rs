@@ -69,7 +69,7 @@ unsafe extern "C" fn pthread_create(
             })
         };
     }
-    let _inherited = SignalMask::block_for_new_thread();
+    let inherited = SignalMask::block_for_new_thread();
     let must_stay = allocators::must_thread_stay();
     // SAFETY: Rust's standard library gives each thread initialised attributes.
     let copy = match unsafe { with_room_for_locals(*attributes) } {
@@ -84,7 +84,7 @@ unsafe extern "C" fn pthread_create(
     let start = Box::into_raw(Box::new((routine, argument, must_stay, Expected::new())));
     let error = loop {
         // SAFETY: as above, and `run_own` takes what `start` points to.
-        match unsafe { create(thread, attributes, run_own, start.cast()) } {
+        match inherited.without_sigsegv(|| unsafe { create(thread, attributes, run_own, start.cast()) }) {
             libc::EAGAIN if crate::placeholders::end_one() => {}
             error => break error,
         }

@@ -77,12 +77,20 @@ unsafe fn kernel_sigaction(signal: c_int, new: *const Action, old: *mut Action) 
 unsafe extern "C" fn stand_in(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     std::arch::naked_asm!(
         ".cfi_startproc",
+        // The C library's threads have their own address here. Those of a Go program without cgo have nothing, and no variables of ours.
+        "cmp qword ptr fs:[0], 0",
+        "jne 2f",
+        "lea rax, [rip + {handlers}]",
+        "mov ecx, edi",
+        "jmp [rax + 8 * rcx]",
+        "2:",
         "push rdi", "push rsi", "push rdx", ".cfi_adjust_cfa_offset 24",
         "call {choose}",
         "pop rdx", "pop rsi", "pop rdi", ".cfi_adjust_cfa_offset -24",
         "jmp rax",
         ".cfi_endproc",
         choose = sym choose,
+        handlers = sym HANDLERS,
     )
 }
 
@@ -408,6 +416,13 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     unsafe {
         let action = (new != 0).then(|| transmute::<Bytes, Action>(bytes));
         Verdict::Return(replace_action(call.int(0), action).and_then(|found| {
+            // A program that takes the C library's own signal makes its threads by itself, and no handler of ours can run on those.
+            if call.int(0) == SIGSETXID
+                && action.is_some_and(|it| it.handler >= FIRST_HANDLER && it.handler != found.handler)
+            {
+                crate::small_stacks::note_stack(0);
+                core_dump::do_without_stand_ins();
+            }
             let is_told = old == 0 || glibc::write_memory(old, &transmute::<Action, Bytes>(found));
             if is_told { Ok(0) } else { Err(libc::EFAULT) }
         }))

@@ -37,6 +37,19 @@ fn source(name: &str) -> String {
     root().join("tests/programs/runtimes").join(name).display().to_string()
 }
 
+/// Such a program gets the runtime from the dynamic linker, but none of its threads is the C library's.
+#[test]
+fn go_without_cgo() {
+    if is_installed("go") {
+        let folder = scratch();
+        let program = folder.path().join("blocks").display().to_string();
+        let mut build = command("go");
+        build.args(["build", "-buildmode=pie", "-o", &program, &source("blocks.go")]);
+        build.env("CGO_ENABLED", "0").env("GOCACHE", root().join("target/go-cache")).success();
+        check("128MiB", &[&program]);
+    }
+}
+
 #[test]
 #[ignore = "it needs Open MPI"]
 fn open_mpi() {

@@ -13,7 +13,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockW
 const SPIN_DOUBLINGS: u32 = 9;
 const THREAD_STACK_BYTES: usize = 512 << 10;
 /// The C library's own two signals (cancellation and `setuid`) stay open, as with `pthread_sigmask`.
-const ALL: u64 = !(0b11 << 31 | 1 << (libc::SIGSEGV - 1));
+const C_LIBRARYS: u64 = 0b11 << 31;
+const SIGSEGV: u64 = 1 << (libc::SIGSEGV - 1);
+const ALL: u64 = !(C_LIBRARYS | SIGSEGV);
 
 thread_local! {
     /// How many masks this thread holds, and the signals that were blocked before the first.
@@ -25,7 +27,7 @@ thread_local! {
 pub struct SignalMask(PhantomData<*const ()>);
 
 impl SignalMask {
-    /// Blocks all signals but `SIGSEGV`. A buffered store may drain into a page that another thread has protected since,
+    /// Blocks all signals, but leaves `SIGSEGV` as it is. A buffered store may drain into a page that another thread has protected since,
     /// and the program's write barrier must then open it; if the signal were blocked, the kernel would end the process.
     ///
     /// In a critical section it leaves alone those that have no handler, so that `SIGTERM` ends a job that waits for its lenders.
@@ -43,6 +45,14 @@ impl SignalMask {
         let mask = Self::block();
         change_mask(libc::SIG_BLOCK, ALL);
         mask
+    }
+
+    /// Runs `start`, whose new thread will not even take a `SIGSEGV` that is sent to the process.
+    pub fn without_sigsegv<T>(&self, start: impl FnOnce() -> T) -> T {
+        let before = change_mask(libc::SIG_BLOCK, SIGSEGV);
+        let result = start();
+        change_mask(libc::SIG_SETMASK, before);
+        result
     }
 
     /// Where this thread counts those that it has, for a tracer to see.
@@ -69,12 +79,9 @@ impl Drop for SignalMask {
 
 /// Returns the mask that there was. The `spared` signals stay as they are.
 fn block_all_but(spared: u64) -> u64 {
-    if spared == 0 {
-        return change_mask(libc::SIG_SETMASK, ALL);
-    }
     let before = change_mask(libc::SIG_BLOCK, ALL & !spared);
-    if before & !ALL != 0 {
-        change_mask(libc::SIG_UNBLOCK, !ALL);
+    if before & C_LIBRARYS != 0 {
+        change_mask(libc::SIG_UNBLOCK, C_LIBRARYS);
     }
     before
 }
