@@ -116,6 +116,9 @@ fn a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job() {
         ("clang-22 -s", "leak"),
         ("gcc", "thread"),
         ("gcc -static-libasan", "address"),
+        ("gcc -s -static-libasan", "address"),
+        ("gcc -s -static-liblsan", "leak"),
+        ("gcc -s -static-libtsan", "thread"),
     ] {
         let script = format!("{compiler} -w -fsanitize={sanitizer} p.c -o p");
         command("sh").args(["-c", &script]).current_dir(&folder).success();
