@@ -77,6 +77,15 @@ int main(int count, char **deeds) {
       limit(deed, RLIMIT_AS, n * MIB, n * MIB);
     } else if (IS("data")) {
       limit(deed, RLIMIT_DATA, n * MIB, 0);
+    } else if (IS("limited_by_child")) {
+      struct rlimit new = {n * MIB, n * MIB}, old;
+      if (!fork()) exit(printf("%lu\n", prlimit(getppid(), RLIMIT_AS, &new, NULL) ?: prlimit(getppid(), RLIMIT_AS, NULL, &old) ?: old.rlim_cur));
+      wait(NULL);
+    } else if (IS("hold_sigsegv")) {
+      sigset_t set = {1 << (SIGSEGV - 1)};
+      SHOW(sigprocmask(SIG_BLOCK, &set, NULL) ?: kill(getpid(), SIGSEGV));
+    } else if (IS("take_sigsegv")) {
+      printf("%d\n", sigwaitinfo(&(sigset_t){1 << (SIGSEGV - 1)}, NULL));
     } else if (IS("open_all")) {
       int last = -1, opened = 0;
       closefrom(3);

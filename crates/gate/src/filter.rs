@@ -19,7 +19,7 @@ use crate::addresses::{EXECUTABLES, LOW_ADDRESSES, USUAL_LIBRARIES, main_stacks}
 use crate::bypass::RETURN_ADDRESS;
 use crate::c_library::CLibrary;
 use crate::foreign::{I386_STOPPED, X32_BIT};
-use crate::rules::{MIN_FAR_BYTES, RULES, When};
+use crate::rules::{FAR_ENTRIES, MIN_FAR_BYTES, RULES, When};
 
 pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 
@@ -197,6 +197,11 @@ fn steps(when: When, c_library: &CLibrary) -> Vec<Step> {
             [is(1, pages.len()), is(5, pages.start)].into_iter().flatten().collect()
         }
         When::All(conditions) => conditions.iter().flat_map(|&when| steps(when, c_library)).collect(),
+        When::FarEntry { offset } => vec![
+            high_half(offset),
+            Step::Require(BPF_JGE, high(FAR_ENTRIES.start), true),
+            Step::Require(BPF_JGE, high(FAR_ENTRIES.end), false),
+        ],
         When::Far { address, bytes } => {
             let mut steps = vec![high_half(address), Step::Require(BPF_JGE, high(FAR_RANGE.end), false)];
             if let Some(bytes) = bytes {

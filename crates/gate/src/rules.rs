@@ -2,7 +2,7 @@
 
 use std::ffi::c_long;
 
-use farside_abi::FAR_RANGE;
+use farside_abi::{FAR_RANGE, PAGE_BYTES};
 
 use crate::Call;
 use crate::addresses::USUAL_LIBRARIES;
@@ -15,6 +15,8 @@ pub enum When {
     Always,
     /// The `bytes` from `address` on touch far memory. The filter also stops calls that miss it by a few gigabytes.
     Far { address: usize, bytes: Option<usize> },
+    /// In `/proc/PID/pagemap`, this `offset` would be that of a far page's entry.
+    FarEntry { offset: usize },
     /// The low half of `argument` is `value`.
     Is { argument: usize, value: i32 },
     /// It has one of these `bits`.
@@ -61,6 +63,9 @@ pub const MADV_GUARD_INSTALL: i32 = 102;
 pub const PAGEMAP_SCAN: i32 = 0xc060_6610_u32.cast_signed();
 const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
 
+/// An entry takes eight bytes.
+pub(crate) const FAR_ENTRIES: std::ops::Range<usize> = FAR_RANGE.start / PAGE_BYTES * 8..FAR_RANGE.end / PAGE_BYTES * 8;
+
 const FAR: When = When::Far { address: 0, bytes: Some(1) };
 const FIXED: When = When::Has { argument: 3, bits: libc::MAP_FIXED };
 /// The kind of mapping that allocators make.
@@ -75,6 +80,8 @@ const USUAL_SHARED_CODE: When =
     When::All(&[When::Has { argument: 2, bits: libc::SHM_EXEC }, When::IsUsual { address: 1 }]);
 const USUAL_TARGET: When =
     When::All(&[When::Has { argument: 3, bits: libc::MREMAP_FIXED }, When::IsUsual { address: 4 }]);
+/// Real files have such offsets too, so only a job's own bare instructions are stopped.
+const READS_FAR_ENTRIES: When = When::All(&[When::FarEntry { offset: 3 }, When::InJobsCode, When::Bare]);
 /// `getrlimit` is a `prlimit64` whose new limit is a null pointer.
 const SETS_LIMIT: When = When::Has { argument: 2, bits: -1 };
 
@@ -117,6 +124,10 @@ pub const RULES: &[(c_long, When)] = &[
     // These may concern far memory by way of `/proc`.
     (libc::SYS_pread64, When::All(&[far_pointer(3), When::Bare])),
     (libc::SYS_pwrite64, When::All(&[far_pointer(3), When::Bare])),
+    (libc::SYS_pread64, READS_FAR_ENTRIES),
+    (libc::SYS_preadv, READS_FAR_ENTRIES),
+    (libc::SYS_preadv2, READS_FAR_ENTRIES),
+    (libc::SYS_lseek, When::All(&[When::FarEntry { offset: 1 }, When::InJobsCode, When::Bare])),
     (libc::SYS_ioctl, When::Is { argument: 1, value: PAGEMAP_SCAN }),
     // The calls of code that these place could pass for a descendant's.
     (libc::SYS_mmap, When::All(&[USUAL_CODE, When::Bare])),
@@ -234,6 +245,7 @@ impl When {
                 let (start, bytes) = (call.arguments[address], bytes.map_or(0, |bytes| call.arguments[bytes]));
                 start < FAR_RANGE.end && start.saturating_add(bytes.max(1)) > FAR_RANGE.start
             }
+            Self::FarEntry { offset } => FAR_ENTRIES.contains(&call.arguments[offset]),
             Self::Is { argument, value } => call.int(argument) == value,
             Self::Has { argument, bits } => call.int(argument) & bits != 0,
             Self::Lacks { argument, bits } => call.int(argument) & bits == 0,

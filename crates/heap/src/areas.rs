@@ -27,7 +27,7 @@ pub(crate) struct Areas {
     free: BTreeMap<Tag, Extents>,
     /// What has been mapped, and is no longer. It may hold old bytes.
     pub(crate) holes: RangeSet<usize>,
-    /// The lines of yards that hold nothing, and may still be committed.
+    /// The lines of yards that hold nothing, and may still be committed. They have been discarded, so they are zeros.
     pub(crate) idle: RangeSet<usize>,
     /// The other areas that hold nothing, oldest first.
     pub(crate) empty: VecDeque<Area>,
@@ -95,7 +95,7 @@ impl Areas {
         self.mapped.gaps(range).filter(|gap| !gap.is_empty()).collect()
     }
 
-    /// Notes that a range is mapped, of which nothing was. Returns the holes that it had.
+    /// Notes that a range is mapped, of which nothing was. Returns the parts that may hold old bytes.
     pub(crate) fn take(&mut self, range: &Range<usize>) -> Vec<Range<usize>> {
         for (area, part) in self.touched(range) {
             match area.yard {
@@ -103,11 +103,11 @@ impl Areas {
                 None => self.empty.retain(|other| other.start != area.start),
             }
         }
-        let holes = parts_in(&self.holes, range);
+        let stale = parts_in(&self.holes, range).iter().flat_map(|hole| self.idle.gaps(hole)).collect();
         self.mapped.insert(range.clone());
         self.holes.remove(range.clone());
         self.idle.remove(lines_around(range));
-        holes
+        stale
     }
 
     /// Notes that a mapped part of an area has become a hole. Returns its lines that now hold nothing.

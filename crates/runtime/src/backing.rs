@@ -3,19 +3,11 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::ptr;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Change, Home, Intent, Object, ObjectSpec};
 use farside_heap::{Backing, Exhausted, Heap, ObjectRequest, Purpose, Site};
 use rustix_futex_sync::Mutex;
-
-/// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
-pub(crate) static MOST_BYTES: AtomicU64 = AtomicU64::new(libc::RLIM_INFINITY);
-
-pub(crate) fn most_bytes() -> Option<u64> {
-    Some(MOST_BYTES.load(Relaxed)).filter(|&bytes| bytes != libc::RLIM_INFINITY)
-}
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
@@ -32,7 +24,7 @@ impl FarMemory {
 
     /// Fails if the heap would pass the program's own limit on its memory, once it has `more_bytes`.
     fn check_limit(&self, more_bytes: impl Fn() -> usize) -> Result<(), Exhausted> {
-        match most_bytes() {
+        match crate::limits::most_bytes_now() {
             Some(limit) if self.cache.space.committed_bytes().saturating_add(more_bytes()) as u64 > limit => {
                 Err(Exhausted("the process has reached its own limit (`ulimit -v` or `-d`)".into()))
             }
@@ -130,6 +122,7 @@ impl Backing for FarMemory {
             if self.cache.restrictions.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
                 return Err(Exhausted("a block cannot be resized while a file is mapped over it".into()));
             }
+            crate::withheld::set_hole(range.clone(), false);
             let reset = self.cache.protection.change(range.clone(), Change::Reset, || {});
             reset
                 .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))?;
@@ -188,6 +181,9 @@ impl Backing for FarMemory {
 
     fn release(&self, range: Range<usize>) {
         crate::pool::reset(&range);
+        if !range.is_empty() && !self.cache.restrictions.is_plain(&range) {
+            crate::withheld::set_hole(range.clone(), false);
+        }
         self.cache.protection.free_attributes(range.clone());
         // Freed pages stay mapped, so children and core dumps get whatever is left in them.
         crate::withheld::within(&range).into_iter().for_each(|(piece, _)| self.give_up(piece));
@@ -196,7 +192,9 @@ impl Backing for FarMemory {
 
     fn forbid(&self, range: Range<usize>) {
         // If the process has too many mappings for that, they stay accessible.
-        let _ = self.cache.protection.change(range, Change::Unmap, farside_sections::quiesce);
+        if self.cache.protection.change(range.clone(), Change::Unmap, farside_sections::quiesce).is_ok() {
+            crate::withheld::set_hole(range, true);
+        }
     }
 
     fn discard(&self, range: Range<usize>) {

@@ -3,6 +3,8 @@
 //! The runtime reserves terabytes of addresses. So the kernel's soft limits on the address space and the data are higher than the
 //! program's by that much. Its hard limits are [`LIFTED`], and so are the soft ones while a runtime starts. The next program's
 //! runtime knows them by that. A program that will have no runtime is given the true ones.
+//!
+//! Limits that are set for another process with a runtime are lifted too. They bound only its far heap, until its next `exec`.
 
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -10,7 +12,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use farside_gate::{Call, bypass};
 use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
 
-use crate::backing::{MOST_BYTES, most_bytes};
 use crate::glibc::{read_memory, write_memory};
 
 type Resource = libc::__rlimit_resource_t;
@@ -30,6 +31,20 @@ static SHIFTED: [Shifted; 2] =
     [Shifted(RLIMIT_AS, "VmSize:", AtomicU64::new(0)), Shifted(RLIMIT_DATA, "VmData:", AtomicU64::new(0))];
 /// Whether any has been set. If not, an `exec` makes no call for them, as a filter might forbid that.
 static ARE_SET: AtomicBool = AtomicBool::new(false);
+
+/// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
+static MOST_BYTES: AtomicU64 = AtomicU64::new(RLIM_INFINITY);
+
+/// As this process has inherited or set it. It makes no system call.
+pub(crate) fn most_bytes() -> Option<u64> {
+    Some(MOST_BYTES.load(Relaxed)).filter(|&bytes| bytes != RLIM_INFINITY)
+}
+
+/// Another process may have set it.
+pub(crate) fn most_bytes_now() -> Option<u64> {
+    let soft = |limit: &Shifted| Some(limit.as_the_programs(exchange(limit.0, None).ok()?)[0]);
+    SHIFTED.iter().filter_map(soft).min().or(most_bytes()).filter(|&bytes| bytes != RLIM_INFINITY)
+}
 
 impl Shifted {
     fn as_the_programs(&self, [soft, hard]: Limits) -> Limits {
@@ -99,15 +114,30 @@ pub(crate) fn make_true() {
     }
 }
 
-/// The resource, and the addresses of the new and the old limits, if a call concerns one of these limits of the calling process.
+/// Whether the process with this folder in `/proc` has them reserved.
+pub(crate) fn has_far_addresses(folder: &std::path::Path) -> bool {
+    let (start, path) = (format!("{:x}-", farside_abi::FAR_BASE), folder.join("maps"));
+    let list = farside_shelter::privately(|| std::fs::read(path));
+    list.is_ok_and(|list| list.split(|&byte| byte == b'\n').any(|line| line.starts_with(start.as_bytes())))
+}
+
+/// The id of the process whose limits a call concerns, or 0 for this one.
+fn process_of(call: &Call) -> usize {
+    let is_another =
+        call.number == libc::SYS_prlimit64 && call.int(0) != 0 && call.int(0).cast_unsigned() != std::process::id();
+    if is_another { call.int(0).cast_unsigned() as usize } else { 0 }
+}
+
+/// The resource, and the addresses of the new and the old limits, if a call concerns a limit on memory, or this process's on files.
 fn arguments(call: &Call) -> Option<(Resource, usize, usize)> {
-    let is_this_process = || call.int(0) == 0 || call.int(0).cast_unsigned() == std::process::id();
     let arguments = match call.number {
         libc::SYS_setrlimit => (call.int(0).cast_unsigned(), call.arguments[1], 0),
-        libc::SYS_prlimit64 if is_this_process() => (call.int(1).cast_unsigned(), call.arguments[2], call.arguments[3]),
+        libc::SYS_prlimit64 => (call.int(1).cast_unsigned(), call.arguments[2], call.arguments[3]),
         _ => return None,
     };
-    [RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE].contains(&arguments.0).then_some(arguments)
+    let is_ours =
+        matches!(arguments.0, RLIMIT_AS | RLIMIT_DATA) || arguments.0 == RLIMIT_NOFILE && process_of(call) == 0;
+    is_ours.then_some(arguments)
 }
 
 fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
@@ -132,6 +162,7 @@ pub(crate) struct Change {
     pub(crate) resource: Resource,
     pub(crate) new: Limits,
     old_address: usize,
+    process: usize,
 }
 
 impl Change {
@@ -140,13 +171,18 @@ impl Change {
         let ((resource, new_address, old_address), mut bytes) = (arguments(call)?, [[0; size_of::<u64>()]; 2]);
         read_memory(new_address, bytes.as_flattened_mut()).filter(|&read_bytes| read_bytes == size_of::<Limits>())?;
         let [soft, hard] = bytes.map(u64::from_ne_bytes);
-        (soft <= hard).then_some(Self { resource, new: [soft, hard], old_address })
+        let process = process_of(call);
+        let has_runtime = || process == 0 || has_far_addresses(format!("/proc/{process}").as_ref());
+        (soft <= hard && has_runtime()).then_some(Self { resource, new: [soft, hard], old_address, process })
     }
 
     /// `has_own_memory` is false in the child of a `vfork`. The error is an `errno`.
     pub(crate) fn make(&self, has_own_memory: bool) -> Result<usize, c_int> {
-        let Self { resource, new: [soft, hard], old_address } = *self;
+        let Self { resource, new: [soft, hard], old_address, process } = *self;
         let old = match SHIFTED.iter().find(|limit| limit.0 == resource) {
+            Some(limit) if process != 0 => {
+                limit.as_the_programs(exchange_with(process, resource, Some(self.new.map(|it| more(it, LIFTED))))?)
+            }
             Some(limit) => {
                 let old = exchange(resource, Some([more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]))?;
                 ARE_SET.store(true, Relaxed);
@@ -162,8 +198,12 @@ impl Change {
 
 /// Returns the kernel's old limits.
 fn exchange(resource: Resource, new: Option<Limits>) -> Result<Limits, c_int> {
+    exchange_with(0, resource, new)
+}
+
+fn exchange_with(process: usize, resource: Resource, new: Option<Limits>) -> Result<Limits, c_int> {
     let (mut old, new) = ([0; 2], new.as_ref().map_or(0, |new| new.as_ptr().expose_provenance()));
-    let arguments = [0, resource as usize, new, old.as_mut_ptr().expose_provenance()];
+    let arguments = [process, resource as usize, new, old.as_mut_ptr().expose_provenance()];
     // SAFETY: each is an `rlimit`, or null.
     unsafe { bypass(&Call::new(libc::SYS_prlimit64, &arguments)) }.map(|_| old)
 }

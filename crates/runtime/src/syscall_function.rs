@@ -7,11 +7,14 @@ use farside_gate::{Call, is_gated};
 
 use crate::caller::Caller;
 use crate::mmap::{mmap_for, mremap_for};
-use crate::references;
 use crate::syscalls::{make, returned};
+use crate::{references, transfers};
 
 /// All of x86-64's calls have lower numbers.
 const CALL_NUMBERS: usize = 512;
+
+const TRANSFERS_AT_THE_POSITION: u32 =
+    1 << libc::SYS_read | 1 << libc::SYS_write | 1 << libc::SYS_readv | 1 << libc::SYS_writev;
 
 /// For each call's number, whether the gate has a rule for it.
 static IS_GATED: [bool; CALL_NUMBERS] = {
@@ -31,6 +34,14 @@ unsafe extern "C" fn syscall() {
         ".cfi_startproc",
         "cmp rdi, {numbers}",
         "jae 2f",
+        "cmp byte ptr [rip + {has_sought}], 0",
+        "je 5f",
+        "cmp edi, 32",
+        "jae 5f",
+        "mov eax, {transfers_at_the_position}",
+        "bt eax, edi",
+        "jc 3f",
+        "5:",
         "lea rax, [rip + {is_gated}]",
         "cmp byte ptr [rax + rdi], 0",
         "je 2f",
@@ -71,6 +82,8 @@ unsafe extern "C" fn syscall() {
         numbers = const CALL_NUMBERS,
         futex = const libc::SYS_futex,
         writing_futex_operations = const references::WRITING_FUTEX_OPERATIONS,
+        has_sought = sym transfers::HAS_SOUGHT,
+        transfers_at_the_position = const TRANSFERS_AT_THE_POSITION,
         is_gated = sym IS_GATED,
         fail = sym fail,
         gated = sym gated_syscall,
@@ -101,6 +114,6 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         if number == libc::SYS_mremap {
             return mremap_for(first, second, third, call.int(3), fifth, caller);
         }
-        returned(make(&call, caller))
+        transfers::serve(&call).unwrap_or_else(|| returned(make(&call, caller)))
     }
 }

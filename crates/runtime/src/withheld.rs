@@ -2,6 +2,7 @@
 //!
 //! The kernel cannot remember that advice, because the runtime gives and withdraws both kinds for the whole far range.
 //! Nor does it know which far pages are guards, as those are merely protected. A forked child has only this list of them.
+//! Likewise for the holes that the program has unmapped, of which a child makes real ones.
 
 use std::ffi::c_int;
 use std::ops::Range;
@@ -20,11 +21,12 @@ const KINDS: [(c_int, c_int); 3] = [
 const CHILDREN: usize = 0;
 const DUMPS: usize = 1;
 const GUARDS: usize = 2;
+const HOLES: usize = 3;
 
-type Pages = [RangeSet<usize>; KINDS.len()];
+type Pages = [RangeSet<usize>; HOLES + 1];
 
 /// Its holder takes no other lock but the local heap's.
-static PAGES: Mutex<Pages> = Mutex::new([const { RangeSet::new() }; KINDS.len()]);
+static PAGES: Mutex<Pages> = Mutex::new([const { RangeSet::new() }; HOLES + 1]);
 /// Most programs give no such advice, and pay only for this test.
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
@@ -38,6 +40,11 @@ pub(crate) fn advise(range: Range<usize>, advice: c_int) {
         Some(kind) => PAGES.lock()[kind].remove(range),
         None => {}
     }
+}
+
+pub(crate) fn set_hole(range: Range<usize>, is_hole: bool) {
+    let holes = &mut PAGES.lock()[HOLES];
+    if is_hole { holes.insert(range) } else { holes.remove(range) }
 }
 
 /// The pieces of `range` that are withheld, each with its advice.
@@ -105,8 +112,8 @@ impl Withheld {
 
     /// In a forked child that is served: unmaps what it was not to get. It allocates nothing.
     pub(crate) fn unmap_in_child(&mut self) {
-        let unmapped = std::mem::ManuallyDrop::new(std::mem::take(&mut self.0[CHILDREN]));
-        for range in unmapped.iter() {
+        let unmapped = std::mem::ManuallyDrop::new([CHILDREN, HOLES].map(|kind| std::mem::take(&mut self.0[kind])));
+        for range in unmapped.iter().flat_map(RangeSet::iter) {
             // SAFETY: the program has asked for that.
             let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[range.start, range.len()])) };
         }

@@ -89,6 +89,19 @@ macro_rules! addresses {
 addresses!(holes many_holes freed_addresses file_in_a_reservation small_reservations growth_without_a_start locked_growth);
 
 #[test]
+fn each_of_many_holes_faults() {
+    const MADV_GUARD_INSTALL: i32 = 102;
+    // SAFETY: it names no page.
+    if unsafe { libc::madvise(std::ptr::null_mut(), 0, MADV_GUARD_INSTALL) } != 0 {
+        return skip("the kernel has no guard markers");
+    }
+    let (program, cluster) = (Program::compile("advice/addresses.c", &[]), Cluster::start(4, "256MiB"));
+    for (mut job, position) in jobs(&cluster, &program, &["every_hole_faults"]).into_iter().zip(["first", "worker"]) {
+        assert_eq!(job.env("POSITION", position).success(), "done\n");
+    }
+}
+
+#[test]
 fn tuned_loops_see_such_a_file() {
     let (program, cluster) = (Program::compile("advice/table_in_a_reservation.c", &[]), Cluster::start(4, "256MiB"));
     let output = cluster.run(&["--local-memory=64MiB"], program.tune(&[])).arg("file").success();

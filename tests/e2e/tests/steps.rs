@@ -59,6 +59,21 @@ fn limits_on_memory_count_the_programs_own() {
 }
 
 #[test]
+fn another_of_the_jobs_processes_may_set_them() {
+    and_then_far(
+        "",
+        &[FIRST, STEP, WORKER],
+        "limited_by_child=300 addresses share=20 fill=301 exec addresses fill=301",
+    );
+    and_then_far("prlimit --pid $$ --as=4000000000; lines=$(seq 200000)", &[STEP], "addresses");
+}
+
+#[test]
+fn a_sigsegv_that_is_sent_waits_while_it_is_blocked() {
+    and_then_far("", &[FIRST, STEP, WORKER], "hold_sigsegv fill=120 map=1 take_sigsegv");
+}
+
+#[test]
 fn a_small_child_may_enter_namespaces() {
     and_then_far("", &[STEP, WORKER], "mounts thread");
     and_then_far("", &[STEP, WORKER], "thread mounts own_files exec");

@@ -17,18 +17,29 @@ static int is_mapped(char *page) {
     static int ends[2];
     unsigned char byte;
     if (!ends[1]) CHECK(!pipe(ends));
-    int is_readable = write(ends[1], page, 1) == 1;
+    int is_readable = write(ends[1], page, 1) == 1 && read(ends[0], &byte, 1) == 1;
     CHECK(!msync(page, PAGE, MS_ASYNC) == is_readable && !mincore(page, PAGE, &byte) == is_readable);
     return is_readable;
 }
 
 static int is_all(char *start, size_t bytes, char value) { return *start == value && !memcmp(start, start + 1, bytes - 1); }
 
+static void check_in_a_child(char *hole) {
+    int status;
+    if (!fork()) {
+        CHECK(!is_mapped(hole) && is_mapped(hole + PAGE) && mprotect(hole, PAGE, RW) && madvise(hole, PAGE, MADV_DONTNEED));
+        CHECK(mmap(hole, PAGE, RW, ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == hole && !(*hole)++);
+        if (!fork()) _exit(*hole != 1 || hole[PAGE] != 7);
+        _exit(wait(&status) < 0 || status);
+    }
+    CHECK(wait(&status) > 0 && !status);
+}
+
 static void holes(size_t bytes) {
     char *start = memset(map(bytes), 7, bytes), *hole = start + bytes / 2;
     CHECK(!munmap(hole, PAGE) && !is_mapped(hole) && is_mapped(hole - PAGE) && is_mapped(hole + PAGE));
     CHECK(mmap(hole, 2 * PAGE, RW, ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == MAP_FAILED && errno == EEXIST);
-    crowd();
+    check_in_a_child(hole), crowd(), check_in_a_child(hole);
     CHECK(!is_mapped(hole) && mmap(hole, PAGE, RW, ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == hole);
     CHECK(is_all(start, bytes / 2, 7) && is_all(hole, PAGE, 0) && hole[PAGE] == 7);
     CHECK(mremap(start, bytes, bytes / 2, 0) == start && !is_mapped(hole));
@@ -97,18 +108,34 @@ static void locked_growth(size_t unused) {
 }
 
 // On Linux these 8,000 pieces are as many mappings, and their holes are none.
-static void many_holes(void) {
-    char *start = map(16000 * PAGE), line[999];
+static void many_holes(char *start) {
+    char line[999];
     int mappings = 0;
     for (int i = 0; i < 8000; i++) CHECK(!munmap(start + 2 * i * PAGE, PAGE));
     for (FILE *list = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, list);) mappings++;
     CHECK(mappings < 10000);
 }
 
+static void every_hole_faults(char *start) {
+    int status;
+    many_holes(memset(start, 7, 16000 * PAGE));
+    for (int round = 0; round < 2; round++, crowd())
+        for (int i = 14000; i < 16000; i++) CHECK(i % 2 ? is_all(start + i * PAGE, PAGE, 7) : !is_mapped(start + i * PAGE));
+    check_in_a_child(start + 15000 * PAGE);
+    for (int i = 14000; i < 16000; i += 4) CHECK(mmap(start + i * PAGE, PAGE, RW, ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) != MAP_FAILED);
+    crowd();
+    int is_parent = fork();
+    if (is_parent) CHECK(wait(&status) > 0 && !status);
+    for (int i = 14000; i < 16000; i++) CHECK(i % 4 == 2 ? !is_mapped(start + i * PAGE) : is_all(start + i * PAGE, PAGE, i % 2 * 7));
+    if (!is_parent) _exit(0);
+    CHECK(!munmap(start, 16000 * PAGE) && is_all(map(16000 * PAGE), 16000 * PAGE, 0));
+}
+
 int main(int count, char **arguments) {
     become("worker");
     munmap(map(16 * MIB), 16 * MIB);
-    if (!strcmp(arguments[1], "many_holes")) many_holes(), puts("done");
+    if (!strcmp(arguments[1], "many_holes")) many_holes(map(16000 * PAGE)), puts("done");
+    if (!strcmp(arguments[1], "every_hole_faults")) every_hole_faults(map(16000 * PAGE)), puts("done");
 #define CASE(name) for (int i = 0; i < 3 && !strcmp(arguments[1], #name); i++) name(SIZES[i]), printf(i == 2 ? "done\n" : "");
     CASE(holes) CASE(freed_addresses) CASE(file_in_a_reservation) CASE(small_reservations) CASE(growth_without_a_start) CASE(locked_growth)
 }

@@ -8,10 +8,16 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-enum { ROUTES = 5, BYTES = 16 * MIB, PAGES = BYTES / PAGE, PIECE = 3 * PAGE };
+enum { ROUTES = 9, BYTES = 20 * MIB, PAGES = BYTES / PAGE, PIECE = 3 * PAGE };
+
+static long bare(long number, long first, long second, long third, long fourth) {
+    register long r10 __asm__("r10") = fourth, r8 __asm__("r8") = 0;
+    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8) : "rcx", "r11", "memory");
+    return number;
+}
 
 static long transfer(int route, const char *path, int writes, void *buffer, long bytes, long at) {
-    FILE *stream = fopen(path, writes ? "r+" : "r");
+    FILE *stream = route == 5 ? fdopen(open(path, writes ? O_RDWR : O_RDONLY), writes ? "r+" : "r") : fopen(path, writes ? "r+" : "r");
     int file = fileno(stream);
     struct iovec parts[] = {{buffer, 8}, {(char *)buffer + 8, bytes - 8}};
     long done = -1;
@@ -21,8 +27,15 @@ static long transfer(int route, const char *path, int writes, void *buffer, long
         CHECK(lseek(file, 0, SEEK_CUR) == at + bytes);
     }
     if (route == 2) done = (writes ? pwritev : preadv)(file, parts, 2, at);
-    if (route == 3 && !fseek(stream, at, SEEK_SET)) done = writes ? fwrite(buffer, 1, bytes, stream) : fread(buffer, 1, bytes, stream);
+    if ((route == 3 || route == 5) && !fseek(stream, at, SEEK_SET)) done = writes ? fwrite(buffer, 1, bytes, stream) : fread(buffer, 1, bytes, stream);
     if (route == 4) done = syscall(writes ? SYS_pwrite64 : SYS_pread64, file, buffer, bytes, at);
+    if (route == 6 && syscall(SYS_lseek, file, at, SEEK_SET) == at) done = syscall(writes ? SYS_write : SYS_read, file, buffer, bytes);
+    if (route == 7 && syscall(SYS_lseek, file, at, SEEK_SET) == at) done = syscall(writes ? SYS_writev : SYS_readv, file, parts, 2);
+    if (route == 8) done = writes ? pwritev(file, parts, 2, at) : syscall(SYS_preadv, file, parts, 2, at, 0L);
+    if (route == ROUTES) done = bare(SYS_pread64, file, (long)buffer, bytes, at);
+    if (route == ROUTES + 1) done = bare(SYS_preadv, file, (long)parts, 2, at);
+    // A job refuses this seek.
+    if (route == ROUTES + 2) done = bare(bare(SYS_lseek, file, at, SEEK_SET, 0) == at ? SYS_read : SYS_pread64, file, (long)buffer, bytes, at);
     CHECK(!fclose(stream));
     return done;
 }
@@ -40,10 +53,19 @@ int main(void) {
     become("child");
 
     crowd();
-    for (int route = 0; route < ROUTES - 1; route++) {
+    for (int route = 0; route < ROUTES + 3; route++) {
         CHECK(transfer(route, "/proc/self/pagemap", 0, entries, sizeof entries, (long)arena / PAGE * 8) == sizeof entries);
         for (int page = 0; page < PAGES; page++) CHECK(entries[page] >> 62);
     }
+
+    int status;
+    snprintf(piece, PIECE, "/proc/%d/pagemap", getpid());
+    if (!fork()) {
+        CHECK(transfer(0, piece, 0, entries, sizeof entries, (long)arena / PAGE * 8) == sizeof entries);
+        for (int page = 0; page < PAGES; page++) CHECK(entries[page] >> 62);
+        _exit(0);
+    }
+    CHECK(wait(&status) > 0 && !status);
 
     // A kernel may be set to honour protections there.
     char *probe = mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

@@ -25,6 +25,8 @@ pub(crate) struct Frozen<'a> {
     pub pages: PageSet,
     /// Those of them that cannot be read either.
     pub hidden: PageSet,
+    /// Those hidden ones in whose place there is a [marker](super::Fence::Marker).
+    marked: PageSet,
     /// The pages that are not frozen, and are executable.
     pub executable: PageSet,
     /// The pages in whose place there is another mapping.
@@ -56,11 +58,14 @@ impl Restrictions {
     pub(crate) fn frozen(&self, id: LineId) -> Frozen<'_> {
         let ranges = (!self.is_plain(&id.range())).then(|| self.ranges.read());
         let (mut pages, mut hidden, mut is_device_held) = (PageSet::default(), PageSet::default(), false);
-        let (mut executable, mut overlaid) = (PageSet::default(), PageSet::default());
+        let [mut executable, mut overlaid, mut marked] = [PageSet::default(); 3];
         for (piece, attributes) in ranges.iter().flat_map(|ranges| ranges.pieces(&id.range())) {
             is_device_held |= attributes.is_device_held;
             if attributes.allows(PROT_WRITE | PROT_EXEC) {
                 executable.insert(pages_of(id, &piece));
+            }
+            if attributes.is_marked() {
+                marked.insert(pages_of(id, &piece));
             }
             if attributes.is_overlaid {
                 overlaid.insert(pages_of(id, &piece));
@@ -71,7 +76,17 @@ impl Restrictions {
                 }
             }
         }
-        Frozen { memory: &self.memory, id, pages, hidden, executable, overlaid, is_device_held, _ranges: ranges }
+        Frozen {
+            memory: &self.memory,
+            id,
+            pages,
+            hidden,
+            marked,
+            executable,
+            overlaid,
+            is_device_held,
+            _ranges: ranges,
+        }
     }
 }
 
@@ -118,7 +133,10 @@ impl Frozen<'_> {
                 copy(page_range(start, &run).start, page_range(to, &run));
             }
             let mut bounce = vec![0; BOUNCE_PAGES * PAGE_BYTES];
-            for run in pages.without(&pages.without(&self.hidden)).runs() {
+            for page in pages.within(&self.marked).runs().flatten() {
+                copy(bounce.as_ptr().expose_provenance(), page_range(to, &(page..page + 1)));
+            }
+            for run in pages.within(&self.hidden).without(&self.marked).runs() {
                 for run in run.clone().step_by(BOUNCE_PAGES).map(|first| first..run.end.min(first + BOUNCE_PAGES)) {
                     let (from, into) = (page_range(start, &run).start, &mut bounce[..run.len() * PAGE_BYTES]);
                     // A kernel with `proc_mem.force_override=never` refuses.

@@ -47,6 +47,18 @@ pub struct Attributes {
     pub is_overlaid: bool,
     /// A device held it when it stopped being writable, and may still write to it, and a copy would not do.
     pub(crate) is_device_held: bool,
+    /// The program has unmapped it.
+    pub(crate) fence: Option<Fence>,
+}
+
+/// What makes an access to an unmapped page fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fence {
+    /// That takes one of the 65,530 mappings that Linux allows by default, which a real hole would not.
+    Protection,
+    /// The kernel's own guard, which stands in the page table in the page's place. Nothing can be mapped over it, and it outlasts an eviction.
+    /// Before Linux 6.13 there is none.
+    Marker,
 }
 
 impl Attributes {
@@ -59,11 +71,21 @@ impl Attributes {
         is_stack: false,
         is_overlaid: false,
         is_device_held: false,
+        fence: None,
     };
 
-    /// The protection that the kernel is given.
+    /// The accesses that the kernel allows.
     pub(crate) fn enforced(self) -> c_int {
-        if self.is_guard { PROT_NONE } else { self.protection }
+        if self.is_guard || self.fence.is_some() { PROT_NONE } else { self.protection }
+    }
+
+    /// The protection that the kernel is given.
+    pub(crate) fn of_mapping(self) -> c_int {
+        if self.is_marked() { Self::PLAIN.protection } else { self.enforced() }
+    }
+
+    pub(crate) fn is_marked(self) -> bool {
+        self.fence == Some(Fence::Marker)
     }
 
     pub(crate) fn allows(self, access: c_int) -> bool {
@@ -98,6 +120,18 @@ impl Ranges {
             self.current.remove(range)
         } else {
             self.current.insert(range, attributes)
+        }
+    }
+
+    /// How a new hole is to be fenced off.
+    pub fn fence_for(&self, hole: &Range<usize>) -> Fence {
+        const FEW_PIECES: usize = 2048;
+        /// Markers need page tables.
+        const MOST_MARKED_BYTES: usize = 16 * LINE_BYTES;
+        if self.current.len() < FEW_PIECES || hole.len() > MOST_MARKED_BYTES {
+            Fence::Protection
+        } else {
+            Fence::Marker
         }
     }
 
@@ -182,7 +216,8 @@ impl Restrictions {
     /// each. It never waits, and returns false if a change was under way at the fork.
     pub fn visit_protections(&self, range: &Range<usize>, mut visit: impl FnMut(Range<usize>, c_int)) -> bool {
         let Some(ranges) = self.ranges.try_read() else { return false };
-        ranges.current.overlapping(range).for_each(|(piece, now)| visit(overlap(piece, range), now.enforced()));
+        let protected = ranges.current.overlapping(range).filter(|(_, now)| !now.is_marked());
+        protected.for_each(|(piece, now)| visit(overlap(piece, range), now.enforced()));
         true
     }
 

@@ -18,8 +18,6 @@ const MOST_ALIGN_BYTES: usize = 1 << 30;
 const YARD_BYTES: usize = 16 << 30;
 /// A program that unmaps tends to map again, which should not wait for the lenders each time.
 const MOST_IDLE_BYTES: usize = 4 * LINE_BYTES;
-/// Each takes one of the 65,530 mappings that Linux allows by default, which a real hole would not.
-const MOST_FAULTING_HOLES: usize = 2048;
 const MOST_EMPTY_AREAS: usize = 16;
 /// An empty area of this size gives way to any large mapping, even one that does not fit there.
 const VAST_BYTES: usize = 1 << 30;
@@ -158,9 +156,8 @@ impl<B: Backing> Heap<B> {
 
     /// Returns what the caller must zero.
     fn take(&self, areas: &mut Areas, range: &Range<usize>) -> Vec<Range<usize>> {
-        let holes = areas.take(range);
-        holes.iter().for_each(|hole| self.ground.backing.release(hole.clone()));
-        holes
+        parts_in(&areas.holes, range).into_iter().for_each(|hole| self.ground.backing.release(hole));
+        areas.take(range)
     }
 
     /// Makes reservations at addresses of the program's choosing, and returns them.
@@ -193,9 +190,7 @@ impl<B: Backing> Heap<B> {
                     areas.idle.insert(lines);
                 }
             }
-            if areas.holes.len() <= MOST_FAULTING_HOLES {
-                backing.forbid(part);
-            }
+            backing.forbid(part);
         }
         self.decommit_idle_lines(&mut areas, MOST_IDLE_BYTES);
         self.end_empty_areas(&mut areas, usize::MAX);

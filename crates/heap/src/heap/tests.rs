@@ -58,6 +58,16 @@ fn the_costliest_sites_arena_holds_a_heap_of_600_gb() {
 }
 
 #[test]
+fn a_line_that_has_been_emptied_is_not_zeroed_again() {
+    let heap = fake::heap(64 * MIB);
+    for _ in 0..3 {
+        let start = heap.map(0, MIB, Access::Open).unwrap();
+        heap.unmap(start..start + MIB);
+    }
+    assert_eq!(state(&heap).touched_bytes, 0);
+}
+
+#[test]
 fn threads_that_allocate_a_lot_get_lines_of_their_own_and_give_them_back() {
     let (heap, mut caches) = (fake::heap(1024 * MIB), [(); 3].map(|()| ThreadCache::default()));
     heap.add_sites([SITE]);

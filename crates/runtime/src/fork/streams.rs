@@ -4,7 +4,7 @@
 //! So a `FILE` is allocated locally, though its buffer is not. One that is far all the same, because the C library made
 //! it for itself or the program has its own `malloc`, is made present for the fork.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_void};
 use std::sync::{Mutex, PoisonError};
 
 use farside_cache::Wire;
@@ -30,9 +30,8 @@ macro_rules! open_locally {
     )*};
 }
 
-// `fopen` is in `transfers`.
+// `fopen` and `fdopen` are in `transfers`.
 open_locally! {
-    fdopen = c"fdopen"(descriptor: c_int, mode: Text);
     popen = c"popen"(command: Text, mode: Text);
     tmpfile = c"tmpfile"();
     tmpfile64 = c"tmpfile64"();

@@ -26,7 +26,6 @@ use farside_gate::{Call, MADV_GUARD_INSTALL, MIN_FAR_BYTES, Verdict, bypass};
 use farside_heap::PAGE_BYTES;
 use libc::PROT_READ;
 
-pub(crate) use self::far::read;
 use self::far::{change, holds, pages, refuse};
 pub(crate) use self::forked::private_mappings;
 pub(crate) use self::growth::grow_into_far_memory;

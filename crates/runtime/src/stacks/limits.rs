@@ -33,7 +33,7 @@ impl Limits {
             address_bytes: [Resource::As, Resource::Data]
                 .map(|one| getrlimit(one).current)
                 .into_iter()
-                .chain([crate::backing::most_bytes()])
+                .chain([crate::limits::most_bytes()])
                 .flatten()
                 .min(),
         }

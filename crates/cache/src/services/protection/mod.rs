@@ -21,7 +21,7 @@ use crate::lanes::Lanes;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::{Cause, Pager};
 use crate::protocol::{Intent, State};
-use crate::restrictions::{Attributes, Ranges, Restrictions};
+use crate::restrictions::{Attributes, Fence, Ranges, Restrictions};
 use crate::sharing::Sharing;
 use crate::sys::{self, Userfault};
 use crate::table::Table;
@@ -58,7 +58,7 @@ struct Step {
 }
 
 impl Change<'_> {
-    fn of(self, old: Attributes) -> Attributes {
+    fn of(self, old: Attributes, fence: Fence) -> Attributes {
         // The processor cannot allow writing without reading, but the kernel tells the two apart when it moves pages.
         let normal = |protection| protection | if protection & PROT_WRITE == 0 { 0 } else { PROT_READ };
         let new = match self {
@@ -71,7 +71,7 @@ impl Change<'_> {
             Self::Stack(is_stack) => Attributes { is_stack, ..old },
             Self::Overlay(protection, _) => Attributes { protection, is_overlaid: true, ..Attributes::PLAIN },
             Self::Reset | Self::Free => Attributes::PLAIN,
-            Self::Unmap => Attributes { protection: libc::PROT_NONE, ..old },
+            Self::Unmap => Attributes { fence: old.fence.or(Some(fence)), ..old },
         };
         Attributes { is_device_held: new.is_device_held && !new.allows(PROT_WRITE), ..new }
     }
@@ -92,10 +92,13 @@ impl Change<'_> {
             if old.is_locked && !new.is_locked {
                 sys::unlock(range)?;
             }
-            if (old.enforced(), old.key) == (new.enforced(), new.key) {
+            if new.is_marked() && !old.is_marked() {
+                sys::set_markers(range, true);
+            }
+            if (old.of_mapping(), old.key) == (new.of_mapping(), new.key) {
                 return Ok(());
             }
-            sys::protect(range, new.enforced(), Some(new.key).filter(|&key| key != old.key))
+            sys::protect(range, new.of_mapping(), Some(new.key).filter(|&key| key != old.key))
         }
     }
 }
@@ -200,6 +203,9 @@ impl Protection {
 
     /// Cedes the lines that a step needs to stay local. Returns the parts that it freezes while a device holds them.
     fn prepare(&self, step: &Step, change: Change) -> Result<Vec<Range<usize>>, c_int> {
+        if step.old.is_marked() && !step.new.is_marked() {
+            self.remove_markers(&step.range);
+        }
         if step.new.stays_local() {
             return self.cede(&step.range, change).map(|()| Vec::new());
         }
@@ -208,6 +214,19 @@ impl Protection {
         }
         let parts = self.committed_lines(std::slice::from_ref(step)).map(|id| overlap(&id.range(), &step.range));
         Ok(parts.filter(|part| self.is_device_held(part)).collect())
+    }
+
+    /// No page that counts as mapped may be missing once it can be read.
+    fn remove_markers(&self, range: &Range<usize>) {
+        for id in lines_touched(range).map(LineId::new) {
+            let (line, part) = (self.lines.line_at(id.start()), overlap(&id.range(), range));
+            // SAFETY: it takes no page away.
+            unsafe { sys::set_markers(&part, false) };
+            if let Some(mut line) = line {
+                let mapped = line.pages().mapped;
+                line.fill_holes(mapped.within(&pages_of(id, &part).into()));
+            }
+        }
     }
 
     /// Whether a device holds a page in this part of a line.
@@ -285,7 +304,8 @@ impl Protection {
 }
 
 fn plan(ranges: &Ranges, range: &Range<usize>, change: Change) -> Vec<Step> {
-    let step = |(range, old)| Step { range, old, new: change.of(old) };
+    let fence = ranges.fence_for(range);
+    let step = |(range, old)| Step { range, old, new: change.of(old, fence) };
     match change {
         Change::Overlay(..) => vec![step((range.clone(), Attributes::PLAIN))],
         _ => ranges.pieces(range).into_iter().map(step).filter(|step| step.old != step.new).collect(),

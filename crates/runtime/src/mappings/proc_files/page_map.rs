@@ -20,15 +20,18 @@ pub(super) fn address_at(offset: usize) -> usize {
 }
 
 /// The untouched pages of a line that has been written show like its others, as they would in a huge page.
-pub(super) fn serve(transfer: Transfer) -> Result<usize, c_int> {
+pub(super) fn may_hold_bytes(address: usize) -> bool {
+    match is_own(address) {
+        true => cache().home(address) != Home::Zero && !cache().forks.is_wholly_inherited(),
+        false => crate::fork::is_served() || !cache().forks.is_wholly_inherited(),
+    }
+}
+
+pub(super) fn serve(transfer: Transfer, may_hold_bytes: fn(usize) -> bool) -> Result<usize, c_int> {
     let bytes = transfer.by_kernel()?;
     for at in (0..bytes).step_by(ENTRY_BYTES).filter(|_| transfer.intent == Intent::Read) {
         let address = address_at(transfer.offset + at);
-        let may_hold_bytes = match is_own(address) {
-            true => cache().home(address) != Home::Zero && !cache().forks.is_wholly_inherited(),
-            false => crate::fork::is_served() || !cache().forks.is_wholly_inherited(),
-        };
-        if is_far(address) && may_hold_bytes {
+        if is_far(address) && may_hold_bytes(address) {
             let entry = std::ptr::with_exposed_provenance_mut::<u64>(transfer.buffer + at);
             // SAFETY: the kernel has just written there.
             unsafe {
@@ -38,6 +41,15 @@ pub(super) fn serve(transfer: Transfer) -> Result<usize, c_int> {
         }
     }
     Ok(bytes)
+}
+
+/// No filter can pick out the bare `read` that would follow.
+pub(super) fn seek_by_bare_instruction(descriptor: c_int) -> Verdict {
+    if !is_own_file(descriptor, "pagemap") {
+        return Verdict::Proceed;
+    }
+    let why = "a bare `read` would miss the pages that are on the lenders. Use `pread`";
+    Verdict::Return(Err(refuse("a bare `lseek` in /proc/self/pagemap", why, libc::ESPIPE)))
 }
 
 /// `PAGEMAP_SCAN` fails as it does before Linux 6.7, once it could miss pages.
