@@ -344,6 +344,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A loop that mapped and unmapped 1 MiB had become 75 times as slow](bugs/mapping-again-zeroes-by-hand.md)
+- [A `SIGSEGV` that was sent acted although it was blocked](bugs/blocked-sigsegv-reaches-our-thread.md)
 - [A loop that is kept from its cores loses what it has prefetched](bugs/paused-loop-loses-its-sectors.md)
 - [A position-independent Go program without cgo crashes](bugs/go-pie-without-cgo-crashes.md)
 - [Large thread-local variables crashed a job](bugs/large-thread-locals-crash-the-runtime.md)

@@ -10,5 +10,7 @@
   A first draft of the test demanded that a forked child's shared mapping of 2 GB fail under a limit of 300 MB. It does not, as the child lacks some of the runtime's tables and so has that much more room.
 - **Test:** `steps.rs`, in all three positions. `process.rs` demanded the refusal, and now demands success.
 - **Cost:** under such a hard limit a step's tuned libraries run as if untuned, and say so. Each new descriptor takes three more system calls.
-- **Attempts to break it:** after `ulimit -v`, bash could map nothing once it had tried to run a script with no `#!` line. Such a file no longer gets the true limits. **Open:** a limit that another process sets, as by `prlimit --pid`, is not shifted.
+- **Attempts to break it:** after `ulimit -v`, bash could map nothing once it had tried to run a script with no `#!` line. Such a file no longer gets the true limits.
   Limits before numpy, Java, Node, SBCL, Go and three allocators held.
+- **A limit that another process set,** as by `prlimit --pid`, left its target unable to map anything. If the setter has the runtime, it now lifts that limit as for an `exec`, and the target's far heap reads it at each large allocation, which costs two system calls.
+  The test is `another_of_the_jobs_processes_may_set_them`, seen to fail without the fix. **Open** for [a setter without the runtime](../../tests/bugs/prlimit-from-outside-starves-a-process/run): the target is not told, and may not raise a hard limit again.

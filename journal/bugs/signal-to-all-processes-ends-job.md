@@ -12,4 +12,4 @@
 - **Attempts to break it:** A second engineer sent every signal that a program can catch to the job, its forked child, its agent and
   its gatekeeper, and forked again afterwards. Found nothing. A third sent signals 1 to 35 (but `SIGKILL`) and 64 to all three, with the program's action
   the default, a handler, a blocked handler or `sigwait`, and compared with the stock program. Two differ. glibc's private signal 33 is ignored, as in any program with threads.
-  A blocked `SIGSEGV` is taken by one of our threads, which leave it open so that a crash can be prepared for its core dump; that is `blocked-sigsegv-reaches-our-thread` in `tests/bugs`.
+  A blocked `SIGSEGV` [was taken by one of our threads](blocked-sigsegv-reaches-our-thread.md).
