@@ -11,6 +11,8 @@ use rustix_futex_sync::Mutex;
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
+    /// The program's own limit on its memory.
+    most_bytes: fn() -> Option<u64>,
     /// The heap that this process has inherited.
     pub(crate) older: Option<&'static Heap<Self>>,
     /// By their start. The cache can find only an object that has a committed line.
@@ -18,13 +20,17 @@ pub(crate) struct FarMemory {
 }
 
 impl FarMemory {
-    pub(crate) fn new(cache: &'static Cache, older: Option<&'static Heap<Self>>) -> Self {
-        Self { cache, older, objects: Mutex::default() }
+    pub(crate) fn new(
+        cache: &'static Cache,
+        most_bytes: fn() -> Option<u64>,
+        older: Option<&'static Heap<Self>>,
+    ) -> Self {
+        Self { cache, most_bytes, older, objects: Mutex::default() }
     }
 
     /// Fails if the heap would pass the program's own limit on its memory, once it has `more_bytes`.
     fn check_limit(&self, more_bytes: impl Fn() -> usize) -> Result<(), Exhausted> {
-        match crate::limits::most_bytes_now() {
+        match (self.most_bytes)() {
             Some(limit) if self.cache.space.committed_bytes().saturating_add(more_bytes()) as u64 > limit => {
                 Err(Exhausted("the process has reached its own limit (`ulimit -v` or `-d`)".into()))
             }

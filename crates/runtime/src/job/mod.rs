@@ -193,7 +193,7 @@ pub(crate) fn start(
         plot_bytes: even_bytes / PLOT_DIVISOR,
         bitmap_bytes: budget_bytes / BITMAP_DIVISOR,
     };
-    let heap = Heap::new(config, FarMemory::new(cache, HEAP.get()))?;
+    let heap = Heap::new(config, FarMemory::new(cache, crate::limits::most_bytes_now, HEAP.get()))?;
     let heap = HEAP.set(heap);
     std::thread::Builder::new().name("farside-trim".into()).spawn(move || {
         loop {
