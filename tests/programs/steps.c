@@ -28,6 +28,10 @@ static long bare(long number, long a, long b, long c, long d) {
 
 static void *nothing(void *unused) { return unused; }
 
+static void *wait_for_ever(void *unused) {
+  for (;;) pause();
+}
+
 static void await(long child) {
   int status;
   if (child) exit(child < 0 || waitpid(child, &status, 0) < 0 || status);
@@ -55,6 +59,16 @@ int main(int count, char **deeds) {
       printf("%s: %ld\n", deed, sum);
     } else if (IS("map")) {
       SHOW(mmap(NULL, n * MIB, access, anonymous, -1, 0));
+    } else if (IS("reserve")) {
+      far = mmap(NULL, n * MIB, PROT_NONE, anonymous, -1, 0);
+      SHOW(mprotect(far, MIB, access) ?: munmap(far + MIB, MIB));
+    } else if (IS("commit")) {
+      SHOW(msync(far + MIB, MIB, MS_ASYNC));
+      SHOW(mmap(far + MIB, MIB, access, anonymous | MAP_FIXED_NOREPLACE, -1, 0));
+      SHOW(mprotect(far += MIB, n * MIB, access));
+      memset(far, 7, n * MIB);
+    } else if (IS("sbrk")) {
+      far = memset(sbrk(n * MIB), 7, n * MIB);
     } else if (IS("share")) {
       SHOW(mmap(NULL, n * MIB, access, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     } else if (IS("fork")) {
@@ -69,6 +83,8 @@ int main(int count, char **deeds) {
       pthread_t thread;
       printf("%d\n", pthread_create(&thread, NULL, nothing, NULL) ?: pthread_join(thread, NULL));
       SHOW(setgid(getgid()));
+    } else if (IS("lasting_thread")) {
+      SHOW(pthread_create(&(pthread_t){0}, NULL, wait_for_ever, NULL));
     } else if (IS("soft_files")) {
       limit(deed, RLIMIT_NOFILE, n, 0);
     } else if (IS("files")) {

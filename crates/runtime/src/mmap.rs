@@ -12,7 +12,7 @@ use farside_gate::{Call, MIN_FAR_BYTES, Verdict, bypass};
 
 use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller, hookable};
-use crate::job::{is_for_far_memory, local_ranges};
+use crate::job::{is_for_far_memory, is_mapping_for_far_memory, local_ranges};
 use crate::mappings::{self, MAX_CHUNK_BYTES};
 use crate::mode::Mode;
 use crate::syscalls::{make, returned};
@@ -100,7 +100,7 @@ pub(crate) fn serve_stopped(call: &Call) -> Option<Verdict> {
     let [address, bytes, new_bytes, ..] = call.arguments;
     let result = match call.number {
         _ if Mode::get() != Mode::Far => None,
-        libc::SYS_mmap if maps_heap(call) && is_for_far_memory(bytes) => Some(map_far(call)),
+        libc::SYS_mmap if maps_heap(call) && is_mapping_for_far_memory(bytes, call.int(2)) => Some(map_far(call)),
         libc::SYS_mmap
             if maps_much(call) && call.int(3) & libc::MAP_FIXED == 0 && !call.places_code_at_a_usual_address() =>
         {
@@ -131,7 +131,7 @@ pub(crate) unsafe extern "C" fn mmap_for(
 ) -> c_long {
     let call = Call::new(libc::SYS_mmap, &[address, bytes, word(protection), word(flags), word(descriptor), offset]);
     let (is_heap, thread) = (maps_heap(&call) && caller.is_program(), Thread::current());
-    if is_heap && thread.maps_for_program() && is_for_far_memory(bytes) {
+    if is_heap && thread.maps_for_program() && is_mapping_for_far_memory(bytes, call.int(2)) {
         return returned(thread.inside(|| map_far(&call)));
     }
     let is_much = caller.is_program() && maps_much(&call);

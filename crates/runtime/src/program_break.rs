@@ -38,7 +38,7 @@ export_with_caller!(__sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
 /// The far break, or `None` if this process uses the kernel's.
 fn far_break() -> Option<Result<usize, c_int>> {
     let (thread, is_reserved) = (Thread::current(), BREAK.load(Relaxed) != 0);
-    if !is_reserved && (IS_KERNELS.load(Relaxed) || !job::wake_for_far_memory()) {
+    if !is_reserved && (IS_KERNELS.load(Relaxed) || !job::wake_for_addresses()) {
         IS_KERNELS.store(JOB.get().is_some(), Relaxed);
         return None;
     }

@@ -14,13 +14,14 @@ use crate::mode::{self, Mode};
 use crate::signals::SIGSETXID;
 use crate::symbols::Library;
 use crate::thread::Thread;
+use crate::withheld::Withheld;
 use crate::{descriptors, fork, ids, own_threads, pthread};
 
 thread_local!(static IS_LEFT_BEHIND: Cell<bool> = const { Cell::new(false) });
 
 /// Says whether the runtime has retreated. It can if the program has one thread, which is the caller, or waits for the caller's verdict.
 pub(crate) fn retreat() -> bool {
-    let is_small = |job: &&job::Job| Mode::get() == Mode::Far && job.is_this_process() && !job.place.is_far();
+    let is_small = |job: &&job::Job| Mode::get() == Mode::Far && job.is_this_process() && job::is_small(job);
     let Some(job) = JOB.get().filter(is_small) else { return false };
     let _signals = SignalMask::block();
     Thread::current().inside(|| {
@@ -28,7 +29,18 @@ pub(crate) fn retreat() -> bool {
         // The C library's own signal is the only one that our threads take.
         let may = pthread::is_only_thread() && !fork::is_served() && ids::wrap_handler();
         let end = || own_threads::end_others(SIGSETXID);
-        let Some(ended) = may.then(|| fork::in_place(end)).flatten() else { return false };
+        let end = || match job.place.is_far() {
+            true => {
+                job.cache.forks.while_wholly_inherited(|| job::is_small(job).then(|| fork::in_place(end))?).inspect(
+                    |_| {
+                        farside_cache::set_inherited(true);
+                        Withheld::hold().unmap_holes();
+                    },
+                )
+            }
+            false => fork::in_place(end),
+        };
+        let Some(ended) = may.then(end).flatten() else { return false };
         pthread::forget_threads(ended);
         job.place.seat.is_leaving.store(true, SeqCst);
         IS_LEFT_BEHIND.set(own_threads::is_own_thread());
@@ -69,7 +81,7 @@ pub(crate) fn make_way_for(call: &Call) {
     let Some(unused) = JOB.get().map(|job| job.cache.space.untouched()) else { return };
     let is_far = start < unused.end && start.saturating_add(bytes) > farside_abi::FAR_BASE;
     let unused = match JOB.get() {
-        Some(job) if is_far && retreat() => job.cache.addresses(),
+        Some(job) if is_far && !job.place.is_far() && retreat() => job.cache.addresses(),
         _ if is_far && start.saturating_add(bytes) > unused.start && fork::is_small_child() => unused,
         _ => return,
     };

@@ -112,8 +112,18 @@ impl Withheld {
 
     /// In a forked child that is served: unmaps what it was not to get. It allocates nothing.
     pub(crate) fn unmap_in_child(&mut self) {
-        let unmapped = std::mem::ManuallyDrop::new([CHILDREN, HOLES].map(|kind| std::mem::take(&mut self.0[kind])));
-        for range in unmapped.iter().flat_map(RangeSet::iter) {
+        self.unmap(CHILDREN);
+        self.unmap_holes();
+    }
+
+    /// Call it once no cache serves them any more.
+    pub(crate) fn unmap_holes(&mut self) {
+        self.unmap(HOLES);
+    }
+
+    fn unmap(&mut self, kind: usize) {
+        let unmapped = std::mem::ManuallyDrop::new(std::mem::take(&mut self.0[kind]));
+        for range in unmapped.iter() {
             // SAFETY: the program has asked for that.
             let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[range.start, range.len()])) };
         }

@@ -98,6 +98,18 @@ fn or_confine_itself_or_fork_by_a_bare_instruction() {
 }
 
 #[test]
+fn it_is_still_small_with_a_break_or_a_reservation() {
+    for deeds in
+        ["sbrk=1 users touch fork touch sbrk=20", "reserve=999 touch bare_fork touch", "sbrk=1 no_network touch"]
+    {
+        as_in_a_plain_run("", &[STEP, WORKER], deeds);
+    }
+    for deeds in ["sbrk=1 own_files touch sbrk=120 touch", "reserve=999 touch own_files touch commit=120 fork touch"] {
+        assert!(as_in_a_plain_run("", &[STEP, WORKER], deeds) >= 100 << 20, "{deeds}");
+    }
+}
+
+#[test]
 fn a_step_with_far_memory_is_told_why_it_cannot_enter_a_namespace() {
     let (program, cluster) = (Program::compile("steps.c", &["-pthread"]).stock, Cluster::start(3, "64MiB"));
     if command(&program).arg("users").success() != "users: 0\n" {

@@ -89,6 +89,12 @@ impl Forks {
         self.lines.start_intercepting(&self.lines.lock_layout());
     }
 
+    /// Runs `work` if far memory has never left the machine, and keeps that so meanwhile.
+    pub fn while_wholly_inherited<T>(&self, work: impl FnOnce() -> Option<T>) -> Option<T> {
+        let _layout = self.lines.lock_layout();
+        self.is_wholly_inherited().then(work)?
+    }
+
     /// Evicts what a child would inherit beyond `most_bytes`, as far as that will go. Whole lines go first, as the pages of split ones
     /// were asked for one by one.
     pub fn lighten(&self, most_bytes: usize) {

@@ -22,11 +22,17 @@ static CANDIDATE: AtomicU32 = AtomicU32::new(0);
 /// This worker allocates nothing far. It uses the lenders only for the copies that its syncs make.
 static STAYS_LOCAL: AtomicBool = AtomicBool::new(false);
 
+/// This child has woken [for addresses](wake_for_addresses).
+static HAS_WOKEN_EARLY: AtomicBool = AtomicBool::new(false);
+/// It may have far blocks, or adopted lines.
+static IS_LARGE: AtomicBool = AtomicBool::new(false);
+
 thread_local!(static IS_MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
 
 /// Call it in the child of the C library's `fork`. After any other fork, that library's locks may be held for good.
 pub(crate) fn allow_worker() {
     ALLOCATED_BYTES.store(0, Relaxed);
+    [&HAS_WOKEN_EARLY, &IS_LARGE].iter().for_each(|flag| flag.store(false, Relaxed));
     CANDIDATE.store(if CANDIDATE.load(Relaxed) == u32::MAX { u32::MAX } else { std::process::id() }, Relaxed);
     IS_MAIN_THREAD.set(true);
 }
@@ -50,6 +56,7 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
     };
     match Mode::get() {
         Mode::Far if STAYS_LOCAL.load(Relaxed) => false,
+        Mode::Far if has_only_addresses() => (!is_small(job) || has_grown()) && wake_for_far_memory(),
         Mode::Far => job.place.has_woken().unwrap_or_else(|| has_grown() && wake_for_far_memory()),
         Mode::Forked => {
             (has_grown() || IS_MAIN_THREAD.get() && may_become_worker() && meter::has_grown(job))
@@ -68,7 +75,34 @@ pub(crate) fn look_for_growth() {
 }
 
 /// Lets this process have far memory, however small it is. False if it has to stay local.
-pub(crate) fn wake_for_far_memory() -> bool {
+fn wake_for_far_memory() -> bool {
+    IS_LARGE.store(true, Relaxed);
+    wake()
+}
+
+/// The same for a break or a reservation, which must lie in far memory from the start, and may never be used. A small child stays small.
+pub(crate) fn wake_for_addresses() -> bool {
+    if Mode::get() == Mode::Forked || JOB.get().is_some_and(|job| !job.place.is_far()) {
+        HAS_WOKEN_EARLY.store(true, Relaxed);
+    }
+    wake()
+}
+
+/// Like [`is_for_far_memory`], for a new mapping.
+pub(crate) fn is_mapping_for_far_memory(bytes: usize, protection: i32) -> bool {
+    if protection == libc::PROT_NONE && bytes > SMALL_BYTES { wake_for_addresses() } else { is_for_far_memory(bytes) }
+}
+
+/// Whether this child has no far block, and little else in far memory.
+pub(crate) fn is_small(job: &Job) -> bool {
+    !job.place.is_far() || has_only_addresses() && job.cache.space.committed_bytes() <= SMALL_BYTES
+}
+
+fn has_only_addresses() -> bool {
+    HAS_WOKEN_EARLY.load(Relaxed) && !IS_LARGE.load(Relaxed)
+}
+
+fn wake() -> bool {
     let thread = Thread::current();
     if !thread.is_inside() {
         expect_growth();
@@ -78,7 +112,9 @@ pub(crate) fn wake_for_far_memory() -> bool {
 
 /// Whether a worker may adopt what it has inherited. One that nobody serves is not woken for that, as its runtime may be retreating.
 pub(crate) fn wake_for_adoption(job: &Job, is_served: bool) -> bool {
-    !STAYS_LOCAL.load(Relaxed) && (job.place.is_far() || is_served && job.wake())
+    let may = !STAYS_LOCAL.load(Relaxed) && (job.place.is_far() || is_served && job.wake());
+    IS_LARGE.fetch_or(may, Relaxed);
+    may
 }
 
 /// Whether a forked child, or one of its own children, could yet have far memory.
