@@ -1,6 +1,6 @@
 # A step without far memory had a job's limits
 
-**Status:** mended for a step with one thread. One with several still meets the refusals, as another of its threads may be inside the runtime.
+**Status:** mended for a step with one thread. One with several still meets the refusals, as another of its threads may be inside the runtime: [an expected failure](../../tests/bugs/step-with-threads-has-a-jobs-limits/run) shows that.
 
 - **Found by:** a test of scripts from outside, and a reading of the tests that keep children local.
 - **How it showed:** `unshare -r` and `nsenter -m` failed with `EINVAL` as steps. A step could not map at a far address, make a 32-bit call, fork by a bare instruction or forbid itself sockets.
@@ -10,3 +10,5 @@
   Wrong guesses: that the step could start again without being allowed to, and that the gate's mark had gone as it does at a fork.
 - **Test:** `steps.rs`. `children_stay_ordinary`, `a_child_that_outlives_the_job_stays_ordinary` and the 32-bit test run under the default options again.
 - **Cost:** a step that has retreated runs tuned libraries as if untuned.
+- **A step that had called `sbrk`, or reserved over 8 MiB of addresses,** met the refusals too, as both woke it for good. It now [stays small](../../crates/runtime/src/job/growth.rs) until it has opened or allocated 8 MiB, and until then its blocks are the C library's.
+  Its runtime may retreat while nothing has been evicted, just as such a heap is inherited whole. The test is `it_is_still_small_with_a_break_or_a_reservation`, seen to fail without the fix.
