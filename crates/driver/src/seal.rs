@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use object::read::elf::{ElfFile64, SectionHeader};
-use object::{LittleEndian, Object, ObjectKind, ObjectSection, ObjectSymbol, RelocationTarget, elf};
+use object::{LittleEndian, Object, ObjectKind, ObjectSection, ObjectSegment, ObjectSymbol, RelocationTarget, elf};
 use twox_hash::XxHash3_64;
 
 /// A seal that says nothing, like those of the objects that clang links at once.
@@ -41,6 +41,18 @@ pub fn is_broken(contents: &[u8], section: &str) -> bool {
     let text = file.section_by_name(section).and_then(|section| section.data().ok()).unwrap_or_default();
     let mut seals = memchr::memmem::find_iter(text, PREFIX).filter_map(|start| text.get(start..start + OPEN.len()));
     seals.any(|seal| seal != OPEN.as_bytes() && seal != closed(&file).as_bytes())
+}
+
+/// Whether something follows all that the file's headers describe, as after `cat job settings.zip`.
+pub fn has_appendix(contents: &[u8]) -> bool {
+    let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return false };
+    let headers =
+        (file.elf_header().e_shoff.get(LittleEndian), size_of_val(file.elf_section_table().iter().as_slice()) as u64);
+    let ranges = file.sections().filter_map(|it| it.file_range()).chain(file.segments().map(|it| it.file_range()));
+    let end =
+        ranges.chain([headers]).filter_map(|(start, bytes)| usize::try_from(start.saturating_add(bytes)).ok()).max();
+    // Tools pad with zeros.
+    end.and_then(|end| contents.get(end..)).is_some_and(|rest| rest.iter().any(|&byte| byte != 0))
 }
 
 /// It leaves out order, debug information and what tells the loader where to look, which `strip` and installers change.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::line::{self, Product};
 use super::member;
+use super::named::Named;
 
 /// An image is large if it has this much bitcode, or one module that would keep a single core busy as long.
 const LARGE_TOTAL_BYTES: usize = 32 << 20;
@@ -60,6 +61,8 @@ pub enum Part {
         /// Where it was when the program was first linked.
         path: PathBuf,
     },
+    /// A file that the next link will read again, because of some other part.
+    Named(Named),
 }
 
 impl Bundle {

@@ -2,8 +2,11 @@
 //!
 //! Nothing here fails: what cannot be found or read stays on the line as it was, and lld reports it.
 
+use std::collections::HashSet;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use memchr::memmem;
 use object::elf::{DT_SONAME, ET_DYN, ET_REL, FileHeader64};
 use object::read::archive::ArchiveFile;
 use object::read::elf::{Dyn, FileHeader};
@@ -12,6 +15,7 @@ use object::{Endianness, LittleEndian};
 use super::bundle::{Bundle, Part};
 use super::line::{self, REPORTS, Word};
 use super::member;
+use super::named::Named;
 
 /// Files here are installed, not built, and are expected to be there still when the program is tuned.
 const SYSTEM_FOLDERS: &[&str] = &["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib"];
@@ -46,6 +50,8 @@ struct Collector {
     mode: Mode,
     saved_modes: Vec<Mode>,
     parts: Vec<Part>,
+    /// The files that [`Self::name`] has seen. Scripts can name each other.
+    named: HashSet<PathBuf>,
 }
 
 /// The link that `words` describe, free of the build folder.
@@ -86,14 +92,25 @@ impl Collector {
             "pop-state" => self.mode = self.saved_modes.pop().unwrap_or(self.mode),
             _ if FOR_THIS_LINK_ONLY.contains(&name) || REPORTS.contains(&name) => return Some(Vec::new()),
             _ if READS_A_FILE.contains(&name) => {
-                return Some(vec![Part::File { prefix: format!("--{name}="), contents: std::fs::read(value).ok()? }]);
+                let contents = std::fs::read(value).ok()?;
+                // Other scripts name the line's own objects, to place their sections.
+                if name == "script" && [&b"INPUT"[..], b"GROUP"].iter().any(|it| memmem::find(&contents, it).is_some())
+                {
+                    self.name_inputs_of_script(Path::new(value), &contents);
+                }
+                return Some(vec![Part::File { prefix: format!("--{name}="), contents }]);
             }
             _ => {}
         }
         None
     }
 
-    fn library(&self, name: &str) -> Option<Vec<Part>> {
+    fn library(&mut self, name: &str) -> Option<Vec<Part>> {
+        let (path, file_name) = self.find_library(name)?;
+        self.file(&path, &file_name)
+    }
+
+    fn find_library(&self, name: &str) -> Option<(PathBuf, String)> {
         let file_names = match name.strip_prefix(':') {
             Some(exact) => vec![exact.to_owned()],
             None if self.mode.is_static => vec![format!("lib{name}.a")],
@@ -101,17 +118,47 @@ impl Collector {
         };
         let mut candidates =
             self.library_folders.iter().flat_map(|folder| file_names.iter().map(move |name| (folder.join(name), name)));
-        let (path, file_name) = candidates.find(|(path, _)| path.is_file())?;
-        self.file(&path, file_name)
+        candidates.find(|(path, _)| path.is_file()).map(|(path, name)| (path, name.clone()))
+    }
+
+    /// Notes a file that the next link will read again, if any of it becomes part of the program.
+    fn name(&mut self, path: &Path) -> Option<()> {
+        if !self.named.insert(path.into()) || !self.mode.is_binary && is_shared_library(path) {
+            return None;
+        }
+        let contents = std::fs::read(path).ok()?;
+        if self.mode.is_binary || ArchiveFile::parse(&*contents).is_ok() || elf_type(&contents).is_some() {
+            self.parts.push(Part::Named(Named::new(path, &contents)?));
+        } else {
+            self.name_inputs_of_script(path, &contents);
+        }
+        Some(())
+    }
+
+    fn name_inputs_of_script(&mut self, script: &Path, contents: &[u8]) {
+        let text = String::from_utf8_lossy(contents);
+        for word in text.split(|it: char| it.is_whitespace() || "(),\"".contains(it)) {
+            let is_input = [".a", ".o", ".so", ".ld"].iter().any(|ending| word.ends_with(ending));
+            let path = match word.strip_prefix("-l") {
+                Some(name) => self.find_library(name).map(|(path, _)| path),
+                None if is_input => {
+                    let searched = self.library_folders.iter().map(|folder| folder.join(word));
+                    [script.with_file_name(word), word.into()].into_iter().chain(searched).find(|path| path.is_file())
+                }
+                None => None,
+            };
+            path.and_then(|path| self.name(&path));
+        }
     }
 
     /// A shared library without a soname goes by `loader_name`.
-    fn file(&self, path: &Path, loader_name: &str) -> Option<Vec<Part>> {
+    fn file(&mut self, path: &Path, loader_name: &str) -> Option<Vec<Part>> {
         // The system's objects that are linked whether or not they are wanted must keep their places among the others.
         let has_ending = |ending| path.extension().is_some_and(|extension| extension == ending);
         let is_objects = has_ending("o") || (has_ending("a") && self.mode.is_whole_archive);
         // The symbols of a binary input are named after its path, so it cannot be moved.
         if (is_system(path) && !is_objects) || self.mode.is_binary {
+            self.name(path);
             return None;
         }
         let contents = std::fs::read(path).ok()?;
@@ -121,7 +168,10 @@ impl Collector {
         Some(vec![if elf_type(&contents) == Some(ET_DYN) {
             Part::SharedLibrary { name: soname(&contents).unwrap_or_else(|| loader_name.to_owned()), path: path.into() }
         } else {
-            self.object(path, &contents, None).unwrap_or(Part::File { prefix: String::new(), contents })
+            self.object(path, &contents, None).unwrap_or_else(|| {
+                self.name_inputs_of_script(path, &contents);
+                Part::File { prefix: String::new(), contents }
+            })
         }])
     }
 
@@ -158,6 +208,12 @@ impl Collector {
 /// Whether a file or a folder is the machine's, and so is named and not stored.
 pub fn is_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
+}
+
+fn is_shared_library(path: &Path) -> bool {
+    let mut header = vec![0; size_of::<FileHeader64<LittleEndian>>()];
+    std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut header)).is_ok()
+        && elf_type(&header) == Some(ET_DYN)
 }
 
 fn elf_type(contents: &[u8]) -> Option<u16> {

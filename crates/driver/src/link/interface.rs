@@ -14,6 +14,13 @@ use super::structors::Structors;
 
 type File<'a> = ElfFile64<'a, LittleEndian>;
 
+/// How the names begin of the unloaded sections that compilers, linkers and packagers make.
+#[rustfmt::skip]
+const TOOLS_SECTIONS: &[&str] = &[
+    ".BTF", ".GCC", ".comment", ".ctf", ".debug", ".farside", ".gdb", ".gnu", ".llvm", ".note", ".rel", ".shstrtab", ".stab",
+    ".strtab", ".symtab", ".zdebug",
+];
+
 /// The outside of an executable or a shared library.
 #[derive(Clone, Debug, Default)]
 pub struct Interface {
@@ -40,6 +47,10 @@ pub struct Interface {
     exports: BTreeMap<String, String>,
     /// The names of all that it defines for the loader, copies included.
     pub(super) symbols: BTreeSet<String>,
+    /// What it takes from other files, each with its versions.
+    imports: BTreeMap<String, BTreeSet<String>>,
+    /// The sections that are not loaded, and that no tool has made. The program may read them from its file.
+    own_sections: BTreeSet<String>,
 }
 
 impl Interface {
@@ -51,6 +62,9 @@ impl Interface {
         let mut interface = Self { interpreter, ..Self::default() };
         interface.read_dynamic_section(&file)?;
         interface.read_symbols(&file)?;
+        let unloaded = file.sections().filter(|it| it.address() == 0 && it.size() > 0);
+        let names = unloaded.filter_map(|it| it.name().ok().map(str::to_owned));
+        interface.own_sections = names.filter(|name| !TOOLS_SECTIONS.iter().any(|it| name.starts_with(it))).collect();
         Ok(interface)
     }
 
@@ -91,6 +105,10 @@ impl Interface {
         let defined = table.symbols().filter(|symbol| !symbol.is_undefined());
         self.symbols = defined.map(|symbol| text(symbol.name_bytes().unwrap_or_default())).collect();
         let versions = file.elf_section_table().versions(LittleEndian, file.data())?.unwrap_or_default();
+        for symbol in table.symbols().filter(|symbol| symbol.is_undefined() || copies.contains(&symbol.address())) {
+            let version = versions.version(versions.version_index(LittleEndian, symbol.index()))?;
+            self.imports.entry(text(symbol.name_bytes()?)).or_default().extend(version.map(|it| text(it.name())));
+        }
         // An executable's copy of a library's variable is the code generator's choice, and changes nothing.
         for symbol in table.symbols().filter(|symbol| is_export(symbol) && !copies.contains(&symbol.address())) {
             let index = versions.version_index(LittleEndian, symbol.index());
@@ -108,6 +126,12 @@ impl Interface {
     /// The names that it exports, and `other` does not.
     pub fn exports_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a String> {
         self.symbols.difference(&other.symbols)
+    }
+
+    /// The names that it takes from other files than the runtime, and `other` does not.
+    pub fn imports_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
+        let names = self.imports.keys().map(String::as_str);
+        names.filter(|&name| !other.imports.contains_key(name) && !name.starts_with("farside_"))
     }
 
     /// The names that it and `other` do not both export, in the same way.
@@ -155,6 +179,16 @@ impl Interface {
         }
         if let Some(export) = second.exports.keys().find(|&export| !self.exports.contains_key(export)) {
             bail!("it would export {export}");
+        }
+        for (name, old) in &self.imports {
+            if let Some(new) = second.imports.get(name).and_then(|new| new.difference(old).next())
+                && !old.is_empty()
+            {
+                bail!("a shared library has been upgraded, and it would use the new {name}@{new}; link it again");
+            }
+        }
+        if let Some(name) = self.own_sections.difference(&second.own_sections).next() {
+            bail!("it would lose its section {name}; tune it first, and then add that");
         }
         self.structors.check(&second.structors)
     }

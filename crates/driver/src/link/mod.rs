@@ -8,6 +8,7 @@ mod input;
 mod interface;
 mod line;
 mod member;
+mod named;
 pub(crate) mod passes;
 mod relink;
 pub(crate) mod response;

@@ -30,7 +30,7 @@ use clap::Parser;
 use farside_pass::Module;
 use farside_plan::{Document, KeptPlan, Outline, Plan, Profile, Report, Scope};
 
-use crate::link::{Bundle, replace, side_by_side};
+use crate::link::{Bundle, side_by_side};
 use crate::packages::{self, Overlay, Packages};
 use crate::progress::Progress;
 use image::{Contents, Image, Stage};
@@ -331,9 +331,7 @@ impl Tune {
             image.link_tuned(&objects, &sections)
         })?;
         for ((path, tuned), Image { program, .. }) in outputs.zip(linked).zip(images) {
-            let is_in_place = program.is_library && path == program.path;
-            if is_in_place { program.replace_by(&tuned) } else { replace(path, &tuned).map_err(Into::into) }
-                .with_context(|| format!("cannot write {}", path.display()))?;
+            program.publish(&tuned, path).with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(report)
     }

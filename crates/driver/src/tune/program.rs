@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsStr;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::fs::Permissions;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -62,7 +63,7 @@ impl Program {
         Ok((found.into_values().collect(), turns))
     }
 
-    /// Puts the file `new` in a library's place, with the same owners and mode.
+    /// Puts the file `new` in this one's place, with the same owners and mode.
     pub fn replace_by(&self, new: &Path) -> Result<()> {
         ensure!(
             std::fs::read(&self.path)? == self.contents,
@@ -74,6 +75,17 @@ impl Program {
         // Only root may give a file away, and others only to their own groups.
         let _ = (chown(&self.path, None, Some(old.gid())), chown(&self.path, Some(old.uid()), None));
         Ok(())
+    }
+
+    /// Writes the `tuned` form of this file to `path`, which may be its own.
+    pub fn publish(&self, tuned: &Path, path: &Path) -> Result<()> {
+        if std::path::absolute(path)? == std::path::absolute(&self.path)? {
+            return self.replace_by(tuned);
+        }
+        // Nobody may read it who may not read the original.
+        let mode = tuned.metadata()?.mode() & (self.path.metadata().map_or(0, |it| it.mode()) | 0o700);
+        std::fs::set_permissions(tuned, Permissions::from_mode(mode))?;
+        Ok(replace(path, tuned)?)
     }
 
     /// The name of its file.
@@ -91,6 +103,11 @@ impl Program {
         ensure!(
             !seal::is_broken(&self.contents, seal::IN_PROGRAM),
             "the code or data of {} has been edited since it was linked, and tuning would undo that; tune it first, and then edit it",
+            self.path.display()
+        );
+        ensure!(
+            self.section(Bundle::SECTION).is_none() || !seal::has_appendix(&self.contents),
+            "data has been appended to {}, and tuning would lose it; tune it first, and then append that",
             self.path.display()
         );
         self.section(Bundle::SECTION).with_context(|| {
@@ -140,7 +157,10 @@ fn possible_libraries(path: &Path) -> Result<Vec<PathBuf>> {
                 continue;
             }
             let library = Program::open(entry.path().as_os_str())?;
-            if [Bundle::SECTION, Relink::TEMPORARY_SECTION].iter().all(|name| library.section(name).is_none()) {
+            let is_debug_information = library.section(".text").is_some_and(<[u8]>::is_empty);
+            if is_debug_information
+                || [Bundle::SECTION, Relink::TEMPORARY_SECTION].iter().all(|name| library.section(name).is_none())
+            {
                 continue;
             }
         }

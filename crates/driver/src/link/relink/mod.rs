@@ -9,6 +9,7 @@
 
 mod arithmetic;
 mod frames;
+mod imports;
 mod loose;
 
 use std::collections::{HashMap, HashSet};
@@ -206,6 +207,7 @@ impl Relink {
                 argument.push(self.write(&position.to_string(), &contents)?);
                 vec![argument]
             }
+            Part::Named(file) => file.check().map(|()| Vec::new())?,
             // `--as-needed` dropped it, or the file has been edited since.
             Part::SharedLibrary { name, .. } if !self.first.needed.contains(&name) => Vec::new(),
             Part::SharedLibrary { name, .. } => return self.shared_library(&name, libraries.get(&name)),
@@ -378,7 +380,9 @@ impl Relink {
         let objects = objects.into_iter().inspect(|object| copies.extend(member::copies(&object.contents)));
         let line = self.second_line(objects, sections, &path, !self.is_library)?;
         let output = self.link_as("linked", &line)?;
-        self.first.clone().without(&copies).check(&Interface::of(&fs::read(&output)?)?.without(&copies))?;
+        let second = Interface::of(&fs::read(&output)?)?.without(&copies);
+        self.first.clone().without(&copies).check(&second)?;
+        self.check_new_imports(&second)?;
         if !self.first.structors.are_distinct() {
             self.structors_of(&self.first_line)?.check(&self.structors_of(&line)?)?;
         }
