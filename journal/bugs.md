@@ -318,6 +318,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## A tuned program was not the program that was built
 
+- [Tuning in place undoes a program's rebuild](bugs/tuning-in-place-undoes-a-programs-rebuild.md)
+- [Tuning drops data that was appended to a program](bugs/tuning-drops-appended-data.md)
+- [Tuning binds to the new functions of an upgraded library](bugs/tuning-binds-to-an-upgraded-library.md)
+- [Tuning reads installed archives and embedded files anew](bugs/tuning-reads-link-inputs-anew.md)
 - [Under two settings of a profile, the last bit of Rust's `powf` still differed](bugs/rusts-powers-differ-under-some-profiles.md)
 - [In Rust, each level of a recursion gained the variables of another crate's function](bugs/rust-recursion-gains-another-crates-variables.md)
 - [Tuning a library undid its rebuild, opened it to all, and broke its other users](bugs/tuning-a-library-in-place.md)
