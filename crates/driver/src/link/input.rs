@@ -128,7 +128,7 @@ impl Collector {
         }
         let contents = std::fs::read(path).ok()?;
         if self.mode.is_binary || ArchiveFile::parse(&*contents).is_ok() || elf_type(&contents).is_some() {
-            self.parts.push(Part::Named(Named::new(path, &contents)?));
+            self.parts.push(Part::Named(Named::new(path, is_system(path), &contents)?));
         } else {
             self.name_inputs_of_script(path, &contents);
         }

@@ -6,8 +6,6 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::input::is_system;
-
 /// Such a file, as the first link saw it.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Named {
@@ -17,10 +15,10 @@ pub struct Named {
 
 impl Named {
     /// `None` for the compiler's and the C library's own archives, whose releases can stand in for each other.
-    pub fn new(path: &Path, contents: &[u8]) -> Option<Self> {
+    pub fn new(path: &Path, is_installed: bool, contents: &[u8]) -> Option<Self> {
         let is_the_compilers = path.iter().any(|folder| folder == "gcc" || folder == "clang");
         let is_glibcs = path.to_string_lossy().ends_with("_nonshared.a") || contents == object::archive::MAGIC;
-        let may_differ = is_system(path) && (is_the_compilers || is_glibcs);
+        let may_differ = is_installed && (is_the_compilers || is_glibcs);
         (!may_differ).then(|| Self { path: path.into(), digest: XxHash3_64::oneshot(contents) })
     }
 
