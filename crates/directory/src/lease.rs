@@ -1,4 +1,7 @@
 //! A key that stays in etcd while its owner lives, and comes back after an outage.
+//!
+//! etcd fails renewals as soon as it is a second behind with its writes, and every lender watches each write. So whoever has failed
+//! keeps its lease if that has lasted, and writes nothing that is there already. Otherwise a large cluster would never let etcd catch up.
 
 use std::time::Duration;
 
@@ -38,7 +41,7 @@ impl<R: Clone + PartialEq + Send + Sync + 'static> Registration<R> {
         let (sender, record) = watch::channel(record);
         let mut holder = Holder::new(connection, record, entries, Some(Instant::now()));
         let (settles_at, written) = (holder.settles_at.subscribe(), holder.written.subscribe());
-        let lease = holder.grant().await?;
+        let lease = holder.register(&mut None).await?;
         Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at, written })
     }
 
@@ -48,7 +51,7 @@ impl<R: Clone + PartialEq + Send + Sync + 'static> Registration<R> {
         let mut holder = Holder::new(connection, record, entries, None);
         let (settles_at, written) = (holder.settles_at.subscribe(), holder.written.subscribe());
         let task = runtime.spawn(async move {
-            let lease = holder.await_grant().await;
+            let lease = holder.await_lease(None).await;
             holder.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
             holder.hold(lease).await;
         });
@@ -106,9 +109,11 @@ struct Holder<R> {
     entries: fn(&R) -> Vec<Entry>,
     settles_at: watch::Sender<Option<Instant>>,
     written: watch::Sender<Written<R>>,
+    /// The record of the last write, and any one other that has been tried since. Such a try may still land, until a write fences it off.
+    tried: Vec<R>,
 }
 
-impl<R: Clone> Holder<R> {
+impl<R: Clone + PartialEq> Holder<R> {
     fn new(
         connection: Connection,
         record: watch::Receiver<R>,
@@ -121,18 +126,36 @@ impl<R: Clone> Holder<R> {
             entries,
             settles_at: watch::Sender::new(settles_at),
             written: watch::Sender::new(None),
+            tried: Vec::new(),
         }
     }
 
-    async fn grant(&mut self) -> Result<i64, Error> {
-        let (mut client, lease) = self.connection.grant(LEASE_TIME).await?;
+    /// Has the entries stand under the `latest` lease, which is replaced if it has lapsed.
+    async fn register(&mut self, latest: &mut Option<i64>) -> Result<i64, Error> {
+        let (mut client, lease) = match *latest {
+            Some(lease) if self.renew_once(lease).await? => (self.connection.client().await?, lease),
+            _ => self.connection.grant(LEASE_TIME).await?,
+        };
+        *latest = Some(lease);
         self.write(&mut client, lease).await?;
         Ok(lease)
     }
 
-    async fn await_grant(&mut self) -> i64 {
+    /// False if the lease has lapsed.
+    async fn renew_once(&self, lease: i64) -> Result<bool, Error> {
+        let mut client = self.connection.client().await?;
+        let renewal = async {
+            match client.lease_keep_alive(lease).await {
+                Err(etcd_client::Error::LeaseKeepAliveError(_)) => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        };
+        self.connection.bounded(renewal).await
+    }
+
+    async fn await_lease(&mut self, mut latest: Option<i64>) -> i64 {
         loop {
-            match self.grant().await {
+            match self.register(&mut latest).await {
                 Ok(lease) => return lease,
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
@@ -148,28 +171,48 @@ impl<R: Clone> Holder<R> {
     }
 
     async fn write(&mut self, client: &mut Client, lease: i64) -> Result<(), Error> {
+        let record = self.record.borrow_and_update().clone();
+        let outcome = self.write_unless_there(&record, client, lease).await;
+        self.written.send_replace(matches!(outcome, Ok(()) | Err(Error::Full)).then_some((record, outcome.is_ok())));
+        outcome
+    }
+
+    async fn write_unless_there(&mut self, record: &R, client: &mut Client, lease: i64) -> Result<(), Error> {
+        let entries = (self.entries)(record);
+        if !self.tried.contains(record) {
+            self.tried.truncate(1);
+            self.tried.push(record.clone());
+        } else if self.tried.len() == 1 && self.are_there(&entries, client, lease).await? {
+            return Ok(());
+        }
         let put = |(key, value, is_leased): Entry| {
             let value = signed::sign(&self.connection.secret, &key, &value);
             TxnOp::put(key, value, is_leased.then(|| PutOptions::new().with_lease(lease)))
         };
-        let record = self.record.borrow_and_update().clone();
-        let entries = (self.entries)(&record);
         let write = access::change(client, &entries[0].0, |_| entries.iter().cloned().map(put).collect());
-        let outcome = self.connection.bounded(write).await;
-        self.written.send_replace(matches!(outcome, Ok(()) | Err(Error::Full)).then_some((record, outcome.is_ok())));
-        outcome
+        self.connection.bounded(write).await?;
+        self.tried = vec![record.clone()];
+        Ok(())
+    }
+
+    async fn are_there(&self, entries: &[Entry], client: &mut Client, lease: i64) -> Result<bool, Error> {
+        let keys = Vec::from_iter(entries.iter().map(|(key, ..)| key.clone()));
+        let pairs = access::read_keys(&self.connection, client, &keys, 0).await?;
+        let found = pairs.iter().filter_map(|pair| {
+            signed::open(&self.connection.secret, pair).map(|(key, value)| (key, value, pair.lease() == lease))
+        });
+        Ok(found.eq(entries.iter().cloned()))
     }
 
     async fn hold(mut self, mut lease: i64) {
         loop {
             let Err(error) = self.renew(lease).await;
             tracing::warn!(%error, "the lease could not be renewed; carrying on, and trying again");
-            // A new lease takes the key over from the old one, whether or not that one has lapsed.
             self.settles_at.send_replace(None);
             while self.announce_settling().await.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
-            lease = self.await_grant().await;
+            lease = self.await_lease(Some(lease)).await;
             self.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
             tracing::info!("registered with the directory again");
             sleep(RETRY_PAUSE).await;

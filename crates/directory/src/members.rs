@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 use crate::LEASE_TIME;
 use crate::mirror::{self, Mirror};
-use crate::records::Lenders;
+use crate::records::{self, LenderRecord, Lenders};
 
 /// Every lender reads the whole list, so the time between two readings grows by this for each member.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(4);
@@ -68,11 +68,12 @@ impl MemberWatch {
         roster.filter(|it| !members.contains(&it.id)).cloned().collect()
     }
 
-    /// It is as of the latest news, and `None` while etcd is out of reach.
+    /// It does not wait for the news, and is `None` while etcd is out of reach.
     pub fn standing(&self, member: &Member) -> Option<Standing> {
-        let Lenders { roster, alive } = self.lenders.as_ref()?;
-        let place = roster.binary_search_by_key(&member.address, |record| record.member.address).ok();
-        Some(match place.map(|place| roster[place].member.id).filter(|id| alive.contains(id)) {
+        let mirror = self.mirror.borrow();
+        let entries = mirror.as_ref()?;
+        let record = records::decode::<LenderRecord>(entries, &records::roster_key(member.address));
+        Some(match record.map(|it| it.member.id).filter(|&id| entries.contains_key(&records::alive_key(id))) {
             Some(id) if id == member.id => Standing::Listed,
             Some(_) => Standing::Displaced,
             None => Standing::Missing,

@@ -140,6 +140,34 @@ fn registrations_come_back_after_etcd_lost_everything() {
     assert_eq!(directory.watch_members(Vec::new()).next_change(), [lender(1, 7400).member]);
 }
 
+/// Every lender watches each write, and an overloaded etcd fails all renewals at once.
+#[test]
+fn a_failed_renewal_changes_no_entry_that_is_still_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    let registration = directory.register_lender(&lender(1, 7400)).unwrap();
+    let pairs = |etcd: &LocalEtcd| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut client = etcd_client::Client::connect([etcd.address()], None).await.unwrap();
+            let all = etcd_client::GetOptions::new().with_prefix();
+            let answer = client.get("/farside/1/lenders/", Some(all)).await.unwrap();
+            Vec::from_iter(answer.kvs().iter().map(|pair| (pair.mod_revision(), pair.lease())))
+        })
+    };
+    // This etcd may lose its last writes, and on a busy machine a lease may lapse.
+    let stays = |_| {
+        let (before, settled_since) = (pairs(&etcd), registration.settled_since());
+        etcd.kill();
+        etcd.restart().unwrap();
+        while registration.settled_since() <= settled_since {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        before.len() == 2 && pairs(&etcd) == before
+    };
+    assert!((0..5).any(stays));
+}
+
 #[test]
 fn dead_endpoints_are_passed_over_and_named_when_all_are_dead() {
     let folder = tempfile::tempdir().unwrap();

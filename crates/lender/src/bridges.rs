@@ -12,7 +12,7 @@ use farside_wire::control::{self, Padding};
 use farside_wire::handshake::Role;
 
 use crate::caretaker::PATIENCE;
-use crate::dial::dial_by;
+use crate::dial::dial;
 use crate::hearsay::Word;
 use crate::report::receive;
 use crate::state::State;
@@ -26,7 +26,7 @@ pub(crate) fn seek(state: &Arc<State>, lender: LenderId, address: SocketAddr) {
     let own = Arc::clone(state);
     let search = move || {
         let probe = |bridge| -> io::Result<Padding> {
-            let mut stream = dial_by(bridge, lender, address, &own.config.secret, Role::Caretaker, PATIENCE)?;
+            let mut stream = dial(bridge, lender, address, &own.config.secret, Role::Caretaker, PATIENCE)?;
             stream.write_all(&control::encode(&Word::Probe(Padding)))?;
             stream.flush()?;
             receive(&mut stream, &mut Vec::new())

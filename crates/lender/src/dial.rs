@@ -18,19 +18,9 @@ pub fn bridge_pass(lender: LenderId, secret: &Secret) -> [u8; BRIDGE_PASS_BYTES]
     std::array::from_fn(|index| signature.as_bytes()[index])
 }
 
-/// Connects to `lender` and shakes hands. Every step, and every later read or write, fails after `timeout` of silence.
+/// Connects to `lender`, over a [bridge](crate::bridges) if one is given, and shakes hands.
+/// Every step, and every later read or write, fails after `timeout` of silence.
 pub(crate) fn dial(
-    lender: LenderId,
-    address: SocketAddr,
-    secret: &Secret,
-    role: Role,
-    timeout: Duration,
-) -> io::Result<Stream> {
-    dial_by(None, lender, address, secret, role, timeout)
-}
-
-/// Likewise, but over a [bridge](crate::bridges) if one is given.
-pub(crate) fn dial_by(
     bridge: Option<SocketAddr>,
     lender: LenderId,
     address: SocketAddr,

@@ -1,22 +1,27 @@
 //! A lender that is cut off from the directory is still a lender. Those that can read the directory call it, and tell it who there is
 //! and what operators have ordered. Their caretakers count on it unless such a call has failed.
+//!
+//! When etcd is overloaded, most lenders lose their leases at once. So the whole cluster's calls are bounded, however many are absent.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_wire::handshake::Role;
-use farside_wire::{Member, Orders, control};
+use farside_wire::{LenderId, Member, Orders, control};
 use serde::{Deserialize, Serialize};
 
 use crate::caretaker::{Errand, PATIENCE, Stock};
-use crate::dial::dial_by;
+use crate::dial::dial;
 use crate::report::receive;
-use crate::state::State;
+use crate::state::{Absentee, State};
 
 /// The rest between a lender's calls, for each lender that there is and for at least ten.
 const REST: Duration = Duration::from_millis(100);
+/// After each rest it calls so many that answer, and so many that are mute.
+const MOST_CALLS: usize = 16;
 /// So many fit in a message, even with the longest names of hosts.
 const LENDERS_PER_WORD: usize = 48;
 
@@ -33,10 +38,12 @@ pub(crate) enum Word {
 
 /// The thread ends soon after the lender.
 pub(crate) fn spawn(state: &Arc<State>) -> io::Result<()> {
-    let state = Arc::downgrade(state);
+    let (mut rotas, state) = ([false, true].map(|is_mute| Rota::new(is_mute, state.id)), Arc::downgrade(state));
     let run = move || {
-        while let Some(rest) =
-            state.upgrade().filter(|it| !it.is_stopping.load(Ordering::Acquire)).map(|it| call_absentees(&it))
+        while let Some(rest) = state
+            .upgrade()
+            .filter(|it| !it.is_stopping.load(Ordering::Acquire))
+            .map(|it| call_absentees(&it, &mut rotas))
         {
             std::thread::sleep(rest);
         }
@@ -52,20 +59,52 @@ pub(crate) fn lenders(state: &State, listed: &[Member]) -> Vec<Member> {
     }
     hearsay.clear();
     let absentees = state.absentees.lock();
-    let answering =
-        absentees.values().filter(|it| !it.is_mute && listed.iter().all(|member| member.id != it.member.id));
+    let back = BTreeSet::from_iter(listed.iter().map(|member| member.id).filter(|id| absentees.contains_key(id)));
+    let answering = absentees.values().filter(|it| !it.is_mute && !back.contains(&it.member.id));
     listed.iter().chain(answering.map(|it| &it.member)).cloned().collect()
 }
 
+/// Whose turn it is, among the absentees that are mute or among the others.
+struct Rota {
+    is_mute: bool,
+    last: LenderId,
+    due_at: Instant,
+}
+
+impl Rota {
+    /// Each lender begins behind its `own` id, so that between them they soon call all.
+    fn new(is_mute: bool, own: LenderId) -> Self {
+        Self { is_mute, last: own, due_at: Instant::now() }
+    }
+
+    /// Those of the `absentees`, which are in the order of their ids, to call now. `answering` counts the lenders that are not mute.
+    fn next(&mut self, absentees: &[Absentee], answering: usize, now: Instant) -> Vec<Absentee> {
+        if now < self.due_at {
+            return Vec::new();
+        }
+        let (called, waiting) = absentees.split_at(absentees.partition_point(|it| it.member.id <= self.last));
+        let all = waiting.iter().chain(called).filter(|it| it.is_mute == self.is_mute);
+        self.due_at = now + rest(answering + all.clone().filter(|it| it.is_mute).count());
+        let chosen = Vec::from_iter(all.take(MOST_CALLS).cloned());
+        self.last = chosen.last().map_or(self.last, |it| it.member.id);
+        chosen
+    }
+}
+
+fn rest(lenders: usize) -> Duration {
+    REST.mul_f64(lenders.max(10) as f64)
+}
+
 /// Returns how long to rest.
-fn call_absentees(state: &Arc<State>) -> Duration {
+fn call_absentees(state: &Arc<State>, rotas: &mut [Rota]) -> Duration {
     let lenders = Arc::new(lenders(state, &state.ledger.read().members));
-    let absentees = state.absentees.lock().clone();
-    for (id, absentee) in absentees.into_iter().filter(|&(id, _)| id != state.id) {
+    let absentees = Vec::from_iter(state.absentees.lock().values().filter(|it| it.member.id != state.id).cloned());
+    for absentee in rotas.iter_mut().flat_map(|rota| rota.next(&absentees, lenders.len(), Instant::now())) {
+        let id = absentee.member.id;
         let (secret, bridge) = (state.config.secret.clone(), state.ways.bridge_to(id));
         let (state, lenders) = (Arc::downgrade(state), Arc::clone(&lenders));
         let call = move || {
-            let mut stream = dial_by(bridge, id, absentee.member.address, &secret, Role::Caretaker, PATIENCE)?;
+            let mut stream = dial(bridge, id, absentee.member.address, &secret, Role::Caretaker, PATIENCE)?;
             let others = Vec::from_iter(lenders.iter().filter(|it| it.id != id).cloned());
             let others = others.chunks(LENDERS_PER_WORD).map(|some| Word::Lenders(some.to_vec(), false));
             let words = absentee.orders.map(Word::Orders).into_iter().chain(others);
@@ -81,5 +120,23 @@ fn call_absentees(state: &Arc<State>) -> Duration {
             state.upgrade()?.absentees.lock().get_mut(&id).map(|it| it.is_mute = is_mute)
         });
     }
-    REST.mul_f64(lenders.len().max(10) as f64)
+    rest(lenders.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_of_mute_absentees_is_called_a_few_at_a_time_and_each_in_its_turn() {
+        let absentee = |id| {
+            let address = ([127, 0, 0, 1], 1).into();
+            let member = Member { id: LenderId(id), address, host: String::new(), capacity_bytes: 0, draining: false };
+            Absentee { member, orders: None, is_mute: true }
+        };
+        let (absentees, mut rota) = (Vec::from_iter((0..160).map(absentee)), Rota::new(true, LenderId(70)));
+        let (began, seconds) = (Instant::now(), 10 * rest(160).as_secs());
+        let calls = (0..seconds).flat_map(|second| rota.next(&absentees, 0, began + Duration::from_secs(second)));
+        assert!(calls.map(|it| it.member.id.0).eq((71..160).chain(0..71)));
+    }
 }

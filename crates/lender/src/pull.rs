@@ -27,7 +27,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::access::Access;
 use crate::bridges;
-use crate::dial::dial_by;
+use crate::dial::dial;
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::memory::Region;
@@ -97,7 +97,7 @@ fn fill(state: &State, job: JobId, pull: &Ordered, copy: &Replica<Region>) -> io
         let (done_before, waited) = (done_pieces, patience.min(silence_left));
         // A job that has ordered a pull carries the copy itself if that fails.
         let bridge = state.ways.bridge_to(order.source).filter(|_| pull.asker.is_none());
-        let mut stream = dial_by(bridge, order.source, order.address, &state.config.secret, Role::Pull(job), waited)?;
+        let mut stream = dial(bridge, order.source, order.address, &state.config.secret, Role::Pull(job), waited)?;
         let result = receive_pieces(&mut stream, &mut done_pieces, state, pull, &mut tell_of_progress, copy);
         silence_left = if done_pieces > done_before { order.longest_silence } else { silence_left - waited };
         if silence_left.is_zero() || !result.as_ref().is_err_and(is_silence) {

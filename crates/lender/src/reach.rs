@@ -29,7 +29,7 @@ pub fn unreached<'a>(
     secret: &Secret,
     job: JobId,
 ) -> io::Result<Vec<&'a Member>> {
-    let mut stream = dial(lender.id, lender.address, secret, Role::Control(job, 1), PATIENCE)?;
+    let mut stream = dial(None, lender.id, lender.address, secret, Role::Control(job, 1), PATIENCE)?;
     others.iter().try_for_each(|other| stream.write_all(&control::encode(&Command::Reach(other.id, other.address))))?;
     stream.flush()?;
     let (mut unreached, mut received, mut accepted) = (others.to_vec(), Vec::new(), 0);

@@ -22,7 +22,7 @@ pub struct Reader(Stream);
 impl Reader {
     /// Every step, and every later read, fails after `timeout` of silence.
     pub fn connect(holder: Holder, secret: &Secret, heap: JobId, timeout: Duration) -> io::Result<Self> {
-        dial(holder.lender, holder.address, secret, Role::Data(heap, Class::Demand), timeout).map(Self)
+        dial(None, holder.lender, holder.address, secret, Role::Data(heap, Class::Demand), timeout).map(Self)
     }
 
     /// Fails with `NotFound` unless the lender has a complete copy that is good in this epoch.
@@ -48,7 +48,7 @@ pub fn visit(
     errands: &[Errand],
     timeout: Duration,
 ) -> io::Result<Vec<Stock>> {
-    run_there(dial(lender, address, secret, Role::Caretaker, timeout)?, errands)
+    run_there(dial(None, lender, address, secret, Role::Caretaker, timeout)?, errands)
 }
 
 /// The cluster's lenders, as one of them knows them, or whichever has taken its address. That one's id comes too, as its list is empty without etcd.

@@ -122,7 +122,7 @@ pub struct CopyReport {
 ///
 /// A wrong secret is [`io::ErrorKind::PermissionDenied`], and another protocol version [`io::ErrorKind::Unsupported`].
 pub fn query(lender: LenderId, address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<Report> {
-    let mut stream = dial(lender, address, secret, Role::Observer, timeout)?;
+    let mut stream = dial(None, lender, address, secret, Role::Observer, timeout)?;
     receive(&mut stream, &mut Vec::new())
 }
 
@@ -158,7 +158,7 @@ pub(crate) fn tell(
     timeout: Duration,
 ) -> io::Result<Outcome> {
     // The job's own sessions are numbered from 1.
-    let mut stream = dial(lender, address, secret, Role::Control(job, 0), timeout)?;
+    let mut stream = dial(None, lender, address, secret, Role::Control(job, 0), timeout)?;
     stream.write_all(&control::encode(&command))?;
     stream.flush()?;
     Ok(receive::<Answer>(&mut stream, &mut Vec::new())?.outcome)

@@ -12,7 +12,7 @@ use farside_wire::handshake::Role;
 use farside_wire::{JobId, Member, control};
 
 use crate::caretaker::{self, Caretaker, Errand, PATIENCE, Stock, Task};
-use crate::dial::dial_by;
+use crate::dial::dial;
 use crate::hearsay::{self, Word};
 use crate::report::receive;
 use crate::state::State;
@@ -115,7 +115,7 @@ fn visit(state: &Arc<State>, member: &Member, errands: &[Errand]) -> io::Result<
 }
 
 fn visit_by(bridge: Option<SocketAddr>, state: &State, member: &Member, errands: &[Errand]) -> io::Result<Vec<Stock>> {
-    run_there(dial_by(bridge, member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?, errands)
+    run_there(dial(bridge, member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?, errands)
 }
 
 /// Returns the answers to the questions among the errands.
