@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farside_lender::{BRIDGE_PASS_BYTES, bridge_pass};
-use farside_wire::{Member, Secret};
+use farside_wire::{JobId, Member, Secret};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -22,8 +22,17 @@ const BUFFER_BYTES: usize = 64 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
+/// What a [roll call](crate::roll_call) says in place of a pass.
+pub const QUESTION: &[u8; BRIDGE_PASS_BYTES] = b"farside: is this job living?\r\n\r\n";
+
+/// What a job's agent says to that.
+pub fn answer(job: JobId) -> [u8; 8] {
+    job.0.to_le_bytes()
+}
+
 #[derive(Clone)]
 pub struct Bridge {
+    pub job: JobId,
     pub secret: Secret,
     pub members: Arc<dyn Fn() -> Vec<Member> + Send + Sync>,
 }
@@ -52,6 +61,9 @@ impl Bridge {
     async fn connect(&self, mut caller: TcpStream) -> io::Result<()> {
         let mut pass = [0; BRIDGE_PASS_BYTES];
         timeout(QUERY_TIMEOUT, caller.read_exact(&mut pass)).await??;
+        if pass == *QUESTION {
+            return caller.write_all(&answer(self.job)).await;
+        }
         let meant = (self.members)().into_iter().find(|member| bridge_pass(member.id, &self.secret) == pass);
         let address = meant.ok_or(io::ErrorKind::PermissionDenied)?.address;
         let mut lender = timeout(QUERY_TIMEOUT, TcpStream::connect(address)).await??;

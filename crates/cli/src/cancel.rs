@@ -118,7 +118,7 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
 fn presence(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<Option<Presence>, Error> {
     // The lenders' leases may have lapsed with the job's.
     let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
-    let (reports, agent) = (|| answers.iter().flatten(), job.agent_address.map_or(Presence::Unknown, roll_call::call));
+    let (reports, agent) = (|| answers.iter().flatten(), roll_call::call(job));
     Ok(if agent != Presence::Unknown {
         Some(agent)
     } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {

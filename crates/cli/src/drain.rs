@@ -14,9 +14,9 @@ use farside_lender::Report;
 use farside_wire::{JobId, LenderId, Member, Secret, are_two_hosts, can_place_copies, most_heap_bytes};
 
 use crate::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
-use crate::jobs;
 use crate::values::{self, show_size};
 use crate::variables::SECRET_FILE;
+use crate::{jobs, reservations};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -89,6 +89,7 @@ pub fn run(options: &Options) -> Result<()> {
         loop {
             // Two drains that start together must not each count on the other's lender.
             let revision = directory.revision()?;
+            reservations::check(member, 0, &directory, &secret)?;
             if has_room(&directory, member, &secret, began.elapsed() < STRAYS_TIME)? {
                 if directory.begin_drain(member.id, revision)? {
                     break;

@@ -28,9 +28,7 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
     let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
-    let gone = cluster::ask_all(unknown, |job| {
-        (job.agent_address.map(roll_call::call) != Some(Presence::Stopped)).then_some(job.id)
-    });
+    let gone = cluster::ask_all(unknown, |job| (roll_call::call(job) != Presence::Stopped).then_some(job.id));
     for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);

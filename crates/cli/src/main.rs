@@ -22,6 +22,7 @@ mod quota;
 mod rehearse;
 mod remedy;
 mod report;
+mod reservations;
 mod resize;
 mod roll_call;
 mod run;

@@ -8,6 +8,7 @@ use farside_lender::Report;
 use farside_wire::{SLAB_UNIT_BYTES, SilentJobs};
 
 use crate::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
+use crate::reservations;
 use crate::values::{self, show_size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,6 +46,7 @@ pub fn run(options: &Options) -> Result<()> {
         wanted_bytes <= record.max_capacity_bytes,
         "{address} was started with {most}, and cannot lend more. Restart it with --capacity {wanted}"
     );
+    reservations::check(&record.member, wanted_bytes, &directory, &secret)?;
     directory.set_capacity(record.member.id, wanted_bytes)?;
 
     let (mut last_bytes, mut changed) = (u64::MAX, Instant::now());

@@ -1,23 +1,20 @@
-//! How a lender tells a suspended job from a dead one, when the job has neither a lease nor a connection.
+//! How a lender tells a living job from a dead one, when the job has neither a lease nor a connection.
 //!
-//! A suspended job can renew nothing and cannot connect again, but its kernel still accepts connections for it. So a job's agent
-//! listens on a port, and hangs up on its callers, unless they ask for a [bridge](crate::bridge). A call that is accepted and then left waiting has found the agent
-//! stopped. The port of a dead job refuses, or is silent. Another program that has come to own it is sent a line of
-//! nonsense, to which it answers or hangs up.
+//! A job's agent listens on a port, and answers a question with the job's id, unless it is asked for a [bridge](crate::bridge).
+//! A suspended job can answer nothing, but its kernel still accepts connections for it. So a call that is accepted and then left waiting has found the agent
+//! stopped. The port of a dead job refuses, or is silent. Another program that has come to own it answers otherwise, or hangs up.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
-use std::mem::MaybeUninit;
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
+use farside_directory::JobRecord;
 use farside_wire::JobId;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use crate::bridge::Bridge;
+use crate::bridge::{self, Bridge, QUESTION};
 
-const NONSENSE: &[u8] = b"farside: is this job suspended?\r\n\r\n";
-const _: () = assert!(NONSENSE.len() >= farside_lender::BRIDGE_PASS_BYTES, "or a running agent would wait for more");
 /// The longest time between calls, and the longest that a running agent may take to hang up.
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 /// A call that is left waiting ends when its machine has been silent for nine times this long, and as long before.
@@ -45,18 +42,26 @@ pub enum Presence {
     Unknown,
 }
 
-/// Calls an agent, and waits for the outcome.
-pub fn call(address: SocketAddr) -> Presence {
+/// Calls a job's agent, and waits for the outcome.
+pub fn call(job: &JobRecord) -> Presence {
+    let Some(address) = job.agent_address else { return Presence::Unknown };
     let answer = TcpStream::connect_timeout(&address, crate::cluster::QUERY_TIMEOUT).map(|mut stream| {
         stream.set_read_timeout(Some(crate::cluster::QUERY_TIMEOUT))?;
-        stream.write_all(NONSENSE)?;
-        stream.read(&mut [0])
+        stream.write_all(QUESTION)?;
+        hear(&stream, job.id)
     });
     match answer {
-        Err(_) | Ok(Ok(1..)) => Presence::Unknown,
+        Err(_) | Ok(Ok(Some(false))) => Presence::Unknown,
         Ok(Err(error)) if error.kind() == ErrorKind::WouldBlock => Presence::Stopped,
+        // An agent that has too many callers hangs up.
         Ok(_) => Presence::Running,
     }
+}
+
+/// Whether the answer is that of this job's agent. `None` if the call was hung up on.
+fn hear(mut socket: impl Read, job: JobId) -> io::Result<Option<bool>> {
+    let mut answer = [0; 64];
+    socket.read(&mut answer).map(|bytes| (bytes > 0).then(|| answer[..bytes] == bridge::answer(job)))
 }
 
 struct Call {
@@ -64,6 +69,7 @@ struct Call {
     socket: Option<Socket>,
     began: Instant,
     accepted_at: Option<Instant>,
+    was_answered: bool,
 }
 
 impl Call {
@@ -75,17 +81,16 @@ impl Call {
             let _ = socket.connect(&address.into());
             io::Result::Ok(socket)
         };
-        Self { socket: dial().ok(), began: now, accepted_at: None }
+        Self { socket: dial().ok(), began: now, accepted_at: None, was_answered: false }
     }
 
     /// Since when it has been left waiting.
-    fn waiting_since(&mut self, now: Instant) -> Option<Instant> {
-        let is_open = |socket: &Socket| {
-            socket.peek(&mut [MaybeUninit::uninit()]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-        };
-        self.socket.take_if(|socket| !is_open(socket));
+    fn waiting_since(&mut self, job: JobId, now: Instant) -> Option<Instant> {
+        let answer = hear(self.socket.as_ref()?, job);
+        self.was_answered = matches!(answer, Ok(Some(true)));
+        self.socket.take_if(|_| !answer.is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
         let socket = self.socket.as_ref()?;
-        if self.accepted_at.is_none() && socket.send_with_flags(NONSENSE, libc::MSG_NOSIGNAL).is_ok() {
+        if self.accepted_at.is_none() && socket.send_with_flags(QUESTION, libc::MSG_NOSIGNAL).is_ok() {
             self.accepted_at = Some(now);
         }
         self.accepted_at
@@ -104,19 +109,19 @@ impl Calls {
         Self { period: LONGEST_PERIOD.min(grace / 4), calls: BTreeMap::new() }
     }
 
-    /// Goes on calling just these jobs' agents, and returns the jobs that are suspended.
-    pub fn suspended(&mut self, absent: impl Iterator<Item = (JobId, SocketAddr)>, now: Instant) -> Vec<JobId> {
-        let (mut before, mut suspended) = (std::mem::take(&mut self.calls), Vec::new());
+    /// Goes on calling just these jobs' agents, and returns the jobs that have just been found running or suspended.
+    pub fn living(&mut self, absent: impl Iterator<Item = (JobId, SocketAddr)>, now: Instant) -> Vec<JobId> {
+        let (mut before, mut living) = (std::mem::take(&mut self.calls), Vec::new());
         for (job, address) in absent {
             let mut call = before.remove(&job).unwrap_or_else(|| Call::begin(address, now));
-            match call.waiting_since(now) {
-                Some(since) => suspended.extend((now - since >= self.period).then_some(job)),
-                None if now - call.began >= self.period => call = Call::begin(address, now),
-                None => {}
+            let since = call.waiting_since(job, now);
+            living.extend((call.was_answered || since.is_some_and(|since| now - since >= self.period)).then_some(job));
+            if since.is_none() && now - call.began >= self.period {
+                call = Call::begin(address, now);
             }
             self.calls.insert(job, call);
         }
-        suspended
+        living
     }
 }
 
@@ -125,12 +130,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_running_agent_shows_that_its_own_job_lives_and_no_other() {
+        let secret = farside_wire::Secret::from_bytes(b"secret");
+        let bridge = Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new) };
+        let address = listen(([127, 0, 0, 1], 1).into(), bridge).unwrap();
+        let (mut calls, began, mut found) = (Calls::new(Duration::from_secs(4)), Instant::now(), Vec::new());
+        // No time passes for the calls, so a slow answer does not pass for a suspension.
+        while found.is_empty() || calls.calls.values().any(|call| call.socket.is_some()) {
+            assert!(began.elapsed() < Duration::from_secs(120));
+            calls.calls.retain(|_, call| call.socket.is_some() || !found.is_empty());
+            found.extend(calls.living([1, 2].map(|id| (JobId(id), address)).into_iter(), began));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        assert!(found.iter().all(|&job| job == JobId(1)));
+    }
+
+    #[test]
     fn only_a_call_that_is_left_waiting_shows_a_suspended_job() {
         let stopped = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, job) = (stopped.local_addr().unwrap(), JobId(1));
         let mut calls = Calls::new(Duration::from_millis(40));
         let mut wait_for = |expected: &[JobId]| {
-            while calls.suspended([(job, address)].into_iter(), Instant::now()) != expected {
+            while calls.living([(job, address)].into_iter(), Instant::now()) != expected {
                 std::thread::sleep(Duration::from_millis(1));
             }
         };

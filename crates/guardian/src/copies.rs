@@ -148,6 +148,12 @@ impl Copies {
         }
     }
 
+    /// Reads a little, so that a lender with a copy has a connection. A job that has neither that nor a lease passes for dead.
+    pub fn stay_connected(&self, connections: &mut Connections, patience: Duration) {
+        let slab = self.known.lock().slabs.keys().next().copied();
+        let _ = slab.map(|slab| self.read((slab, 0), &mut [0; 64], connections, patience));
+    }
+
     /// Learns of the lenders that the chosen ones list, and says whether any has a list. If not, the job's deputy reads the directory.
     fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) -> bool {
         let answers =

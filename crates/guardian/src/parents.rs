@@ -105,8 +105,9 @@ impl Guardian {
                 && heap.followed_at.take_if(|at| at.elapsed() >= MEMBERS_PERIOD).is_some()
             {
                 let copies = Arc::clone(&heap.copies);
-                self.readers.start(move |_| {
+                self.readers.start(move |connections| {
                     Effort::default().make(|patience| copies.follow_members(patience));
+                    Effort::default().make(|patience| copies.stay_connected(connections, patience));
                     Outcome::Followed(number)
                 });
             }

@@ -11,8 +11,9 @@ use rustix::event::EventfdFlags;
 use crate::copies::Connections;
 
 const MOST_READERS: usize = 16;
-/// A reader closes its connections after so long without work.
-const IDLE_TIME: Duration = Duration::from_secs(1);
+/// A reader closes its connections after so long without work. It is longer than the pause between two
+/// [signs of life](crate::copies::Copies::stay_connected).
+const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How long a lender may be silent in a first try. That doubles in each of the next few.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 4;

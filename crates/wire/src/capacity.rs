@@ -52,6 +52,11 @@ pub fn can_place_copies<'a>(copies: &[(&str, u64)], lenders: impl IntoIterator<I
     })
 }
 
+/// The most heap of which hosts with `total_bytes` could keep two copies. The largest holds at most one copy of each slab.
+pub fn twice_bytes(total_bytes: u64, largest_bytes: u64) -> u64 {
+    (total_bytes / 2).min(total_bytes - largest_bytes)
+}
+
 /// The most heap that these lenders, each a host and a size, could hold on two hosts: now, and again after the loss of any
 /// one lender that leaves two hosts. Whole slabs may fit less.
 pub fn most_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
@@ -64,14 +69,12 @@ pub fn most_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
     sums.sort_unstable_by(|a, b| b.cmp(a));
     let [first, second, ..] = sums[..] else { return 0 };
     let total_bytes: u64 = sums.iter().sum();
-    // The largest host holds at most one copy of each slab.
-    let twice = |total_bytes: u64, largest_bytes: u64| (total_bytes / 2).min(total_bytes - largest_bytes);
     let after_loss = lenders.iter().filter_map(|&(host, bytes)| {
         let (count, sum) = hosts[host];
         let largest_bytes = if sum == first { second.max(first - bytes) } else { first };
-        (hosts.len() > 2 || count > 1).then(|| twice(total_bytes - bytes, largest_bytes))
+        (hosts.len() > 2 || count > 1).then(|| twice_bytes(total_bytes - bytes, largest_bytes))
     });
-    after_loss.fold(twice(total_bytes, first), u64::min)
+    after_loss.fold(twice_bytes(total_bytes, first), u64::min)
 }
 
 #[cfg(test)]

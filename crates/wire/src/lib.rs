@@ -24,7 +24,7 @@ mod secret;
 mod text;
 mod whereabouts;
 
-pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, most_heap_bytes};
+pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, most_heap_bytes, twice_bytes};
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Member, Orders, SlabId};

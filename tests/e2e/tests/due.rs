@@ -54,6 +54,19 @@ fn even_if_that_job_still_has_its_lease() {
 }
 
 #[test]
+fn neither_a_drain_nor_a_resize_takes_what_a_job_has_reserved_and_not_yet_allocated() {
+    let mut cluster = Cluster::start(4, "128MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=144MiB"]);
+    ledger.run(&["check"]);
+    let [first, second] = [0, 1].map(|lender| cluster.address(lender).to_string());
+    cluster.farside(&["resize", &first, "16MiB"]).finish().failure(1, &["have reserved"]);
+    cluster.farside(&["drain", &first]).success();
+    assert_eq!(cluster.stop(0), 0);
+    cluster.farside(&["drain", &second]).finish().failure(1, &["have reserved"]);
+    ledger.run(&["allocate 132", "write", "check"]);
+}
+
+#[test]
 fn a_job_that_has_had_far_memory_waits_for_a_second_host_after_an_exec_or_a_free() {
     for command in ["exec", "free"] {
         let mut cluster = Cluster::start(2, "256MiB");

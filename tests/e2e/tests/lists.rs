@@ -179,6 +179,21 @@ fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
 }
 
 #[test]
+fn a_restored_etcd_does_not_bring_back_the_reservation_of_a_job_that_has_ended() {
+    let mut cluster = Cluster::start(3, "128MiB");
+    let old = submit(&cluster, &[]);
+    old.wait_for_output("started");
+    // This etcd does not sync its log.
+    std::thread::sleep(Duration::from_secs(1));
+    restart_etcd_after(&mut cluster, "cp -r etcd backup");
+    drop(old);
+    wait_until("the agent to end", || cluster.agents().is_empty());
+    wait_until("the holds to end", || (0..3).all(|it| cluster.process(it).stderr().contains("took a job's memory")));
+    restart_etcd_after(&mut cluster, RESTORE);
+    submit(&cluster, &[]).wait_for_output("started");
+}
+
+#[test]
 fn a_rerun_that_is_retried_as_etcd_is_restored_ends_the_old_job() {
     let (mut cluster, _proxy, _) = cluster_with_a_backup();
     let start = |cluster: &Cluster| {

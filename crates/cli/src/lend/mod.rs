@@ -317,12 +317,12 @@ fn serve(
         agents = states.keys().filter_map(agent).collect();
         lender.set_agents(agents.values().copied().collect());
         let absent = states.iter().filter(|&(&job, &state)| state == JobState::Lapsed && !lender.is_connected(job));
-        let suspended =
-            calls.suspended(absent.filter_map(|(&job, _)| Some((job, watch.agent_address(job)?))), Instant::now());
+        let living =
+            calls.living(absent.filter_map(|(&job, _)| Some((job, watch.agent_address(job)?))), Instant::now());
         let holders = lender.holders();
         let jobs = states.into_iter().map(|(job, state)| {
-            // A suspended job would hold its lease, if it could.
-            let state = if suspended.contains(&job) { JobState::Running } else { state };
+            // Such a job would hold its lease, if it could.
+            let state = if living.contains(&job) { JobState::Running } else { state };
             let (has_said_goodbye, holds_memory) = (lender.has_said_goodbye(job), holders.contains(&job));
             (job, Signs { state, has_said_goodbye, holds_memory, is_connected: lender.is_connected(job) })
         });

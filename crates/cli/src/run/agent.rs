@@ -304,8 +304,11 @@ impl Agent {
     /// A job that may not listen runs all the same.
     fn listen(&mut self, members: &[Member]) {
         let listed = self.audience.clone();
-        let bridge =
-            Bridge { secret: self.request.settings.secret.clone(), members: Arc::new(move || listed.members()) };
+        let bridge = Bridge {
+            job: self.request.record.id,
+            secret: self.request.settings.secret.clone(),
+            members: Arc::new(move || listed.members()),
+        };
         self.request.record.agent_address =
             members.iter().find_map(|it| roll_call::listen(it.address, bridge.clone()).ok());
     }

@@ -8,10 +8,9 @@ use std::time::Duration;
 const LEAST_ABSENCE: Duration = Duration::from_secs(2);
 /// Within this time a job has noticed which lenders are gone, and a working directory has answered.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
-/// The whole cluster may have been shut down.
-const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
-const WAITING: &str = "this job was suspended, and lenders that it knew no longer answer. It waits for etcd to name the present ones, for up to an hour";
+const WAITING: &str =
+    "this job was suspended, and lenders that it knew no longer answer. It waits for etcd to name the present ones";
 
 #[derive(Default)]
 pub(crate) struct Waking {
@@ -35,12 +34,27 @@ impl Waking {
 
     /// Returns what the user should be told.
     pub fn handle_review(&mut self, lacks_lenders: bool, now: Duration) -> Option<&'static str> {
-        self.woke_at.take_if(|at| now - *at >= if lacks_lenders { LONGEST_WAIT } else { SETTLING_TIME });
+        self.woke_at.take_if(|at| !lacks_lenders && now - *at >= SETTLING_TIME);
         let is_late = self.woke_at.is_some_and(|at| now - at >= SETTLING_TIME);
         (is_late && !std::mem::replace(&mut self.has_told, true)).then_some(WAITING)
     }
 
     pub fn is_unsure(&self) -> bool {
         self.woke_at.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_lacks_its_lenders_waits_for_a_list_however_long_that_takes() {
+        let mut waking = Waking::default();
+        waking.handle_gap(LEAST_ABSENCE, Duration::ZERO);
+        assert_eq!(waking.handle_review(true, Duration::from_hours(1000)), Some(WAITING));
+        assert!(waking.is_unsure());
+        waking.handle_members();
+        assert!(!waking.is_unsure());
     }
 }

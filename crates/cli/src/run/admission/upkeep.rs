@@ -49,7 +49,7 @@ pub fn keep(
             let shares = shares_of(&job, &lenders);
             let is_whole = shares::cover(job.reserved_bytes, shares.iter().map(|it| (it.host, it.held_bytes)));
             held = present.iter().map(|it| it.id).zip(shares.iter().map(|it| it.held_bytes)).collect();
-            restore(&job, &lenders, &secret);
+            raise(&job, &lenders, &secret);
             (pause, tried_at) = ((!is_whole).then(|| (2 * time + POLL_INTERVAL).min(LONGEST_PAUSE)), Instant::now());
         }
     });
@@ -59,8 +59,8 @@ pub fn keep(
 pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
     let Ok(Jobs { mut leased, lapsed, .. }) = directory.jobs() else { return };
     leased.retain(|job| job.reserved_bytes > 0 && !job.is_waiting);
-    let presences = cluster::ask_all(leased.iter(), |job| job.agent_address.map(roll_call::call));
-    let stopped = leased.into_iter().zip(presences).filter(|it| it.1 == Some(Presence::Stopped)).map(|it| it.0);
+    let presences = cluster::ask_all(leased.iter(), roll_call::call);
+    let stopped = leased.into_iter().zip(presences).filter(|it| it.1 == Presence::Stopped).map(|it| it.0);
     for job in stopped.chain(lapsed).filter(|job| job.reserved_bytes > 0) {
         let members = directory.members().unwrap_or_default();
         let reports = cluster::query_all(members.iter(), secret);
@@ -68,10 +68,17 @@ pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
     }
 }
 
-/// Raises a job's holds as far as is due, by these reports. Says whether any lender was asked, which outdates them.
+/// [Raises](raise) another job's holds, if anything shows that it exists. Its entry does not: a restored etcd has those of jobs that have long ended.
 pub(super) fn restore(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
+    let is_known = lenders.iter().filter_map(|it| it.1).any(|report| report.jobs().contains(&job.id));
+    let is_due = !job.is_waiting && job.reserved_bytes > 0;
+    is_due && (is_known || roll_call::call(job) != Presence::Unknown) && raise(job, lenders, secret)
+}
+
+/// Raises a job's holds as far as is due, by these reports. Says whether any lender was asked, which outdates them.
+fn raise(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
     let reports = || lenders.iter().filter_map(|it| it.1);
-    if job.is_waiting || job.reserved_bytes == 0 || jobs::abandoned(reports()).contains(&job.id) {
+    if jobs::abandoned(reports()).contains(&job.id) {
         return false;
     }
     let shares = shares_of(job, lenders);

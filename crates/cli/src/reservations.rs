@@ -1,0 +1,56 @@
+//! A job that has not allocated its reservation yet has no slabs that would keep a lender from being drained or shrunk.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use farside_directory::Directory;
+use farside_wire::{JobId, Member, Secret, most_heap_bytes};
+
+use crate::values::show_size;
+use crate::{cluster, jobs};
+
+/// Refuses to let `lender` lend only `capacity_bytes`, if running jobs could then not have the rest of what they have reserved.
+pub fn check(lender: &Member, capacity_bytes: u64, directory: &Directory, secret: &Secret) -> Result<()> {
+    let mut reserving = jobs::all(directory.jobs().map_err(cluster::with_cure)?);
+    reserving.retain(|job| !job.is_waiting && job.reserved_bytes > 0);
+    if reserving.is_empty() || capacity_bytes >= lender.capacity_bytes {
+        return Ok(());
+    }
+    let members = directory.members().map_err(cluster::with_cure)?;
+    let reports = Vec::from_iter(cluster::query_all(members.iter(), secret).into_iter().flatten());
+    let copies = reports.iter().flat_map(|report| &report.copies);
+    let mut heaps = BTreeMap::<JobId, u64>::new();
+    for ((heap, _), bytes) in BTreeMap::from_iter(copies.map(|copy| ((copy.job, copy.slab), copy.bytes))) {
+        *heaps.entry(heap.job()).or_default() += bytes;
+    }
+    let abandoned = jobs::abandoned(&reports);
+    heaps.retain(|job, _| !abandoned.contains(job));
+    reserving.retain(|job| !abandoned.contains(&job.id) && reports.iter().any(|it| it.holders.contains(&job.id)));
+    let unused =
+        reserving.iter().map(|job| job.reserved_bytes.saturating_sub(heaps.get(&job.id).copied().unwrap_or(0)));
+    let unused_bytes: u64 = unused.sum();
+
+    let others = members.iter().filter(|it| it.id != lender.id && !it.draining);
+    let others = others.map(|it| (it.host.as_str(), it.capacity_bytes));
+    // Jobs do without room for repair while a lender is missing, but not after one has shrunk.
+    let room_bytes = match capacity_bytes {
+        0 => two_copies_bytes(others),
+        _ => most_heap_bytes(&Vec::from_iter(others.chain([(lender.host.as_str(), capacity_bytes)]))),
+    };
+    let due_bytes = heaps.values().sum::<u64>() + unused_bytes;
+    ensure!(
+        unused_bytes == 0 || due_bytes <= room_bytes,
+        "running jobs have or have reserved {}, and without that memory of {} there would be room for {}. Add a lender first",
+        show_size(due_bytes),
+        lender.address,
+        show_size(room_bytes),
+    );
+    Ok(())
+}
+
+/// The most heap that these lenders, each a host and a size, could hold on two hosts.
+fn two_copies_bytes<'a>(lenders: impl Iterator<Item = (&'a str, u64)>) -> u64 {
+    let mut hosts = BTreeMap::<_, u64>::new();
+    lenders.for_each(|(host, bytes)| *hosts.entry(host).or_default() += bytes);
+    farside_wire::twice_bytes(hosts.values().sum(), hosts.into_values().max().unwrap_or(0))
+}
