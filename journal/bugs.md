@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A running orphan that was cut off from etcd lost its heap](bugs/orphan-without-a-lease-loses-its-heap.md)
 - [Two tunings at once destroy a library](bugs/two-tunings-destroy-a-library.md)
 - [A worker could not discard a page beside a locked robust mutex](bugs/workers-madvise-fails-beside-a-robust-mutex.md)
 - [A forked child's timer wrote over its heap](bugs/childs-timer-overruns-its-stack.md)
@@ -410,6 +411,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [A drain or a resize took what a job had reserved](bugs/drain-ignores-an-unused-reservation.md)
+- [A restored etcd brought back an ended job's reservation](bugs/restored-etcd-revives-a-reservation.md)
+- [A large cluster kept an overloaded etcd from catching up](bugs/large-cluster-keeps-etcd-behind.md)
 - [On crowded cores an injected latency of 20 µs took 8 ms](bugs/injected-latency-crawls-on-crowded-cores.md)
 - [A command failed while etcd's leader hung](bugs/paused-etcd-leader-fails-commands.md)
 - [A job outlasted its `--reserve-timeout` while etcd was down](bugs/reserve-timeout-hangs-without-etcd.md)

@@ -190,7 +190,7 @@ fn a_restored_etcd_does_not_bring_back_the_reservation_of_a_job_that_has_ended()
     wait_until("the agent to end", || cluster.agents().is_empty());
     wait_until("the holds to end", || (0..3).all(|it| cluster.process(it).stderr().contains("took a job's memory")));
     restart_etcd_after(&mut cluster, RESTORE);
-    submit(&cluster, &[]).wait_for_output("started");
+    submit(&cluster, &["--reserve-timeout=2min"]).wait_for_output("started");
 }
 
 #[test]
