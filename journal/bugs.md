@@ -411,6 +411,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [A `qsort` of wide rows crawls](bugs/qsort-of-wide-rows-crawls.md)
 - [A drain or a resize took what a job had reserved](bugs/drain-ignores-an-unused-reservation.md)
 - [A restored etcd brought back an ended job's reservation](bugs/restored-etcd-revives-a-reservation.md)
 - [A large cluster kept an overloaded etcd from catching up](bugs/large-cluster-keeps-etcd-behind.md)
