@@ -41,8 +41,8 @@ const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
 const FEWEST_REQUESTS: usize = 256;
 const MOST_REQUESTS: usize = 8192;
 
-/// After a read ahead has failed, further ones fail at once for this long. A loop would otherwise wait the whole unreachable
-/// timeout in each round of its look-ahead, before it came to the read that ends the job.
+/// After a read ahead has failed, further ones fail at once for this long. A loop would otherwise wait
+/// in each round of its look-ahead, before it came to the read that ends the job.
 const NO_READS_AHEAD_NS: u64 = 5_000_000_000;
 
 /// The most threads that serve faults.
@@ -72,6 +72,8 @@ pub(crate) struct Purpose {
     is_write: bool,
     /// Its callback decides what a failure means. Otherwise that ends the job.
     may_fail: bool,
+    /// See [`Completion::IMPATIENT`].
+    is_impatient: bool,
     /// What it takes of its lane's window of write-backs.
     write_back_bytes: usize,
     callback: Option<Callback>,
@@ -364,12 +366,13 @@ impl LaneGuard {
             then(false);
             return None;
         }
-        Some(Purpose::fallible_read(move |_, result| {
+        let purpose = Purpose::fallible_read(move |_, result| {
             if result.is_err() {
                 until_ns.store(sys::now_ns() + NO_READS_AHEAD_NS, Relaxed);
             }
             then(result.is_ok());
-        }))
+        });
+        Some(Purpose { is_impatient: true, ..purpose })
     }
 
     /// Sends what is queued.
@@ -422,7 +425,7 @@ impl LaneGuard {
     pub(crate) unsafe fn submit(&mut self, slab: Slab, class: Class, op: Op, purpose: Purpose) -> Ticket {
         let index = self.take_token(purpose);
         let (lane, inner) = (self.lane, &mut *self.inner);
-        let request = Request { slab, class, op, token: index as u64 };
+        let request = Request { slab, class, op, token: inner.tokens[index].for_store() };
         inner.tokens[index].window_bytes = window_bytes(&request);
         inner.tokens[index].reply_bytes = lane.lanes.reply_bytes(&request);
         inner.tokens[index].unsent_bytes = lane.lanes.send_window.take(op, &lane.unsent_bytes);
@@ -473,7 +476,7 @@ impl LaneGuard {
 
     fn complete(&mut self, Completion { token, result }: Completion) {
         let (lane, inner) = (self.lane, &mut *self.inner);
-        let index = usize::try_from(token).expect("a token is an index");
+        let index = usize::try_from(token & !Completion::IMPATIENT).expect("a token is an index");
         let token = &mut inner.tokens[index];
         let purpose = token.purpose.take().expect("a request completes once");
         if let (Err(error), false) = (&result, purpose.may_fail) {
@@ -498,6 +501,11 @@ impl LaneGuard {
 }
 
 impl Token {
+    fn for_store(&self) -> u64 {
+        let is_impatient = self.purpose.as_ref().is_some_and(|purpose| purpose.is_impatient);
+        self.slot.token | if is_impatient { Completion::IMPATIENT } else { 0 }
+    }
+
     fn ticket(&self) -> Ticket {
         Ticket { slot: Some(self.slot), completed_before: self.slot.completed.load(Relaxed) }
     }

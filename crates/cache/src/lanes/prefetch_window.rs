@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
-use farside_store::{Class, Op, Request};
+use farside_store::{Class, Completion, Op, Request};
 
 /// The bytes that the prefetches of all lanes have asked for, and not yet received.
 #[derive(Default)]
@@ -28,7 +28,8 @@ impl PrefetchWindow {
     /// Takes the request with this token out of `waiting`, whether it fits or not, and with it the next ones, up to a line
     /// in all: a round of small reads should not become a round trip for each.
     pub fn hurry(&self, waiting: &mut VecDeque<Request>, token: u64, mut send: impl FnMut(Request)) {
-        let Some(place) = waiting.iter().position(|request| request.token == token) else { return };
+        let is_meant = |request: &Request| (request.token ^ token) & !Completion::IMPATIENT == 0;
+        let Some(place) = waiting.iter().position(is_meant) else { return };
         let mut bytes = 0;
         while waiting.get(place).is_some_and(|next| bytes == 0 || bytes + window_bytes(next) <= LINE_BYTES)
             && let Some(request) = waiting.remove(place)

@@ -46,8 +46,9 @@ impl LaneGuard {
         (token.window_bytes, token.unsent_bytes) = (0, 0);
         token.reply_bytes = gathers.iter().map(|gather| lanes.socket_bytes(gather.into.len())).sum();
         lanes.budget.expect_reply(token.reply_bytes);
+        let token = token.for_store();
         // SAFETY: passed on to the caller.
-        unsafe { self.inner.channel.submit_round(width, gathers, index as u64) };
+        unsafe { self.inner.channel.submit_round(width, gathers, token) };
         self.inner.tokens[index].ticket()
     }
 }

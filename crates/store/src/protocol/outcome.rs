@@ -14,6 +14,12 @@ pub struct Completion {
     pub result: Result<(), Unreachable>,
 }
 
+impl Completion {
+    /// A read with this bit in its token may never be needed, and fails after an eighth of the unreachable timeout. Whoever does need
+    /// its bytes asks again.
+    pub const IMPATIENT: u64 = 1 << 63;
+}
+
 /// A request could not be served within the unreachable timeout.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unreachable {

@@ -561,7 +561,9 @@ impl<P: Payload> Dispatcher<P> {
             return false;
         }
         let is_hopeless = request.losses.are_hopeless(self.unreachable_timeout);
-        let is_overdue = is_hopeless || self.now - request.parked_at >= self.unreachable_timeout;
+        let patience =
+            self.unreachable_timeout / if is_write || request.token & Completion::IMPATIENT == 0 { 1 } else { 8 };
+        let is_overdue = is_hopeless || self.now - request.parked_at >= patience;
         let attempt = if is_hopeless {
             Try::Stuck
         } else if self.now < request.next_try_at {
