@@ -4,7 +4,9 @@
 //! library can replace them. LLVM assumes that a replacement would do the same, and inlines the body that it has. It makes no
 //! such assumption about a weak definition, so these functions are weak until code is generated.
 
-use crate::ir::Linkage;
+use std::collections::HashSet;
+
+use crate::ir::{Linkage, Symbol};
 use crate::module::{LlvmError, Module};
 
 /// Marks a function that is only weak for the time being.
@@ -25,6 +27,29 @@ impl Module {
             }
         }
         self.run_passes("globaldce")
+    }
+
+    /// Whether it both holds and uses one of those definitions, so that LTO may have inlined it in some places.
+    pub fn may_inline(&self, is_replaceable: impl Fn(&str) -> bool) -> bool {
+        let is_held = |one: &Symbol| one.is_emitted() || one.linkage() == Linkage::LLVMAvailableExternallyLinkage;
+        let mut held = self.unit().symbols().into_iter().filter(is_held);
+        held.any(|one| {
+            is_replaceable(&one.name()) && one.referrers().iter().any(|it| it.as_value().as_function().is_some())
+        })
+    }
+
+    /// Whether it reaches one of its own exports without the loader, as under `-fno-semantic-interposition`. Only code in the same
+    /// object can do that.
+    pub fn binds_own_exports(&self) -> bool {
+        let is_used_export =
+            |one: &Symbol| one.is_emitted() && one.has_default_visibility() && !one.referrers().is_empty();
+        let names: HashSet<_> = self.unit().symbols().into_iter().filter(is_used_export).map(Symbol::name).collect();
+        // The C API does not tell.
+        let is_bound = |line: &str| {
+            let name = line.split_once('@').and_then(|(_, rest)| rest.split([' ', '(']).next());
+            line.contains(" dso_local ") && name.is_some_and(|name| names.contains(name.trim_matches('"')))
+        };
+        !names.is_empty() && self.to_text().lines().any(is_bound)
     }
 
     /// Gives those definitions their own linkage back.

@@ -117,7 +117,7 @@ struct Assignment {
     aliasees: HashMap<crate::ir::Value, crate::ir::Value>,
 }
 
-/// Assembly may define symbols, and may name local ones that are marked as used. An indirect function must stay with its
+/// Assembly may define symbols and macros, and may name local ones that are marked as used. An indirect function must stay with its
 /// resolver.
 fn can_be_cut(unit: Unit) -> bool {
     let is_list = |symbol: Symbol| matches!(&*symbol.name(), "llvm.used" | "llvm.compiler.used");
@@ -127,7 +127,10 @@ fn can_be_cut(unit: Unit) -> bool {
         let mut instructions = unit.definitions().into_iter().flat_map(Function::instructions);
         instructions.any(|call| call.is_call() && call.called_value().is_inline_assembly())
     };
-    unit.assembly_only_declares() && unit.resolvers().is_empty() && !(has_assembly() && marks_locals())
+    !unit.all_assembly().any(|text| text.contains(".macro"))
+        && unit.assembly_only_declares()
+        && unit.resolvers().is_empty()
+        && !(has_assembly() && marks_locals())
 }
 
 /// Whether it takes the addresses of its own blocks, as for a computed `goto`. Their table is a variable.

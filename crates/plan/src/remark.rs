@@ -123,6 +123,11 @@ pub enum Obstacle {
         /// The name of its file.
         object: String,
     },
+    /// They may be on the stack when the program compares its depth with a bound.
+    GuardedDepth {
+        /// How many they are.
+        functions: usize,
+    },
     /// A whole object keeps its machine code, as the compiler was free to choose its floating-point results.
     LooseArithmetic {
         /// The name of its file.

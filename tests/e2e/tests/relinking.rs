@@ -271,6 +271,55 @@ fn options_for_whole_programs_for_sanitizers_and_for_bitcode() {
 }
 
 #[test]
+fn whole_program_vtables_beside_a_file_without_lto() {
+    same_as_stock(
+        "echo 'struct A { virtual int f() { return 5; } }; A *volatile a = new A; extern \"C\" int ask() { return a->f(); }' > ask.cpp
+         echo 'int other() { return 0; }' > other.cpp; $CXX -O2 -c other.cpp; $CC -O2 -DFIRST=ask -c main.c sum.c weight.c
+         $CXX -O2 -flto -fvisibility=hidden -fwhole-program-vtables -fuse-ld=lld ask.cpp *.o -o job; tune ./job; ./job",
+    );
+}
+
+#[test]
+fn assembly_that_uses_another_functions_macro_is_not_cut_from_it() {
+    same_as_stock(
+        r#"echo 'void define(void) { __asm__(".macro five; mov $5, %eax; .endm"); }
+                 int ask(void) { int it; __asm__("five" : "=a"(it)); return it; }' > ask.c
+           $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c -o job; tune ./job; ./job"#,
+    );
+}
+
+/// A program that prints what `total` makes of its argument, and has a `scale` of its own.
+const NAMESAKE: &str = r#"echo 'int printf(const char *, ...); long atol(const char *), total(long); long scale(long x) { return SCALE; }
+                                int main(int count, char **words) { printf("%ld ", total(count > 1 ? atol(words[1]) : 1)); }' > host.c"#;
+
+#[test]
+fn a_recursion_calls_the_function_that_replaces_its_own() {
+    let printed = same_as_stock(&format!(
+        "{NAMESAKE}; $CC -O2 '-DSCALE=total(x - 1) + 2' -c host.c
+         echo 'long total(long); __attribute__((weak)) long scale(long x) {{ return total(x - 1) + 1.5; }}
+               long total(long x) {{ return x ? scale(x) : 0; }}' > tree.c
+         $CC -O2 host.o tree.c -o job; tune ./job; ./job 100000
+         $CC -O2 -shared -fPIC tree.c -o libtree.so; $CC host.o ./libtree.so -o job; tune_library ./libtree.so ./job; ./job 100000"
+    ));
+    assert_eq!(printed, "200000 200000 ");
+}
+
+#[test]
+fn a_call_that_was_bound_inside_its_library_never_reaches_a_namesake() {
+    let printed = same_as_stock(&format!(
+        "{NAMESAKE}; $CC -O2 -DSCALE=-x -c host.c
+         job() {{ $CC -O2 -shared -fPIC $* -o libown.so; $CC host.o ./libown.so -o job; tune_library ./libown.so ./job; ./job 21; }}
+         echo 'long scale(long x) {{ return 2 * x; }}' > scale.c; echo 'long scale(long), (*method)(long) = scale;' > table.c
+         echo 'long scale(long); __attribute__((visibility(\"hidden\"))) long inner(long x) {{ return x > 10 ? scale(x) : x; }}' > inner.c
+         echo 'long inner(long); long total(long x) {{ return inner(x); }}' > total.c
+         job -flto scale.c table.c inner.c total.c; job -flto=thin scale.c table.c inner.c total.c
+         echo '__attribute__((noinline))' | cat - scale.c inner.c > both.c
+         job -fno-semantic-interposition both.c total.c; job -fno-semantic-interposition both.c table.c total.c"
+    ));
+    assert_eq!(printed, "42 42 42 42 ");
+}
+
+#[test]
 fn explain_names_an_object_that_a_partial_link_has_made() {
     let script = "cp $0/* .; farside-cc -O2 -c main.c sum.c weight.c
                   for link in ld farside-cc; do
@@ -365,7 +414,6 @@ fn functions_that_mean_something_else_in_another_file() {
     );
 }
 
-/// With the other scope, the macro is an open bug: `tests/bugs/another-functions-macro-fails-the-tuning`.
 #[test]
 fn assembly_with_a_dollar_in_a_name_or_with_another_functions_macro() {
     same_as_stock(

@@ -188,6 +188,11 @@ pub fn hides_question_for_thread(contents: &[u8]) -> bool {
     bitcode_beside(contents).is_some_and(|module| module.has_movable_question_for_thread())
 }
 
+/// Whether a fat object has calls that would go through the loader if they were inlined elsewhere.
+pub fn binds_own_exports(contents: &[u8]) -> bool {
+    bitcode_beside(contents).is_some_and(|module| module.binds_own_exports())
+}
+
 fn bitcode_beside(contents: &[u8]) -> Option<Module> {
     Module::parse(bitcode(contents).filter(|_| !is_bitcode(contents))?).ok()
 }

@@ -125,16 +125,25 @@ pub fn lto_level(line: &[OsString]) -> &'static str {
 /// The `units`, with whatever arithmetic the `pipeline` of each does; or none, if that is none that matters. One that holds a function in
 /// which anything is folded, even an imported one, is optimised by its pipeline.
 pub fn fold_as_lto(units: &[Unit], pipeline: impl Fn(&Unit) -> String + Sync) -> Result<Option<Vec<Unit>>> {
+    replay_lto(units, pipeline, &HashSet::new())
+}
+
+/// The same, but the units that are `named` are optimised in any case.
+pub fn replay_lto(
+    units: &[Unit],
+    pipeline: impl Fn(&Unit) -> String + Sync,
+    named: &HashSet<String>,
+) -> Result<Option<Vec<Unit>>> {
     let find = |unit: &Unit| Ok((Vec::new(), farside_pass::folded_by_link(&unit.contents, &pipeline(unit))?));
     let folded: HashSet<_> = in_parallel(units, find)?.1.iter().flatten().map(|name| FunctionId::new(name)).collect();
     let choose = |unit: &Unit| {
         let module = Module::parse(&unit.contents)?;
-        if !module.function_ids().is_disjoint(&folded) {
+        if named.contains(&unit.name) || !module.function_ids().is_disjoint(&folded) {
             module.optimise_by(&pipeline(unit))?;
         }
         Ok((module.to_bitcode(), ()))
     };
-    (!folded.is_empty()).then(|| Ok(in_parallel(units, choose)?.0)).transpose()
+    (!folded.is_empty() || !named.is_empty()).then(|| Ok(in_parallel(units, choose)?.0)).transpose()
 }
 
 /// Runs all of clang's passes on the file `bitcode`, under the recorded `flags`.

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use farside_pass::{Calls, Cycles, GrowthPaths, Module, Partition};
-use farside_plan::{Code, FunctionId, Location, Outcome, Remark, Scope, Sketch};
+use farside_plan::{Code, FunctionId, Location, Obstacle, Outcome, Remark, Scope, Sketch};
 use rayon::prelude::*;
 
 use super::net::Again;
@@ -52,6 +52,8 @@ pub struct Image<'a> {
     units: Vec<Unit>,
     /// What the stock compiler runs on each of them after its inlining.
     last_passes: HashMap<String, String>,
+    /// The names of those that must stay one object.
+    whole: HashSet<String>,
     cold_objects: Vec<Unit>,
     /// Names that more than one module gives to a function.
     clashes: HashSet<String>,
@@ -83,13 +85,13 @@ impl<'a> Image<'a> {
     pub fn unpack(program: &'a Program, bundle: Bundle, is_large: bool, keep: Option<PathBuf>) -> Result<Self> {
         let libraries = program.libraries()?;
         let relink = Relink::unpack(bundle, program.interface()?, &libraries)?;
-        let (units, _) = in_parallel(&relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?, |unit| {
+        let (units, whole) = in_parallel(&relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?, |unit| {
             let module = Module::parse(&unit.contents)?;
             farside_pass::forget_types(&module);
             if relink.has_compiled(&unit.name) {
                 farside_pass::expect_inlining_by_link(&module);
             }
-            Ok((module.to_bitcode(), ()))
+            Ok((module.to_bitcode(), (program.is_library && module.binds_own_exports()).then(|| unit.name.clone())))
         })?;
         // An instrumented program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
         let folders = libraries.values().filter_map(|path| path.parent());
@@ -109,6 +111,7 @@ impl<'a> Image<'a> {
             allocators,
             units,
             last_passes,
+            whole: whole.into_iter().flatten().collect(),
             cold_objects,
             clashes,
             taken,
@@ -143,12 +146,16 @@ impl<'a> Image<'a> {
         let (cycles, paths) = (Cycles::new(&calls, &self.relink.exposed()?), GrowthPaths::from_iter(paths));
         let (units, results): (_, Vec<_>) = in_parallel(&self.units, |unit| {
             let (hot, cold) =
-                rayon::join(|| self.hot_part(unit, scope, &cycles, &paths), || self.cold_parts(unit, scope));
+                rayon::join(|| self.hot_part(unit, scope, &cycles, &paths), || self.cold_parts(unit, scope, &cycles));
             let (bitcode, code) = hot?;
             progress.advance();
             Ok((bitcode, (code, cold?)))
         })?;
         self.units = units;
+        let functions = Some(cycles.guarded_functions()).filter(|&functions| functions > 0);
+        let guarded =
+            functions.map(|functions| (self.program.name().to_string(), Obstacle::GuardedDepth { functions }));
+        self.relink.kept_as_built.extend(guarded);
         Ok(results)
     }
 
@@ -211,11 +218,12 @@ impl<'a> Image<'a> {
         Ok((module.to_bitcode(), module.code()))
     }
 
-    fn cold_parts(&self, unit: &Unit, scope: Option<&Scope>) -> Result<ColdParts> {
+    fn cold_parts(&self, unit: &Unit, scope: Option<&Scope>, cycles: &Cycles) -> Result<ColdParts> {
         let Some(scope) = scope else { return Ok(Vec::new()) };
         let compile = |part| {
             let module = Module::parse(&unit.contents)?;
             farside_pass::keep_frames(&module);
+            cycles.keep_guarded(&module);
             if !self.cut(unit, scope, &module, part, |_, size| size <= ORDINARY_IMPORT_INSTRUCTIONS)? {
                 return Ok(None);
             }
@@ -235,6 +243,9 @@ impl<'a> Image<'a> {
         part: usize,
         keeps_import: impl Fn(&str, usize) -> bool,
     ) -> Result<bool> {
+        if self.whole.contains(&unit.name) {
+            return Ok(part == 0);
+        }
         let (first, suffix) = (|name: &str| scope.contains(name), format!(".llvm.{}", unit.number()));
         let partition = Partition { first: Some(&first), shares: self.pieces(unit), suffix: &suffix };
         Ok(partition.keep(module, part, keeps_import)?)
@@ -246,7 +257,11 @@ impl<'a> Image<'a> {
 
     fn pieces(&self, unit: &Unit) -> usize {
         let image_bytes: usize = self.units.iter().map(|unit| unit.contents.len()).sum();
-        if self.is_large { (PIECES_PER_IMAGE * unit.contents.len() / image_bytes).clamp(1, MAX_PIECES) } else { 1 }
+        if self.is_large && !self.whole.contains(&unit.name) {
+            (PIECES_PER_IMAGE * unit.contents.len() / image_bytes).clamp(1, MAX_PIECES)
+        } else {
+            1
+        }
     }
 
     /// Looks at a copy of each canonical module.

@@ -2,13 +2,16 @@
 
 use std::collections::HashSet;
 
-use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap};
+use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap, visit::Dfs, visit::Reversed, visit::Walker};
 
-use super::{IN_CYCLE, limit_frames, may_call_back, may_recurse};
+use super::{IN_CYCLE, guards::guards, limit_frames, may_call_back, may_recurse, plain};
 use crate::module::Module;
 
 /// Stands for every call through a pointer, and for all code without bitcode. It may call whatever it can name or be handed.
 const OUTSIDE: &str = "";
+
+/// Stands for what every [guard](super::guards) calls.
+const GUARD: &str = "\0";
 
 /// What one module says about calls, by the symbols of their two ends.
 #[derive(Default)]
@@ -23,6 +26,7 @@ impl Calls {
     /// Those of one module.
     pub fn of(module: &Module) -> Self {
         let mut calls = Self::default();
+        calls.edges.extend(guards(module.unit()).into_iter().map(|name| (name, GUARD.into())));
         for function in module.unit().functions() {
             if function.has_its_address_taken() {
                 calls.edges.insert((OUTSIDE.into(), function.name()));
@@ -43,7 +47,11 @@ impl Calls {
 }
 
 /// Their symbols. Local functions of one name count as one.
-pub struct Cycles(HashSet<String>);
+pub struct Cycles {
+    members: HashSet<String>,
+    /// Those whose calls may lead to a guard, other than through a library.
+    guarded: HashSet<String>,
+}
 
 impl Cycles {
     /// Finds the cycles among the calls of all modules. Code without bitcode can name the `exposed` symbols.
@@ -51,19 +59,34 @@ impl Cycles {
         let defined: HashSet<_> = modules.iter().flat_map(|calls| &calls.defined).collect();
         let unseen = modules.iter().flat_map(|calls| &calls.unseen).filter(|name| !defined.contains(name));
         let edges = modules.iter().flat_map(|calls| &calls.edges).map(|(caller, callee)| (&**caller, &**callee));
-        let edges =
-            edges.chain(unseen.map(|name| (&**name, OUTSIDE))).chain(exposed.iter().map(|name| (OUTSIDE, &**name)));
-        let groups = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(edges));
-        Self(groups.into_iter().filter(|group| group.len() > 1).flatten().map(str::to_owned).collect())
+        let mut graph = DiGraphMap::<_, ()>::from_edges(edges);
+        let guard = graph.add_node(GUARD);
+        let guarded = Dfs::new(Reversed(&graph), guard).iter(Reversed(&graph)).map(str::to_owned);
+        let guarded = guarded.filter(|name| name != GUARD && name != OUTSIDE).collect();
+        graph.extend(unseen.map(|name| (&**name, OUTSIDE)).chain(exposed.iter().map(|name| (OUTSIDE, &**name))));
+        let groups = kosaraju_scc(&graph).into_iter().filter(|group| group.len() > 1);
+        Self { members: groups.flatten().map(str::to_owned).collect(), guarded }
+    }
+
+    /// How many functions may be on the stack when the program measures its depth.
+    pub fn guarded_functions(&self) -> usize {
+        self.guarded.len()
+    }
+
+    /// Leaves those as the stock build has them.
+    pub fn keep_guarded(&self, module: &Module) {
+        let functions = module.unit().definitions().into_iter();
+        functions.filter(|function| self.guarded.contains(&function.name())).for_each(plain::keep_plain);
     }
 
     /// Does what [`limit_frames`] does, and knows the cycles that leave the module too.
     pub fn limit_frames(&self, module: &Module) {
         limit_frames(module);
         for function in module.unit().definitions() {
-            if may_recurse(function) && self.0.contains(&function.name()) {
+            if may_recurse(function) && self.members.contains(&function.name()) {
                 function.set_string_attribute(IN_CYCLE, "true");
             }
         }
+        self.keep_guarded(module);
     }
 }

@@ -7,6 +7,7 @@
 
 pub mod cycles;
 pub mod frozen;
+mod guards;
 pub mod kept_calls;
 pub mod plain;
 

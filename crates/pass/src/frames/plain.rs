@@ -91,17 +91,12 @@ pub fn copy_early(unit: Unit) {
     }
     // In the module's order, since LLVM's results depend on the order of each function's uses.
     for &copy in unit.definitions().iter().filter_map(|function| copies.get(function)) {
-        copy.set_string_attribute(IS_COPY, &copy.name());
         for (call, callee) in copy.instructions().into_iter().filter_map(|call| Some((call, call.callee()?))) {
-            if let Some(plain) = copies.get(&callee) {
+            if let Some(plain) = copies.get(&callee).filter(|_| !callee.is_interposable()) {
                 call.set_operand(call.operand_count() - 1, plain.as_value());
-            } else if callee.is_imported() && callee.instructions().len() > STOCK_IMPORT_INSTRUCTIONS {
-                call.add_call_attribute("noinline");
             }
         }
-        if is_stock_inlined(copy) {
-            freeze(copy);
-        }
+        keep_plain(copy);
     }
     unit.definitions().into_iter().filter(|&one| stays_alone(one) && is_stock_inlined(one)).for_each(stop_inlining);
     if gates.is_empty() {
@@ -117,6 +112,19 @@ pub fn copy_early(unit: Unit) {
     let shared = unit.definitions().into_iter().filter(|&function| !function.is_local() && !has_copy(function));
     pins.extend(shared.filter_map(|function| Some(copies.get(&function)?.as_value())));
     unit.add_opaque_variable(PINS, unit.pointer().constant_array(&pins));
+}
+
+/// Makes a function its own plain copy, so that it is never tuned.
+pub fn keep_plain(function: Function) {
+    function.set_string_attribute(IS_COPY, &function.name());
+    if is_stock_inlined(function) {
+        freeze(function);
+    }
+    for call in function.instructions() {
+        if call.callee().is_some_and(|it| it.is_imported() && it.instructions().len() > STOCK_IMPORT_INSTRUCTIONS) {
+            call.add_call_attribute("noinline");
+        }
+    }
 }
 
 /// Call it once LLVM has inlined what a stock link would.
@@ -168,7 +176,7 @@ fn gates(unit: Unit) -> Vec<Function> {
     });
     functions
         .into_iter()
-        .filter(|&one| chosen.contains(&places[&one]) && is_in_cycle(one) && can_have_copy(one))
+        .filter(|&one| chosen.contains(&places[&one]) && is_in_cycle(one) && can_have_copy(one) && !is_copy(one))
         .collect()
 }
 

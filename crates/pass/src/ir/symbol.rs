@@ -83,6 +83,11 @@ impl Symbol {
         ffi!(LLVMIsDeclaration(self.0)) == 0 && self.linkage() != Linkage::LLVMAvailableExternallyLinkage
     }
 
+    /// Whether a shared library would export it, and let another file replace it.
+    pub fn has_default_visibility(self) -> bool {
+        !self.is_local() && ffi!(LLVMGetVisibility(self.0)) == LLVMVisibility::LLVMDefaultVisibility
+    }
+
     /// Keeps it out of a shared library's exports.
     pub fn hide(self) {
         ffi!(LLVMSetVisibility(self.0, LLVMVisibility::LLVMHiddenVisibility));

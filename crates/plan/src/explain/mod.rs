@@ -44,6 +44,7 @@ fn left_as_built(report: &Report) -> String {
             Obstacle::InvalidRewrite { function } | Obstacle::TooMuchWork { function } => {
                 format!("`{}` at {}", demangle(function), remark.location)
             }
+            Obstacle::GuardedDepth { functions } => format!("each of {functions} functions"),
             _ => return None,
         };
         let (reason, advice) = describe(obstacle);
@@ -302,6 +303,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::LooseArithmetic { .. } => (
             "-ffast-math, `omp simd` or their like let the compiler choose its results, and tuning would change those",
             "Build it without them, or move the arithmetic that needs them to a file of its own, without -flto.",
+        ),
+        Obstacle::GuardedDepth { .. } => (
+            "the program may measure the depth of its stack below it, and a tuned frame is larger",
+            "Move its loops to functions that call neither that check nor anything through a pointer.",
         ),
         Obstacle::InvalidRewrite { .. } => (
             "Farside could not rewrite it correctly",

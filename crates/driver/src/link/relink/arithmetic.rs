@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::{Input, MERGED, ORDINARY_IMPORT_INSTRUCTIONS, Relink};
 use crate::link::passes::{self, Passes};
-use crate::link::unit::{Unit, pool};
+use crate::link::unit::{Unit, in_parallel, pool};
 use crate::link::{line, member};
 
 impl Relink {
@@ -103,14 +103,20 @@ impl Relink {
         compiled().par_bridge().map(is_open).try_reduce(|| false, |one, other| Ok(one || other))
     }
 
-    /// The modules, with whatever arithmetic the first link's LTO did; or none, if it did none that matters. They import only what they did then.
+    /// The modules, with whatever arithmetic the first link's LTO did, and whatever replaceable code it inlined; or none, if none of that
+    /// matters. They import only what they did then.
     pub(super) fn as_folded_by_lto(&self) -> Result<Option<Vec<Unit>>> {
         let units = self.import(ORDINARY_IMPORT_INSTRUCTIONS, |input| !input.was_bitcode)?;
         let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
         let (apart, units): (Vec<_>, Vec<_>) = units.into_iter().partition(|unit| had_code.contains(&unit.name));
         let level = passes::lto_level(&self.rest);
         let pipeline = |unit: &Unit| format!("{}<{level}>", if unit.name == MERGED { "lto" } else { "thinlto" });
-        Ok(passes::fold_as_lto(&units, pipeline)?.map(|units| units.into_iter().chain(apart).collect()))
+        let binds = |unit: &Unit| {
+            let may_inline = Module::parse(&unit.contents)?.may_inline(|name| self.first.replaceable.contains(name));
+            Ok((Vec::new(), may_inline.then(|| unit.name.clone())))
+        };
+        let binding = in_parallel(&units, binds)?.1.into_iter().flatten().collect();
+        Ok(passes::replay_lto(&units, pipeline, &binding)?.map(|units| units.into_iter().chain(apart).collect()))
     }
 }
 

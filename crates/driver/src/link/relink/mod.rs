@@ -98,9 +98,15 @@ impl Relink {
         relink.keep_loose_code()?;
         relink.restore_folded_calls()?;
         relink.keep_arithmetic_apart()?;
+        relink.keep_unsplit_bitcode_apart()?;
         relink.first_line = whole_line;
 
         let mut rest = vec!["-Bdynamic".into()];
+        if relink.is_library {
+            // What the first link never reached through the loader, no call does now. The user's own choice comes later, and wins.
+            rest.push("-Bsymbolic-non-weak".into());
+            rest.extend(relink.first.replaceable.iter().map(|name| format!("--export-dynamic-symbol={name}").into()));
+        }
         for name in &relink.first.needed {
             let path = if name == RUNTIME_LIBRARY { Some(runtime()?) } else { libraries.get(name).cloned() };
             rest.extend(relink.shared_library(name, path.as_ref())?);
@@ -187,6 +193,7 @@ impl Relink {
                 let flags = member::recorded_flags(&contents);
                 let stands_alone = member::has_indirect_function(&contents)
                     || member::has_outer_assembly(&contents)
+                    || self.is_library && member::binds_own_exports(&contents)
                     || member::hides_question_for_thread(&contents)
                     || flags.iter().any(|flag| flag == member::FULL_LTO_FLAG);
                 self.inputs.push(Input {
@@ -262,6 +269,17 @@ impl Relink {
         Ok(())
     }
 
+    /// Under `-fwhole-program-vtables`, lld refuses bitcode that was not made for that.
+    fn keep_unsplit_bitcode_apart(&mut self) -> Result<()> {
+        let compiled = self.inputs.iter().filter(|input| input.was_bitcode && !input.is_rust);
+        let mut tests_types = false;
+        for input in compiled {
+            tests_types |= memchr::memmem::find(&fs::read(self.folder().join(&input.name))?, b".type.test").is_some();
+        }
+        self.inputs.iter_mut().for_each(|input| input.stands_alone |= tests_types && !input.was_bitcode);
+        Ok(())
+    }
+
     /// Whether the first link compiled any object, and so inlined between files.
     fn compiled_bitcode(&self) -> bool {
         self.inputs.iter().any(|input| input.was_bitcode)
@@ -276,7 +294,9 @@ impl Relink {
             "the program would no longer call its library of vector functions; build it without -flto, or without -fveclib"
         );
         let has_lto = self.has_open_calls_in_lto()?;
-        let as_linked = if has_lto { self.as_folded_by_lto()? } else { None };
+        let is_c_lto = |input: &Input| input.was_bitcode && !input.is_rust;
+        let lto_binds = !self.first.replaceable.is_empty() && self.inputs.iter().any(is_c_lto);
+        let as_linked = if has_lto || lto_binds { self.as_folded_by_lto()? } else { None };
         let units = as_linked.map_or_else(|| self.import(import_instructions, |input| input.stands_alone), Ok)?;
         let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
         let guard = |unit: &Unit| {
