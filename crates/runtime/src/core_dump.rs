@@ -67,8 +67,15 @@ pub(crate) fn takes_the_agent_along(signal: c_int, code: c_int) -> bool {
     MAY_END_A_CONTAINER.load(Relaxed) && (!getpid().is_init() || REPEATED.contains(&signal) && code > 0)
 }
 
-/// A debugger can stop a loop between any two instructions. So a job that starts under one makes each store at once.
+/// A debugger can stop a loop between any two instructions. So a job that has one makes each store at once.
 pub(crate) fn allow_for_a_debugger() {
+    if is_debugged() {
+        farside_sections::stop_buffering();
+    }
+    farside_sections::watch_for_debugger(|| farside_shelter::privately(is_debugged));
+}
+
+fn is_debugged() -> bool {
     let tracer = || {
         let status = std::fs::read("/proc/self/status").ok()?;
         let status = String::from_utf8_lossy(&status);
@@ -76,9 +83,7 @@ pub(crate) fn allow_for_a_debugger() {
         std::fs::read_to_string(format!("/proc/{id}/comm")).ok()
     };
     // Other tracers, such as strace, show no variables, and must not change the job's speed.
-    if tracer().is_some_and(|name| name.contains("gdb") || name.contains("lldb")) {
-        farside_sections::stop_buffering();
-    }
+    tracer().is_some_and(|name| name.contains("gdb") || name.contains("lldb"))
 }
 
 /// Whether the default action of `signal` needs a stand-in.

@@ -56,6 +56,7 @@ mod references;
 mod retreat;
 mod sandboxes;
 mod sanitizers;
+mod signal_queue;
 mod signals;
 mod small_children;
 mod small_stacks;

@@ -168,14 +168,13 @@ fn start_heap(
         crate::wires::sweep();
         crate::given_stacks::sweep();
         local_heap::trim();
-        signals::refuse_unseen_handlers();
         if let Some(status) = pthread::status_after_bare_exits() {
             leave(status);
         }
     };
     let (before_exit, forks) = (job::abandon, fork::HOOKS);
     job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker, forks })?;
-    farside_shelter::follow_ending(before_exit)?;
+    farside_shelter::follow_ending(before_exit, signals::watch_for_unseen_handlers)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
     crate::soft_dirty::prepare();

@@ -4,15 +4,16 @@
 //! a rewritten nest. Both are critical sections. There the stand-in sends the signal again, to arrive when the section has
 //! ended. Anywhere else it jumps to the handler, and leaves no trace on the stack.
 //!
-//! Only the handler's address is swapped, never a flag or a mask, and it is swapped back in whatever the program reads.
+//! Only the handler's address is swapped, and `SA_SIGINFO` added if [the queue is full](crate::signal_queue). Both are undone in
+//! whatever the program reads.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::mem::{transmute, zeroed};
 use std::ptr;
 use std::sync::Once;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use farside_critical::FAULTS;
 use farside_gate::{Call, Verdict};
@@ -21,8 +22,9 @@ use libc::{sighandler_t, siginfo_t};
 use crate::glibc::{self, next};
 use crate::job::{JOB, Job};
 use crate::mode::Mode;
+pub(crate) use crate::signal_queue::FIRST_QUEUED_SIGNAL;
 use crate::thread::Thread;
-use crate::{core_dump, diversion, interruptions, usual_addresses};
+use crate::{core_dump, diversion, interruptions, signal_queue, usual_addresses};
 
 /// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for. It may unwind;
 /// but under `panic = "abort"`, saying so here would make the compiler stop it.
@@ -34,19 +36,15 @@ const FIRST_HANDLER: sighandler_t = 3;
 const SIGCANCEL: c_int = 32;
 /// The signal by which glibc has every thread take part in `setuid`. It must never wait.
 pub(crate) const SIGSETXID: c_int = 33;
-/// From this one on, the kernel queues signals of one number instead of merging them.
-pub(crate) const FIRST_QUEUED_SIGNAL: c_int = 34;
-/// In `si_errno`: this is the queued signal that was sent again.
-const SENT_AGAIN: c_int = c_int::MIN;
 
 /// By signal: the handler that the program set last.
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
+/// By signal: whether its `SA_SIGINFO` is ours.
+static HAS_ADDED_FLAG: [AtomicBool; 65] = [const { AtomicBool::new(false) }; 65];
 /// What glibc has each handler return to, once it has been [diverted](divert_glibc). Otherwise 0.
 static GLIBC_RESTORER: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    /// The information that is due to the next handler of its signal, while one that was sent again is queued.
-    static OVERTAKEN: Cell<Option<siginfo_t>> = const { Cell::new(None) };
     /// The signals for which Rust's standard library is about to set its handler, a bit for each.
     static LEFT_TO_RUST: Cell<u32> = const { Cell::new(0) };
 }
@@ -105,8 +103,8 @@ unsafe extern "C" fn choose(signal: c_int, info: *mut siginfo_t, context: *mut c
         if farside_critical::postpone_signal(context.cast()) {
             return send_again;
         }
-        if signal >= FIRST_QUEUED_SIGNAL {
-            restore_order(signal, &mut *info);
+        if signal >= FIRST_QUEUED_SIGNAL && !signal_queue::restore_order(signal, &mut *info, has_info) {
+            return ignore;
         }
         handler_of(signal)
     }
@@ -146,18 +144,14 @@ unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_v
             action.handler = stand_in as Handler as usize;
             kernel_sigaction(signal, &raw const action, ptr::null_mut());
         }
-        let sent = if action.flags & libc::SA_SIGINFO != 0 {
-            if signal >= FIRST_QUEUED_SIGNAL && OVERTAKEN.get().is_none() {
-                OVERTAKEN.set(Some(*info));
-                (*info).si_errno = SENT_AGAIN;
-            }
-            libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info)
-        } else {
-            libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::gettid(), signal)
+        let info = (action.flags & libc::SA_SIGINFO != 0).then(|| &mut *info);
+        let ask_for_info = || {
+            HAS_ADDED_FLAG[signal.unsigned_abs() as usize].store(true, SeqCst);
+            kernel_sigaction(signal, &Action { flags: action.flags | libc::SA_SIGINFO, ..action }, ptr::null_mut());
         };
-        if sent != 0 {
+        if !signal_queue::send_again(signal, info, ask_for_info) {
             glibc::end_job(
-                "a real-time signal had to wait, and `rt_tgsigqueueinfo` found the user's queue of signals full. Raise `ulimit -i`",
+                "two real-time signals had to wait at once, and `rt_tgsigqueueinfo` found the user's queue of signals full. Raise `ulimit -i`",
             );
         }
     }
@@ -235,14 +229,18 @@ pub(crate) fn let_default_actions_through() {
     }
 }
 
-/// A signal that is sent again joins the back of its queue. Each of those that it finds there takes the information of the
-/// one before, and it takes the last one's.
-#[inline(never)]
-fn restore_order(signal: c_int, info: &mut siginfo_t) {
-    if let Some(due) = OVERTAKEN.get().filter(|due| due.si_signo == signal) {
-        OVERTAKEN.set((info.si_errno != SENT_AGAIN).then_some(*info));
-        *info = due;
-    }
+extern "C" fn ignore(_: c_int, _: *mut siginfo_t, _: *mut c_void) {}
+
+fn has_info(signal: c_int) -> bool {
+    let mut action = Action::default();
+    // SAFETY: the action is ours.
+    unsafe { kernel_sigaction(signal, ptr::null(), &raw mut action) && action.flags & libc::SA_SIGINFO != 0 }
+}
+
+/// The flags that the program has set, given those that the kernel had before a call which may have `replaced` them.
+fn programs_flags(signal: c_int, kernels: c_int, replaced: bool) -> c_int {
+    let is_added = HAS_ADDED_FLAG[signal.unsigned_abs() as usize].fetch_and(!replaced, SeqCst);
+    if is_added { kernels & !libc::SA_SIGINFO } else { kernels }
 }
 
 /// A tuned Rust program calls this just before its standard library starts. That sets a handler for each of these signals
@@ -356,6 +354,9 @@ unsafe extern "C" fn sigaction(signal: c_int, new: *const libc::sigaction, old: 
             result = real_sigaction(signal, new.as_ref().map_or(ptr::null(), ptr::from_ref), &raw mut found);
             found.sa_sigaction
         });
+        if result == 0 {
+            found.sa_flags = programs_flags(signal, found.sa_flags, new.is_some());
+        }
         if result == 0 && !old.is_null() {
             old.write(libc::sigaction { sa_sigaction: handler, ..found });
         }
@@ -390,7 +391,10 @@ fn replace_action(signal: c_int, mut new: Option<Action>) -> Result<Action, c_in
         is_set = unsafe { kernel_sigaction(signal, new.as_ref().map_or(ptr::null(), ptr::from_ref), &raw mut old) };
         old.handler
     });
-    if is_set { Ok(Action { handler, ..old }) } else { Err(glibc::errno()) }
+    if !is_set {
+        return Err(glibc::errno());
+    }
+    Ok(Action { handler, flags: programs_flags(signal, old.flags, new.is_some()), ..old })
 }
 
 /// Puts `wrapper` in the place of glibc's handler for `setuid`, which goes to `wrapped`. glibc sets that with the second thread.
@@ -441,27 +445,38 @@ fn unseen_handlers() -> impl Iterator<Item = (c_int, Action)> {
     })
 }
 
+const PLACED_CODE: &str = "the program has put code at an address where Farside cannot see it set a signal's handler, which tuned \
+                           loops cannot allow for. Let the kernel choose that address, or run with `--without sections`";
+
 /// Ends a job that has both rewritten loops and code at a usual address.
 pub(crate) fn refuse_placed_code() -> ! {
     let _signals = farside_cache::SignalMask::block();
-    glibc::end_job(
-        "the program has put code at an address where Farside cannot see it set a signal's handler, which tuned \
-         loops cannot allow for. Let the kernel choose that address, or run with `--without sections`",
-    )
+    glibc::end_job(PLACED_CODE)
 }
 
 /// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. That takes a
 /// glibc that could not be [diverted](divert_glibc), or code that the program has put at [a usual address](usual_addresses).
 /// A handler of that code's may have gone again, so the code itself is reason enough.
 pub(crate) fn refuse_unseen_handlers() {
+    find_unseen_handlers(|why| {
+        let _signals = farside_cache::SignalMask::block();
+        glibc::end_job(why)
+    });
+}
+
+/// The same for the thread that ends the process. It neither locks nor allocates, as such a handler may be stuck above any lock's holder.
+pub(crate) fn watch_for_unseen_handlers() {
+    find_unseen_handlers(|why| farside_shelter::decide_ending(farside_abi::EXIT_REFUSED, why));
+}
+
+fn find_unseen_handlers(refuse: fn(std::fmt::Arguments)) {
     if !farside_sections::has_entered_a_nest() {
         return;
     }
     if usual_addresses::has_placed_code() {
-        refuse_placed_code();
-    }
-    if let Some((signal, _)) = unseen_handlers().next() {
-        glibc::end_job(format_args!(
+        refuse(format_args!("{PLACED_CODE}"));
+    } else if let Some((signal, _)) = unseen_handlers().next() {
+        refuse(format_args!(
             "a library has set a handler for signal {signal} by a raw `rt_sigaction`, which tuned loops cannot allow \
              for. Have it call `sigaction`, or run the program untuned"
         ));

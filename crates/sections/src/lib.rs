@@ -62,7 +62,7 @@ mod stream;
 mod thread;
 mod write;
 
-pub use buffer_policy::stop_buffering;
+pub use buffer_policy::{stop_buffering, watch_for_debugger};
 pub use calls::expect;
 pub use calls::shared::{IMITATED, slowly};
 pub use counters::{prefetch_stats, stats};

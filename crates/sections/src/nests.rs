@@ -7,7 +7,8 @@
 
 use std::ffi::{CStr, CString};
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 use farside_abi::{Access, Kind, Lookup, Nest, Section, Switching};
 use parking_lot::Mutex;
@@ -47,6 +48,7 @@ struct Outline {
 static ALL: Mutex<Vec<&'static NestState>> = Mutex::new(Vec::new());
 
 static REFUSAL: OnceLock<fn() -> !> = OnceLock::new();
+static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 /// From now on no rewritten loop may run: `refuse` is called at once if one has, and otherwise before the first.
 pub fn forbid_nests(refuse: fn() -> !) {
@@ -56,9 +58,9 @@ pub fn forbid_nests(refuse: fn() -> !) {
     }
 }
 
-/// Whether any thread has run the rewritten version of a loop.
+/// Whether any thread has run the rewritten version of a loop. It takes no lock.
 pub fn has_entered_a_nest() -> bool {
-    crate::job::Job::current().is_some() && !ALL.lock().is_empty()
+    crate::job::Job::current().is_some() && HAS_ANY.load(SeqCst)
 }
 
 /// A nest's state, if it has run before.
@@ -76,6 +78,7 @@ pub(crate) fn get(nest: &Nest) -> &'static NestState {
 
 #[cold]
 fn record(nest: &Nest) -> &'static NestState {
+    HAS_ANY.store(true, SeqCst);
     REFUSAL.get().inspect(|refuse| refuse());
     let (description, mut all) = (describe(nest), ALL.lock());
     let looks_ahead = description

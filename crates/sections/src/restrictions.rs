@@ -115,13 +115,18 @@ pub fn quiesce() {
     wait_for_frames(Holding::Stores);
 }
 
+/// Has every frame forget its ranges and buffers soon. Returns the new epoch.
+pub(crate) fn alert_frames() -> u64 {
+    EPOCH.fetch_add(1, SeqCst) + 1
+}
+
 /// Returns when every other thread's frame has ended its call, and has forgotten its buffers if it is `holding` such.
 pub(crate) fn wait_for_frames(holding: Holding) {
     // A forked child has none of the threads that it may have heard of.
     if Job::current().is_none() {
         return;
     }
-    let epoch = EPOCH.fetch_add(1, SeqCst) + 1;
+    let epoch = alert_frames();
     let announcements: Vec<_> = ANNOUNCEMENTS.lock().iter().filter_map(Weak::upgrade).collect();
     // SAFETY: the call has no preconditions.
     let own_thread = unsafe { libc::gettid() };

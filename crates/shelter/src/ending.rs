@@ -115,13 +115,14 @@ impl Ending {
         self.has(step)
     }
 
-    /// Sleeps until the job is to end, and returns its status.
-    pub fn await_decision(&self) -> i32 {
+    /// Sleeps until the job is to end, and returns its status. It calls `watch` each second meanwhile.
+    pub fn await_decision(&self, watch: fn()) -> i32 {
         loop {
-            self.sleep_unless(Step::Decided, None);
+            self.sleep_unless(Step::Decided, Duration::from_secs(1).try_into().ok());
             if let Some(status) = self.status() {
                 return status;
             }
+            watch();
         }
     }
 

@@ -75,10 +75,11 @@ pub fn unshare_ending() {
     share_ending(&ALONE, false);
 }
 
-/// Starts the thread that ends this process when its job ends. It calls `wind_up` with the status.
-pub fn follow_ending(wind_up: fn(i32)) -> io::Result<()> {
+/// Starts the thread that ends this process when its job ends. It calls `wind_up` with the status. Until then it calls `watch`
+/// each second, which must neither lock nor allocate.
+pub fn follow_ending(wind_up: fn(i32), watch: fn()) -> io::Result<()> {
     let follow = move || {
-        let (ending, status) = (ending(), ending().await_decision());
+        let (ending, status) = (ending(), ending().await_decision(watch));
         if FIRST.is_ours() || LEAVER.is_ours() && ending.has(Step::FirstIsDone) {
             offer_message(ending, |text| posting::post_within(text.into(), PRINTING_TIME));
         }

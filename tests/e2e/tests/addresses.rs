@@ -126,6 +126,13 @@ fn a_handler_that_was_set_unseen_is_refused() {
 }
 
 #[test]
+fn so_it_is_if_it_is_stuck_above_the_allocator() {
+    let instruction = format!("{:#x}", farside_abi::FAR_RANGE.end + farside_abi::LINE_BYTES);
+    let outcome = Jobs::new().run(OWN, &calls(&[]).tune(&["train"]), &["unseen-and-stuck", &instruction]);
+    outcome.failure(EXIT_REFUSED, &["raw `rt_sigaction`"]);
+}
+
+#[test]
 fn a_bare_exit_loses_no_childs_output() {
     let (jobs, program, library) = (Jobs::new(), calls(&[]), library());
     for layout in layouts(&[OWN, HARD_LIMIT, LEGACY]) {

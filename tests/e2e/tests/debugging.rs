@@ -167,6 +167,17 @@ fn a_live_job_that_is_stopped_inside_a_loop_shows_its_heap_if_it_runs_without_se
 }
 
 #[test]
+fn a_loop_that_runs_after_gdb_has_attached_shows_true_values_even_without_the_script() {
+    let tuned = Program::compile("crashes/attached.c", &[]).tune(&["4194304"]);
+    let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
+    let ready = folder.path().join("ready");
+    let job = cluster.run(&["--local-memory=48MiB", "--without=governor"], &tuned).arg(ROWS).arg(&ready).start();
+    wait_until("the full table", || ready.exists());
+    let (readable, said) = check(gdb(&tuned).args(["-p", &job.pid().to_string(), "-ex", "continue"]));
+    assert!(readable > 0 && said.contains("SIGFPE"), "{said}");
+}
+
+#[test]
 fn a_job_that_starts_under_gdb_shows_true_values_inside_a_loop_even_without_the_script() {
     let cluster = Cluster::start(2, "512MiB");
     let mut gdb = cluster.command("gdb");

@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 
 use farside_e2e::{Cluster, Outcome, Program, Run, command, scratch, tools};
-use farside_launch::{EXIT_REFUSED, Stats};
+use farside_launch::Stats;
 
 /// In the order of the program's patterns.
 const BUFFERS: [&str; 3] = ["combining", "scatter", "gather"];
@@ -119,8 +119,12 @@ fn a_handler_that_is_set_while_the_loop_runs_loses_no_store() {
 }
 
 #[test]
-fn a_signal_that_cannot_be_queued_again_is_not_lost_in_silence() {
-    Exits::new().run("signals-overflow", 0).1.failure(EXIT_REFUSED, &["rt_tgsigqueueinfo", "ulimit -i"]);
+fn a_signal_that_cannot_be_queued_again_still_comes() {
+    let exits = Exits::new();
+    for way in ["signals-overflow", "signals-queued-overflow"] {
+        let (expected, outcome, _) = exits.run(way, 0);
+        assert_eq!(outcome.success(), expected);
+    }
 }
 
 #[test]

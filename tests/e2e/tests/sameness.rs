@@ -231,6 +231,13 @@ fn a_recursion_does_not_ask_for_its_limit_in_a_sandbox() {
 }
 
 #[test]
+fn nor_does_it_if_an_instruction_installs_the_filter() {
+    let header = root().join("tests/programs/same/bare_prctl.h");
+    let program = Program::compile("same/sandboxed.c", &["-include", header.to_str().unwrap()]);
+    assert_same_locally(&program, &["100000"], &["10", "filter"]);
+}
+
+#[test]
 fn threads_fit_a_limit_that_is_lowered_in_a_sandbox() {
     let program = Program::compile("same/limited_sandbox.c", &[]);
     for limit in ["address-space", "data"] {
@@ -302,6 +309,23 @@ fn so_do_recursions_in_rust() {
 #[test]
 fn a_recursion_stays_within_its_programs_own_guard() {
     assert_same_locally(&Program::compile("same/guarded.c", &[]), &["5"], &["190000"]);
+}
+
+#[test]
+fn a_guard_on_the_depth_trips_no_earlier_than_in_the_stock_build() {
+    assert_same_locally(&Program::compile("same/guarded.c", &[]), &["5"], &["196500"]);
+    for level in ["-O0", "-O2"] {
+        let program = Program::compile("same/guarded_apart.c", &[level]);
+        let depth = |file: &Path| command(file).success().lines().next().unwrap().parse::<u64>().unwrap();
+        assert!(depth(&program.tune(&[])) >= depth(&program.stock), "{level}");
+    }
+}
+
+#[test]
+fn a_recursion_stays_within_a_guard_that_cannot_be_seen() {
+    let hidden =
+        "-D__builtin_frame_address(level)=({ char *at = __builtin_frame_address(0); __asm__(\"\" : \"+r\"(at)); at; })";
+    assert_same_locally(&Program::compile("same/guarded.c", &[hidden]), &["5"], &["190000"]);
 }
 
 #[test]

@@ -187,6 +187,14 @@ static void print_limits(void) {
     fflush(stdout);
 }
 
+static void stay(void) {
+    for (;;) pause();
+}
+
+static void *allocate_for_ever(void *volatile block) {
+    for (;;) block = malloc(4 << 20), free(block);
+}
+
 int main(int count, char **arguments) {
     const char *what = arguments[1];
     if (count > 2 && strstr(arguments[2], "stack") && *arguments[2] != '/') {
@@ -201,6 +209,13 @@ int main(int count, char **arguments) {
     if (IS(what, "unseen")) {
         if (call(2, SYS_rt_sigaction, SIGUSR1, (long)(void *[4]){tick}, 0, 8)) return 1;
         handle(HEAP_BYTES / sizeof(long), 0);
+    }
+    if (IS(what, "unseen-and-stuck")) {
+        handle(HEAP_BYTES / sizeof(long), 0);
+        if (call(2, SYS_rt_sigaction, SIGUSR1, (long)(void *[4]){stay, (void *)0x04000000, stay}, 0, 8)) return 1;
+        for (pthread_t thread, count = 0; count < 50; count++)
+            pthread_create(&thread, NULL, allocate_for_ever, NULL), usleep(1000), pthread_kill(thread, SIGUSR1);
+        stay();
     }
     if (IS(what, "other-exits")) exit_in_other_ways();
     if (IS(what, "second-libc")) start_thread_of_second_libc();

@@ -185,6 +185,26 @@ static void queue_signals() {
     join(thread);
 }
 
+// Each signal has a value, and comes while no other can be queued.
+static void overflow_queued_signals() {
+    rlimit usual, none;
+    getrlimit(RLIMIT_SIGPENDING, &usual), none = {0, usual.rlim_max};
+    handle(SIGRTMIN, [](int, siginfo_t *info, void *) { REQUIRE(info->si_value.sival_int == handled++ && !info->si_errno); });
+    start(run_loop);
+    sigset_t all;
+    sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    for (int sent = 0; sent < 6; sent++) {
+        // A timer has a place in the queue from the start.
+        timer_t timer;
+        sigevent event = {.sigev_value = {sent}, .sigev_signo = SIGRTMIN, .sigev_notify = SIGEV_SIGNAL};
+        itimerspec soon = {.it_value = {0, 1}};
+        setrlimit(RLIMIT_SIGPENDING, &usual), REQUIRE(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
+        setrlimit(RLIMIT_SIGPENDING, &none), wait_for_progress(), timer_settime(timer, 0, &soon, nullptr);
+        wait_until([sent] { return handled > sent; });
+    }
+    dprintf(1, "all signals came\n"), _exit(0);
+}
+
 // The request is pending throughout, and the only cancellation point comes after the lock is free.
 static void cancel_deferred() {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -351,6 +371,7 @@ static const std::map<std::string, void (*)()> WAYS = {
          own.check(), run_briefly();
      }},
     {"signals-queued", queue_signals},
+    {"signals-queued-overflow", overflow_queued_signals},
 
     {"cancel-deferred", cancel_deferred},
     {"cancel-asynchronous", cancel_asynchronously},

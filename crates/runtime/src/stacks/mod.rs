@@ -17,6 +17,7 @@ use farside_abi::PAGE_BYTES;
 use libc::{pthread_attr_t, pthread_t};
 
 use crate::glibc::next;
+use crate::mode::Mode;
 use limits::Limits;
 pub(crate) use limits::{expect_filter, note_limit};
 pub(crate) use room::{Routine, ThreadCall, before_routine};
@@ -77,13 +78,19 @@ extern "C" fn farside_load_3() {
         };
         room::prepare(start..top);
     }
+    // A profiled program has no plain copies, and needs all that is added.
+    if !matches!(Mode::get(), Mode::Far | Mode::Profiling) {
+        limits::read_for_the_last_time();
+    }
     crate::glibc::set_errno(errno);
 }
 
 /// From the largest down, for a process that has too few addresses, or may not overcommit.
 fn larger_sizes(bytes: usize) -> impl Iterator<Item = usize> {
     let sizes = (1..=GROWTH.ilog2()).rev().filter_map(move |doublings| bytes.checked_mul(1 << doublings));
-    sizes.filter(move |larger| allow_addition(larger - bytes))
+    // A limit may have been lowered unseen.
+    let most_bytes = if limits::may_ask() { usize::MAX } else { bytes.saturating_mul(2).max(2 << 20) };
+    sizes.filter(move |&larger| larger <= most_bytes && allow_addition(larger - bytes))
 }
 
 /// Counts bytes that are about to be added to a stack, unless the program may need them for its other threads or its heap.

@@ -12,7 +12,7 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicPtr, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
 
@@ -34,6 +34,7 @@ const MOST_DEEP: usize = 64;
 const STEP_BYTES: usize = 64 << 10;
 
 static MAIN_ROOM: OnceLock<Range<usize>> = OnceLock::new();
+static MAIN_IS_FOUND: AtomicBool = AtomicBool::new(false);
 /// The limit on the main stack, when its room was set.
 static FIRST_LIMIT: OnceLock<u64> = OnceLock::new();
 /// For threads that have been created and have not started. A thread that finds none free has no room.
@@ -77,6 +78,8 @@ impl Start {
 pub(super) fn prepare(main_room: Range<usize>) {
     FIRST_LIMIT.get_or_init(limit);
     MAIN_ROOM.get_or_init(|| main_room);
+    // Later, a filter may forbid asking which thread this is.
+    room();
 }
 
 fn limit() -> u64 {
@@ -96,8 +99,9 @@ fn room() -> Range<usize> {
     #[cold]
     fn find() -> [usize; 2] {
         // SAFETY: these have no preconditions.
-        let is_main = !is_filtered() && unsafe { libc::gettid() == libc::getpid() };
+        let is_main = !MAIN_IS_FOUND.load(Relaxed) && !is_filtered() && unsafe { libc::gettid() == libc::getpid() };
         let main_room = MAIN_ROOM.get().filter(|_| is_main).inspect(|room| FLOOR.set(room.start));
+        MAIN_IS_FOUND.fetch_or(main_room.is_some(), Relaxed);
         let room = if is_main { main_room.map(|room| [room.end; 2]) } else { Some([0; 2]) };
         ROOM.set(room);
         room.unwrap_or_default()

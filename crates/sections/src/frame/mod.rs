@@ -455,6 +455,7 @@ impl Frame {
             .filter(|range| !range.is_empty())?;
         if writes {
             object.add_store_buffer();
+            buffer_policy::look_for_debugger(self.job.now());
         }
         self.claims.add(Claim { object, range: range.clone(), version, section: index, writes });
         self.watch.hold(self.holding());

@@ -167,6 +167,9 @@ impl Frame {
         let (job, now) = (self.job, self.job.now());
         self.sections.iter_mut().for_each(|section| section.renew(job.cache, now));
         PINNED.expire(job.cache, now);
+        if self.may_hold_stores() {
+            crate::buffer_policy::look_for_debugger(now);
+        }
         let turns = self.claims.iter().count().div_ceil(MOST_RECONSIDERED) as u128;
         let due = self.claims.iter().zip(now.as_nanos() / PERIOD.as_nanos()..).filter_map(|(claim, turn)| {
             (turn % turns == 0 || claim.range == self.sections[claim.section].claimed).then_some(claim)

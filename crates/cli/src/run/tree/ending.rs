@@ -30,7 +30,7 @@ impl Ender {
         let is_settled = Arc::new(AtomicBool::new(false));
         let is_too_late = Arc::clone(&is_settled);
         let thread = std::thread::spawn(move || {
-            ending.await_decision();
+            ending.await_decision(|| ());
             if is_too_late.swap(true, SeqCst) {
                 return;
             }
