@@ -319,6 +319,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## A tuned program was not the program that was built
 
+- [A tuned library called the program's function in place of its own of that name](bugs/tuned-library-calls-a-namesake.md)
+- [A tuned recursion called the default of a function that the program had replaced](bugs/tuned-recursion-ignores-an-override.md)
 - [Tuning in place undoes a program's rebuild](bugs/tuning-in-place-undoes-a-programs-rebuild.md)
 - [Tuning drops data that was appended to a program](bugs/tuning-drops-appended-data.md)
 - [Tuning binds to the new functions of an upgraded library](bugs/tuning-binds-to-an-upgraded-library.md)
@@ -349,6 +351,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A job ended if a real-time signal had to wait, and the queue of signals was full](bugs/full-signal-queue-ends-a-tuned-job.md)
 - [A loop that mapped and unmapped 1 MiB had become 75 times as slow](bugs/mapping-again-zeroes-by-hand.md)
 - [A `SIGSEGV` that was sent acted although it was blocked](bugs/blocked-sigsegv-reaches-our-thread.md)
 - [A loop that is kept from its cores loses what it has prefetched](bugs/paused-loop-loses-its-sectors.md)

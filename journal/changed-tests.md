@@ -482,3 +482,10 @@ After that reading, the pandas pool's reproducer is back as an expected failure,
 | `the_sync_of_a_child_that_runs_locally_fails`, `a_librarys_sync_fails…` | Those syncs must now succeed. The first one's pages are looked for on the lenders |
 | `workers_that_cannot_be_served` | Its children block every signal, as a bare `mremap` now works after `_Fork` |
 | `child-that-never-allocates-stays-local` | It shows the part that is left |
+
+## Signals, guards and debuggers in tuned programs
+
+| Test | Change |
+|---|---|
+| `a_signal_that_cannot_be_queued_again…` | It demanded status 78, and now demands the stock build's output |
+| `nearly-full-stack-is-too-small-once-tuned`, `late-debugger-shows-old-values` | Each shows the part that is left. Their old cases are ordinary tests; the debugger's has 4,096 stores in place of 196,608, as each is now a page fault |

@@ -1,6 +1,6 @@
 # gdb showed old values in a live job, and zeros in some cores, without a word
 
-**Status:** mended for core files, and for a job that starts under gdb. It stays for a debugger that attaches later and does not run our script; gdb now warns that it has declined it.
+**Status:** mended for core files, and for every stop but that of the attachment itself. That one stays for a debugger that does not run our script; gdb now warns that it has declined it.
 
 - **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the core of a stack overflow showed 0 on all 24,576 pages. In a job that was stopped inside a tuned loop, about 150 pages showed replaced values.
@@ -19,5 +19,7 @@
   64 million random stores to 256 MB, in 64 MiB, then took 5.6 to 6.8 s in place of 1.7 to 2.0 s (three runs each, on a busy machine). It was not kept, for two reasons that are known by reading:
   - It could give the program itself a wrong answer. If another thread maps a line while a store to it is logged, a later store in place is overwritten when the log drains. To drain first would cost a round trip for most such stores.
   - It mends one buffer. Combining, streams and gathers also hold stores to mapped lines, and a line that another thread maps still shows old values.
+- **The first cure was then built,** since it mends every later stop. A loop that buffers stores [looks for a debugger](../../crates/sections/src/buffer_policy.rs) when it begins, and at its reports, at most every 50 ms. The test is
+  `a_loop_that_runs_after_gdb_has_attached…`, which saw 168 wrong pages without it. The job then buffers no more, even after gdb has gone. The reproducer now shows the stop that is left.
 - **What is left to try:** a line with buffered stores must be unmapped first, and must not be mapped until they have drained. Every fault would then wait for other threads' buffers, and those threads may be asleep.
   So each kind of buffer would first need a way for another thread to drain it, as only the scatter's log has. That has not been built, and nothing shows it to be impossible.

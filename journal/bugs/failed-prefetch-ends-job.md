@@ -10,7 +10,7 @@
   After a failure, loops read nothing ahead for five seconds, lest each round wait the whole timeout.
 - **What is left:** a slice may read a few unbuffered pages in place. A fault's handler cannot tell that from the program's own read, and has no way to make a load fail.
 - **Test:** `crates/cache/tests/failed_prefetch.rs` and `crates/sections/tests/failed_reads.rs`; seen to fail without the fix.
-- **Cost:** a tuned job whose data is lost for good ends after about twice its `--unreachable-timeout`. One small allocation for each of a buffer's reads; not measured.
+- **Cost:** a tuned job whose data is lost for good ends [a little after](sync-outwaits-its-timeout.md) its `--unreachable-timeout`. One small allocation for each of a buffer's reads; not measured.
 - **Attempts to break it:** A second engineer found the three kinds of read that the first fix had left, and mended them. With one read ahead in 50 made to fail, and
   its memory filled with garbage, the sections' model found no wrong byte. Nobody else has tried the second fix.
   A tester's notes: about 100 outages of all lenders, of 1.3-1.9 timeouts, inside tuned and randomly planned loops, compared with a local run. 73 were survived and 30

@@ -1,6 +1,6 @@
 # A program's own guard on its stack tripped earlier once tuned
 
-**Status:** mended but for a constant, which is open.
+**Status:** mended for a guard that tuning can see. A constant excess is open for fibers, and for other guards.
 
 - **Found by:** a test from outside.
 - **How it showed:** "stack depth limit exceeded" at 56,000 levels, where the stock build reaches 196,600.
@@ -9,5 +9,10 @@
 - **Weighed:** to look for programs that measure their depth, which the address of any local variable can do. And a limit in bytes alone, which would leave untuned all that runs below one large local array.
 - **Test:** `a_recursion_stays_within_its_programs_own_guard` in `tests/e2e/tests/sameness.rs` goes 190,000 deep; seen to fail without the fix.
 - **Cost:** a recursion gets its data by page faults after some hundreds of levels. One attempt to measure that, with searches 10,000 deep on a busy machine, was stopped after 60 s both before and after.
-- **Open:** a program that comes within some tens of KiB of its guard, or a few KiB of the end of a fiber's stack, can still fail once tuned: `tests/bugs/nearly-full-stack-is-too-small-once-tuned`.
-  Any tuned frame that is larger than the stock one trips some guard. So an exact fix must keep all of a tuned function's further variables, spilled registers too, off the stack. LLVM has no way to ask for that.
+- **A second fix:** a program that came within some tens of KiB of its guard still failed. Tuning now [finds comparisons of a place on the stack](../../crates/pass/src/frames/guards.rs), and leaves alone every function that can lead to one, with a warning.
+  The test is `a_guard_on_the_depth_trips_no_earlier…`, whose first case is the former reproducer. `a_recursion_stays_within_a_guard_that_cannot_be_seen` keeps the first fix tested.
+  In an interpreter with such a guard, only the functions that call nothing through a pointer are now tuned.
+- **Open:** a guard whose comparison is in a library, or whose address passes through memory; and a fiber within a few KiB of its end: `tests/bugs/nearly-full-stack-is-too-small-once-tuned`.
+  Any tuned frame that is larger than the stock one overruns some stack, and LLVM has no way to keep spilled registers off it. Two cures are left, and neither was tried:
+  - To run only plain copies on a stack that cannot grow. Every tuned function would need one, and a program of fibers would go by page faults.
+  - To run tuned frames on a stack of ours. But fibers may be copied or resumed on another thread, and collectors scan them.

@@ -9,4 +9,4 @@
 - **Test:** `options_for_whole_programs_for_sanitizers_and_for_bitcode` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such an object does not link with split ones of the stock compiler's.
 - **Attempts to break it:** a tester's notes: It held with `-flto=thin`, and with a full `-flto` on all files. With a full `-flto` beside a C++ file without it, under
-  `-fuse-ld=lld`, tuning fails with "inconsistent LTO Unit splitting"; that did not even build before.
+  `-fuse-ld=lld`, tuning failed with "inconsistent LTO Unit splitting". Files without LTO now stand alone in such a link: `whole_program_vtables_beside_a_file_without_lto`.
