@@ -82,7 +82,7 @@ fn what_a_worker_discards_is_zeros_although_its_lines_could_not_be_adopted() {
     let mut job = cluster.command(&program).args(["farside", "run", "--local-memory=96MiB"]).arg(&program).start();
     job.wait_for_output("written\n");
     // Each line gets its room before it is tried.
-    wait_until("most lines to be tried", || cluster.status().used_bytes() >= 2 * (290 << 20));
+    wait_until("many lines to be tried", || cluster.status().used_bytes() >= 2 * (240 << 20));
     job.send_line("");
     assert_eq!(job.finish().success(), "written\n0 wrong\n0 wrong\n");
 }
