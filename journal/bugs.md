@@ -23,6 +23,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A job succeeded without the child that had died with its guardian](bugs/rescued-child-dies-alone-with-its-guardian.md)
+- [The kernel could fill a newborn child's evicted pages with zeros](bugs/collapse-zeroes-a-newborn-childs-pages.md)
+- [What a worker had discarded got its parent's bytes back](bugs/workers-discarded-pages-come-back.md)
 - [A running orphan that was cut off from etcd lost its heap](bugs/orphan-without-a-lease-loses-its-heap.md)
 - [Two tunings at once destroy a library](bugs/two-tunings-destroy-a-library.md)
 - [A worker could not discard a page beside a locked robust mutex](bugs/workers-madvise-fails-beside-a-robust-mutex.md)
@@ -351,6 +354,13 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A stopped guardian kept a killed job alive, and a step from its room](bugs/stopped-guardian-keeps-its-estates.md)
+- [A forked child that was not dumpable ended its job when it grew](bugs/undumpable-worker-ends-the-job.md)
+- [After a worker's runtime had retreated, its children had no heap](bugs/retreated-workers-child-has-no-heap.md)
+- [A killed gatekeeper or guardian ends the job](bugs/killed-helper-ends-the-job.md)
+- [A killed agent left a local child's copy on the lenders](bugs/dead-agent-leaks-a-local-childs-copy.md)
+- [A local child's syncs failed for ever after two lenders had crashed](bugs/local-childs-syncs-fail-for-good.md)
+- [A child whose snapshot had become local could never sync](bugs/rescued-childs-syncs-fail-for-good.md)
 - [A job ended if a real-time signal had to wait, and the queue of signals was full](bugs/full-signal-queue-ends-a-tuned-job.md)
 - [A loop that mapped and unmapped 1 MiB had become 75 times as slow](bugs/mapping-again-zeroes-by-hand.md)
 - [A `SIGSEGV` that was sent acted although it was blocked](bugs/blocked-sigsegv-reaches-our-thread.md)

@@ -18,3 +18,10 @@
 Weighed again with [the guardian](../fork-guardian.md), on paper. A userfaultfd belongs to the process that makes the call, so no other process can make one for a grandchild.
 Refusing the loan would end every worker that forks after `setuid`. An unprivileged userfaultfd cannot serve the kernel's accesses, so that worker's `exec` would fail.
 `UFFD_FEATURE_EVENT_FORK` would do, for jobs with `CAP_SYS_PTRACE` only; the copy of its own userfaultfd that waits in the child's socket would have to go too. That was not tried.
+
+## Why a far step can still end its job
+
+Farside must end the job when a step has lost its data, or a pipeline would print a wrong total. But a step can always lose its own data in earnest, by releasing its slabs with its own key.
+So no check can tell a feigned loss from a true one, and the only choice is which promise gives way. The wrong total was judged the worse.
+
+Room beyond the quota could be bounded: the agent could compare the lenders' figures with the job's limit. That was not tried, and nor was `UFFD_FEATURE_EVENT_FORK`.

@@ -157,6 +157,10 @@ impl Heap {
         self.lines.keys().filter_map(|&start| Some((start, self.version(fork, start)?.bytes.clone()?))).collect()
     }
 
+    pub fn has_rescued(&self) -> bool {
+        !self.rescued.is_empty()
+    }
+
     pub fn has_snapshots(&self) -> bool {
         !self.forks.is_empty()
     }

@@ -27,6 +27,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_REFUSED;
@@ -208,6 +209,7 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
         epoll::add(&guardian.poller, file, EventData::new_u64(source.key()), EventFlags::IN)?;
     }
     guardian.run(agent);
+    guardian.note_end_of_rescues();
     guardian.alarm.await_readers_end();
     Ok(())
 }
@@ -271,8 +273,15 @@ impl Guardian {
         let unconnected = Vec::from_iter(unconnected);
         unconnected.iter().for_each(|&number| self.remove_if_gone(number));
         self.follow_ending();
+        self.note_end_of_rescues();
         let is_unsettled = self.tend_heaps() || !unconnected.is_empty();
         is_unsettled.then_some(TICK).or((!self.descendants.is_empty()).then_some(IDLE_TICK))
+    }
+
+    fn note_end_of_rescues(&self) {
+        if !self.heaps.values().any(|(heap, _)| heap.borrow().has_rescued()) {
+            let _ = self.commons.estates.rescuer.compare_exchange(std::process::id(), 0, SeqCst, SeqCst);
+        }
     }
 
     /// When Farside ends the job, orphans end with it, even those that its agent cannot find. No other process may see that.

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
-use farside_launch::forks::Mapping;
+use farside_launch::forks::{CANNOT_FORK, Mapping};
 use rangemap::RangeSet;
 
 use crate::snapshot::Snapshot;
@@ -112,7 +112,8 @@ impl Memory {
         snapshot: &Snapshot,
     ) -> Result<Option<Range<usize>>, Ending> {
         match event {
-            Event::Fault(page) => return self.serve(page, userfault, snapshot),
+            Event::Fault { page, is_write: true } if page == self.start => return Err(Ending(CANNOT_FORK.into())),
+            Event::Fault { page, .. } => return self.serve(page, userfault, snapshot),
             Event::Discarded(range) if !range.is_empty() => self.discarded.insert(range),
             Event::Unmapped(range) if !range.is_empty() => {
                 self.inherited.remove(range.clone());
@@ -133,11 +134,9 @@ impl Memory {
         let start = page / CHUNK_BYTES * CHUNK_BYTES;
         let chunk = start..start + CHUNK_BYTES;
         if page == self.start {
-            return Err(Ending::because(
-                "cannot fork: it has closed the runtime's descriptors, or has set a seccomp filter that forbids what a fork needs",
-            ));
-        }
-        if let Some(discarded) = self.discarded.get(&page) {
+            // A profiler may have followed a stale pointer.
+            userfault.fill(&(page..page + PAGE_BYTES), Filling::Zeros).map_err(Ending::unserved)?;
+        } else if let Some(discarded) = self.discarded.get(&page) {
             userfault.fill(&overlap(discarded, &chunk), Filling::Zeros).map_err(Ending::unserved)?;
         } else if self.premature.contains(&page) {
             return Err(Ending::because(

@@ -4,6 +4,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use farside_abi::LINE_BYTES;
 use farside_launch::forks::Message;
@@ -53,6 +54,7 @@ impl Guardian {
         }
         let Some(&(_, place)) = rescue.lines.last().filter(|_| is_possible) else {
             if is_possible {
+                self.commons.estates.rescuer.store(std::process::id(), SeqCst);
                 heap.free_the_parent(unborn.as_ref().map(|snapshot| snapshot.borrow().fork));
             }
             return heap.tell(Message::Done);

@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use farside_abi::PAGE_BYTES;
 use farside_shelter::Kept;
 use linux_raw_sys::general::{
-    UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_EVENT_UNMAP, UFFDIO_REGISTER_MODE_MINOR,
+    UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_EVENT_UNMAP, UFFD_PAGEFAULT_FLAG_WRITE, UFFDIO_REGISTER_MODE_MINOR,
     UFFDIO_REGISTER_MODE_MISSING, uffd_msg,
 };
 use linux_raw_sys::ioctl::{
@@ -20,8 +20,8 @@ const DONT_WAKE: usize = 1;
 pub(crate) struct Userfault(pub Kept);
 
 pub(crate) enum Event {
-    /// A thread is waiting for this page.
-    Fault(usize),
+    /// A thread is waiting for this page, perhaps to write there.
+    Fault { page: usize, is_write: bool },
     /// By `madvise`.
     Discarded(Range<usize>),
     /// By `munmap`, or by a fixed mapping in their place.
@@ -122,7 +122,10 @@ impl Userfault {
             let message: uffd_msg = std::mem::transmute(bytes);
             let range = message.arg.remove.start as usize..message.arg.remove.end as usize;
             Some(match u32::from(message.event) {
-                UFFD_EVENT_PAGEFAULT => Event::Fault(message.arg.pagefault.address as usize / PAGE_BYTES * PAGE_BYTES),
+                UFFD_EVENT_PAGEFAULT => Event::Fault {
+                    page: message.arg.pagefault.address as usize / PAGE_BYTES * PAGE_BYTES,
+                    is_write: message.arg.pagefault.flags & u64::from(UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                },
                 UFFD_EVENT_REMOVE => Event::Discarded(range),
                 UFFD_EVENT_UNMAP => Event::Unmapped(range),
                 _ => Event::Moved,

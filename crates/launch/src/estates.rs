@@ -3,7 +3,7 @@
 //! A process lists its heap before a fork, and strikes it out when the last snapshot has been released. If the process has gone
 //! by then, the job's guardian strikes it out, and the agent sees to it that the heap is freed.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 /// One for each seat, and three times as many whose processes have gone.
 const MOST: usize = 1024;
@@ -15,6 +15,8 @@ pub struct Estates {
     places: [AtomicU64; MOST],
     /// What those without a process have on the lenders, counting one copy.
     pub left_bytes: AtomicU64,
+    /// The process id of a guardian that has snapshots in its own memory, or 0. Those are no estates, but die with it.
+    pub rescuer: AtomicU32,
 }
 
 impl Estates {

@@ -26,6 +26,9 @@ pub const MOST_REPORT_BYTES: usize = 160 << 10;
 /// Why a job ends that has forked children and no guardian.
 pub const WITHOUT_GUARDIAN: &str = "the job's guardian has been killed, and the child of a `fork` cannot read far memory \
     without that process. The whole job ends here rather than lose the child's work";
+/// Why one ends whose child cannot announce a fork.
+pub const CANNOT_FORK: &str = "the child of a `fork` cannot fork: it has closed the runtime's descriptors, or has set a seccomp filter \
+    that forbids what a fork needs";
 
 /// What a process says of its own heap. A fork is known by a number that rises.
 #[derive(Serialize, Deserialize)]
@@ -36,7 +39,7 @@ pub enum Report {
     Birth {
         /// Which fork.
         fork: u64,
-        /// Of the heap's addresses. The page there is never allocated, and a child touches it to say that it cannot fork.
+        /// Of the heap's addresses. The page there is never allocated, and a child writes to it to say that it cannot fork.
         start: usize,
     },
     /// The snapshots that have a line at the first place must read it at the second from now on.

@@ -142,6 +142,32 @@ fn a_job_whose_guardian_is_killed_ends_with_its_children() {
 }
 
 #[test]
+fn a_suspended_job_ends_if_its_program_is_killed_with_its_child() {
+    let cluster = Cluster::start(3, "384MiB");
+    let family = Family::start(&cluster, &[], FIRST_PROCESS, "stops");
+    let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
+    let programs = Vec::from_iter(family.processes().into_iter().filter(|process| !ours.contains(process)));
+    ours.iter().for_each(|&process| signal(process, Signal::STOP));
+    programs.into_iter().for_each(|process| signal(process, Signal::KILL));
+    family.await_end();
+    wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn a_killed_guardian_ends_the_job_although_its_snapshot_is_local_and_the_child_is_stopped() {
+    let (cluster, mark) = (Cluster::start(2, "112MiB"), scratch());
+    let mut job = cluster.run(&["--local-memory=48MiB"], Program::compile("syncs/rescued.c", &[]).far);
+    let family = Family { job: job.env("MARK", mark.path()).start(), mark };
+    family.job.wait_for_output("now in local memory");
+    let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
+    let is_the_child = |process: &u32| !ours.contains(process) && *process != family.job.pid();
+    family.processes().into_iter().filter(is_the_child).for_each(|child| signal(child, Signal::STOP));
+    signal(family.process("guardian"), Signal::KILL);
+    family.await_end();
+    family.finish().failure(75, &["guardian has been killed"]);
+}
+
+#[test]
 fn an_orphan_needs_no_agent() {
     let cluster = Cluster::start(3, "384MiB");
     let mut family = Family::start(&cluster, &["--only-one-agent"], FIRST_PROCESS, "exits");

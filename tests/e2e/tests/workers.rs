@@ -107,6 +107,26 @@ fn a_child_keeps_its_parents_guards_and_gets_no_withheld_page_that_is_being_move
 }
 
 #[test]
+fn the_kernel_fills_no_page_of_a_newborn_childs_to_make_a_huge_one() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/collapsed.c", &[]));
+    assert_eq!(cluster.run(&["--local-memory=96MiB"], program.stock).success(), "0 wrong\n");
+}
+
+#[test]
+fn a_child_that_loses_its_runtime_or_cannot_have_one_goes_on_and_forks() {
+    let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("workers/setbacks.c", &[]));
+    for how in ["retreats", "undumpable"] {
+        assert_eq!(cluster.run(&["--local-memory=256MiB"], &program.stock).arg(how).success(), "inherited\n", "{how}");
+    }
+}
+
+#[test]
+fn a_stray_read_of_a_childs_memory_does_not_end_the_job() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/peeked.c", &[]));
+    cluster.run(&["--local-memory=64MiB"], program.stock).success();
+}
+
+#[test]
 fn a_forked_child_keeps_huge_pages_switched_off() {
     let (cluster, program) = (Cluster::start(3, "384MiB"), Program::compile("workers/huge_pages.c", &["-pthread"]));
     cluster.run(&["--local-memory=48MiB"], program.stock).arg("filter").success();

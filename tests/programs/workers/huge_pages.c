@@ -1,4 +1,5 @@
 // `mbind` is forbidden, pages are tested, and a job that has switched huge pages off forks while it evicts.
+// With SPAWNS it starts programs instead.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -24,6 +25,7 @@ int main(int count, char **words) {
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
+    if (count > 2) return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0);
     if (count > 1) {
         if (syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &(struct sock_fprog){4, code})) return 1;
         return execl(words[0], words[0], NULL);
@@ -36,7 +38,11 @@ int main(int count, char **words) {
     for (int round = 0; round < 300; round++) {
         int status;
         usleep(10000);
+#ifdef SPAWNS
+        if (!vfork()) execl(words[0], words[0], "tell", "it", NULL), _exit(1);
+#else
         if (!fork()) _exit(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0));
+#endif
         if (wait(&status) > 0 && status == 0) _exit(3);
     }
     _exit(0);

@@ -200,20 +200,29 @@ impl Forks {
         !self.lines.is_intercepting()
     }
 
-    /// In the child: unmaps and reports the pages that it has touched before it could fetch them. The kernel has filled
-    /// them with zeros. Without `/proc` nothing is found.
-    pub fn unmap_premature_pages(&self, mut report: impl FnMut(Range<usize>)) {
-        let _ = sys::visit_present(&self.config.addresses, |present| {
+    /// In the child: unmaps the pages that the kernel has filled with zeros before they could be fetched, because the child has touched them or
+    /// to make a huge page. It reports those that the child may have used: all if it `has_run`, or else those of lines that are not whole.
+    /// Without `/proc` nothing is found.
+    pub fn unmap_premature_pages(&self, has_run: bool, mut report: impl FnMut(Range<usize>)) {
+        self.unmap_premature_pages_in(&self.config.addresses, has_run, &mut report);
+        self.visit_adopted_lines(|lines| self.unmap_premature_pages_in(&lines, has_run, &mut report));
+    }
+
+    fn unmap_premature_pages_in(&self, range: &Range<usize>, has_run: bool, report: &mut impl FnMut(Range<usize>)) {
+        let _ = sys::visit_present(range, |present| {
             let lines =
                 lines_touched(&present).map(LineId::new).filter(|id| self.table.home(id.start()) != Home::Mapped);
             for line in lines.filter_map(|id| self.lines.try_line(id)).filter(|line| line.state() != State::Vacant) {
                 let (start, end) = (line.id.start(), line.id.range().end);
                 let pages =
                     (present.start.max(start) - start) / PAGE_BYTES..(present.end.min(end) - start) / PAGE_BYTES;
+                let is_collapsed = PageSet::from(pages.clone()) == PageSet::ALL;
                 for run in PageSet::from(pages).without(&line.pages().mapped).runs() {
                     // SAFETY: these are not the program's bytes.
                     unsafe { sys::drop_pages(&page_range(start, &run)) };
-                    report(page_range(start, &run));
+                    if has_run || !is_collapsed {
+                        report(page_range(start, &run));
+                    }
                 }
             }
         });

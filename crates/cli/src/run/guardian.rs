@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -12,9 +13,11 @@ use farside_launch::{Commons, EXIT_TRY_AGAIN, Link, Settings};
 use farside_shelter::passing;
 use farside_wire::JobId;
 use rustix::io::Errno;
+use rustix::process::Signal;
 
 use super::detached::isolate;
 use super::processes::{handle_of, has_ended};
+use crate::family;
 
 /// The next program waits so long for the room of an estate. Most forked children soon call `exec`.
 const BRIEF_TIME: Duration = Duration::from_millis(500);
@@ -60,13 +63,30 @@ impl Guardian {
         self.estates.iter().any(|(heap, since)| since.elapsed() < BRIEF_TIME && self.commons.estates.has(heap.number()))
     }
 
-    /// Ends the job if any guardian has gone that children need.
+    /// Ends the job if any guardian has gone that children need. One that alone can free an estate is continued, in case it has been stopped.
     pub fn end_job_if_killed(&self) {
-        self.commons.estates.remove(|_, guardian| {
-            let has_gone = handle_of(guardian)
-                .map_or_else(|error| error == Errno::SRCH, |it| has_ended(&it, Some(Duration::ZERO)));
-            has_gone.then(|| self.commons.ending.decide(EXIT_TRY_AGAIN, WITHOUT_GUARDIAN)).is_some()
+        let Commons { estates, ending, .. } = self.commons;
+        let has_gone = |guardian| {
+            handle_of(guardian).map_or_else(|error| error == Errno::SRCH, |it| has_ended(&it, Some(Duration::ZERO)))
+        };
+        estates.remove(|heap, guardian| {
+            if !self.commons.has_living_owner(heap) {
+                family::signal(&[guardian], Signal::CONT);
+            }
+            has_gone(guardian).then(|| ending.decide(EXIT_TRY_AGAIN, WITHOUT_GUARDIAN)).is_some()
         });
+        let rescuer = estates.rescuer.load(SeqCst);
+        if rescuer != 0 && has_gone(rescuer) && estates.rescuer.load(SeqCst) == rescuer {
+            ending.decide(EXIT_TRY_AGAIN, WITHOUT_GUARDIAN);
+        }
+    }
+}
+
+/// A scheduler may have suspended the agent's fellows with the job, and then killed only the program. They could not exit.
+impl Drop for Guardian {
+    fn drop(&mut self) {
+        let gatekeeper = Some(std::os::unix::process::parent_id()).filter(|&id| family::runs_farside(id));
+        family::signal(&Vec::from_iter(self.own.iter().map(|it| it.1).chain(gatekeeper)), Signal::CONT);
     }
 }
 

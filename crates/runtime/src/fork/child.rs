@@ -45,7 +45,15 @@ pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) ->
     Ok(())
 }
 
+/// Only a userfaultfd keeps the kernel from filling missing pages with zeros to make a huge one, and a new child has none yet. Its own children inherit the advice.
+fn forbid_huge_pages() {
+    // SAFETY: the advice changes no byte.
+    let _ =
+        unsafe { bypass(&Call::new(libc::SYS_madvise, &[FAR_BASE, FAR_RANGE.len(), libc::MADV_NOHUGEPAGE as usize])) };
+}
+
 fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
+    forbid_huge_pages();
     let mut result = Ok(());
     let mut say = |mapping, range| {
         if result.is_ok() {
@@ -56,7 +64,7 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
     let own = cache.restrictions.unceded_ranges().map(|range| range.start.max(cache.addresses().start)..range.end);
     own.filter(|range| !range.is_empty()).for_each(|range| say(Mapping::Inherited, range));
     cache.forks.visit_adopted_lines(|range| say(Mapping::Inherited, range));
-    cache.forks.unmap_premature_pages(|pages| say(Mapping::Premature, pages));
+    cache.forks.unmap_premature_pages(!super::IS_DIVERTED.load(Relaxed), |pages| say(Mapping::Premature, pages));
     // Without a window the child is right all the same, and only keeps what it reads.
     let Some(window) = (!FORBIDS_WINDOW.load(Relaxed)).then(new_window).flatten() else { return result };
     let (mut pieces, mut failure) = (0, None);
@@ -73,6 +81,7 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
             say(Mapping::Window, range);
         }
     });
+    forbid_huge_pages();
     let no_dump = [FAR_BASE, FAR_RANGE.len(), libc::MADV_DONTDUMP as usize];
     // SAFETY: the advice changes no byte. A core dump would show zeros for all that is missing.
     let _ = unsafe { bypass(&Call::new(libc::SYS_madvise, &no_dump)) };

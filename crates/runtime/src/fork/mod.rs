@@ -191,9 +191,10 @@ pub(crate) fn estrange() {
 
 /// Has the job ended, because this process cannot fork. That takes neither a descriptor nor a system call.
 fn raise_alarm(ancestor: &Job) -> ! {
-    // SAFETY: the page is mapped. The guardian never serves it, and this process is killed meanwhile.
-    unsafe { ptr::with_exposed_provenance::<u8>(ancestor.cache.addresses().start).read_volatile() };
-    exit_now(EXIT_REFUSED)
+    // SAFETY: the page is mapped, and nobody's. The guardian serves no write there, and this process is killed meanwhile.
+    unsafe { ptr::with_exposed_provenance_mut::<u8>(ancestor.cache.addresses().start).write_volatile(0) };
+    // Somebody had read it.
+    glibc::end_job(forks::CANNOT_FORK)
 }
 
 /// Whether this process's own seccomp filters let it ask others to sync for it.
@@ -262,6 +263,10 @@ pub(crate) fn in_place<T>(end_threads: impl FnOnce() -> Option<T>) -> Option<T> 
         FORKED.store(std::process::id(), Relaxed);
         Mode::Forked.set();
         farside_sections::note_forked();
+        // Nobody prepares its forks from now on, and all that it has inherited is there.
+        if JOB.get().is_some_and(|job| job.older.is_some()) {
+            farside_cache::set_inherited(true);
+        }
     })
 }
 

@@ -139,6 +139,10 @@ pub(crate) fn become_worker() {
 }
 
 fn start_worker(parent: &'static Job) {
+    // A cache needs this file and its like, which are root's in a process that is not dumpable.
+    if std::fs::File::open("/proc/self/mem").is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
+        return;
+    }
     STAYS_LOCAL.store(true, Relaxed);
     local_ranges::complete();
     (parent.start_worker)(parent);
