@@ -85,6 +85,28 @@ fn steps_side_by_side_share_the_budget_and_outlive_a_lender() {
 }
 
 #[test]
+fn a_step_starts_only_once_its_parent_has_made_room() {
+    let (night, program) = (Night::new(), Program::compile("workers/beside_a_full_parent.c", &[]).stock);
+    let parents_bytes = || {
+        night.await_empty_cluster();
+        night.script(&[], "exec $0").arg(&program).success().trim().parse::<u64>().unwrap() << 10
+    };
+    // A step gives up waiting if its parent is kept from the cores for a second.
+    assert!((0..3).any(|_| parents_bytes() <= 176 * MIB));
+}
+
+#[test]
+fn the_peak_counts_once_what_forked_children_share_with_their_parent() {
+    let (night, program) = (Night::new(), Program::compile("workers/beside_a_full_parent.c", &[]).stock);
+    let job = night.script(&[], "exec $0 go").arg(program).start();
+    job.wait_for_output("of local memory, and none of that can go");
+    night.let_go();
+    job.finish().success();
+    let peak_mib = night.stats().peak_local_bytes / MIB;
+    assert!((140..200).contains(&peak_mib), "{peak_mib}");
+}
+
+#[test]
 fn a_killed_step_gives_back_its_far_memory_and_its_share() {
     let night = Night::new();
     let job = night.script(&[], "$TREE hold 300 never; $TREE use 120 go; true").start();

@@ -30,6 +30,7 @@ pub struct Locals {
     /// Those that have become jobs of their own, and the caller's: a shell may start a logger before it becomes `farside run`.
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>)>>,
     bytes: AtomicU64,
+    further_bytes: AtomicU64,
     notebook: Notebook,
 }
 
@@ -39,7 +40,8 @@ impl Locals {
             Key::Seceded(pid) => Some((pid, Arc::new(pages.take::<()>(key)?.1.next()?))),
             _ => None,
         });
-        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes: AtomicU64::new(0), notebook })
+        let (bytes, further_bytes) = Default::default();
+        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes, further_bytes, notebook })
     }
 
     /// Call it before the program starts.
@@ -58,6 +60,17 @@ impl Locals {
     /// What they had at the last look.
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
+    }
+
+    /// The part of that which is in no seated process's resident size.
+    pub(super) fn further_bytes(&self) -> u64 {
+        self.further_bytes.load(Relaxed)
+    }
+
+    /// Of the seated processes' resident data, the part that is ascribed to those who share it.
+    fn lent_bytes(&self) -> u64 {
+        let sizes = |pid| process_sizes(pid, "smaps_rollup", ["Anonymous:", "Pss_Anon:"]);
+        self.audience.pids().into_iter().filter_map(sizes).map(|[all, part]| all.saturating_sub(part)).sum()
     }
 
     fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>)>> {
@@ -122,11 +135,13 @@ impl Locals {
                     let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
                 };
+                let lent_bytes = if before.is_empty() { 0 } else { self.lent_bytes() };
                 let now: BTreeMap<_, _> = pids.into_iter().filter_map(size).collect();
                 // Until its `exec`, a new child seems to have its parent's memory.
                 let lasting = || before.iter().filter_map(|(pid, &[old, _])| Some((pid, now.get(pid)?[0].min(old))));
                 // What a forked child reads of its parent's heap is in shared memory.
                 self.bytes.store(lasting().map(|(pid, bytes)| bytes + now[pid][1]).sum(), Relaxed);
+                self.further_bytes.store(self.bytes().saturating_sub(lent_bytes), Relaxed);
                 for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
                     let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
                     if named.insert(name.clone()) {

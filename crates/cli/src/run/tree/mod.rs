@@ -4,6 +4,7 @@
 
 mod audience;
 mod census;
+mod dividing;
 mod ending;
 mod locals;
 mod proxy;
@@ -17,7 +18,6 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use farside_governor::processes::{Claim, divide};
 use farside_launch::{Commons, Door, Link, Seat, Settings, Wish};
 use farside_wire::{JobId, Member, Whole};
 use rustix::event::{PollFd, PollFlags};
@@ -36,8 +36,6 @@ use proxy::Proxy;
 /// How often the budget is divided while there are several processes, and how often a lone one is looked at.
 const DIVIDING_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
-/// A process counts as busy for this long after it has used far memory.
-const BUSY_TIME: Duration = Duration::from_secs(1);
 const FIRST_SEAT: usize = 0;
 
 /// What one process is running.
@@ -84,6 +82,8 @@ pub struct Tree {
     heaps: u32,
     /// A far process has outlived the first.
     lasts: bool,
+    /// The last wait for room was in vain.
+    lacks_room: bool,
     notebook: Notebook,
     audience: Audience,
     locals: Arc<Locals>,
@@ -123,6 +123,7 @@ impl Tree {
             programs,
             heaps,
             lasts: false,
+            lacks_room: false,
             notebook,
             audience,
             locals,
@@ -259,6 +260,7 @@ impl Tree {
             let free = (FIRST_SEAT + 1..self.commons.seats.len()).find(|seat| !self.programs.contains_key(seat));
             // Half of the numbers are left for the first process, which cannot be local.
             if let (Some(seat), Ok(process), true) = (free, handle_of(pid), self.heaps < JobId::HEAPS / 2) {
+                self.make_room_for_a_start();
                 self.welcome(seat, pid, Arc::new(process), link);
             }
         }
@@ -344,35 +346,5 @@ impl Tree {
 
     fn free_heaps(&mut self) {
         self.guardian.free_heaps().for_each(|heap| self.freer.free_heap(heap, &self.audience.members()));
-    }
-
-    fn divide_budget(&mut self) {
-        let mut others_bytes = if self.settings.has_far_children { self.locals.bytes() } else { 0 };
-        let (mut local_bytes, mut far, mut claims) = (others_bytes, Vec::new(), Vec::new());
-        for Program { seat, activity, first_members, .. } in self.programs.values_mut() {
-            let Seat { share_bytes, fixed_bytes, cached_bytes, heap_bytes, activity: count, local_bytes: size, .. } =
-                seat;
-            let [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size] =
-                [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size].map(|figure| figure.load(SeqCst));
-            local_bytes += size;
-            if activity.0 != count || share_bytes == 0 {
-                *activity = (count, Instant::now());
-            }
-            if first_members.is_some() {
-                others_bytes += size;
-            } else {
-                let (is_busy, is_starved) = (activity.1.elapsed() < BUSY_TIME, seat.is_starved.load(SeqCst));
-                claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy, is_starved });
-                far.push(*seat);
-            }
-        }
-        let sharing = self.census.sharing();
-        others_bytes += sharing.inherited_bytes;
-        let shares = divide(self.settings.local_memory_bytes, others_bytes, sharing.repeated_bytes, &claims);
-        far.iter().zip(shares).for_each(|(seat, bytes)| seat.share_bytes.store(bytes, SeqCst));
-        if self.programs.len() > 1 || others_bytes > 0 {
-            let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
-            self.watch.note_sums(local_bytes, heap_bytes, self.commons.peak_reserved_bytes.load(SeqCst));
-        }
     }
 }
