@@ -1,6 +1,8 @@
 """What the packages' own tests do not ask, and a script can see. `check --tuned` runs this too."""
 
 import pickle
+import subprocess
+import sys
 
 import numpy as np
 import pandas as pd
@@ -22,6 +24,10 @@ def test_functions_and_engines_can_be_pickled():
 
 def test_an_index_has_pandas_own_engine():
     assert {kind.__module__ for kind in type(pd.Index([2, 2, 1])._engine).__mro__} == {"pandas._libs.index", "builtins"}
+
+
+def test_no_import_warns_as_one_that_turns_the_gil_on_does():
+    subprocess.run([sys.executable, "-W", "error", "-c", "import pandas, scipy.sparse.csgraph"], check=True)
 
 
 def test_the_tables_nan_survives_an_update():

@@ -114,6 +114,28 @@ fn a_job_whose_globals_exceed_the_budget_fails() {
 }
 
 #[test]
+fn a_file_is_compared_only_once_an_orphan_has_written_it() {
+    let script = "rm -f out; (while test -e /proc/$$; do sleep 0.1; done; sleep 0.5; echo $$) > out & : >> out";
+    let outcome = rehearse(&["--compare=out", "sh", "-c", script]);
+    assert!(outcome.status == 1 && outcome.stdout.contains("line 1 of out"), "{outcome:#?}");
+}
+
+#[test]
+fn the_figures_may_go_to_a_stream() {
+    rehearse(&["--stats=/dev/null", "true"]).success();
+    let said = rehearse(&["--stats=/dev/stdout", "true"]).success();
+    assert!(said.contains("\"fetched_bytes\"") && said.contains("outputs are the same"), "{said}");
+}
+
+#[test]
+fn one_steps_mapped_file_is_not_added_to_a_later_steps_heap() {
+    let script = "head -c 60M /dev/zero > input
+/usr/bin/python3 -c 'import mmap, time; kept = mmap.mmap(0, 0, prot=1); kept.find(b\"x\"); time.sleep(1)' < input
+/usr/bin/python3 -c 'import time; kept = b\"x\" * (150 << 20); time.sleep(1)'; true";
+    rehearse(&["--local-memory=200MiB", "sh", "-c", script]).success();
+}
+
+#[test]
 fn a_hang_in_a_smaller_budget_has_a_status_of_its_own() {
     let job = "import os, time
 open('runs', 'a').write('.')

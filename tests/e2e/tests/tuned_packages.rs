@@ -246,6 +246,28 @@ fn a_copy_whose_data_has_changed_is_not_used() {
 }
 
 #[test]
+fn a_recipe_takes_no_newer_tool_than_it_was_checked_with() {
+    let user = User::new();
+    let newer = "cp -r numpy-2.4.6.dist-info numpy-9.dist-info; sed -i s/2.4.6/9/ numpy-9.dist-info/METADATA
+        python3 -m zipfile -c index/numpy-9-py3-none-any.whl numpy-9.dist-info";
+    let tuning = user.shell(&format!("COMPILER=clang-22 release 2; pose 1.17.1; {newer}; {TUNE}")).finish();
+    tuning.failure(1, &["its build failed"]);
+    let tools = user.shell("grep -h 'Successfully installed' cache/farside/packages/*.log").success();
+    assert!(tools.contains("numpy-2.4.6"), "{tools}");
+}
+
+/// Otherwise importing it would turn the GIL on. `tests/numpy/test_unchanged.py` sees that itself, on a free-threaded Python.
+#[test]
+fn scipys_recipe_declares_its_modules_fit_for_free_threading() {
+    let (user, recipe) = (User(scratch()), root().join("crates/driver/recipes/scipy.sh"));
+    let build = r#"mkdir -p environment/bin scipy/sparse/csgraph; touch scipy/sparse/csgraph/_traversal.pyx
+        printf '#!/bin/sh\necho "$@"' > tool; install tool environment/bin/python; install tool environment/bin/cython
+        CXX=true CFLAGS= OUT=out sh -eu "$0" scipy/sparse/csgraph/_traversal.so"#;
+    let options = user.shell(build).arg(recipe).success();
+    assert!(options.contains("-Xfreethreading_compatible=True"), "{options}");
+}
+
+#[test]
 fn scipys_recipe_fails_if_any_compiler_does() {
     let (user, recipe) = (User(scratch()), root().join("crates/driver/recipes/scipy.sh"));
     let tools = r#"mkdir -p environment/bin scipy/sparse/sparsetools scipy/sparse/csgraph

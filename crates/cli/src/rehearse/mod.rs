@@ -8,6 +8,7 @@ mod take;
 
 use std::ffi::OsString;
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -21,6 +22,7 @@ use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 
 use crate::family::{self, family_of};
+use crate::run::stats_file;
 use crate::values::{self, show_size};
 use cluster::{Lenders, PrivateCluster};
 use curve::{Point, TARGETS};
@@ -80,6 +82,14 @@ pub fn run(options: &Options) -> Result<i32> {
     end_runs_with_us()?;
     let folder = crate::scratch::folder_in(&std::env::temp_dir(), "farside-rehearsal-")?;
     let input = options.stdin.as_deref().map(|path| rereadable(path, folder.path())).transpose()?;
+    let prepare = |path: &PathBuf| {
+        stats_file::prepare(path, &Stats::default()).with_context(|| format!("cannot write {}", path.display()))
+    };
+    // A stream cannot be read back.
+    let (stats_path, stats_stream) = match options.stats.as_ref().map(prepare).transpose()? {
+        Some((path, None)) => (path, None),
+        other => (folder.path().join("stats.json"), other.and_then(|(_, stream)| stream)),
+    };
     let record = |label: &str, command: &mut Command, limit| {
         Take::record(command, limit, input.as_deref(), &options.compare, &folder.path().join(label))
     };
@@ -94,7 +104,6 @@ pub fn run(options: &Options) -> Result<i32> {
     let local = run_locally("local")?;
     let limit =
         options.time_limit.unwrap_or(LEAST_TIME_LIMIT.max(Duration::from_secs_f64(MOST_SLOWDOWN * local.seconds)));
-    let stats_path = options.stats.clone().unwrap_or_else(|| folder.path().join("stats.json"));
     let cluster = PrivateCluster::start(&options.lenders, &local)?;
     let (mut points, mut stats, mut reserved_bytes, mut difference) = (Vec::new(), Stats::default(), 0, None);
     for budget_bytes in options.local_memory.map_or_else(|| local.needs().budgets(), |bytes| vec![bytes]) {
@@ -119,6 +128,9 @@ pub fn run(options: &Options) -> Result<i32> {
         }
     }
     drop(cluster);
+    if let Some(stream) = stats_stream {
+        File::from(stream).write_all(stats.to_json().as_bytes()).context("cannot write to --stats")?;
+    }
 
     print!("{}", Summary { local: &local, points: &points, stats: &stats, reserved_bytes });
     ensure!(
@@ -165,13 +177,13 @@ fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
         "the job failed on far memory ({status}). If an allocation was refused, raise --capacity"
     );
     ensure!(
-        sizes.childrens_bytes <= HARMLESS_CHILDREN_BYTES || sizes.data_bytes + sizes.code_bytes <= budget_bytes,
+        sizes.childrens_bytes <= HARMLESS_CHILDREN_BYTES || sizes.total_bytes <= budget_bytes,
         "the job exceeded its budget of {}: its child processes took {} of local memory. \
          See docs/limits/processes.md",
         show_size(budget_bytes),
         show_size(sizes.childrens_bytes)
     );
-    let peak_bytes = far.peak_bytes.max(sizes.data_bytes);
+    let peak_bytes = far.peak_bytes.max(sizes.data_bytes.min(sizes.total_bytes));
     ensure!(
         peak_bytes <= budget_bytes,
         "the job exceeded its budget of {}: it took {} of local memory. Its globals, stacks and some mappings cannot be \

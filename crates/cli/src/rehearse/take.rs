@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Signal;
+use rustix::process::{Signal, WaitOptions, getpid, set_child_subreaper};
 
 use super::curve::Needs;
 use super::sizes::Sizes;
@@ -18,6 +18,11 @@ use crate::family::{self, family_of};
 const SAMPLE_PERIOD: Duration = Duration::from_millis(5);
 /// A look that takes long is followed by a pause of this many times as long.
 const PAUSE_FACTOR: u32 = 10;
+/// By default, processes that outlast a run by this much, and by the run's own time, are taken for daemons.
+const ORPHANS_TIME: Duration = Duration::from_secs(60);
+const ORPHANS_PERIOD: Duration = Duration::from_millis(100);
+/// A shorter wait for them goes unsaid.
+const QUIET_TIME: Duration = Duration::from_secs(2);
 
 pub struct Take {
     pub status: ExitStatus,
@@ -61,26 +66,50 @@ impl Take {
         Ok(Self { outputs, ..take })
     }
 
+    /// Returns once the processes that the command has left behind have ended too, as they may be writing its outputs.
     fn measure(command: &mut Command, limit: Option<Duration>) -> io::Result<Self> {
+        // Orphans then stay our descendants.
+        set_child_subreaper(Some(getpid()))?;
+        let strangers = family_of(vec![std::process::id()], |_| true);
         let (start, pid, (running, ended)) = (Instant::now(), command.spawn()?.id(), mpsc::channel::<()>());
+        let processes = move || {
+            let belongs = |it| it == pid || !strangers.contains(&it) && !family::runs_farside(it);
+            family_of(vec![std::process::id()], belongs).split_off(1)
+        };
+        let sampled = processes.clone();
         let sampler = std::thread::spawn(move || {
             let (mut sizes, mut pause) = (Sizes::default(), Duration::ZERO);
             while ended.recv_timeout(pause.max(SAMPLE_PERIOD)) == Err(RecvTimeoutError::Timeout) {
                 let age = start.elapsed();
                 if limit.is_some_and(|limit| age > limit) {
-                    family::signal(&family_of(vec![pid], |_| true), Signal::KILL);
+                    family::signal(&family_of([vec![pid], sampled()].concat(), |_| true), Signal::KILL);
                     return (sizes, true);
                 }
-                sizes.look_at(pid);
+                sizes.look_at(pid, &sampled());
                 pause = PAUSE_FACTOR * (start.elapsed() - age);
             }
             (sizes, false)
         });
         let (status, peak_bytes) = wait(pid.cast_signed())?;
-        let seconds = start.elapsed().as_secs_f64();
+        let time = start.elapsed();
         drop(running);
-        let (sizes, was_stopped) = sampler.join().expect("sampling does not panic");
-        Ok(Self { status, seconds, was_stopped, sizes, peak_bytes, outputs: Vec::new() })
+        let (mut sizes, was_stopped) = sampler.join().expect("sampling does not panic");
+        let (end, mut has_said) = (time + limit.unwrap_or(time.max(ORPHANS_TIME)), false);
+        while status.success() {
+            while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {}
+            let left = processes();
+            if left.is_empty() {
+                break;
+            } else if start.elapsed() > end {
+                eprintln!("farside: warning: the processes {left:?} still run, so the outputs may be unfinished");
+                break;
+            } else if start.elapsed() > time + QUIET_TIME && !std::mem::replace(&mut has_said, true) {
+                eprintln!("farside: waiting for the processes that the job has left behind");
+            }
+            sizes.look_at(pid, &left);
+            std::thread::sleep(ORPHANS_PERIOD);
+        }
+        Ok(Self { status, seconds: time.as_secs_f64(), was_stopped, sizes, peak_bytes, outputs: Vec::new() })
     }
 
     /// What an all-local run has shown.
@@ -115,15 +144,18 @@ fn first_different_line(mut one: impl BufRead, mut other: impl BufRead) -> io::R
     Ok(None)
 }
 
-/// Returns the status and the peak resident size, which only `wait4` reports for one child.
+/// Returns the status and the peak resident size, which only `wait4` reports for one child. Orphans are reaped meanwhile.
 fn wait(pid: i32) -> io::Result<(ExitStatus, u64)> {
     // SAFETY: `rusage` is plain integers.
     let (mut status, mut usage) = (0, unsafe { std::mem::zeroed::<libc::rusage>() });
-    // SAFETY: the call only fills those two.
-    if unsafe { libc::wait4(pid, &raw mut status, 0, &raw mut usage) } < 0 {
-        return Err(io::Error::last_os_error());
+    loop {
+        // SAFETY: the call only fills those two.
+        match unsafe { libc::wait4(-1, &raw mut status, 0, &raw mut usage) } {
+            -1 => return Err(io::Error::last_os_error()),
+            ended if ended == pid => return Ok((ExitStatus::from_raw(status), usage.ru_maxrss.cast_unsigned() << 10)),
+            _ => {}
+        }
     }
-    Ok((ExitStatus::from_raw(status), usage.ru_maxrss.cast_unsigned() << 10))
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ mod processes;
 pub mod program;
 mod reach;
 mod replacing;
-mod stats_file;
+pub mod stats_file;
 mod succession;
 mod tree;
 mod watch;

@@ -123,3 +123,13 @@ pub fn choose(package: &Installed) -> Result<(Vec<String>, Option<&'static Recip
 pub fn stem(path: &str) -> &str {
     path.rsplit('/').next().and_then(|name| name.split('.').next()).unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_tool_has_one_version() {
+        for tool in super::RECIPES.iter().flat_map(|recipe| recipe.tools) {
+            assert!(*tool == "cython" || tool.contains("=="), "{tool}");
+        }
+    }
+}
