@@ -220,7 +220,9 @@ fn a_job_that_a_job_starts_is_its_own() {
 
 #[test]
 fn forked_workers_have_far_heaps_beside_those_that_they_inherit() {
-    let (night, workers) = (Night::new(), Program::compile("workers.c", &["-pthread"]).stock);
+    // Three heaps and two snapshots take up to 850 MiB, in two copies.
+    let night = Night { cluster: Cluster::start(4, "700MiB"), folder: scratch() };
+    let workers = Program::compile("workers.c", &["-pthread"]).stock;
     // The first heap is wholly local at its fork in one case, and mostly far in the other. The fifth generation stays local.
     for (mib, generations, heaps) in [(16, 5, 4), (150, 3, 3)] {
         let output = night.script(&[], &format!("exec {} {mib} {generations}", workers.display())).success();
