@@ -465,6 +465,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [A rehearsal compared unfinished files, and misjudged budgets](bugs/rehearsal-misjudges-scripts.md)
+- [Children took a full job over its budget](bugs/children-take-a-full-job-over-its-budget.md)
 - [A test demanded that a step get its share before it had filled its heap](bugs/step-outruns-its-share.md)
 - [The short checker failed once beside the pool of tests](bugs/short-checker-failed-beside-the-pool.md)
 - [After a downgrade, a newly tuned program ends with 127](bugs/new-tuning-ends-with-127-after-a-downgrade.md)

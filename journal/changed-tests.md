@@ -489,3 +489,8 @@ After that reading, the pandas pool's reproducer is back as an expected failure,
 |---|---|
 | `a_signal_that_cannot_be_queued_again…` | It demanded status 78, and now demands the stock build's output |
 | `nearly-full-stack-is-too-small-once-tuned`, `late-debugger-shows-old-values` | Each shows the part that is left. Their old cases are ordinary tests; the debugger's has 4,096 stores in place of 196,608, as each is now a page fault |
+
+## Room for three generations
+
+`forked_workers_have_far_heaps_beside_those_that_they_inherit` has lenders of 700 MiB, in place of 512. Its three heaps and two snapshots reserve 792 to 844 MiB where there is room, and the old cluster held 768.
+So it was rightly refused memory unless a child was quick: in 1 run of 8 at ee383114, and 3 of 8 once [children waited for room](bugs/children-take-a-full-job-over-its-budget.md). Its program, budget and assertions are the same.
