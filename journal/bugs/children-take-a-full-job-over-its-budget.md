@@ -1,0 +1,12 @@
+# Children took a full job over its budget
+
+**Status:** mended.
+
+- **Found by:** numpy's own tests, in the soak.
+- **How it showed:** `_core` peaked at 216.6 MiB in 192. So did a script with a full budget: at up to 193.3 MiB when it ran `python -c 'import numpy'`, and at 222.8 when it forked two idle children.
+- **Cause:** there were two. A child started, and took its first share, at once, and the others evicted only afterwards. And the peak in `--stats` counted twice what processes share: their code, and the pages of a small forked child that its parent still has. Most of the excess was the second, and was never in memory.
+- **Fix:** the agent takes 24 MiB from the others' shares before it admits a child, and waits until they have shrunk. It waits again before that child's first share. A wait lasts a second at most, as the holder may be stopped, and one in vain is not repeated. The peak leaves out what is known to be shared; common code is known only after the agent's next look, so the peak can still be too high.
+- **Test:** `trees.rs`: `a_step_starts_only_once_its_parent_has_made_room` and `the_peak_counts_once…`; both seen to fail at ee383114. Those scripts now peak at 178.7 and 184.6 MiB.
+- **Cost:** a full job gives up 24 MiB for each child that is under a second old. On crowded cores, starting `true` beside a full parent took 90 to 99 ms, against 71 to 73 at ee383114.
+
+**A wrong guess:** that the wait made `workers.c` fail. Its processes were being killed by a stray guardian on the same machine, and [its test's cluster was too small](../changed-tests.md#room-for-three-generations).
