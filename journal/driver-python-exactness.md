@@ -66,7 +66,7 @@ Those jobs also had igraph 0.11.9 and pyarrow 16.1.
 Tuned pandas had once failed 27 of its own tests, on the wording of errors for indexers of three dimensions, with no stock run beside it. Its tests of indexing now all end as they do locally.
 
 In one run of `tests/numpy/check --tuned`, all 93,521 tests that passed locally did so on far memory, and no outcome differed. numpy's `_core` was run in 320 MiB, as its first run was spoilt by a rebuild of the tools.
-**That part failed the check all the same: its peak was 2.3 MiB over the budget.** Its log names a child process with 49.5 MiB that could not go to the lenders. The cause was not sought further.
+**That part failed the check all the same: its peak was 2.3 MiB over the budget.** Its log names a child process with 49.5 MiB that could not go to the lenders. [That is mended](bugs/children-take-a-full-job-over-its-budget.md), and [every part has run again](long-checks.md#every-part-at-ee383114-and-after).
 
 ## Other versions
 
@@ -90,3 +90,21 @@ A test from outside, at 0e2a4fd6, with Python 3.11 and the published wheels unle
 
 igraph 0.11.9 and 1.0.0, and pyarrow 18.1.0 and 27.0.0, were left alone, and their jobs were right. About 20,000 random operations outside a job, and 1,100 in jobs that paged, matched the stock wheels.
 That test found seven bugs in the tuning and the folder, which [the list](bugs.md#tuned-python-packages) has. Its remarks led to three more changes: idle packages are named too, a Cython module's `__loader__` is the usual one, and an extension that uses `$ORIGIN` is not copied.
+
+## Again at ee383114
+
+| numpy | pandas | scipy | igraph | pyarrow | `tune --packages` |
+|---|---|---|---|---|---|
+| 2.4.6 | 3.1.2 | 1.17.1 | 1.0.0 | 27.0.0 | The first three are the folder's |
+| 1.26.4 | 2.0.3 | 1.13.1 | 0.11.9 | 16.1.0 | All five left, and named |
+| 1.26.4 | 2.1.4 | 1.14.1 | 0.10.8 | 18.1.0 | Likewise |
+| 2.0.2 | 2.2.3 | 1.15.3 | 0.11.9 | 21.0.0 | Likewise |
+| 2.1.3 | 2.3.3 | 1.16.3 | 1.0.0 | 24.0.0 | Likewise |
+| 2.2.6 | 3.0.6 | 1.16.3 | 1.0.0 | 26.0.1 | Likewise |
+| 2.3.5 | 3.1.1 | 1.17.0 | 1.0.0 | 27.0.0 | Likewise |
+
+In each row three scripts gave the stock answers with the folder, both outside a job and in 320 MiB, where they fetched 120 to 590 MB. They were `numpy_sort`, `pandas_orders`, and one that uses all five packages:
+unsigned indices, groups by two columns, a sliced index, pickled text, sparse products, components, PageRank and a forked worker.
+
+**A bare node** was a root folder with only Debian's Python and its libraries, `libstdc++`, the stock packages, Farside's wheel, and a copy of the folder in another place. The last script loaded 12 files of the folder there, paged, and was right.
+With two tuned extensions emptied it warned of each, and was right. numpy's OpenBLAS is loaded once, with the folder as without it.

@@ -45,3 +45,24 @@ Each ran once, between cbfed3af and 769f60a3, far below its size and on a crowde
 `tests/numpy/check --tuned`, just before 00d6e31a, on four crowded cores. The outcomes were the stock wheels' for numpy's `lib`, `linalg` and `ma`, pandas' `reshape` and `libs`, and `test_unchanged`.
 So they were for all 15,832 passing tests of `scipy.sparse`, but that run was stopped as it thrashed in pytest's last collections. `_core` was stopped after 18 minutes, at 7% of its tests, in `gc.collect`; it had exceeded its budget.
 `groupby` was stopped at a quarter, `test_algos` before its verdict, and the other three did not run. All sixteen of the given Python jobs were right with the tuned folder, at 400 MB in 384 MiB.
+
+### Every part, at ee383114 and after
+
+The check's load and limits are unchanged. It ran in parts, with two to fifteen times more work than cores. One folder, tuned at ee383114, served all tuned runs. **No test's outcome differed from the stock wheels'.**
+*Mended* means with [the fix of the budget](bugs/children-take-a-full-job-over-its-budget.md).
+
+| Part | Build | Tests that passed | Seconds | Verdict |
+|---|---|---|---|---|
+| numpy's `lib`, `linalg`, `ma` | Mended | 4,702, 459, 4,368 | 73, 68, 41 | Passed |
+| `scipy.sparse` | ee383114 | 15,832 | 798 | Passed |
+| pandas' `indexing`, `test_algos`, `test_take`, `test_sorting` | ee383114 | 4,894, 639, 106, 141 | 391, 101, 6, 7 | Passed |
+| pandas' `reshape`, `libs`; `test_unchanged` | Mended | 2,927, 1,137, 6 | 396, 9, 20 | Passed |
+| pandas' `groupby` | ee383114 | 23,159 | over 3,306 | All tests had ended alike, within the budget. **Stopped** by hand in pytest's last collections, to free memory |
+| `_core`, untuned | ee383114 | 35,152 | over 3,096 | All tests had ended alike. **Stopped** likewise, and **over its budget** |
+| `_core` | Mended | 7% of them | over 1,441 | **Stopped** in the collector. It had a raised priority for its last nine minutes, which did not help |
+| `_core`, in 640 MiB with as much ballast | Mended | 35,152 | 286 | Passed, with 28.9 GB fetched |
+| `_core`, all collected, but only groups of tests that start children, and without the last collections | Mended | 960 | 177 | Passed, with a peak of 178.5 MiB |
+
+**The collector's thrashing is no regression.** Side by side and untuned, 1a2f8d8f and ee383114 had each done about 4,800 tests of `_core` after 19 minutes, and fetched 19.8 and 21.1 GB.
+pytest's heap is 450 MiB, and dozens of tests have the collector follow every pointer in it, with about 100 MiB of cache. That took half a minute or more each time.
+Freezing those objects, a larger budget or smaller parts would each end it, and each would lighten the load. So the check stays as it is, and has still to pass in one run on a quiet machine.
