@@ -107,7 +107,7 @@ impl<'a> Choice<'a> {
     /// move on, so it looks random although it stays within the range of a busier one. It does not if it misses far more often.
     fn shape(&self, access: &FarAccess) -> Shape {
         let stays_with = |wanderer: &FarAccess| {
-            let strays = access.profile.lone_misses.saturating_sub(2 * wanderer.profile.lone_misses);
+            let strays = access.profile.lone_misses.saturating_sub(wanderer.profile.lone_misses.saturating_mul(2));
             wanderer.moves() > 2.0 * access.moves() && strays as f64 * MOVES_PER_FAULT < wanderer.moves()
         };
         match (access.shape, self.wanderer()) {
