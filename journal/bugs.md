@@ -354,6 +354,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A signal waits for hundreds of round trips in a planned loop](bugs/signal-waits-for-a-long-chain.md)
 - [A stopped guardian kept a killed job alive, and a step from its room](bugs/stopped-guardian-keeps-its-estates.md)
 - [A forked child that was not dumpable ended its job when it grew](bugs/undumpable-worker-ends-the-job.md)
 - [After a worker's runtime had retreated, its children had no heap](bugs/retreated-workers-child-has-no-heap.md)
@@ -465,6 +466,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [A count in a damaged profile overflowed the planner](bugs/damaged-profile-overflows-the-planner.md)
 - [A rehearsal compared unfinished files, and misjudged budgets](bugs/rehearsal-misjudges-scripts.md)
 - [Children took a full job over its budget](bugs/children-take-a-full-job-over-its-budget.md)
 - [A test demanded that a step get its share before it had filled its heap](bugs/step-outruns-its-share.md)

@@ -9,6 +9,7 @@
   A stream or a gather whose read has failed is cleared before the loop can see it, and a sector stays empty. Only the read for the access that the loop is at ends the job.
   After a failure, loops read nothing ahead for five seconds, lest each round wait the whole timeout.
 - **What is left:** a slice may read a few unbuffered pages in place. A fault's handler cannot tell that from the program's own read, and has no way to make a load fail.
+  A trial read before each view was weighed, but views of small objects and of whole lines outlast it. A whole cure would end the slice or the twin by a signal when its fault's read fails. That has not been built.
 - **Test:** `crates/cache/tests/failed_prefetch.rs` and `crates/sections/tests/failed_reads.rs`; seen to fail without the fix.
 - **Cost:** a tuned job whose data is lost for good ends [a little after](sync-outwaits-its-timeout.md) its `--unreachable-timeout`. One small allocation for each of a buffer's reads; not measured.
 - **Attempts to break it:** A second engineer found the three kinds of read that the first fix had left, and mended them. With one read ahead in 50 made to fail, and
