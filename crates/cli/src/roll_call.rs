@@ -13,7 +13,7 @@ use farside_directory::JobRecord;
 use farside_wire::JobId;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use crate::bridge::{self, Bridge, QUESTION};
+use crate::bridge::{self, QUESTION};
 
 /// The longest time between calls, and the longest that a running agent may take to hang up.
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
@@ -21,16 +21,14 @@ const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// Opens an agent's port, on the address from which this machine reaches `lender`.
-pub fn listen(lender: SocketAddr, bridge: Bridge) -> io::Result<SocketAddr> {
+pub fn listen(lender: SocketAddr) -> io::Result<TcpListener> {
     // A datagram socket is given its route without sending anything.
     let route = UdpSocket::from(Socket::new(Domain::for_address(lender), Type::DGRAM, None)?);
     route.connect(lender)?;
     let listener = TcpListener::bind((route.local_addr()?.ip(), 0))?;
     // Every lender's calls stay in the queue until the agent runs again.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
-    let address = listener.local_addr()?;
-    bridge.serve(listener)?;
-    Ok(address)
+    Ok(listener)
 }
 
 /// What one call at an agent's port has found.
@@ -132,8 +130,10 @@ mod tests {
     #[test]
     fn a_running_agent_shows_that_its_own_job_lives_and_no_other() {
         let secret = farside_wire::Secret::from_bytes(b"secret");
-        let bridge = Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new) };
-        let address = listen(([127, 0, 0, 1], 1).into(), bridge).unwrap();
+        let bridge = bridge::Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new) };
+        let listener = listen(([127, 0, 0, 1], 1).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        bridge.serve(listener).unwrap();
         let (mut calls, began, mut found) = (Calls::new(Duration::from_secs(4)), Instant::now(), Vec::new());
         // No time passes for the calls, so a slow answer does not pass for a suspension.
         while found.is_empty() || calls.calls.values().any(|call| call.socket.is_some()) {

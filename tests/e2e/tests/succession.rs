@@ -1,5 +1,7 @@
 //! An agent that dies is replaced, and one that is stopped is continued when its job needs it.
 
+use std::net::TcpStream;
+
 use farside_e2e::{Cluster, Ledger, Program, Run, Signal, signal, wait_for, wait_until};
 
 fn kill_agent(cluster: &Cluster) {
@@ -93,6 +95,47 @@ fn a_job_that_is_killed_together_with_its_agent_gives_its_memory_back() {
     kill_agent(&cluster);
     drop(ledger);
     wait_until("its memory to come back", || cluster.status().used_bytes() == 0 && cluster.status().jobs.is_empty());
+}
+
+#[test]
+fn a_job_keeps_its_place_in_the_queue() {
+    let cluster = Cluster::start(4, "128MiB");
+    let start = |name: &str| cluster.run(&["--local-memory=48MiB", "--reserve=120MiB", "--name", name], "cat").start();
+    let mut first = start("first");
+    first.send_line("begun");
+    first.wait_for_output("begun");
+    let others = cluster.agents();
+    let mut second = start("second");
+    second.wait_for_output("waiting for");
+    let agent = cluster.agents().into_iter().find(|it| !others.contains(it)).unwrap();
+    let third = start("third");
+    third.wait_for_output("waiting for");
+    signal(agent, Signal::KILL);
+    wait_until("the successor's report", || second.stderr().matches("waiting for").count() > 1 || !second.is_running());
+    first.finish().success();
+    second.wait_for_output("is reserved; starting");
+    second.finish().success();
+    third.finish().success();
+}
+
+/// Lenders take a job whose port refuses them for dead.
+#[test]
+fn a_jobs_port_outlasts_its_agent() {
+    let cluster = Cluster::start(2, "128MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    let port = cluster.directory().jobs().unwrap().leased[0].agent_address.unwrap();
+    let agent = cluster.agents()[0];
+    let status = std::fs::read_to_string(format!("/proc/{agent}/status")).unwrap();
+    let gatekeeper = status.lines().find_map(|it| it.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
+    signal(gatekeeper, Signal::STOP);
+    signal(agent, Signal::KILL);
+    wait_until("the agent's end", || !farside_e2e::is_alive(agent));
+    let while_suspended = TcpStream::connect(port);
+    signal(gatekeeper, Signal::CONT);
+    while_suspended.unwrap();
+    ledger.process.wait_for_output("another has taken its place");
+    TcpStream::connect(port).unwrap();
+    ledger.finish().success();
 }
 
 #[test]

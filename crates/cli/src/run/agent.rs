@@ -4,7 +4,7 @@
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](super::succession).
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -111,9 +111,10 @@ pub fn serve() -> Result<()> {
     if let (Some(commons), Some(socket), Some(process)) = (files.next(), files.next(), files.next()) {
         let (link, process) = (Link::from(socket), Arc::new(process));
         resume_on_news(&link);
+        let was_admitted = is_successor && !agent.request.record.is_waiting;
         match agent.prepare(&link, &process, (commons, files.next()), &mut pages, is_successor) {
             Ok((tree, listing)) => agent.serve(tree, &listing, &link),
-            Err(error) if is_successor => return Err(error),
+            Err(error) if was_admitted => return Err(error),
             Err(error) => {
                 let _ =
                     link.send(&Verdict::Refused { reason: format!("{error:#}"), is_transient: is_transient(&error) });
@@ -163,13 +164,15 @@ impl Agent {
             move |seat, it| hearer.set_outlook(seat, it),
         );
         watch.keep_figures(pages, notebook.clone());
+        let age = Duration::from_secs(host::unix_seconds().saturating_sub(request.record.submitted_at));
+        let waited = if pages.has(Key::Admission) { age } else { Duration::ZERO };
         Ok(Self {
             directory: Arc::new(Directory::new(request.cluster.clone(), secret.clone())?),
             freer: Freer::new(secret.clone(), notebook.clone()),
             has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
             metrics: None,
             held: BTreeMap::new(),
-            deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout),
+            deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout.saturating_sub(waited)),
             is_listed: false,
             request,
             notebook,
@@ -197,7 +200,7 @@ impl Agent {
                     .ok()
                     .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
             );
-            self.take_over()
+            self.take_over(pages)
         } else {
             let standard_error = passing::receive(link)?;
             self.notebook.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
@@ -206,6 +209,11 @@ impl Agent {
             self.directory.set_deadline(self.deadline);
             self.admit(link).inspect_err(|_| self.withdraw())?
         };
+        if self.request.record.is_waiting {
+            self.directory.set_deadline(self.deadline);
+            self.notebook.write(Key::Admission, &self.request, &[]);
+            self.notebook.write(Key::Serving, &(), &[]);
+        }
         let Request { record, earlier_reruns, .. } = &self.request;
         let mut vigil = Vigil::new(listing.clone(), Arc::clone(&self.directory), earlier_reruns.clone(), is_successor);
         let cancelled =
@@ -254,7 +262,7 @@ impl Agent {
         let members = self.directory.members().map_err(cluster::with_cure)?;
         let known = reach::check(&members, &self.request.settings.secret)?;
         self.audience.set_members(members.clone());
-        self.listen(&members);
+        self.listen(&members, None);
         let (Request { record, settings, earlier_reruns, is_budget_pending, .. }, directory) =
             (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
@@ -285,13 +293,16 @@ impl Agent {
         Ok(listing)
     }
 
-    /// A successor's part in place of that. It waits for nobody, as the job is running.
-    fn take_over(&mut self) -> Listing {
+    /// A successor's part in place of that. It waits for nobody, as the job may be running.
+    fn take_over(&mut self, pages: &mut Pages) -> Listing {
         // The address was good once, and the job matters more than its metrics.
         let _ = self.open_metrics(true);
-        self.listen(&self.audience.members());
+        self.listen(&self.audience.members(), pages.take(Key::Port).and_then(|((), mut files)| files.next()));
         let listing = Listing::new(self.directory.resume_job(&self.request.record));
-        self.note_program(&listing);
+        self.is_listed = self.request.record.is_waiting;
+        if !self.request.record.is_waiting {
+            self.note_program(&listing);
+        }
         listing
     }
 
@@ -302,15 +313,17 @@ impl Agent {
     }
 
     /// A job that may not listen runs all the same.
-    fn listen(&mut self, members: &[Member]) {
+    fn listen(&mut self, members: &[Member], inherited: Option<OwnedFd>) {
         let listed = self.audience.clone();
         let bridge = Bridge {
             job: self.request.record.id,
             secret: self.request.settings.secret.clone(),
             members: Arc::new(move || listed.members()),
         };
-        self.request.record.agent_address =
-            members.iter().find_map(|it| roll_call::listen(it.address, bridge.clone()).ok());
+        let open = || members.iter().find_map(|it| roll_call::listen(it.address).ok());
+        let Some(port) = inherited.map(TcpListener::from).or_else(open) else { return };
+        self.notebook.write(Key::Port, &(), &[port.as_fd()]);
+        self.request.record.agent_address = port.local_addr().ok().filter(|_| bridge.serve(port).is_ok());
     }
 
     fn await_reservation(
@@ -321,10 +334,14 @@ impl Agent {
         vigil: &mut Vigil,
         cancelled: &cancellation::Reason,
     ) -> Result<()> {
-        let Request { record, settings, .. } = &mut self.request;
-        let (size, mut last_reason) = (show_size(record.reserved_bytes), None);
-        let mut waiter = Waiter::new(settings.unreachable_timeout);
-        while record.is_waiting {
+        let (size, mut last_reason) = (show_size(self.request.record.reserved_bytes), None);
+        let mut waiter = Waiter::new(self.request.settings.unreachable_timeout);
+        while self.request.record.is_waiting {
+            let place = listing.record().place;
+            if std::mem::replace(&mut self.request.record.place, place) != place {
+                self.notebook.write(Key::Admission, &self.request, &[]);
+            }
+            let Request { record, settings, .. } = &mut self.request;
             vigil.check()?;
             if let Some(reason) = cancelled.get() {
                 bail!("{reason}");

@@ -23,8 +23,10 @@ use super::processes::await_any;
 pub enum Key {
     /// What `farside run` has asked for, with the commons, the first process's socket, that process and the door.
     Request,
-    /// The same as it stood when the job left the queue.
+    /// The same as it stood when the job was listed, had found its place in the queue, or left that.
     Admission,
+    /// With the socket at which lenders [call](crate::roll_call). It is a suspended job's only sign of life, so it outlasts each agent.
+    Port,
     /// The present agent has taken up its work.
     Serving,
     /// Which file the job was given as its standard error.
