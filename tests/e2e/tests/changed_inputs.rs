@@ -1,6 +1,6 @@
 //! What has changed since a program was linked never gets into its tuned form unnoticed, and nothing of the program is lost.
 
-use farside_e2e::{Outcome, Run, command, scratch};
+use farside_e2e::{Outcome, Run, command, root, scratch};
 
 /// `rate N` makes an archive whose function returns that, and `link` a `job` that prints `$RATE`.
 fn shell(script: &str) -> Outcome {
@@ -64,6 +64,15 @@ fn a_librarys_new_namesake_of_the_programs_function() {
 fn data_that_was_added_to_the_file() {
     assert_refused("RATE=19; link", "echo settings >> job", "data has been appended");
     assert_refused("RATE=19; link", "objcopy --add-section .settings=job.c job", "lose its section .settings");
+}
+
+#[test]
+fn what_the_compiler_makes_is_no_change() {
+    let script = r#"echo 'void *calloc(unsigned long a, unsigned long b) { return 0; }' | clang-22 -c -xc - -o own.o; ar rc own.a own.o
+        farside-cc -O2 -fstack-size-section $sources/*.c own.a -o job; farside tune -- ./job 1000000 > log
+        nm -D job job.tuned | grep -c ' U calloc'"#;
+    let sources = root().join("tests/programs/build/clearing");
+    assert_eq!(shell(&format!("sources={}; {script}", sources.display())).success(), "1\n");
 }
 
 #[test]

@@ -18,7 +18,7 @@ type File<'a> = ElfFile64<'a, LittleEndian>;
 #[rustfmt::skip]
 const TOOLS_SECTIONS: &[&str] = &[
     ".BTF", ".GCC", ".comment", ".ctf", ".debug", ".farside", ".gdb", ".gnu", ".llvm", ".note", ".rel", ".shstrtab", ".stab",
-    ".strtab", ".symtab", ".zdebug",
+    ".stack_sizes", ".strtab", ".symtab", ".zdebug",
 ];
 
 /// The outside of an executable or a shared library.
@@ -50,7 +50,7 @@ pub struct Interface {
     /// What it takes from other files, each with its versions.
     imports: BTreeMap<String, BTreeSet<String>>,
     /// The sections that are not loaded, and that no tool has made. The program may read them from its file.
-    own_sections: BTreeSet<String>,
+    pub(super) own_sections: BTreeSet<String>,
 }
 
 impl Interface {
@@ -186,9 +186,6 @@ impl Interface {
             {
                 bail!("a shared library has been upgraded, and it would use the new {name}@{new}; link it again");
             }
-        }
-        if let Some(name) = self.own_sections.difference(&second.own_sections).next() {
-            bail!("it would lose its section {name}; tune it first, and then add that");
         }
         self.structors.check(&second.structors)
     }
