@@ -118,6 +118,15 @@ fn two_tunings_of_one_library_take_turns() {
 }
 
 #[test]
+fn those_of_two_libraries_do_not() {
+    check(
+        "mkfifo meeting; run='./host 500000 chase'
+         farside tune -l lib/one.so --scope all -- sh -c \"$run lib/one.so; cat meeting\" &
+         farside tune -l lib/two.so --scope all -- sh -c \"$run lib/two.so; echo > meeting\"; wait $!",
+    );
+}
+
+#[test]
 fn what_an_earlier_release_has_tuned_is_refused() {
     let (folder, cluster) = (scratch(), Cluster::start(2, "16MiB"));
     for name in ["farside_grow_stacks", "farside_sort_begin"] {

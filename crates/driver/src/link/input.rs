@@ -6,7 +6,6 @@ use std::collections::HashSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use memchr::memmem;
 use object::elf::{DT_SONAME, ET_DYN, ET_REL, FileHeader64};
 use object::read::archive::ArchiveFile;
 use object::read::elf::{Dyn, FileHeader};
@@ -15,7 +14,7 @@ use object::{Endianness, LittleEndian};
 use super::bundle::{Bundle, Part};
 use super::line::{self, REPORTS, Word};
 use super::member;
-use super::named::Named;
+use super::named::{self, Named};
 
 /// Files here are installed, not built, and are expected to be there still when the program is tuned.
 const SYSTEM_FOLDERS: &[&str] = &["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib"];
@@ -93,9 +92,7 @@ impl Collector {
             _ if FOR_THIS_LINK_ONLY.contains(&name) || REPORTS.contains(&name) => return Some(Vec::new()),
             _ if READS_A_FILE.contains(&name) => {
                 let contents = std::fs::read(value).ok()?;
-                // Other scripts name the line's own objects, to place their sections.
-                if name == "script" && [&b"INPUT"[..], b"GROUP"].iter().any(|it| memmem::find(&contents, it).is_some())
-                {
+                if name == "script" {
                     self.name_inputs_of_script(Path::new(value), &contents);
                 }
                 return Some(vec![Part::File { prefix: format!("--{name}="), contents }]);
@@ -136,16 +133,12 @@ impl Collector {
     }
 
     fn name_inputs_of_script(&mut self, script: &Path, contents: &[u8]) {
-        let text = String::from_utf8_lossy(contents);
-        for word in text.split(|it: char| it.is_whitespace() || "(),\"".contains(it)) {
-            let is_input = [".a", ".o", ".so", ".ld"].iter().any(|ending| word.ends_with(ending));
-            let path = match word.strip_prefix("-l") {
-                Some(name) => self.find_library(name).map(|(path, _)| path),
-                None if is_input => {
-                    let searched = self.library_folders.iter().map(|folder| folder.join(word));
-                    [script.with_file_name(word), word.into()].into_iter().chain(searched).find(|path| path.is_file())
-                }
-                None => None,
+        for word in named::inputs_of_script(&String::from_utf8_lossy(contents)) {
+            let path = if let Some(name) = word.strip_prefix("-l") {
+                self.find_library(name).map(|(path, _)| path)
+            } else {
+                let searched = self.library_folders.iter().map(|folder| folder.join(word));
+                [script.with_file_name(word), word.into()].into_iter().chain(searched).find(|path| path.is_file())
             };
             path.and_then(|path| self.name(&path));
         }

@@ -32,3 +32,33 @@ impl Named {
         Ok(())
     }
 }
+
+/// The words inside a linker script's `INPUT` and `GROUP` commands.
+pub fn inputs_of_script(text: &str) -> Vec<&str> {
+    let is_mark = |letter: char| letter.is_whitespace() || "(),;\"".contains(letter);
+    let mut pieces = text.split("/*");
+    let code = pieces.next().into_iter().chain(pieces.map(|it| it.split_once("*/").map_or(it, |(_, after)| after)));
+    let (mut inputs, mut depth, mut last) = (Vec::new(), 0, "");
+    for piece in code.flat_map(|code| code.split_inclusive(is_mark)) {
+        let word = piece.trim_end_matches(is_mark);
+        if !word.is_empty() {
+            inputs.extend((depth > 0 && word != "AS_NEEDED").then_some(word));
+            last = word;
+        }
+        match piece.chars().next_back() {
+            Some('(') if depth > 0 || matches!(last, "INPUT" | "GROUP") => depth += 1,
+            Some(')') if depth > 0 => depth -= 1,
+            _ => {}
+        }
+    }
+    inputs
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_two_commands_name_inputs() {
+        let script = "/* INPUT(a.o) */ GROUP ( b.a, AS_NEEDED(-lc) \"d\" ) SECTIONS { .x : { e.o(.x) } } INPUT(f.o)";
+        assert_eq!(super::inputs_of_script(script), ["b.a", "-lc", "d", "f.o"]);
+    }
+}

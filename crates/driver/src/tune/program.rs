@@ -43,8 +43,8 @@ impl Program {
     pub fn find_libraries(paths: &[PathBuf]) -> Result<(Vec<Self>, Vec<Turn>)> {
         let files = paths.iter().map(|path| possible_libraries(path)).collect::<Result<Vec<_>>>()?;
         // All take their turns in one order, so none waits for another that waits for it.
-        let folders: BTreeSet<_> = files.iter().flatten().filter_map(|file| file.parent()).collect();
-        let turns = folders.into_iter().map(Turn::take).collect::<Result<_, _>>()?;
+        let in_order = BTreeSet::from_iter(files.iter().flatten());
+        let turns = in_order.into_iter().map(|file| Turn::take(file)).collect::<Result<_, _>>()?;
 
         let mut found = BTreeMap::new();
         for (path, files) in paths.iter().zip(files) {

@@ -1,4 +1,4 @@
-//! Tunings that replace libraries in one folder take turns, as each would take the other's stand-in for the real library.
+//! Tunings that replace one library take turns, as each would take the other's stand-in for the real library.
 
 use std::io;
 use std::os::linux::net::SocketAddrExt;
@@ -7,9 +7,11 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::time::Duration;
 
+use twox_hash::XxHash3_64;
+
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
 
-/// Until this is dropped, no other tuning on this machine touches the libraries of a folder.
+/// Until this is dropped, no other tuning on this machine touches a library.
 ///
 /// It is a socket's name. A killed tuning would leave a file behind, and the user's own script may have locked the folder.
 pub struct Turn {
@@ -17,11 +19,12 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// Waits until no other tuning is at work in `folder`.
-    pub fn take(folder: &Path) -> io::Result<Self> {
-        let metadata = folder.metadata()?;
-        let name = SocketAddr::from_abstract_name(format!("farside-tune-{}-{}", metadata.dev(), metadata.ino()))?;
-        let mut notice = Some(format!("farside: waiting for another tuning in {}", folder.display()));
+    /// Waits until no other tuning is at work on the `library`, whose path is a real one.
+    pub fn take(library: &Path) -> io::Result<Self> {
+        let folder = library.with_file_name("").metadata()?;
+        let file = XxHash3_64::oneshot(library.file_name().unwrap_or_default().as_encoded_bytes());
+        let name = SocketAddr::from_abstract_name(format!("farside-tune-{}-{}-{file}", folder.dev(), folder.ino()))?;
+        let mut notice = Some(format!("farside: waiting for another tuning of {}", library.display()));
         loop {
             match UnixDatagram::bind_addr(&name) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {

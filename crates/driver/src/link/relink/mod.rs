@@ -8,8 +8,8 @@
 //! replaying the first link, and then written out. Libraries and their paths come from the first link's [`Interface`].
 
 mod arithmetic;
+mod changes;
 mod frames;
-mod imports;
 mod loose;
 
 use std::collections::{HashMap, HashSet};
@@ -402,7 +402,7 @@ impl Relink {
         let output = self.link_as("linked", &line)?;
         let second = Interface::of(&fs::read(&output)?)?.without(&copies);
         self.first.clone().without(&copies).check(&second)?;
-        self.check_new_imports(&second)?;
+        self.check_changes(&second)?;
         if !self.first.structors.are_distinct() {
             self.structors_of(&self.first_line)?.check(&self.structors_of(&line)?)?;
         }

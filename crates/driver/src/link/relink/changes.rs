@@ -14,7 +14,7 @@ use crate::toolchain;
 impl Relink {
     /// Fails if the file with the interface `second` lacks a section that was added after the first link. So too if an upgraded
     /// shared library now gives it a function that the first link took from an archive.
-    pub(super) fn check_new_imports(&self, second: &Interface) -> Result<()> {
+    pub(super) fn check_changes(&self, second: &Interface) -> Result<()> {
         let new: BTreeSet<_> = second.imports_beyond(&self.first).collect();
         let mut lost: BTreeSet<_> = self.first.own_sections.difference(&second.own_sections).cloned().collect();
         let (mut wanted, mut offered) = (BTreeSet::new(), HashMap::new());
