@@ -477,11 +477,10 @@ After that reading, the pandas pool's reproducer is back as an expected failure,
 | The tests of a killed gatekeeper or guardian | They demand 75 in place of 78, as a retry helps |
 | `intruder.c` | Each case also runs under the default options, started by a static program |
 | `confined.rs` | A further test demands the exact standard error, in a budget that cannot thrash |
-| `overwrites.c` | Put back: its child allocates nothing |
+| `overwrites.c` | Still **eased**: [a second fix was undone](bugs/childs-timer-overruns-its-stack.md#a-second-attempt-which-was-undone) |
 | `a_killed_step_gives_back_its_far_memory_and_its_share` | [It asserted a speed](bugs/step-outruns-its-share.md). It now waits for the same size |
 | `the_sync_of_a_child_that_runs_locally_fails`, `a_librarys_sync_fails…` | Those syncs must now succeed. The first one's pages are looked for on the lenders |
 | `workers_that_cannot_be_served` | Its children block every signal, as a bare `mremap` now works after `_Fork` |
-| `child-that-never-allocates-stays-local` | It shows the part that is left |
 
 ## Signals, guards and debuggers in tuned programs
 

@@ -14,8 +14,8 @@
 ## Where no signal can be sent
 
 - **How it showed:** a sync still missed the mapping after `_Fork` or `clone`, or if the signal was blocked. After `_Fork` a bare `mremap` failed. And on a nearly full stack the signal's frame overwrote what lay below.
-- **Fix:** the handler is set at the job's start, so every kind of fork passes it on. A small child has [an alternate stack of ours](../../crates/runtime/src/landing.rs), hidden from the program, until that sets its own.
-  Without that stack no `mmap` is handed back. The gatekeeper [notes which addresses were free](../../crates/gate/src/unseen.rs) at such a call, and before a sync or a fork the child asks what lies there now. If the gatekeeper could not look, the sync fails.
-- **Not chosen:** reading the caller's stack pointer from outside. A fiber's stack may be a local array of the main one.
+- **Fix:** the handler is set at the job's start, so every kind of fork passes it on.
+  No `mmap` is handed back any more. The gatekeeper [notes which addresses were free](../../crates/gate/src/unseen.rs) at such a call, and before a sync or a fork the child asks what lies there now. If the gatekeeper could not look, the sync fails.
+- **Not chosen:** reading the caller's stack pointer from outside. A fiber's stack may be a local array of the main one. An alternate stack of ours was tried, and [undone](childs-timer-overruns-its-stack.md#a-second-attempt-which-was-undone).
 - **Test:** `syncs.rs`: `so_does_a_child_to_which_no_call_can_be_handed_back…`. `pools.rs`: `a_small_childs_bare_mmap_needs_no_room_on_its_stack`. The `_Fork` case of `a_small_child_remaps…`.
-- **Cost:** two or three more calls in each fork. A small child with an alternate stack of its own does not become a worker by bare `mmap`s. Its bare `mremap` or `mlock` of far memory still takes a signal on that stack.
+- **Cost:** a small child's bare `mmap` stays local, which is an open bug, and its forks make one more stopped call. Its bare `io_uring_setup`, and its bare `mremap` or `mlock` of far memory, still need room for a signal.

@@ -3,8 +3,8 @@
 //!
 //! The handler [says so](take_back). If a call comes again without that, the process has no such handler, and is treated like any other.
 //!
-//! A signal could overrun the program's stack. So a thread without a [landing](crate::landing) is sent one only for a call that could
-//! not be made otherwise. What its other calls map is [noted](crate::unseen).
+//! A signal could overrun the program's stack. So none is sent for a call that only maps local memory. That is
+//! [noted](crate::unseen) instead.
 
 use std::collections::BTreeSet;
 use std::ffi::{c_int, c_long};
@@ -14,19 +14,14 @@ use libc::{siginfo_t, ucontext_t};
 
 use crate::Call;
 use crate::instructions::SYSCALL;
-use crate::landing::has_landing;
 use crate::listener::Stopped;
 use crate::messages::Request;
-use crate::threads::{self, Mappings, Status};
+use crate::threads::{Mappings, Status};
 use crate::unseen::Unseen;
 
 /// glibc's `SIGSETXID`, which programs cannot block or handle.
 pub const SIGNAL: c_int = 33;
 const MARK: c_int = crate::REQUEST_ADVICE;
-/// In the place of a call's number.
-const NUDGE: c_long = -1;
-/// A child is nudged again when it has grown by this much.
-const NUDGE_STEP_KIB: u64 = 4 << 10;
 /// A thread that is killed before its handler has run is never heard of again.
 const MOST_UNANSWERED: usize = 4096;
 
@@ -65,8 +60,7 @@ impl Unanswered {
             }
             libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
             libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
-            libc::SYS_mprotect if is_far => (false, false),
-            libc::SYS_io_uring_setup => (false, false),
+            libc::SYS_io_uring_setup => (true, false),
             _ => return false,
         };
         if self.0.len() > MOST_UNANSWERED {
@@ -81,9 +75,10 @@ impl Unanswered {
         if mappings.as_ref().is_some_and(|mappings| !mappings.have_runtime()) {
             return false;
         }
-        let may_send = |status: &Status| mappings.is_some() && (is_needed || has_landing(thread, status));
         let send = |status| send(thread, &status, call.number, stopped.return_address);
-        let is_sent = !self.0.remove(&thread) && status.filter(may_send).is_some_and(send) && self.0.insert(thread);
+        let is_sent = !self.0.remove(&thread)
+            && status.filter(|_| is_needed && mappings.is_some()).is_some_and(send)
+            && self.0.insert(thread);
         if maps_heap && !is_sent {
             unseen.note(thread, mappings.as_ref());
         }
@@ -102,23 +97,6 @@ fn send(thread: i32, status: &Status, number: c_long, return_address: usize) -> 
     let queue =
         |process: i32| unsafe { libc::syscall(libc::SYS_rt_tgsigqueueinfo, process, thread, SIGNAL, &raw const note) };
     status.handles(SIGNAL) && !status.blocks(SIGNAL) && status.process().map(queue) == Some(0)
-}
-
-/// Has a small child look at its size, if it has grown since it had `nudged_at_kib`. Only the guardian may call it, while the child waits
-/// for a page. The signal is sent only if an instruction of the child's own has faulted, so it interrupts no system call.
-pub fn nudge(process: i32, nudged_at_kib: &mut u64) {
-    let Some(status) = Status::of(process) else { return };
-    let [kib, threads, tracer] = ["RssAnon:", "Threads:", "TracerPid:"].map(|key| status.number(key).unwrap_or(0));
-    let is_in_no_call = || threads::read(process, "syscall").is_some_and(|call| call.starts_with("-1 "));
-    let is_due = kib >= *nudged_at_kib + NUDGE_STEP_KIB && (threads, tracer) == (1, 0);
-    if is_due && is_in_no_call() && has_landing(process, &status) && send(process, &status, NUDGE, 0) {
-        *nudged_at_kib = kib;
-    }
-}
-
-/// Whether a signal is from [`nudge`].
-pub fn is_nudge(info: &siginfo_t) -> bool {
-    Note::of(info).is_some_and(|note| note.number == NUDGE)
 }
 
 /// The handler's part. If the signal hands a call back, `make` is given that and the address that it returns to.

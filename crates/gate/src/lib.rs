@@ -23,7 +23,6 @@ pub mod gatekeeper;
 mod handing_back;
 pub mod instructions;
 mod job;
-mod landing;
 mod listener;
 mod messages;
 mod rules;
@@ -39,9 +38,8 @@ pub use bypass::bypass;
 pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
-pub use handing_back::{SIGNAL as CHILDRENS_SIGNAL, is_nudge, nudge, take_back};
+pub use handing_back::{SIGNAL as CHILDRENS_SIGNAL, take_back};
 pub use job::{Gate, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
-pub use landing::show_landing;
 pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
 };

@@ -3,13 +3,12 @@
 use std::cell::RefCell;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
-use std::time::Instant;
 
 use farside_launch::forks::Message;
 use farside_shelter::Kept;
 use rustix::event::epoll::EventFlags;
 use rustix::io::Errno;
-use rustix::process::Resource;
+use rustix::process::{PidfdFlags, Resource, pidfd_open};
 
 use crate::memory::{Ending, Memory};
 use crate::readers::Effort;
@@ -46,17 +45,7 @@ impl Guardian {
         let (socket, (userfault, is_served, is_estranged, process_id)) = (Some(socket), Default::default());
         self.descendants.insert(
             number,
-            Descendant {
-                socket,
-                userfault,
-                is_served,
-                is_estranged,
-                process_id,
-                looked_at: Instant::now(),
-                nudged_at_kib: 0,
-                memory,
-                snapshot,
-            },
+            Descendant { socket, userfault, is_served, is_estranged, process_id, process: None, memory, snapshot },
         );
         self.next_number += 1;
         Ok(number)
@@ -130,6 +119,7 @@ impl Guardian {
                     one.memory.watch(userfault)?;
                     self.poller.add(&userfault.0, Source::Faults(number).key(), EventFlags::IN)?;
                     (one.is_served, one.process_id) = (true, process_id);
+                    one.process = process_id.and_then(|id| Kept::new(pidfd_open(id, PidfdFlags::empty()).ok()?).ok());
                     let lifeline = Some(self.lifeline.1.as_fd());
                     if may_park {
                         answer(socket, &Message::Done, lifeline)?;
@@ -148,7 +138,6 @@ impl Guardian {
     }
 
     pub(crate) fn hear_events(&mut self, number: u64) -> Result<(), Ending> {
-        self.descendants.entry(number).and_modify(|one| one.nudge_if_due(&self.settings));
         for _ in 0..TURN {
             let Some(Descendant { userfault: Some(userfault), memory, snapshot, .. }) =
                 self.descendants.get_mut(&number)

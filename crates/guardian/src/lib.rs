@@ -35,7 +35,8 @@ use farside_launch::{Commons, Settings, forks};
 use farside_shelter::{Kept, Poller, Step, WINDING_UP_TIME};
 use farside_store::Unreachable;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
 
 use crate::alarm::Alarm;
 use crate::heap::{Heap, Place};
@@ -48,7 +49,6 @@ use crate::userfault::Userfault;
 /// The time between looks at what brings no event: while something is about to end, and while there are descendants.
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(250);
-const NUDGE_PAUSE: Duration = Duration::from_millis(4);
 /// One descendant has this many of its messages or events heard at a time.
 const TURN: usize = 64;
 
@@ -85,9 +85,8 @@ struct Descendant {
     /// It has become another user, or descends from one that has.
     is_estranged: bool,
     process_id: Option<Pid>,
-    /// When its size was last looked at, and what that was at its last nudge.
-    looked_at: Instant,
-    nudged_at_kib: u64,
+    /// Its memory may outlast it, as while another process reads that. So only this handle tells it from a stranger with its id.
+    process: Option<Kept>,
     memory: Memory,
     snapshot: Shared<Snapshot>,
 }
@@ -151,23 +150,23 @@ impl Descendant {
         self.userfault.as_ref().is_some_and(Userfault::has_memory)
     }
 
-    /// Call it while the process waits for a page. One that only writes over its inheritance would never notice that it has grown.
-    fn nudge_if_due(&mut self, settings: &Settings) {
-        let is_due = settings.has_far_children && !self.is_estranged && self.looked_at.elapsed() >= NUDGE_PAUSE;
-        if let Some(id) = self.process_id.filter(|_| is_due && self.has_memory()) {
-            farside_gate::nudge(id.as_raw_pid(), &mut self.nudged_at_kib);
-            self.looked_at = Instant::now();
-        }
+    /// Runs `work` with its handle, unless it has called `exec`.
+    fn with_process(&self, work: impl FnOnce(BorrowedFd) -> bool) -> bool {
+        self.process.as_ref().is_some_and(|process| self.has_memory() && process.with(work).unwrap_or(false))
+    }
+
+    fn has_left_its_memory_behind(&self) -> bool {
+        let at_once = Some(&Timespec::default());
+        self.with_process(|process| rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], at_once) == Ok(1))
     }
 
     fn kill(&self) {
-        let _ = self.process_id.filter(|_| self.has_memory()).map(|id| rustix::process::kill_process(id, Signal::KILL));
+        self.with_process(|process| rustix::process::pidfd_send_signal(process, Signal::KILL).is_ok());
     }
 
     /// Writes to its standard error, and says whether that worked.
     fn tell(&self, text: &str) -> bool {
-        let handle = self.process_id.and_then(|id| rustix::process::pidfd_open(id, PidfdFlags::empty()).ok());
-        handle.is_some_and(|handle| self.has_memory() && farside_gate::tell_process(handle.as_fd(), text))
+        self.with_process(|process| farside_gate::tell_process(process, text))
     }
 }
 
@@ -291,6 +290,8 @@ impl Guardian {
         if ending.has(Step::Decided) && (is_overdue() || ending.has(Step::OthersAreStopped)) {
             let is_orphan = |one: &&Descendant| one.snapshot.borrow().origin().0.borrow().socket.is_none();
             self.descendants.values().filter(is_orphan).for_each(Descendant::kill);
+            let dead = self.descendants.extract_if(|_, one| one.socket.is_none() && one.has_left_its_memory_behind());
+            dead.filter_map(|(_, one)| one.userfault).for_each(|userfault| self.poller.remove(&userfault.0));
         }
     }
 

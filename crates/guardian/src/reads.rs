@@ -64,7 +64,6 @@ impl Guardian {
         place: Place,
         result: Result<Vec<u8>, Unreachable>,
     ) -> Result<(), Ending> {
-        self.descendants.entry(read.descendant).and_modify(|one| one.nudge_if_due(&self.settings));
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };
         let ((heap, fork), is_awaited) = (one.snapshot.borrow().origin(), result.is_ok() || one.has_memory());
         let number = heap.borrow().number;

@@ -34,7 +34,6 @@ mod imitated;
 mod interruptions;
 mod job;
 mod jumps;
-mod landing;
 mod limits;
 mod local;
 mod local_heap;

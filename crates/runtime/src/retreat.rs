@@ -47,7 +47,7 @@ pub(crate) fn retreat() -> bool {
         if !IS_LEFT_BEHIND.get() {
             descriptors::close_sheltered(&[]);
         }
-        (rustix::thread::gettid() == rustix::process::getpid()).then(|| (job::allow_worker(), crate::landing::offer()));
+        (rustix::thread::gettid() == rustix::process::getpid()).then(job::allow_worker);
         true
     })
 }

@@ -111,7 +111,6 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         {
             crate::job::forbid_workers();
             crate::fork::expect_filter(|number, arguments| kills(filter, number, arguments));
-            crate::landing::forbid();
         }
         let Some(change) = &new_limit else { return Verdict::Proceed };
         if change.resource == libc::RLIMIT_NOFILE {

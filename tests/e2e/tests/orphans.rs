@@ -168,6 +168,24 @@ fn a_killed_guardian_ends_the_job_although_its_snapshot_is_local_and_the_child_i
 }
 
 #[test]
+fn a_job_ends_although_a_reader_keeps_its_dead_orphans_memory() {
+    let cluster = Cluster::start(2, "384MiB");
+    let mut family = Family::start(&cluster, &["--unreachable-timeout=5s"], FIRST_PROCESS, "exits");
+    let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
+    let orphan = family.processes().into_iter().find(|process| !ours.contains(process)).unwrap();
+    (0..2).for_each(|lender| cluster.kill(lender));
+    std::thread::spawn(move || {
+        let mut byte = 0_u8;
+        let [to, from] = [(&raw mut byte).cast(), std::ptr::without_provenance_mut((1 << 46) + (16 << 20))]
+            .map(|iov_base| libc::iovec { iov_base, iov_len: 1 });
+        // SAFETY: it fills only that byte.
+        unsafe { libc::process_vm_readv(orphan.cast_signed(), &raw const to, 1, &raw const from, 1, 0) };
+    });
+    family.job.send_line("check");
+    family.await_end();
+}
+
+#[test]
 fn an_orphan_needs_no_agent() {
     let cluster = Cluster::start(3, "384MiB");
     let mut family = Family::start(&cluster, &["--only-one-agent"], FIRST_PROCESS, "exits");

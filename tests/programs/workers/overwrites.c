@@ -1,7 +1,7 @@
 // overwrites HOW: a forked child writes over far more inherited memory than a small budget holds, and says when it has become small again.
 //
-//   plain      it makes no call meanwhile, and never allocates
-//   alternate  the same, with a stack for signals
+//   plain      it makes no call meanwhile, and allocates a byte now and then afterwards
+//   silent     it never allocates
 //   threads    four threads add to every page, again and again
 //   break      it fills what it adds to its parent's break
 //   reserved   it opens and fills its parent's reservation
@@ -9,7 +9,6 @@
 // It then changes parts by each kind of call, and it and a child of its own check every word. So does the parent, of its own.
 #define _GNU_SOURCE
 #include <pthread.h>
-#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -53,9 +52,12 @@ static void check(const char *who) {
   dprintf(1, "%s: %zu wrong\n", who, wrong);
 }
 
+static int is_silent;
+
 static void await_shrinking(void) {
   for (long kib = -1; kib < 0 || kib > 96 << 10; usleep(10000)) {
-    char line[100], buffer[BUFSIZ];
+    char line[100], buffer[BUFSIZ], *volatile block = is_silent ? NULL : malloc(1);
+    free(block);
     FILE *status = fopen("/proc/self/status", "r");
     setbuf(status, buffer);
     while (fgets(line, sizeof line, status)) sscanf(line, "RssAnon: %ld", &kib);
@@ -96,8 +98,7 @@ static int waited(void) {
 
 int main(int count, char **arguments) {
   const char *how = arguments[1];
-  static char alternate[1 << 16];
-  if (!strcmp(how, "alternate")) sigaltstack(&(stack_t){alternate, 0, sizeof alternate}, NULL);
+  is_silent = !strcmp(how, "silent");
   int is_break = !strcmp(how, "break"), is_reserved = !strcmp(how, "reserved");
   pages = is_break ? sbrk(PAGE) : mmap(NULL, BYTES, is_reserved ? PROT_NONE : OPEN, PRIVATE, -1, 0);
   if (!is_break && !is_reserved) fill();

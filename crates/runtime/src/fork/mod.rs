@@ -412,12 +412,10 @@ fn in_parent() {
 
 /// It takes no lock and allocates nothing, for only `fork` itself makes the C library's locks usable in a child.
 fn in_child() {
-    let forking = FORKING.take();
-    let is_prepared = forking.is_some();
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
         let (Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack }), Some(job)) =
-            (forking.map(ManuallyDrop::into_inner), JOB.get())
+            (take_forking(), JOB.get())
         else {
             return;
         };
@@ -450,9 +448,6 @@ fn in_child() {
         }
         withheld.unmap_in_child();
     });
-    if is_prepared {
-        crate::landing::offer();
-    }
 }
 
 fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {

@@ -66,14 +66,6 @@ pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
     }
 }
 
-/// Makes a small child a worker if it has written over much of what it has inherited.
-pub(crate) fn look_for_growth() {
-    let may = Mode::get() == Mode::Forked && IS_MAIN_THREAD.get() && may_become_worker();
-    if JOB.get().is_some_and(|parent| may && Thread::current().inside(|| meter::look(parent))) {
-        wake_for_far_memory();
-    }
-}
-
 /// Lets this process have far memory, however small it is. False if it has to stay local.
 fn wake_for_far_memory() -> bool {
     IS_LARGE.store(true, Relaxed);

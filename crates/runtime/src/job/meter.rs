@@ -1,5 +1,5 @@
 //! Notices that a small forked child has grown by writing over what it has inherited, which takes no call that we could see.
-//! Such a child has no thread of ours. It looks when it allocates, and when the guardian nudges it.
+//! Such a child has no thread of ours, and a signal could overrun its stack. So it looks when it next allocates.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -30,7 +30,7 @@ pub(super) fn has_grown(parent: &Job) -> bool {
     has_far_memory && !thread.is_inside() && is_due() && thread.inside(|| look(parent))
 }
 
-pub(super) fn look(parent: &Job) -> bool {
+fn look(parent: &Job) -> bool {
     let (mark, start, mut bytes) = (farside_shelter::process_mark(), Instant::now(), 0);
     let mut counted_at = LAST.get().filter(|last| last.0 == mark).map_or(0, |last| last.2);
     if faulted_bytes() >= counted_at + STEP_BYTES {

@@ -30,8 +30,8 @@ use crate::mode::{HEAP, Mode};
 use crate::thread::Thread;
 pub(crate) use growth::{
     MOST_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_growth, forbid_workers,
-    is_for_far_memory, is_mapping_for_far_memory, is_small, look_for_growth, may_become_worker, note_local_free,
-    wake_for_addresses, wake_for_adoption,
+    is_for_far_memory, is_mapping_for_far_memory, is_small, may_become_worker, note_local_free, wake_for_addresses,
+    wake_for_adoption,
 };
 use place::Place;
 use reporting::Reporter;

@@ -233,11 +233,7 @@ unsafe extern "C" fn sigaltstack(new: *const libc::stack_t, old: *mut libc::stac
             avoid(new);
             crate::small_stacks::note_stack_for_signals(new.ss_sp.addr());
         }
-        if result != 0 {
-            return -1;
-        }
-        crate::landing::yield_to_program(!new.is_null(), old.as_mut());
-        0
+        if result == 0 { 0 } else { -1 }
     }
 }
 
