@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A leftover guardian killed other jobs' processes](bugs/guardian-kills-strangers.md)
 - [A job succeeded without the child that had died with its guardian](bugs/rescued-child-dies-alone-with-its-guardian.md)
 - [The kernel could fill a newborn child's evicted pages with zeros](bugs/collapse-zeroes-a-newborn-childs-pages.md)
 - [What a worker had discarded got its parent's bytes back](bugs/workers-discarded-pages-come-back.md)
@@ -354,6 +355,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A stray read of a forked child's memory ended the job](bugs/stray-read-raises-a-childs-alarm.md)
 - [A signal waits for hundreds of round trips in a planned loop](bugs/signal-waits-for-a-long-chain.md)
 - [A stopped guardian kept a killed job alive, and a step from its room](bugs/stopped-guardian-keeps-its-estates.md)
 - [A forked child that was not dumpable ended its job when it grew](bugs/undumpable-worker-ends-the-job.md)
