@@ -108,3 +108,5 @@ unsigned indices, groups by two columns, a sliced index, pickled text, sparse pr
 
 **A bare node** was a root folder with only Debian's Python and its libraries, `libstdc++`, the stock packages, Farside's wheel, and a copy of the folder in another place. The last script loaded 12 files of the folder there, paged, and was right.
 With two tuned extensions emptied it warned of each, and was right. numpy's OpenBLAS is loaded once, with the folder as without it.
+
+With a folder tuned anew at 8974c3cd, all sixteen of the given Python jobs were right, at 400 MB in 384 MiB, and the nine first reproducers passed.
