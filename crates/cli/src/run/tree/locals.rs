@@ -93,7 +93,8 @@ impl Locals {
             let mut running = [self.audience.pids(), self.find_with_orphans()].concat();
             running.retain(|&pid| pid != spared && !stopped.contains(&pid) && can_be_ended(pid));
             if running.is_empty() {
-                return;
+                // One may have ended before it could be stopped, and a stranger may soon have its id.
+                return stopped.retain(|&pid| can_be_ended(pid));
             }
             family::signal(&running, Signal::STOP);
             stopped.extend(running);
