@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [A suspended job whose agent is killed loses its heap](bugs/suspended-job-without-its-agent-loses-its-heap.md)
 - [A leftover guardian killed other jobs' processes](bugs/guardian-kills-strangers.md)
 - [A job succeeded without the child that had died with its guardian](bugs/rescued-child-dies-alone-with-its-guardian.md)
 - [The kernel could fill a newborn child's evicted pages with zeros](bugs/collapse-zeroes-a-newborn-childs-pages.md)
@@ -323,6 +324,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## A tuned program was not the program that was built
 
+- [New checks of the second link refused unchanged programs](bugs/checks-of-the-second-link-refuse-too-much.md)
 - [A tuned library called the program's function in place of its own of that name](bugs/tuned-library-calls-a-namesake.md)
 - [A tuned recursion called the default of a function that the program had replaced](bugs/tuned-recursion-ignores-an-override.md)
 - [Tuning in place undoes a program's rebuild](bugs/tuning-in-place-undoes-a-programs-rebuild.md)
@@ -427,6 +429,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [A job in the queue ends with its agent](bugs/waiting-job-dies-with-its-agent.md)
 - [A `qsort` of wide rows crawls](bugs/qsort-of-wide-rows-crawls.md)
 - [A drain or a resize took what a job had reserved](bugs/drain-ignores-an-unused-reservation.md)
 - [A restored etcd brought back an ended job's reservation](bugs/restored-etcd-revives-a-reservation.md)

@@ -1,7 +1,108 @@
 # The latest verdicts on the promises
 
 The numbers are those of [the list](../tests/promises/README.md). These are tests from outside, which had no part in the fixes. *Held* means only that the runs named did not break it.
-A name with hyphens is that of a bug; [the journal of bugs](bugs.md) says what became of each. Rows 6, 7 and 9 concern speed. Rows 51, 88, 99, 101, 104, 151, 154 and 157 have no verdict here.
+A name with hyphens is that of a bug; [the journal of bugs](bugs.md) says what became of each. Rows 6, 7 and 9 concern speed. Where a row comes twice, the first is the newer.
+
+## Under faults, at ee383114
+
+- **C:** an outside checker, seeds 31701 to 31703, the last in part: 155 clusters, 709 faults and 26,237 answers. Two of its scenarios could not run, as they no longer find the agent.
+- **O:** a second one, with a tree of processes, and with killed and paused agents, gatekeepers and guardians: 38 records, 844 faults and 14,705 reads.
+
+No read returned wrong bytes. Of the 163 rows, 70 were not judged.
+
+| # | Verdict | Evidence |
+|---|---|---|
+| 1 | **Broken** | orphan-cut-off-from-etcd-loses-its-heap, suspended-job-without-its-agent-loses-its-heap |
+| 2 | Held | C, O: no read had a wrong byte |
+| 3 | Held | C (tuned, untuned, random plans), O tuned; four long sorts gave no answer |
+| 4 | **Broken** | child-misses-lenders-that-joined-during-a-cut: 69 with copies in reach |
+| 5 | Held | C `full*`, O `full` and `hog` |
+| 10 | **Broken** | child-misses-lenders-that-joined-during-a-cut (O 114: one crash failed a sync). C's `family` 31702 got ENOMEM in a nearly full cluster, which looks like the documented cost of a child's sync |
+| 11 | Held | C `sync-*`; O found sampled synced words on two hosts |
+| 12 | Held | every status of C and O |
+| 13 | Held | C `stalled-repair-*`; the answers only, not the waiting |
+| 14 | Held | C `apart-while-suspended`, `stalled-repair-*`; O |
+| 15 | Held | C, O: no read had a wrong byte |
+| 16 | Held | C: the answers, with every kind of section in use |
+| 17 | Held | C, O: no read had a wrong byte |
+| 18 | Held | C; T: 69 also with the agent and gatekeeper stopped |
+| 19 | Held | C `full*`, O `full` and `hog` |
+| 20 | Held | C `room-after-restarts`, `full-lose-each` |
+| 21 | Held | C `full*`, O `full` and `hog` |
+| 22 | **Broken** | dead-agent-leaks-a-local-childs-copy, paused-guardian-gets-a-step-refused |
+| 23 | **Broken** | orphan-cut-off-from-etcd-loses-its-heap |
+| 24 | Held | C, O: emptied etcd; T: also beside a suspended job |
+| 25 | **Broken** | suspended-job-without-its-agent-loses-its-heap |
+| 26 | Held | C `long-absences`; O and T beyond a grace of 4 s |
+| 27 | **Broken** | killed-suspended-job-with-a-child-never-ends |
+| 28 | **Broken** | numpy's `_core`: 205 MiB in 192 (known). Held in C |
+| 29 | Held | C `no-data-moves` |
+| 30 | Held | C `slow-links` |
+| 31 | Held | C `operators-and-strangers` |
+| 32 | Held | C, O; but O 205 showed bytes at risk while syncs passed (unlisted lenders, emptied etcd; seen before by t-faults) |
+| 34 | **Broken** | job-misses-lenders-that-joined-during-a-cut |
+| 35 | Held | C, O, T: SIGTERM, resizes and rolling restarts under load |
+| 37 | Held | C `reservation-*`; O and T beside a job that takes all (but see 27) |
+| 38 | **Broken** | waiting-job-dies-with-its-agent |
+| 39 | Held | C `queue-and-quota`, `family-quota`; T after two agents' deaths |
+| 40 | **Broken** | killed-suspended-job-with-a-child-never-ends |
+| 42 | Held | C; for 45 only the data |
+| 43 | Held | C; for 45 only the data |
+| 44 | **Broken** | child-misses-lenders-that-joined-during-a-cut |
+| 45 | Held | C; for 45 only the data |
+| 46 | Held | C, O: no read had a wrong byte |
+| 47 | Held | C; for 45 only the data |
+| 48 | **Broken** | pipelines-child-is-killed-at-random |
+| 49 | **Broken** | qsort-of-wide-rows-crawls; C `sorts-and-appends` 3 of 3, `sort-with-nans` 1 of 2, on crowded cores |
+| 50 | Held | C; for 45 only the data |
+| 51 | Held | 83 of 83 sampled clang options built, tuned and ran far with the stock answer (35 more fail with stock clang). The known open exceptions were not rerun |
+| 56 | Held | C; for 45 only the data |
+| 58 | **Broken** | that `_core` run's log has no word of the excess (once; no reproducer). Losses and thrashing were reported |
+| 66 | Held | C `apart-while-suspended`, `stalled-repair-*`; O |
+| 68 | Held | C `long-absences`; O and T beyond a grace of 4 s |
+| 69 | Held | C `copies-stay-apart`, `two-lenders` |
+| 70 | Held | C: the answers, with every kind of section in use |
+| 76 | Held | C: the answers, with every kind of section in use |
+| 77 | Held | C, O: no read had a wrong byte |
+| 78 | Held | C: the answers, with every kind of section in use |
+| 79 | Held | C: the answers, with every kind of section in use |
+| 81 | Held | T: live, suspended and orphaned jobs replaced |
+| 82 | **Broken** | killed-gatekeeper-ends-the-job |
+| 84 | **Broken** | Under repeated agent kills, 10 jobs that exited with 0 had status null. Held with one kill, and in O. No reproducer |
+| 88 | Held | tests/kubernetes/check: real API server; non-root, no capabilities, read-only root, a fork and a lender's death. No real cluster |
+| 91 | Held | C `rejected-lender-has-last-copy`, 2 of 2 |
+| 94 | Held | C: the answers, with every kind of section in use |
+| 95 | **Broken** | dead-agent-leaks-a-local-childs-copy, local-childs-syncs-fail-for-good, rescued-childs-syncs-fail-for-good |
+| 99 | Held | rerun took 0.6 s, and 2.3 s beside a stopped job; 40 MB of code went from 45 to 6 MB resident; tuned numpy matched the wheel in 114 of 114 digests |
+| 100 | Held | C `faults-overlap*`, O |
+| 101 | Held | A stale lender without spare room was refreshed during a suspension, and then served the latest data alone |
+| 102 | Held | C: the answers, with every kind of section in use |
+| 104 | Held | for the values only: five text functions matched. The replacement itself is withdrawn ("pyarrow is left as it is"), so the row is stale |
+| 105 | **Broken** | rescued-child-dies-alone-with-its-guardian (output missing, status 0), killed-gatekeeper-ends-the-job |
+| 106 | Held | O: kills with no sync before them lost nothing |
+| 107 | **Broken** | dead-agent-leaks-a-local-childs-copy, local-childs-syncs-fail-for-good, rescued-childs-syncs-fail-for-good |
+| 108 | Held | O: syncs after four threads' writes |
+| 109 | Held | C `apart-while-suspended`, `stalled-repair-*`; O |
+| 110 | Held | C `host-lost` |
+| 111 | Held | C `child-after-loss`, 2 of 2 |
+| 112 | **Broken** | orphan-cut-off-from-etcd-loses-its-heap, suspended-job-without-its-agent-loses-its-heap, job-misses-lenders-that-joined-during-a-cut, waiting-job-dies-with-its-agent |
+| 113 | Held | T `forget`: freed at once, then 69 |
+| 116 | **Broken** | job-misses-lenders-that-joined-during-a-cut |
+| 117 | **Broken** | job-misses-lenders-that-joined-during-a-cut |
+| 118 | Held | C, O, T: SIGTERM, resizes and rolling restarts under load |
+| 119 | Held | C, O, T: SIGTERM, resizes and rolling restarts under load |
+| 124 | **Broken** | killed-suspended-job-with-a-child-never-ends |
+| 126 | Held | T `forget`: freed at once, then 69 |
+| 127 | **Broken** | waiting-job-dies-with-its-agent |
+| 128 | **Broken** | paused-guardian-gets-a-step-refused |
+| 129 | Held | C `queue-and-quota`, `family-quota`; T after two agents' deaths |
+| 136 | **Broken** | dead-agent-leaks-a-local-childs-copy, paused-guardian-gets-a-step-refused |
+| 137 | **Broken** | pipelines-child-is-killed-at-random |
+| 138 | Held | O: children of killed, exited and replaced parents read right |
+| 140 | Held | O `local`: children under `ulimit -n 512` read right |
+| 151 | Held | in part: 64 slow direct reads from FUSE under eviction were right; far huge pages went from 20 MiB to 0 at `io_uring_setup`. This kernel has no NFS, so the reference test was not exercised; no hang was attempted |
+| 154 | **Broken** | the budget: `_core` peaked at 205 MiB in 192 (known), and it was stopped in its last collections. All ten parts' outcomes were the same, with a lender killed; nine passed whole |
+| 157 | Held | One read request gave data on its own heap's connection, and only zeros and an error on another job's or heap's |
 
 ## Under faults, at 0e2a4fd6
 
