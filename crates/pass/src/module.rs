@@ -44,10 +44,11 @@ impl Module {
         self.unit().symbols().into_iter().filter(|symbol| symbol.is_emitted()).map(|symbol| symbol.name()).collect()
     }
 
-    /// Makes those local for which `is_private` holds.
+    /// Makes those local for which `is_private` holds, unless its assembly names them.
     pub fn internalise(&self, is_private: impl Fn(&str) -> bool) {
+        let assembly = self.unit().assembly();
         for symbol in self.unit().symbols().into_iter().filter(|one| one.is_emitted() && !one.is_local()) {
-            if is_private(&symbol.name()) {
+            if is_private(&symbol.name()) && !assembly.contains(&symbol.name()) {
                 symbol.set_linkage(llvm_sys::LLVMLinkage::LLVMInternalLinkage);
             }
         }

@@ -9,7 +9,7 @@
 mod settings;
 
 use std::collections::HashSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -114,18 +114,29 @@ fn replace_each(group: &[Piece], units: &[Unit], inlining: Option<Lto>, folder: 
         let (Piece { place, archive, .. }, path) = &members[0];
         let Some(archive) = archive else { return Ok((*place, Some(path.clone()))) };
         let copy = path.with_file_name(archive.file_name().unwrap_or_default());
-        fs::write(&copy, fs::read(archive)?)?;
-        let paths = members.iter().map(|(_, path)| path);
-        toolchain::capture(toolchain::llvm_tool("llvm-ar").arg("r").arg(&copy).args(paths))?;
+        edit_copy(archive, &copy, "r", members.iter().map(|(_, path)| path))?;
         Ok((*place, Some(copy)))
     };
     written.chunk_by(|(one, _), (next, _)| one.place == next.place).map(replace).collect()
 }
 
-/// Puts the one unit that holds `all` in the place of the last crate. The archives stay for their code in other languages.
+/// Puts the one unit that holds `all` in the place of the last crate. The archives keep only their code in other languages, so that
+/// no variable can be linked twice.
 fn replace_all(group: &[Piece], all: &Unit, folder: &Path) -> Result<Vec<Change>> {
     let mut path = Some(write_settled(&Module::parse(&all.contents)?, &folder.join("all"), &group[0].unit.name)?);
-    Ok(group.iter().filter(|piece| piece.archive.is_none()).map(|piece| (piece.place, path.take())).collect())
+    let replace = |members: &[Piece]| {
+        let Piece { place, archive, .. } = &members[0];
+        let Some(archive) = archive else { return Ok((*place, path.take())) };
+        let copy = folder.join(archive.file_name().unwrap_or_default());
+        edit_copy(archive, &copy, "d", members.iter().map(|piece| &piece.unit.name))?;
+        Ok((*place, Some(copy)))
+    };
+    group.chunk_by(|one, next| one.place == next.place).map(replace).collect()
+}
+
+fn edit_copy(archive: &Path, copy: &Path, operation: &str, members: impl Iterator<Item: AsRef<OsStr>>) -> Result<()> {
+    fs::write(copy, fs::read(archive)?)?;
+    toolchain::capture(toolchain::llvm_tool("llvm-ar").arg(operation).arg(copy).args(members)).map(drop)
 }
 
 /// Returns the path of a file of this `name`, in a new folder.

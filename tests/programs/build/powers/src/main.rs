@@ -8,7 +8,13 @@ fn print_bits(function: impl Fn(f64) -> f64) {
     println!("{}", all.iter().fold(0, |sum: u64, one| sum.wrapping_add(one.to_bits())));
 }
 
+#[unsafe(naked)]
+extern "C" fn count_by_assembly() -> u64 {
+    std::arch::naked_asm!("jmp {}", sym power::count)
+}
+
 fn main() {
+    println!("{:?}", [power::count(), count_by_assembly(), power::count(), own::count()]);
     print_bits(|base| base.powf(-1.));
     print_bits(|base| power::power(base, -1.));
     print_bits(|base| power::large_power(base, -1.));

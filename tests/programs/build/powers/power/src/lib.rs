@@ -21,6 +21,12 @@ pub fn huge_power(base: f64, exponent: f64) -> f64 {
     base.powf(exponent)
 }
 
+#[inline(never)]
+pub extern "C" fn count() -> u64 {
+    static CALLS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+    CALLS.fetch_add(1, std::sync::atomic::Ordering::Relaxed)
+}
+
 pub mod inverse {
     /// This crate's own level decides whether it divides.
     pub fn of(base: f64) -> f64 {
