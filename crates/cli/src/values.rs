@@ -12,6 +12,9 @@ use farside_wire::visible_text;
 /// Parses `48GiB`, `512MB` or a number of bytes.
 pub fn size(text: &str) -> Result<u64, String> {
     match visible_text(text).parse::<ByteSize>() {
+        Ok(_) if visible_text(text).parse::<f64>().is_ok_and(|bytes| bytes.fract() > 0.0) => {
+            Err("that is a number of bytes. Give a unit, as in 1.5GiB".into())
+        }
         Ok(size) if size.as_u64() < 1 << 60 => Ok(size.as_u64()),
         Ok(_) => Err("that is more memory than any machine has".into()),
         Err(_) => Err("write a size as a number and a unit, such as 512MiB or 48GiB".into()),

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use etcd_client::{Compare, CompareOp, Event, Txn, TxnOp, WatchOptions};
+use etcd_client::{Compare, CompareOp, Event, PutOptions, Txn, TxnOp, WatchOptions};
 use farside_wire::JobId;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -98,27 +98,43 @@ pub struct JobWatch {
     mirror: Mirror,
     /// The last entry that was seen of each job that is to stay listed.
     entries: BTreeMap<JobId, Vec<u8>>,
+    /// Likewise the order to end it, with the time at which that runs out.
+    cancellations: BTreeMap<JobId, (Vec<u8>, Instant)>,
     relisting: Option<JoinHandle<()>>,
 }
 
 impl JobWatch {
     pub(crate) fn new(runtime: Handle, connection: Connection, mirror: Mirror) -> Self {
-        Self { runtime, connection, mirror, entries: BTreeMap::new(), relisting: None }
+        Self { runtime, connection, mirror, entries: BTreeMap::new(), cancellations: BTreeMap::new(), relisting: None }
     }
 
-    /// Remembers the entries of these jobs, and writes back those that etcd has lost. A job that is silent cannot do so itself.
+    /// Remembers the entries and the cancellations of these jobs, and writes back those that etcd has lost. A job that is silent cannot do so itself.
     pub fn keep_listed(&mut self, jobs: &BTreeSet<JobId>) {
         self.entries.retain(|job, _| jobs.contains(job));
+        self.cancellations.retain(|job, (_, until)| jobs.contains(job) && Instant::now() < *until);
         let Some(entries) = &*self.mirror.borrow() else { return };
-        let mut lost = Vec::new();
+        let (mut lost, mut lost_orders) = (Vec::new(), Vec::new());
         for &job in jobs.iter().filter(|&&job| !entries.contains_key(&records::exit_key(job))) {
             match entries.get(&records::started_key(job)) {
                 Some(entry) => _ = self.entries.insert(job, entry.clone()),
                 None => lost.extend(self.entries.get(&job).map(|entry| (job, entry.clone()))),
             }
+            match (entries.get(&records::cancel_key(job)), self.cancellations.get(&job)) {
+                (Some(order), Some((known, _))) if order == known => {}
+                (Some(order), _) => {
+                    self.cancellations.insert(job, (order.clone(), Instant::now() + exits::EXIT_NOTICE_TIME));
+                }
+                (None, known) => lost_orders.extend(known.map(|known| (job, known.clone()))),
+            }
         }
-        if !lost.is_empty() && self.relisting.as_ref().is_none_or(JoinHandle::is_finished) {
-            self.relisting = Some(self.runtime.spawn(relist(self.connection.clone(), lost)));
+        if lost.len() + lost_orders.len() > 0 && self.relisting.as_ref().is_none_or(JoinHandle::is_finished) {
+            let connection = self.connection.clone();
+            self.relisting = Some(self.runtime.spawn(async move {
+                for (job, (order, until)) in lost_orders {
+                    let _ = cancel_again(&connection, job, &order, until).await;
+                }
+                relist(connection, lost).await;
+            }));
         }
     }
 
@@ -148,6 +164,14 @@ impl JobWatch {
         };
         jobs.into_iter().map(|job| (job, state(job))).collect()
     }
+}
+
+/// Leaves a newer order as it is.
+async fn cancel_again(connection: &Connection, job: JobId, order: &[u8], until: Instant) -> Result<(), Error> {
+    let (key, (mut client, lease)) = (records::cancel_key(job), connection.grant(until - Instant::now()).await?);
+    let (order, options) = (signed::sign(&connection.secret, &key, order), PutOptions::new().with_lease(lease));
+    let write = Txn::new().when([Compare::version(key.as_str(), CompareOp::Equal, 0)]);
+    connection.bounded(client.txn(write.and_then([TxnOp::put(key, order, Some(options))]))).await.map(drop)
 }
 
 /// Writes the entry of each job that still has none, and has not exited. What fails is tried again by the next call.

@@ -125,6 +125,30 @@ fn a_lender_that_has_missed_the_notice_of_an_exit_finds_the_job_in_the_history()
 }
 
 #[test]
+fn a_cancellation_comes_back_after_etcd_lost_everything() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    let (mut watch, jobs) = (directory.watch_jobs(), [JobId(1)].into());
+    let await_order = |watch: &mut JobWatch| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while watch.cancellation(JobId(1)).is_none() {
+            assert!(Instant::now() < deadline);
+            watch.keep_listed(&jobs);
+            watch.wait(Duration::from_millis(100));
+        }
+        watch.keep_listed(&jobs);
+    };
+    directory.cancel_job(JobId(1), &Cancellation { by: String::new(), grace: Duration::MAX }).unwrap();
+    await_order(&mut watch);
+    etcd.kill();
+    wait_for_state(&mut watch, JobId(1), JobState::Unknown);
+    std::fs::remove_dir_all(folder.path().join("etcd")).unwrap();
+    etcd.restart().unwrap();
+    await_order(&mut watch);
+}
+
+#[test]
 fn registrations_come_back_after_etcd_lost_everything() {
     let folder = tempfile::tempdir().unwrap();
     let mut etcd = LocalEtcd::start(folder.path()).unwrap();

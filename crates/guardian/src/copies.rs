@@ -42,7 +42,7 @@ struct Lender {
     host: Option<String>,
     /// Unless it has answered since.
     failed_at: Option<Instant>,
-    /// It has said that it knows no members, as it does without etcd.
+    /// It has said that it knows the members only by hearsay, as it does without etcd.
     lacks_list: bool,
 }
 
@@ -154,19 +154,19 @@ impl Copies {
         let _ = slab.map(|slab| self.read((slab, 0), &mut [0; 64], connections, patience));
     }
 
-    /// Learns of the lenders that the chosen ones list, and says whether any has a list. If not, the job's deputy reads the directory.
+    /// Learns of the lenders that the chosen ones list, and says whether any has a current list. If not, the job's deputy reads the directory.
     fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) -> bool {
         let answers =
             self.ask(&is_chosen, |lender, address| list_members(lender, address, &self.secret, self.heap, patience));
-        let (mut known, mut members) = (self.known.lock(), Vec::new());
-        for (asked, address, (found, list)) in answers {
+        let (mut known, mut members, mut has_list) = (self.known.lock(), Vec::new(), false);
+        for (asked, address, (found, list, is_current)) in answers {
             known.lender(asked, address).failed_at = (found != asked).then(Instant::now);
-            known.lender(found, address).lacks_list = list.is_empty();
+            known.lender(found, address).lacks_list = !is_current;
+            has_list |= is_current;
             members.extend(list);
         }
-        let has_list = !members.is_empty();
         if !has_list && known.lenders.iter().any(|(&id, lender)| is_chosen(id, lender)) {
-            members = self.enquiry.ask().unwrap_or_default();
+            members.extend(self.enquiry.ask().unwrap_or_default());
         }
         members.into_iter().for_each(|member| known.lender(member.id, member.address).host = Some(member.host));
         has_list

@@ -307,7 +307,10 @@ impl Connection {
         let probed = if let Command::Reach(lender, address) = command { Some((lender, address)) } else { None };
         let step = state.ledger.write().handle_command(job, session, command, |bytes| state.allocate(bytes));
         match step {
-            Step::Answer(answer) => {
+            Step::Answer(mut answer) => {
+                if answer.outcome == Outcome::Members(Vec::new()) {
+                    answer.outcome = Outcome::Hearsay(state.hearsay.lock().clone());
+                }
                 self.answer(answer, state, turn.buffers);
                 if let Some((lender, address)) = probed {
                     reach::start(state, turn.worker, self.id, job, lender, address);

@@ -51,17 +51,19 @@ pub fn visit(
     run_there(dial(None, lender, address, secret, Role::Caretaker, timeout)?, errands)
 }
 
-/// The cluster's lenders, as one of them knows them, or whichever has taken its address. That one's id comes too, as its list is empty without etcd.
+/// The cluster's lenders, as one of them knows them, or whichever has taken its address. That one's id comes too,
+/// and whether the list is the directory's own.
 pub fn list_members(
     lender: LenderId,
     address: SocketAddr,
     secret: &Secret,
     job: JobId,
     timeout: Duration,
-) -> io::Result<(LenderId, Vec<Member>)> {
+) -> io::Result<(LenderId, Vec<Member>, bool)> {
     let ask = |lender| tell(lender, address, secret, job.job(), Command::ListMembers, timeout).map(|it| (lender, it));
     match ask(lender).or_else(|error| ask(error.downcast::<Successor>()?.0))? {
-        (lender, Outcome::Members(members)) => Ok((lender, members)),
+        (lender, Outcome::Members(members)) => Ok((lender, members, true)),
+        (lender, Outcome::Hearsay(members)) => Ok((lender, members, false)),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

@@ -1,6 +1,6 @@
 //! One lender, or a job's machine, is cut off from etcd and from nothing else.
 
-use farside_e2e::{Cluster, Ledger, Proxy, Run, Signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Proxy, Run, Signal, wait_until};
 
 /// The last lender reaches etcd through the proxy.
 fn cluster_of(lenders: usize) -> (Cluster, Proxy) {
@@ -31,6 +31,26 @@ fn a_suspended_job_is_repaired_onto_a_lender_without_etcd() {
     cluster.kill(1);
     ledger.process.signal(Signal::CONT);
     ledger.run(&["check"]);
+}
+
+#[test]
+fn a_job_and_an_orphan_hear_of_new_lenders_although_neither_they_nor_their_lenders_reach_etcd() {
+    let mut cluster = Cluster::start(0, "256MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let old = [(); 2].map(|()| cluster.add_lender_with(&["--capacity=256MiB", &through_proxy]));
+    let mut ledger = Ledger::start(&cluster, &[&through_proxy]);
+    ledger.run(&["allocate 16", "write"]);
+    let mut orphan = cluster.run(&["--local-memory=64MiB", &through_proxy], Program::compile("orphans.c", &[]).far);
+    let mut orphan = orphan.arg("exits-after-a-sync").start();
+    wait_until("the orphan's first check", || orphan.stdout() == "0 wrong\n");
+    proxy.set_cut(true);
+    for lender in old {
+        cluster.add_lender();
+        cluster.farside(&["drain", &cluster.address(lender).to_string()]).success();
+    }
+    orphan.send_line("check");
+    ledger.run(&["write", "check"]);
+    wait_until("its second", || orphan.stdout() == "0 wrong\n0 wrong\n");
 }
 
 #[test]

@@ -179,6 +179,46 @@ fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
 }
 
 #[test]
+fn however_long_that_takes_if_the_job_could_fill_the_quota() {
+    let mut cluster = cluster_with_a_quota();
+    let secret = farside_wire::Secret::from_bytes(&std::fs::read(cluster.secret_file()).unwrap());
+    cluster.add_lender();
+    let hold = |bytes| {
+        for member in cluster.directory().roster().unwrap().iter().map(|it| &it.member) {
+            let unlisted = farside_wire::JobId(1);
+            assert!(farside_lender::hold(member, &secret, unlisted, bytes, farside_e2e::PATIENCE).unwrap());
+        }
+    };
+    hold(32 << 20);
+    let job = submit(&cluster, &[]);
+    waits_because(&job, "waiting");
+    std::thread::sleep(Duration::from_secs(17));
+    assert_eq!(job.stdout(), "");
+    hold(0);
+    job.wait_for_output("started");
+}
+
+#[test]
+fn a_rerun_and_a_job_in_its_last_try_do_not_both_get_the_quota() {
+    let mut cluster = cluster_with_a_quota();
+    cluster.add_lender();
+    let start = |options: &[&str]| {
+        let options = [&["--local-memory=48MiB", "--owner=alice"], options].concat();
+        cluster.run(&options, "sh").args(["-c", "echo started; read line"]).start()
+    };
+    let old = start(&["--reserve=16MiB", "--name=nightly"]);
+    old.wait_for_output("started");
+    // Each try now takes seconds.
+    cluster.pause(3);
+    let other = submit(&cluster, &[]);
+    wait_until("it to register", || cluster.directory().jobs().unwrap().leased.len() == 2);
+    let jobs = [other, start(&["--reserve=32MiB", "--replaces=nightly"])];
+    let are_started = || jobs.iter().all(|job| !job.stdout().is_empty());
+    wait_until("a verdict", || are_started() || jobs.iter().any(|job| job.stderr().contains("quota")));
+    assert!(!are_started());
+}
+
+#[test]
 fn a_restored_etcd_does_not_bring_back_the_reservation_of_a_job_that_has_ended() {
     let mut cluster = Cluster::start(3, "128MiB");
     let old = submit(&cluster, &[]);

@@ -128,6 +128,7 @@ fn a_reservation_that_needs_a_restarting_lender_may_be_tried_again() {
 fn a_size_without_its_unit_empties_no_lender() {
     let cluster = Cluster::start(1, "8MiB");
     cluster.farside(&["resize", &cluster.address(0).to_string(), "32"]).finish().failure(1, &["Give a unit"]);
+    cluster.farside(&["resize", &cluster.address(0).to_string(), "0.5"]).finish().failure(2, &["Give a unit"]);
 }
 
 #[test]

@@ -106,8 +106,8 @@ pub struct Waiter {
     has_taken_a_heap: bool,
     /// The jobs whose reservations come before its own.
     earlier: Vec<JobRecord>,
-    /// The jobs for which lenders held room at the latest try.
-    reserved: Vec<JobId>,
+    /// What the lenders held for each job at the latest try, unless that is abandoned.
+    reserved: BTreeMap<JobId, u64>,
     /// Since when one of those has been missing from etcd.
     unlisted_since: Option<Instant>,
     /// etcd had no room for the news of the job's start.
@@ -126,7 +126,7 @@ impl Waiter {
             appealed_at: None,
             has_taken_a_heap: false,
             earlier: Vec::new(),
-            reserved: Vec::new(),
+            reserved: BTreeMap::new(),
             unlisted_since: None,
             is_etcd_full: false,
         }
@@ -219,12 +219,14 @@ impl Waiter {
             return Ok(Turn::Wait(format!("it is next, but the lenders have no room yet{silent}")));
         };
         // An old disk's leases make its lists look current. A reservation that they lack may be this owner's.
-        if quota.is_some() && jobs::is_any_unlisted(self.reserved.drain(..), &jobs, directory).unwrap_or(true) {
-            self.unlisted_since = before.unlisted_since.or(Some(Instant::now()));
-        }
-        let obstacle = match self.unlisted_since.filter(|since| since.elapsed() < jobs::RELISTING_TIME) {
+        let is_unlisted = |&(&id, _): &(&JobId, _)| jobs::is_any_unlisted([id], &jobs, directory).unwrap_or(true);
+        let unlisted = self.reserved.iter().filter(|it| quota.is_some() && is_unlisted(it));
+        let unlisted_bytes: u64 = unlisted.map(|(_, held_bytes)| held_bytes / 2).sum();
+        self.unlisted_since = before.unlisted_since.or(Some(Instant::now())).filter(|_| unlisted_bytes > 0);
+        let may_exceed = quota < Some(queue::started_bytes(&job.owner, &jobs) + job.reserved_bytes + unlisted_bytes);
+        let obstacle = match self.unlisted_since.filter(|since| may_exceed || since.elapsed() < jobs::RELISTING_TIME) {
             Some(_) => Some(OTHERS_REGISTERING.to_owned()),
-            None => self.leave_queue(listing, settled_since).err(),
+            None => self.leave_queue(listing, settled_since).and_then(|()| recount(listing, quota, directory)).err(),
         };
         if let Some(reason) = obstacle {
             holds.release(job.id, secret);
@@ -279,6 +281,20 @@ impl Waiter {
         }
         holds
     }
+}
+
+/// Puts a job back that has just left the queue, if its owner's jobs now exceed the `quota`.
+///
+/// A rerun takes an earlier place, and so does not wait for a job that is in its last try. Of two such, the later to leave sees the other.
+fn recount(listing: &Listing, quota: Option<u64>, directory: &Directory) -> Result<(), String> {
+    let (Some(quota), owner) = (quota, listing.record().owner) else { return Ok(()) };
+    let reason = match directory.jobs().map(jobs::all) {
+        Ok(jobs) if queue::started_bytes(&owner, &jobs) <= quota => return Ok(()),
+        Ok(_) => queue::beyond_quota(&owner, quota),
+        Err(_) => SILENCE.to_owned(),
+    };
+    listing.edit(|record| record.is_waiting = true);
+    Err(reason)
 }
 
 /// Takes the memory of the owner's abandoned jobs, if only their part of the quota is in the job's way.
@@ -348,7 +364,11 @@ fn take_holds(
     let lenders: Vec<_> =
         members.iter().chain(draining).zip(&reports).map(|(it, report)| (it, report.as_ref())).collect();
     let accounts = reports.iter().flatten().flat_map(|report| &report.accounts);
-    *reserved = accounts.filter(|account| account.held_bytes > 0).map(|account| account.job).collect();
+    let abandoned = jobs::abandoned(reports.iter().flatten());
+    reserved.clear();
+    for account in accounts.filter(|account| account.held_bytes > 0 && !abandoned.contains(&account.job)) {
+        *reserved.entry(account.job).or_default() += account.held_bytes;
+    }
     let serving = &lenders[..members.len()];
     *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
     if std::mem::take(earlier).iter().filter(|job| upkeep::restore(job, &lenders, secret)).count() > 0 {

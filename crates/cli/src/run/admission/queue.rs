@@ -24,13 +24,18 @@ pub fn obstacle(job: JobId, jobs: &[JobRecord], quotas: &BTreeMap<String, u64>) 
         quotas.get(owner).copied().filter(|&quota| reserved_bytes > quota)
     };
     if let Some(quota) = exceeded_quota(place) {
-        return Some(format!(
-            "other jobs of {} leave too little of the quota of {}",
-            jobs[place].owner,
-            show_size(quota)
-        ));
+        return Some(beyond_quota(&jobs[place].owner, quota));
     }
     let ahead =
         (0..place).filter(|&at| jobs[at].is_waiting && !jobs[at].stands_aside && exceeded_quota(at).is_none()).count();
     (ahead > 0).then(|| format!("it is number {} in the queue", ahead + 1))
+}
+
+/// What those of the owner's `jobs` have reserved that have left the queue.
+pub fn started_bytes(owner: &str, jobs: &[JobRecord]) -> u64 {
+    jobs.iter().filter(|it| it.owner == owner && !it.is_waiting).map(|it| it.reserved_bytes).sum()
+}
+
+pub fn beyond_quota(owner: &str, quota: u64) -> String {
+    format!("other jobs of {owner} leave too little of the quota of {}", show_size(quota))
 }

@@ -7,6 +7,7 @@ mod detours;
 mod events;
 mod forfeiting;
 mod heat;
+mod holds;
 mod layout;
 mod load;
 mod pace;
@@ -285,6 +286,10 @@ impl Coordinator {
             Outcome::Members(ref members) => {
                 let is_current = !members.is_empty() && peers.now >= self.members_at + LENDERS_LAG;
                 self.heard_members = is_current.then(|| members.clone());
+                None
+            }
+            Outcome::Hearsay(ref members) => {
+                self.heard_members = self.heard_members.take().or_else(|| peers.listed_with_newcomers(members));
                 None
             }
             Outcome::Books(ref books) => {

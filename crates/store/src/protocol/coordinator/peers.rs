@@ -533,6 +533,17 @@ impl Peers {
         }
     }
 
+    /// The listed lenders, and those of an old or partial list that the job has never heard of. `None` if there are no such.
+    pub fn listed_with_newcomers(&self, hearsay: &[Member]) -> Option<Vec<Member>> {
+        let is_known = |new: &Member| {
+            self.lenders.iter().any(|it| it.member.id == new.id || (it.member.address == new.address && it.is_up()))
+        };
+        let new = Vec::from_iter(hearsay.iter().filter(|it| !is_known(it)));
+        let listed = self.lenders.iter().filter(|it| it.is_listed).map(|it| &it.member);
+        let old = listed.filter(|old| new.iter().all(|new| new.address != old.address));
+        (!new.is_empty()).then(|| old.chain(new.iter().copied()).cloned().collect())
+    }
+
     /// `None` before the goodbye, and then whether all that are up have heard it.
     pub fn is_goodbye_heard(&self) -> Option<bool> {
         let is_awaited = |lender: &Lender, goodbye| lender.is_up() && lender.awaited.contains(&goodbye);

@@ -269,7 +269,9 @@ impl Coordinator {
         let has_dropped = self.drop_extra_copies();
         if !(was_moving || self.is_moving()) {
             self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
-            if matches!(help, Help::MakeWay { .. }) {
+            if self.is_cluster_whole(survey) && self.move_into_holds(survey) {
+                // The books have yet to show that.
+            } else if matches!(help, Help::MakeWay { .. }) {
                 self.help_to_regain(survey);
             } else if help != Help::DropSpares && !has_dropped && !Shortfall::is_impending(&self.peers) {
                 let rule = match self.rule() {
@@ -400,8 +402,7 @@ impl Coordinator {
         let may_regain = could_fit
             && rule == Rule::Standbys
             && survey.heap_bytes(peers) <= Shortfall::present_bytes(peers)
-            && survey.unrepaired_bytes(peers) == 0
-            && survey.books.keys().all(|&peer| peers[peer].takes_copies());
+            && self.is_cluster_whole(survey);
         let regaining = self.rearranging.regaining.take().filter(|_| may_regain);
         let was_regaining = regaining.is_some();
         if regaining.is_some_and(|effort| self.go_on_regaining(effort, survey)) {
@@ -421,6 +422,11 @@ impl Coordinator {
             (this.are_slabs_waiting, this.failures_for_slabs) = (false, this.failures_for_slabs + 1);
             self.give_up_on_draining_lenders(survey);
         }
+    }
+
+    /// Whether nothing awaits repair, and no lender drains.
+    fn is_cluster_whole(&self, survey: &Survey) -> bool {
+        survey.unrepaired_bytes(&self.peers) == 0 && survey.books.keys().all(|&peer| self.peers[peer].takes_copies())
     }
 
     /// False if the effort is over.

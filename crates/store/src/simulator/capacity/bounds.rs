@@ -151,6 +151,20 @@ fn the_room_for_repair_returns_although_a_job_has_used_up_its_hold_in_a_full_clu
     });
 }
 
+/// The job's copies lie unevenly, so parts of its hold are unfilled, and keep the other job's promises out.
+#[test]
+fn and_although_the_new_lender_takes_over_its_part_of_that_hold() {
+    crate::simulator::run_in_clusters(0..300, |seed| {
+        let mut cluster = Cluster::new(seed, &[(0, 80), (1, 80), (2, 64), (3, 48), (4, 48)], 2, 1);
+        cluster.hold(0, 20);
+        [1, 0].into_iter().for_each(|job| while cluster.take_array(job, 5) {});
+        cluster.lose(3);
+        cluster.join("3".to_owned(), 48);
+        cluster.hold(0, 20);
+        cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+    });
+}
+
 /// The lenders could repair 120 units, of which 3 are the margin.
 #[test]
 fn a_job_that_outgrows_its_reservation_leaves_the_margin() {

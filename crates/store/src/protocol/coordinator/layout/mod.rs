@@ -33,7 +33,7 @@ const MOST_PASSES: usize = 4;
 const MOST_PLACEMENTS: usize = 2048;
 /// A round looks at so many slabs, and moves so many copies.
 const SLABS_PER_ROUND: usize = 512;
-const COPIES_PER_ROUND: usize = 16;
+pub(super) const COPIES_PER_ROUND: usize = 16;
 /// A step must shed one part in this many of the weight that it moves.
 const LEAST_GAIN_DIVISOR: f64 = 16.0;
 /// No copy moves for a gain that is so many times smaller than the round's best.
