@@ -10,3 +10,10 @@
   Having *other* jobs leave a margin beside all holds took a few units from them, which four tests forbid.
 - **Test:** the simulator's `the_room_for_repair_returns_although_a_job_has_used_up_its_hold…`, which was an expected failure, and `a_job_that_outgrows_its_reservation_leaves_the_margin`.
 - **Cost:** beyond its reservation, a job gets up to a fortieth of the cluster less.
+
+## The second cause
+
+It still failed in about one real run of thirty. The simulator had missed that, as its replacement held nothing for the reservation; with the hold, 11 of 300 seeds failed.
+After the repair the job has more than its hold on one lender and less on another, and no other job's promise may use what is unfilled.
+So a job that is appealed to now [moves its slabs into its holds](../../crates/store/src/protocol/coordinator/holds.rs). Moving copies left 1 seed of 300, and moving promises too none of 5,000.
+See `and_although_the_new_lender_takes_over_its_part_of_that_hold`. The cost is some copying by a job with a reservation, when another lacks room.
