@@ -360,6 +360,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 - [A stray read of a forked child's memory ended the job](bugs/stray-read-raises-a-childs-alarm.md)
 - [A signal waits for hundreds of round trips in a planned loop](bugs/signal-waits-for-a-long-chain.md)
+- [A job refuses some calls, or ends, where a stock program goes on](bugs/job-refuses-what-a-stock-program-may-do.md)
+- [`mremap` failed on a line that was wrongly taken for pinned](bugs/divided-line-is-taken-for-pinned.md)
 - [A stopped guardian kept a killed job alive, and a step from its room](bugs/stopped-guardian-keeps-its-estates.md)
 - [A forked child that was not dumpable ended its job when it grew](bugs/undumpable-worker-ends-the-job.md)
 - [After a worker's runtime had retreated, its children had no heap](bugs/retreated-workers-child-has-no-heap.md)

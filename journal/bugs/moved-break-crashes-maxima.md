@@ -1,6 +1,6 @@
 # Maxima aborted at its start
 
-**Status:** mended.
+**Status:** mended, but its heap does not page.
 
 - **Found by:** a test of stock programs from outside, at 1a2f8d8f.
 - **How it showed:** `The assertion !mbrk(v) failed`, with status 134.
@@ -10,3 +10,6 @@
 - **Test:** `a_heap_may_go_on_from_the_programs_data` in `advice.rs`, seen to fail without the fix; and Maxima itself in `runtimes.rs`.
 - **Cost:** such a heap is local: far memory has its own addresses. So is that of a `-no-pie` executable with an allocator on `sbrk`, under a debugger or `setarch -R`.
 - **Not taken:** changing breaks at the first request for a low address. The Lisp first probes only above `sbrk(0)`, and sizes its heap by that.
+  Nor a second pager for dictated addresses, with a far mapping as its swap; that was considered, and not built. Forks, syncs, core dumps and `/proc` would each need their own care again, or would read zeros.
+- **The soak's real programs** have passed whole, as first processes and as steps. Open MPI wrote 3.8 GiB to the lenders, Julia 2.2, SBCL 0.8 and Maxima nothing; the test now demands paging of the first three.
+  Of stress-ng's fourteen cases, `vm`, `mremap`, `malloc` and `memrate` paged in that run. In an earlier one the machine was short of memory, the lenders shrank, and Open MPI and Julia were refused their allocations.

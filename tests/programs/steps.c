@@ -77,6 +77,8 @@ int main(int count, char **deeds) {
       await(bare(SYS_fork, 0, 0, 0, 0));
     } else if (IS("exec")) {
       execv("/proc/self/exe", deeds + i);
+    } else if (IS("stock_exec")) {
+      execve("/proc/self/exe", deeds + i, (char *[]){"FARSIDE_CHILDREN=local", NULL});
     } else if (IS("local")) {
       SHOW(system("FARSIDE_CHILDREN=local grep 'address\\|data\\|open files' /proc/self/limits"));
     } else if (IS("thread")) {

@@ -81,7 +81,8 @@ pub use space::{AddressSpace, AllocError};
 pub use stats::{Peaks, Stats, Usage, own_stall_time};
 pub use sys::{
     Fault, FaultListener, SignalMask, Userfault, do_without_huge_page_switch, may_borrow_huge_page_switch,
-    restore_huge_page_switch, trim_for_core_dump, visit_private, visit_unshared, with_huge_page_switch,
+    passing_on_huge_page_switch, restore_huge_page_switch, trim_for_core_dump, visit_private, visit_unshared,
+    with_huge_page_switch,
 };
 pub use table::object::{Object, ObjectSpec};
 pub use table::{Home, Homes, Table};

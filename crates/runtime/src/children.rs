@@ -43,6 +43,7 @@ pub(crate) fn prepare() {
 /// They are what `execve` takes.
 pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnce(Strings)) {
     let Some(job) = JOB.get() else { return exec(given) };
+    let exec = |list| farside_cache::passing_on_huge_page_switch(|| !job.is_this_process(), || exec(list));
     if job.place.is_first() && job.is_this_process() {
         return limits::around_exec(|| exec(given));
     }
@@ -59,7 +60,7 @@ pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnc
         // SAFETY: it has been found readable.
         let may_run =
             || environment::is_readable(path) && farside_launch::is_a_program(unsafe { CStr::from_ptr(path) });
-        limits::before_stock_exec(may_run);
+        limits::before_stock_exec(job.place.has_far_children || !crate::job::are_workers_forbidden(), may_run);
         return exec(given);
     };
     let exec = |list| limits::around_exec(|| exec(list));

@@ -29,7 +29,7 @@ struct Shifted(Resource, &'static str, AtomicU64);
 
 static SHIFTED: [Shifted; 2] =
     [Shifted(RLIMIT_AS, "VmSize:", AtomicU64::new(0)), Shifted(RLIMIT_DATA, "VmData:", AtomicU64::new(0))];
-/// Whether any has been set. If not, an `exec` makes no call for them, as a filter might forbid that.
+/// Whether this process has set or inherited any. If not, a filter might forbid the calls for them.
 static ARE_SET: AtomicBool = AtomicBool::new(false);
 
 /// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
@@ -100,9 +100,11 @@ pub(crate) fn around_exec<T>(exec: impl FnOnce() -> T) -> T {
 }
 
 /// Call it before the `exec` of any other program. If that fails although the file `may_run`, this process can map no more.
-pub(crate) fn before_stock_exec(may_run: impl FnOnce() -> bool) {
+/// Another process may have set them, which shows only if this one `may_ask` the kernel.
+pub(crate) fn before_stock_exec(may_ask: bool, may_run: impl FnOnce() -> bool) {
     farside_shelter::restore_file_limit();
-    (ARE_SET.load(Relaxed) && may_run()).then(make_true);
+    let is_shifted = |limit: &Shifted| exchange(limit.0, None).is_ok_and(|it| limit.as_the_programs(it) != it);
+    ((ARE_SET.load(Relaxed) || may_ask && SHIFTED.iter().any(is_shifted)) && may_run()).then(make_true);
 }
 
 /// Gives the kernel the program's own limits, for good.

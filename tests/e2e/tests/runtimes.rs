@@ -2,6 +2,7 @@
 //! process and as a script's step. One that is not on the `PATH` is skipped.
 
 use farside_e2e::{Cluster, Run, command, root, scratch, skip};
+use farside_launch::Stats;
 
 /// Open MPI keeps to this machine.
 const VARIABLES: [(&str, &str); 6] = [
@@ -21,16 +22,23 @@ fn is_installed(program: &str) -> bool {
     is_there
 }
 
-fn check(budget: &str, words: &[&str]) {
-    if !is_installed(words[0]) {
-        return;
-    }
-    let (cluster, folder) = (Cluster::start(4, "2GiB"), scratch());
+/// For a program that must page in that budget.
+fn check_paging(budget_mib: u64, words: &[&str]) {
+    assert_ne!(check(budget_mib, words), Some(0), "{words:?} wrote nothing to the lenders");
+}
+
+/// Returns the least that one of the jobs has written to the lenders.
+fn check(budget_mib: u64, words: &[&str]) -> Option<u64> {
+    is_installed(words[0]).then_some(())?;
+    let (cluster, folder) = (Cluster::start(4, &format!("{}MiB", 4 * budget_mib)), scratch());
     let plain = command(words[0]).args(&words[1..]).envs(VARIABLES).current_dir(&folder).success();
-    for script in [r#"exec "$@""#, r#""$@"; exit $?"#] {
-        let mut job = cluster.run(&["--local-memory", budget], "sh");
+    let written_bytes = |script| {
+        let mut job = cluster.run(&[&format!("--local-memory={budget_mib}MiB"), "--stats=stats.json"], "sh");
         assert_eq!(job.args(["-c", script, "sh"]).args(words).envs(VARIABLES).current_dir(&folder).success(), plain);
-    }
+        let stats: Stats = serde_json::from_slice(&std::fs::read(folder.path().join("stats.json")).unwrap()).unwrap();
+        stats.written_bytes
+    };
+    [r#"exec "$@""#, r#""$@"; exit $?"#].into_iter().map(written_bytes).min()
 }
 
 fn source(name: &str) -> String {
@@ -46,7 +54,7 @@ fn go_without_cgo() {
         let mut build = command("go");
         build.args(["build", "-buildmode=pie", "-o", &program, &source("blocks.go")]);
         build.env("CGO_ENABLED", "0").env("GOCACHE", root().join("target/go-cache")).success();
-        check("128MiB", &[&program]);
+        check(128, &[&program]);
     }
 }
 
@@ -57,27 +65,27 @@ fn open_mpi() {
         let folder = scratch();
         let program = folder.path().join("ranks").display().to_string();
         command("mpicc").args(["-O2", &source("ranks.c"), "-o", &program]).success();
-        check("384MiB", &["mpirun", "--oversubscribe", "-n", "2", &program]);
+        check_paging(384, &["mpirun", "--oversubscribe", "-n", "2", &program]);
     }
 }
 
 #[test]
 #[ignore = "it needs Julia"]
 fn julia() {
-    check("512MiB", &["julia", &source("tables.jl")]);
+    check_paging(512, &["julia", &source("tables.jl")]);
 }
 
 #[test]
 #[ignore = "it needs SBCL"]
 fn sbcl() {
-    check("256MiB", &["sbcl", "--dynamic-space-size", "1GB", "--script", &source("tables.lisp")]);
+    check_paging(256, &["sbcl", "--dynamic-space-size", "1GB", "--script", &source("tables.lisp")]);
 }
 
 /// Its heap is local.
 #[test]
 #[ignore = "it needs Maxima"]
 fn maxima() {
-    check("512MiB", &["maxima", "--very-quiet", "--batch-string=print(length(expand((x+y+z+1)^40)))$"]);
+    check(512, &["maxima", "--very-quiet", "--batch-string=print(length(expand((x+y+z+1)^40)))$"]);
 }
 
 #[test]
@@ -100,6 +108,6 @@ fn stress_ng() {
         "pagemove 1",
     ];
     for stressor in stressors {
-        check("192MiB", &Vec::from_iter(format!("stress-ng --quiet --verify --timeout 4 --{stressor}").split(' ')));
+        check(192, &Vec::from_iter(format!("stress-ng --quiet --verify --timeout 4 --{stressor}").split(' ')));
     }
 }

@@ -60,6 +60,7 @@ fn limits_on_memory_count_the_programs_own() {
 
 #[test]
 fn another_of_the_jobs_processes_may_set_them() {
+    as_in_a_plain_run("", &[STEP, WORKER], "limited_by_child=300 stock_exec addresses fill=301");
     and_then_far(
         "",
         &[FIRST, STEP, WORKER],
@@ -140,4 +141,11 @@ fn large_thread_local_variables_leave_our_threads_their_stacks() {
     let build = "echo '__thread char scratch[1 << 20];' | clang-22 -xc - -shared -fPIC -o locals.so";
     command("sh").args(["-ec", build]).current_dir(&folder).success();
     and_then_far(&format!("export LD_PRELOAD={}/locals.so", folder.path().display()), &[FIRST, STEP], "");
+}
+
+#[test]
+#[ignore = "it starts 100 programs beside a thread that thrashes"]
+fn the_next_program_keeps_huge_pages_switched_off() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("huge_page_switch.c", &["-pthread"]));
+    cluster.run(&["--local-memory=48MiB"], program.stock).arg("filter").success();
 }

@@ -20,7 +20,8 @@ use farside_abi::{EXIT_REFUSED, FAR_RANGE, LINE_BYTES};
 
 pub(crate) use huge_pages::are_huge_pages_forbidden;
 pub use huge_pages::{
-    do_without_huge_page_switch, may_borrow_huge_page_switch, restore_huge_page_switch, with_huge_page_switch,
+    do_without_huge_page_switch, may_borrow_huge_page_switch, passing_on_huge_page_switch, restore_huge_page_switch,
+    with_huge_page_switch,
 };
 pub(crate) use inheritance::move_mapping;
 pub use inheritance::{visit_private, visit_unshared};
