@@ -13,6 +13,8 @@
   The gate stops a `pread` at those offsets if it is a job's own bare instruction, which spares the C library and all descendants. To another of the job's processes every missing far page shows as swapped.
   No filter can pick out a bare `read`, so the bare `lseek` before it fails, with a message.
 - **Cost:** a bare `pread` or `lseek` between 128 and 160 GiB of any file takes tens of microseconds.
+- **A bug of that fix,** found by a test from outside: under a timer those calls failed with `EINTR` on ordinary files. They are now [wound back](../../crates/runtime/src/interruptions.rs) if the code loads their number as a constant;
+  [others can still fail](gated-calls-fail-with-eintr.md). The test is `no_timer_makes_a_bare_read_of_a_large_file_fail`, the finder's loop.
 - **What is left, and given up:** a reader without the runtime; a read by `io_uring`, `splice` or a stream from `freopen`; a bare instruction in a small forked child or [where the gate is blind](../system-calls-by-bare-instructions.md#what-is-left); and a bare `read` after the C library's `lseek`.
   Those get the kernel's own answer, so only a marker in the page table could mend them. That was tried on Linux 7.3, with `UFFD_FEATURE_WP_UNPOPULATED`. A marker does show as swapped. But neither `UFFDIO_MOVE` nor `MADV_DONTNEED`
   leaves one behind, even for a write-protected page, so each evicted page would still pass for untouched for a moment. And a move onto a marker fails with `EEXIST`, so every fetch would be a copy, and every evicted line would keep its page table.

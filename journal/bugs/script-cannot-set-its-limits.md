@@ -15,4 +15,5 @@
 - **A limit that another process set,** as by `prlimit --pid`, left its target unable to map anything. If the setter has the runtime, it now lifts that limit as for an `exec`, and the target's far heap reads it at each large allocation, which costs two system calls.
   The test is `another_of_the_jobs_processes_may_set_them`, seen to fail without the fix. **Open** for [a setter without the runtime](../../tests/bugs/prlimit-from-outside-starves-a-process/run): the target is not told, and may not raise a hard limit again.
 - **A bug of that fix,** found by a test from outside: the limit stayed lifted if the target then ran a program without the runtime, as a supervisor's child does. Such an `exec` now asks the kernel. The same test has the case, and the finder's script passes.
+  Reading a local process's vast limit gave too little, so only lifted ones are now corrected; another process's soft one can still be a few MiB off.
   By reading, a limit that is set in the middle of such an `exec` is still lost, and a target that cannot become far is bounded only from its next `exec`.

@@ -20,7 +20,7 @@
 #define SHOW(call) printf("%s: %d\n", deed, (long)(call) == -1 ? errno : 0)
 #define IS(name) !strncmp(deed, name, sizeof name - 1)
 
-static long bare(long number, long a, long b, long c, long d) {
+__attribute__((always_inline)) static inline long bare(long number, long a, long b, long c, long d) {
   register long r10 asm("r10") = d, r8 asm("r8") = -1, r9 asm("r9") = 0;
   asm volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9) : "rcx", "r11", "memory");
   return number < 0 ? (errno = -number, -1) : number;
@@ -31,6 +31,8 @@ static void *nothing(void *unused) { return unused; }
 static void *wait_for_ever(void *unused) {
   for (;;) pause();
 }
+
+static void tick(int signal) {}
 
 static void await(long child) {
   int status;
@@ -104,6 +106,15 @@ int main(int count, char **deeds) {
       SHOW(sigprocmask(SIG_BLOCK, &set, NULL) ?: kill(getpid(), SIGSEGV));
     } else if (IS("take_sigsegv")) {
       printf("%d\n", sigwaitinfo(&(sigset_t){1 << (SIGSEGV - 1)}, NULL));
+    } else if (IS("large_file")) {
+      long file = memfd_create("large", 0), at = 130L << 30, word, failures = 0;
+      SHOW(ftruncate(file, 2 * at) ?: sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, NULL));
+      ualarm(1000, 1000);
+      for (int round = 0; round < 1000; round++) {
+        failures += bare(SYS_pread64, file, (long)&word, 8, at) != 8;
+        failures += bare(SYS_lseek, file, at, SEEK_SET, 0) != at;
+      }
+      ualarm(0, 0), printf("%ld\n", failures);
     } else if (IS("open_all")) {
       int last = -1, opened = 0;
       closefrom(3);

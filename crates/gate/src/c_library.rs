@@ -39,7 +39,12 @@ impl CLibrary {
         let segment = self.0.iter().find(|code| code.contains(&address))?;
         let start = (address - REACH_BYTES).max(segment.start);
         // SAFETY: the segment is readable, and is never unloaded.
-        let code = unsafe { std::slice::from_raw_parts(start as *const u8, address - start) }.strip_suffix(&SYSCALL)?;
+        Self::number_of_last_call(unsafe { std::slice::from_raw_parts(start as *const u8, address - start) })
+    }
+
+    /// The same for any `code` that ends in a call. It is a guess, as that may compute its numbers.
+    pub fn number_of_last_call(code: &[u8]) -> Option<c_long> {
+        let code = code.strip_suffix(&SYSCALL)?;
         let since_last_call = code.windows(SYSCALL.len()).rposition(|it| it == SYSCALL).unwrap_or(0);
         code[since_last_call..].windows(5).rev().find_map(|it| match *it {
             [MOVE_TO_EAX, low, high @ 0..=1, 0, 0] => Some(u16::from_le_bytes([low, high]).into()),

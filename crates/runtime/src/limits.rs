@@ -154,8 +154,13 @@ fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
 pub(crate) unsafe fn amend(call: &Call) {
     if let Some((resource, _, old @ 1..)) = arguments(call) {
         let old = std::ptr::with_exposed_provenance_mut::<Limits>(old);
+        let is_lifted = |limit: &u64| (LIFTED..LIFTED + VAST).contains(limit);
         // SAFETY: the kernel has written them there.
-        unsafe { old.write_unaligned(as_the_programs(resource, old.read_unaligned())) };
+        unsafe {
+            if process_of(call) == 0 || old.read_unaligned().iter().any(is_lifted) {
+                old.write_unaligned(as_the_programs(resource, old.read_unaligned()));
+            }
+        }
     }
 }
 

@@ -75,6 +75,11 @@ fn a_sigsegv_that_is_sent_waits_while_it_is_blocked() {
 }
 
 #[test]
+fn no_timer_makes_a_bare_read_of_a_large_file_fail() {
+    as_in_a_plain_run("", &[FIRST], "large_file");
+}
+
+#[test]
 fn a_small_child_may_enter_namespaces() {
     and_then_far("", &[STEP, WORKER], "mounts thread");
     and_then_far("", &[STEP, WORKER], "thread mounts own_files exec");
