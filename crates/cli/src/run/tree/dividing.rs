@@ -48,7 +48,7 @@ impl Tree {
     }
 
     /// Leaves `spare_bytes` to nobody. A process that has no share yet waits for one, and gets it only if it `may_grow`.
-    fn set_shares(&mut self, spare_bytes: u64, may_grow: bool) {
+    fn set_shares(&mut self, mut spare_bytes: u64, may_grow: bool) {
         let mut others_bytes = if self.settings.has_far_children { self.locals.bytes() } else { 0 };
         let (mut local_bytes, mut far, mut claims) =
             (others_bytes.min(self.locals.further_bytes()), Vec::new(), Vec::new());
@@ -63,7 +63,9 @@ impl Tree {
             }
             let is_busy = activity.1.elapsed() < BUSY_TIME;
             if first_members.is_some() {
-                others_bytes += if is_busy { size.max(START_BYTES) } else { size };
+                others_bytes += size;
+                // Most children stay tiny, so they have one such allowance between them.
+                spare_bytes = spare_bytes.max(if is_busy { START_BYTES.saturating_sub(size) } else { 0 });
             } else {
                 let is_starved = seat.is_starved.load(SeqCst);
                 claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy, is_starved });
