@@ -4,7 +4,9 @@ They keep to one failure at a time, except inside the conditions `troubled`, `is
 """
 
 import contextlib
+import os
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -347,8 +349,14 @@ def job_given_up(stage):
     """A job is cut off beyond the grace, and another needs its memory. When it returns, it must not read on."""
     stage.finish_jobs()
     with stage.record.condition("lost"):
-        stage.start_jobs(Shape(unreachable_seconds=5))
+        variants = [programs.tuned(stage.program_folder, stage.random.randrange(2)), programs.any_variant(stage.program_folder, stage.random)]
+        for variant in variants:
+            variant.further_options.append("--only-one-agent")
+        stage.start_jobs(Shape(unreachable_seconds=5), variants)
         resume = absence.suspend(stage)
+        # Lenders call an agent past the proxy, so its death stands in for that part of the cut.
+        for agent in operating.agents_of(stage):
+            os.kill(agent, signal.SIGKILL)
         unblock = stage.network.block(lambda *ends: "job" in ends and not any(map(is_lender, ends)))
         stage.network.reset(lambda *ends: "job" in ends)
         reserve_everything(stage)
