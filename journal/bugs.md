@@ -358,6 +358,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [Short commands halve a job's budget](bugs/short-commands-halve-a-jobs-budget.md)
 - [A stray read of a forked child's memory ended the job](bugs/stray-read-raises-a-childs-alarm.md)
 - [A signal waits for hundreds of round trips in a planned loop](bugs/signal-waits-for-a-long-chain.md)
 - [A job refuses some calls, or ends, where a stock program goes on](bugs/job-refuses-what-a-stock-program-may-do.md)

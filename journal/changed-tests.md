@@ -493,3 +493,15 @@ After that reading, the pandas pool's reproducer is back as an expected failure,
 
 `forked_workers_have_far_heaps_beside_those_that_they_inherit` has lenders of 700 MiB, in place of 512. Its three heaps and two snapshots reserve 792 to 844 MiB where there is room, and the old cluster held 768.
 So it was rightly refused memory unless a child was quick: in 1 run of 8 at ee383114, and 3 of 8 once [children waited for room](bugs/children-take-a-full-job-over-its-budget.md). Its program, budget and assertions are the same.
+
+## The checker, and a second reading up to 2daa8ee3
+
+| Test | Change |
+|---|---|
+| The short checker | **Eased,** as its second reader says: after [one violation](bugs/short-checker-failed-beside-the-pool.md), it no longer runs beside the pool in `make test`. That form is an expected failure of the soak |
+| The checker's `job-given-up` | Its jobs' agents are killed too. Lenders call an agent past the proxy, and now rightly keep the heap of one that answers. This has had no second reader |
+| `children-lose-the-huge-page-switch` | It is mended, and is `the_next_program_keeps_huge_pages_switched_off` in the soak |
+| `runtimes.rs` | Its lenders have four times the budget, and it asserts that each program pages |
+
+That reader found the other changes since ee383114 sound, but for two that are eased: `attached.c` has fewer stores, and `workers_that_cannot_be_served` lost its bare `MREMAP_DONTUNMAP`.
+Two cases of deleted reproducers have no test: a read-only mapping in a rehearsal, and Rust's `powf` in the dev profile with a dependency at level 3.

@@ -34,7 +34,7 @@ int main(int count, char **words) {
     open("/proc/self/stat", O_DIRECT);
     pthread_t thread;
     pthread_create(&thread, NULL, sweep, NULL);
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < 300; round++) {
         int status;
         usleep(10000);
         if (!vfork()) execl(words[0], words[0], "tell", "it", NULL), _exit(0);

@@ -184,7 +184,11 @@ fn a_failed_renewal_changes_no_entry_that_is_still_there() {
         let (before, settled_since) = (pairs(&etcd), registration.settled_since());
         etcd.kill();
         etcd.restart().unwrap();
+        let restarted_at = std::time::Instant::now();
         while registration.settled_since() <= settled_since {
+            if restarted_at.elapsed() > Duration::from_secs(60) {
+                return false;
+            }
             std::thread::sleep(Duration::from_millis(50));
         }
         before.len() == 2 && pairs(&etcd) == before

@@ -141,6 +141,12 @@ fn a_job_whose_guardian_is_killed_ends_with_its_children() {
     }
 }
 
+/// One may end because another has.
+fn kill_those_that_are_left(processes: &[u32]) {
+    let ids = processes.iter().filter_map(|process| rustix::process::Pid::from_raw(process.cast_signed()));
+    ids.for_each(|id| _ = rustix::process::kill_process(id, Signal::KILL));
+}
+
 #[test]
 fn a_suspended_job_ends_if_its_program_is_killed_with_its_child() {
     let cluster = Cluster::start(3, "384MiB");
@@ -148,7 +154,7 @@ fn a_suspended_job_ends_if_its_program_is_killed_with_its_child() {
     let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
     let programs = Vec::from_iter(family.processes().into_iter().filter(|process| !ours.contains(process)));
     ours.iter().for_each(|&process| signal(process, Signal::STOP));
-    programs.into_iter().for_each(|process| signal(process, Signal::KILL));
+    kill_those_that_are_left(&programs);
     family.await_end();
     wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
 }
@@ -298,7 +304,7 @@ fn an_orphan_that_loses_all_our_processes_ends_and_says_why() {
     let ours = ["gatekeeper", "agent", "guardian"].map(|name| family.process(name));
     ours.iter().for_each(|&process| signal(process, Signal::STOP));
     family.job.send_line("check");
-    ours.iter().for_each(|&process| signal(process, Signal::KILL));
+    kill_those_that_are_left(&ours);
     family.await_end();
     assert!(family.job.stderr().contains("guardian has been killed"));
 }

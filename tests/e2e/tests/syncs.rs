@@ -238,6 +238,7 @@ fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
         assert_sync_saves_all(&mut job, &cluster, 0..2, "before the loss");
         (0..2).for_each(|_| _ = cluster.add_lender());
         (0..2).for_each(|lender| cluster.process(lender).signal(Signal::KILL));
+        wait_until("both deaths", || (0..2).all(|lender| !cluster.process(lender).is_running()));
         // The agent, which has a local step's copy, does not speak of them.
         wait_until("both losses", || prefix == LOCAL_STEP || job.stderr().matches("lost lender").count() >= 2);
         wait_until("a sync to succeed", || sync(&mut job).0 == "saved");

@@ -96,6 +96,15 @@ fn a_step_starts_only_once_its_parent_has_made_room() {
 }
 
 #[test]
+fn tiny_children_push_out_no_heap_that_fits() {
+    let night = Night::new();
+    let script =
+        r#"exec /usr/bin/python3 -c 'import os; kept = b"x" * (100 << 20); os.system("sleep 2" + " | cat" * 5)'"#;
+    night.script(&[], script).success();
+    assert_eq!(night.stats().written_bytes, 0);
+}
+
+#[test]
 fn the_peak_counts_once_what_forked_children_share_with_their_parent() {
     let (night, program) = (Night::new(), Program::compile("workers/beside_a_full_parent.c", &[]).stock);
     let job = night.script(&[], "exec $0 go").arg(program).start();

@@ -29,7 +29,8 @@ int main(void) {
     for (long at = 0; at < BYTES; at += PAGE) wrong += table[at] != 1;
     return printf("%ld wrong\n", wrong) < 0;
   }
-  while (!is_waiting_for_an_answer(child)) usleep(1000);
+  for (; !is_waiting_for_an_answer(child); usleep(1000))
+    if (waitpid(child, &status, WNOHANG)) return kill(stopped, SIGCONT), 3;
   for (long at = 0, handle = syscall(SYS_pidfd_open, child, 0); at < BYTES; at += LINE)
     syscall(SYS_process_madvise, handle, &(struct iovec){(char *)table + at, LINE}, 1, COLLAPSE, 0);
   kill(stopped, SIGCONT);
