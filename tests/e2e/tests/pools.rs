@@ -88,6 +88,12 @@ fn what_a_worker_discards_is_zeros_although_its_lines_could_not_be_adopted() {
 }
 
 #[test]
+fn a_childs_advice_on_huge_pages_makes_no_other_call() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/filtered_advice.c", &[]));
+    cluster.run(&["--local-memory=96MiB"], program.stock).arg(libc::MADV_HUGEPAGE.to_string()).success();
+}
+
+#[test]
 fn a_worker_can_discard_a_page_beside_a_locked_robust_mutex() {
     let (cluster, program) = (Cluster::start(4, "256MiB"), Program::compile("workers/beside_a_mutex.c", &["-pthread"]));
     let output = cluster.run(&["--local-memory=96MiB"], program.stock).args(["1", "1"]).success();

@@ -307,6 +307,13 @@ fn so_do_recursions_in_rust() {
 }
 
 #[test]
+fn a_backtrace_is_no_guard() {
+    let tuned = Program::compile("backtrace.c", &["-fno-omit-frame-pointer", "-DTRACE"]).tune(&["64"]);
+    let explanation = command("farside").arg("explain").arg(tuned).success();
+    assert!(explanation.contains("backtrace.c:17"), "{explanation}");
+}
+
+#[test]
 fn a_recursion_stays_within_its_programs_own_guard() {
     assert_same_locally(&Program::compile("same/guarded.c", &[]), &["5"], &["190000"]);
 }

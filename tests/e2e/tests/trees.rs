@@ -98,9 +98,9 @@ fn a_step_starts_only_once_its_parent_has_made_room() {
 #[test]
 fn tiny_children_push_out_no_heap_that_fits() {
     let night = Night::new();
-    let script =
-        r#"exec /usr/bin/python3 -c 'import os; kept = b"x" * (100 << 20); os.system("sleep 2" + " | cat" * 5)'"#;
-    night.script(&[], script).success();
+    let script = "import os; kept = b'x' * (280 << 20); os.system('sleep 2' + ' | cat' * 14)";
+    let mut job = night.cluster.run(&["--local-memory=560MiB", "--stats=stats.json"], "/usr/bin/python3");
+    job.args(["-c", script]).current_dir(&night.folder).success();
     assert_eq!(night.stats().written_bytes, 0);
 }
 

@@ -18,12 +18,15 @@ pub fn guards(unit: Unit) -> HashSet<String> {
             let Some(function) = user.block().map(|block| block.function()) else { continue };
             use Opcode::*;
             match user.opcode() {
+                // A backtrace compares a frame with the one that it points to. What goes round a loop is not followed either.
+                Some(LLVMICmp)
+                    if [0, 1].map(|at| user.operand(at)).iter().any(|it| it.is_load() && it.operand(0) == value) => {}
                 Some(LLVMICmp) if !matches!(user.predicate(), Some(Predicate::LLVMIntEQ | Predicate::LLVMIntNE)) => {
                     found.insert(function.name());
                 }
                 Some(
                     LLVMPtrToInt | LLVMIntToPtr | LLVMGetElementPtr | LLVMAdd | LLVMSub | LLVMAShr | LLVMLShr
-                    | LLVMSDiv | LLVMMul | LLVMTrunc | LLVMSExt | LLVMSelect | LLVMPHI,
+                    | LLVMSDiv | LLVMMul | LLVMTrunc | LLVMSExt | LLVMSelect,
                 ) => pending.push(user),
                 Some(LLVMCall) if calls(user, "llvm.abs") => pending.push(user),
                 Some(LLVMRet) => {

@@ -86,9 +86,9 @@ pub(super) fn serve(call: &Call) -> Verdict {
             };
             Verdict::Return(parts.into_iter().try_fold(0, |_, part| protect(part)))
         }
-        // The next child would inherit it, and could be given zeros before it is served. `msync` only checks that the range is mapped.
+        // The next child would inherit it, and could be given zeros before it is served.
         (libc::SYS_madvise, libc::MADV_HUGEPAGE) if fork::is_served() => {
-            Verdict::Return(kernel(libc::SYS_msync, &[address, bytes, libc::MS_ASYNC as usize]))
+            Verdict::Return(kernel(call.number, &[address, bytes, libc::MADV_NOHUGEPAGE as usize]))
         }
         // A file's pages cannot be freed lazily.
         (libc::SYS_madvise, libc::MADV_FREE) => advise(libc::MADV_DONTNEED),
