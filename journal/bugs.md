@@ -325,6 +325,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## A tuned program was not the program that was built
 
+- [A backtrace passes for a guard on the depth](bugs/backtrace-passes-for-a-guard.md)
 - [New checks of the second link refused unchanged programs](bugs/checks-of-the-second-link-refuse-too-much.md)
 - [A tuned library called the program's function in place of its own of that name](bugs/tuned-library-calls-a-namesake.md)
 - [A tuned recursion called the default of a function that the program had replaced](bugs/tuned-recursion-ignores-an-override.md)
@@ -358,6 +359,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Stock programs did not run as they are
 
+- [A rehearsal keeps an orphan alive](bugs/rehearsal-keeps-an-orphan-alive.md)
+- [A confined child dies at a call that its filter allows](bugs/confined-child-dies-at-munmap.md)
+- [`MADV_HUGEPAGE` trips a forked child's filter](bugs/childs-huge-page-advice-trips-its-filter.md)
 - [Short commands halve a job's budget](bugs/short-commands-halve-a-jobs-budget.md)
 - [A stray read of a forked child's memory ended the job](bugs/stray-read-raises-a-childs-alarm.md)
 - [A signal waits for hundreds of round trips in a planned loop](bugs/signal-waits-for-a-long-chain.md)
