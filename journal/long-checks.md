@@ -27,6 +27,13 @@ All ran on one machine of 32 cores. Unless it says otherwise, that had three to 
 | The hot lender's `one-minute`, likewise | b54ce87 | **Missed:** 1.07x for a key and 1.57x for a range. The cores were the bottleneck, with links only 67% full |
 | `make demo`, and the guide to Slurm | eae9f39 | Passed |
 
+## After ee383114, on crowded cores
+
+| Check | Commit | Result |
+|---|---|---|
+| 97 reproducers of older, mended bugs | ee383114 | 95 passed. One needs swap, and one demands two copies on one host |
+| The long checker, seed 7 | aba46a92 | 1,228 faults, and no wrong answer. **Failed** in `job-given-up`, whose cut [was not complete](changed-tests.md); so mended, that cluster passed |
+
 ## The fleet's loads after patches and slow lenders, on five cores
 
 Each ran once, between cbfed3af and 769f60a3, far below its size and on a crowded machine. The marks are for the full sizes, so these runs prove little.

@@ -151,6 +151,7 @@ fn large_thread_local_variables_leave_our_threads_their_stacks() {
 #[test]
 #[ignore = "it starts 300 programs beside a thread that thrashes"]
 fn the_next_program_keeps_huge_pages_switched_off() {
-    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("huge_page_switch.c", &["-pthread"]));
+    let (cluster, program) =
+        (Cluster::start(3, "256MiB"), Program::compile("workers/huge_pages.c", &["-pthread", "-DSPAWNS"]));
     cluster.run(&["--local-memory=48MiB"], program.stock).arg("filter").success();
 }

@@ -105,7 +105,7 @@ fn a_job_keeps_its_place_in_the_queue() {
     first.send_line("begun");
     first.wait_for_output("begun");
     let others = cluster.agents();
-    let mut second = start("second");
+    let second = start("second");
     second.wait_for_output("waiting for");
     let agent = cluster.agents().into_iter().find(|it| !others.contains(it)).unwrap();
     let third = start("third");
