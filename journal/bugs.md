@@ -23,6 +23,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [One crash gives away a cut-off orphan's heap](bugs/one-crash-gives-away-a-cut-off-orphans-heap.md)
 - [A job that was cut off from etcd with its lenders never heard of new ones](bugs/job-misses-lenders-that-joined-during-a-cut.md)
 - [A suspended job whose agent is killed loses its heap](bugs/suspended-job-without-its-agent-loses-its-heap.md)
 - [A leftover guardian killed other jobs' processes](bugs/guardian-kills-strangers.md)
@@ -437,6 +438,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
+- [A resize can give away a reservation](bugs/resizes-give-away-a-reservation.md)
+- [Ended jobs are called one by one](bugs/ended-jobs-are-called-one-by-one.md)
 - [A restored etcd forgot a cancellation](bugs/restored-etcd-forgets-a-cancellation.md)
 - [A rerun and another job both got the last of a quota](bugs/rerun-exceeds-the-quota.md)
 - [A job in the queue ends with its agent](bugs/waiting-job-dies-with-its-agent.md)

@@ -83,27 +83,40 @@ impl Copies {
         let mut holders = known.slabs.get(&slab).map(|slab| slab.copies.clone()).unwrap_or_default();
         holders.sort_by_key(|holder| known.lenders[&holder.lender].failed_at);
         drop(known);
-        for &holder in &holders {
-            let connect = || Reader::connect(holder, &self.secret, self.heap, patience);
-            let reader = connections.remove(&(self.heap, holder.lender)).map_or_else(connect, Ok);
-            match reader.and_then(|mut reader| reader.read(slab, holder.epoch, offset, into).map(|()| reader)) {
-                Ok(reader) => {
-                    if connections.len() >= MOST_CONNECTIONS {
-                        connections.extract_if(|_, _| true).next();
-                    }
-                    connections.insert((self.heap, holder.lender), reader);
-                    return Ok(());
-                }
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    self.known.lock().slabs.entry(slab).and_modify(|slab| slab.copies.retain(|it| *it != holder));
-                }
-                Err(_) => self.known.lock().lender(holder.lender, holder.address).failed_at = Some(Instant::now()),
-            }
+        if holders.iter().any(|&holder| self.read_at(holder, (slab, offset), into, connections, patience)) {
+            return Ok(());
         }
         self.meet_members(|_, _| true, patience);
         self.take_stock(|_, _| true, patience);
         let lenders = holders.iter().map(|holder| holder.address).collect();
         Err(Unreachable { lenders, lacks_second_copy: false, lacks_room: false, is_replaceable: false })
+    }
+
+    /// False if that copy does not serve.
+    fn read_at(
+        &self,
+        holder: Holder,
+        (slab, offset): (SlabId, u32),
+        into: &mut [u8],
+        connections: &mut Connections,
+        patience: Duration,
+    ) -> bool {
+        let connect = || Reader::connect(holder, &self.secret, self.heap, patience);
+        let reader = connections.remove(&(self.heap, holder.lender)).map_or_else(connect, Ok);
+        match reader.and_then(|mut reader| reader.read(slab, holder.epoch, offset, into).map(|()| reader)) {
+            Ok(reader) => {
+                if connections.len() >= MOST_CONNECTIONS {
+                    connections.extract_if(|_, _| true).next();
+                }
+                connections.insert((self.heap, holder.lender), reader);
+                return true;
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.known.lock().slabs.entry(slab).and_modify(|slab| slab.copies.retain(|it| *it != holder));
+            }
+            Err(_) => self.known.lock().lender(holder.lender, holder.address).failed_at = Some(Instant::now()),
+        }
+        false
     }
 
     /// How many of these slabs lack good copies on two hosts, and whether any has none, by answers that come now. Unless it `is_thorough`, only the lenders are
@@ -148,10 +161,14 @@ impl Copies {
         }
     }
 
-    /// Reads a little, so that a lender with a copy has a connection. A job that has neither that nor a lease passes for dead.
+    /// Reads a little, so that two lenders with copies have a connection. A job that has neither that nor a lease passes for dead.
     pub fn stay_connected(&self, connections: &mut Connections, patience: Duration) {
-        let slab = self.known.lock().slabs.keys().next().copied();
-        let _ = slab.map(|slab| self.read((slab, 0), &mut [0; 64], connections, patience));
+        let first = self.known.lock().slabs.values().next().map(|slab| (slab.id, slab.copies.clone()));
+        let Some((slab, mut holders)) = first else { return };
+        holders.retain(|&holder| self.read_at(holder, (slab, 0), &mut [0; 64], connections, patience));
+        if holders.len() < 2 {
+            self.take_stock(|_, _| true, patience);
+        }
     }
 
     /// Learns of the lenders that the chosen ones list, and says whether any has a current list. If not, the job's deputy reads the directory.

@@ -41,7 +41,7 @@ fn a_job_and_an_orphan_hear_of_new_lenders_although_neither_they_nor_their_lende
     let mut ledger = Ledger::start(&cluster, &[&through_proxy]);
     ledger.run(&["allocate 16", "write"]);
     let mut orphan = cluster.run(&["--local-memory=64MiB", &through_proxy], Program::compile("orphans.c", &[]).far);
-    let mut orphan = orphan.arg("exits-after-a-sync").start();
+    let mut orphan = orphan.arg("exits").start();
     wait_until("the orphan's first check", || orphan.stdout() == "0 wrong\n");
     proxy.set_cut(true);
     for lender in old {

@@ -79,16 +79,21 @@ fn a_job_without_a_lease_keeps_its_memory_while_it_is_connected_and_loses_it_aft
 fn an_idle_orphan_needs_no_lease_to_keep_what_it_has_inherited() {
     let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=3s"], true);
     let mut job = cluster.run(&["--local-memory=64MiB", ONLY_ONE_AGENT], Program::compile("orphans.c", &[]).far);
-    let mut job = job.arg("exits-after-a-sync").start();
+    let mut job = job.arg("exits").start();
     wait_until("the orphan's first check", || job.stdout() == "0 wrong\n");
     signal(cluster.agents()[0], Signal::KILL);
     (0..2).for_each(|lender| cluster.proxy(lender).hang_up());
     wait_until_silent(&cluster);
-    let mut other = Ledger::start(&cluster, &[]);
-    for _ in 0..20 {
-        std::thread::sleep(Duration::from_millis(250));
-        assert_ne!(other.ask("allocate 224"), "ok");
-    }
+    // A passing call would keep the heap only if a lender happened to look just then.
+    let secret = farside_wire::Secret::from_bytes(&std::fs::read(cluster.secret_file()).unwrap());
+    let is_connected = |it: &farside_directory::LenderRecord| {
+        let report = farside_lender::query(it.member.id, it.member.address, &secret, farside_e2e::PATIENCE);
+        report.is_ok_and(|report| !report.connected.is_empty())
+    };
+    let roster = cluster.directory().roster().unwrap();
+    let look = |_| (std::thread::sleep(Duration::from_millis(100)), roster.iter().all(is_connected)).1;
+    assert!((0..100).any(|_| (0..15).all(look)), "it keeps no connection to both lenders");
+    assert_ne!(Ledger::start(&cluster, &[]).ask("allocate 224"), "ok");
     job.send_line("check");
     wait_until("its second", || job.stdout() == "0 wrong\n0 wrong\n");
 }

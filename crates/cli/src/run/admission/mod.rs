@@ -371,7 +371,9 @@ fn take_holds(
     }
     let serving = &lenders[..members.len()];
     *silent = serving.iter().filter(|(_, report)| report.is_none()).map(|(it, _)| it.id).collect();
-    if std::mem::take(earlier).iter().filter(|job| upkeep::restore(job, &lenders, secret)).count() > 0 {
+    let earlier = std::mem::take(earlier);
+    let existing = upkeep::existing(&earlier, &Vec::from_iter(reports.iter().flatten()));
+    if existing.iter().filter(|job| upkeep::restore(job, &lenders, secret)).count() > 0 {
         return take_holds(job, bytes, members, draining, secret, waiter);
     }
     let Some(shares) = divide(bytes, &lenders) else {

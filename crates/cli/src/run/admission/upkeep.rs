@@ -49,7 +49,7 @@ pub fn keep(
             let shares = shares_of(&job, &lenders);
             let is_whole = shares::cover(job.reserved_bytes, shares.iter().map(|it| (it.host, it.held_bytes)));
             held = present.iter().map(|it| it.id).zip(shares.iter().map(|it| it.held_bytes)).collect();
-            raise(&job, &lenders, &secret);
+            restore(&job, &lenders, &secret);
             (pause, tried_at) = ((!is_whole).then(|| (2 * time + POLL_INTERVAL).min(LONGEST_PAUSE)), Instant::now());
         }
     });
@@ -61,22 +61,30 @@ pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
     leased.retain(|job| job.reserved_bytes > 0 && !job.is_waiting);
     let presences = cluster::ask_all(leased.iter(), roll_call::call);
     let stopped = leased.into_iter().zip(presences).filter(|it| it.1 == Presence::Stopped).map(|it| it.0);
-    for job in stopped.chain(lapsed).filter(|job| job.reserved_bytes > 0) {
+    let silent = Vec::from_iter(stopped.chain(lapsed).filter(|job| job.reserved_bytes > 0));
+    if silent.is_empty() {
+        return;
+    }
+    let reports = cluster::query_all(directory.members().unwrap_or_default().iter(), secret);
+    for job in existing(&silent, &Vec::from_iter(reports.iter().flatten())) {
         let members = directory.members().unwrap_or_default();
         let reports = cluster::query_all(members.iter(), secret);
-        restore(&job, &Vec::from_iter(members.iter().zip(reports.iter().map(|it| it.as_ref().ok()))), secret);
+        restore(job, &Vec::from_iter(members.iter().zip(reports.iter().map(|it| it.as_ref().ok()))), secret);
     }
 }
 
-/// [Raises](raise) another job's holds, if anything shows that it exists. Its entry does not: a restored etcd has those of jobs that have long ended.
-pub(super) fn restore(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
-    let is_known = lenders.iter().filter_map(|it| it.1).any(|report| report.jobs().contains(&job.id));
-    let is_due = !job.is_waiting && job.reserved_bytes > 0;
-    is_due && (is_known || roll_call::call(job) != Presence::Unknown) && raise(job, lenders, secret)
+/// Those of the `jobs` that have a reservation, if anything shows that they exist. An entry does not: a restored etcd has those of jobs that have long ended.
+pub(super) fn existing<'a>(jobs: &'a [JobRecord], reports: &[&Report]) -> Vec<&'a JobRecord> {
+    let reserving = jobs.iter().filter(|job| !job.is_waiting && job.reserved_bytes > 0);
+    let (mut known, unknown): (Vec<_>, Vec<_>) =
+        reserving.partition(|job| reports.iter().any(|it| it.jobs().contains(&job.id)));
+    let presences = cluster::ask_all(unknown.iter().copied(), roll_call::call);
+    known.extend(unknown.into_iter().zip(presences).filter(|it| it.1 != Presence::Unknown).map(|it| it.0));
+    known
 }
 
 /// Raises a job's holds as far as is due, by these reports. Says whether any lender was asked, which outdates them.
-fn raise(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
+pub(super) fn restore(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
     let reports = || lenders.iter().filter_map(|it| it.1);
     if jobs::abandoned(reports()).contains(&job.id) {
         return false;
