@@ -28,6 +28,17 @@ This gives the figures for one commit:
 
     bench/slowdown --mb 16384 --threads 16 --lenders 16 --runs 3 --seed 1
 
+## From 1a2f8d8f to e7b1a234
+
+`bench/slowdown join rollup pagerank --mb 2048 --local 0.08 --threads 4 --lenders 4 --seed 1 --kill-lender`, with the commits in turn, on 32 AMD EPYC cores. These are the far runs' seconds, in order.
+The host withheld processors during the first two rounds of 1a2f8d8f, whose first was stopped at 130 s, and during the first of e7b1a234. **`join` may have become 30% slower;** one clean run of the old code cannot tell.
+
+| Job | 1a2f8d8f | e7b1a234 |
+|---|---|---|
+| `join` | stopped, 18.2, 4.8 | 10.7, 6.3, 6.2 |
+| `rollup` | stopped, 13.2, 3.2 | 6.3, 4.0, 3.5 |
+| `pagerank` | stopped, 7.1, 6.0 | 9.3, 6.4, 5.6 |
+
 ## From 1a2f8d8f to 5c93e5f0
 
 Each job's ranges overlap. These are `bench/slowdown join rollup pagerank --mb 4096 --local 0.08 --threads 8 --lenders 8 --seed 1 --kill-lender`, with the commits in turn, three times each, on an idle machine of 32 AMD EPYC cores.

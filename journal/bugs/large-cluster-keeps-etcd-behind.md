@@ -1,6 +1,6 @@
 # A large cluster kept an overloaded etcd from catching up
 
-**Status:** mended.
+**Status:** mended in part.
 
 - **Found by:** a test from outside.
 - **How it showed:** on a crowded machine, a cluster that grew to 1,000 lenders, 100 at a time, stopped coming up at 500 to 800. So does 1a2f8d8f there.
@@ -9,3 +9,5 @@
 - **Test:** `a_failed_renewal_changes_no_entry_that_is_still_there` and `a_crowd_of_mute_absentees…`.
 - **Cost:** one more read after a failed renewal. With over 16 absentees, each is called less often.
 - **Wrong guess:** the calls to absentees alone. With those bounded, the load average fell from 1,200 to 330, and it still stopped at 600. With the lease kept, 1,000 came up in 40 s on about three free cores, although 1,234 renewals failed.
+- **Open:** in a second run, at a load average of 130 on 32 cores, the ninth hundred was not up within 40 s. The cause was not traced. Each join still costs every lender an event, and leases that do lapse are written again.
+  On the same machine when quiet, at e7b1a234, all 1,000 came up, and a job was right through a lender's death.
