@@ -438,7 +438,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Jobs stalled or were refused in a cluster that could serve them
 
-- [A resize can give away a reservation](bugs/resizes-give-away-a-reservation.md)
+- [A resize gave away a reservation](bugs/resizes-give-away-a-reservation.md)
 - [Ended jobs are called one by one](bugs/ended-jobs-are-called-one-by-one.md)
 - [A restored etcd forgot a cancellation](bugs/restored-etcd-forgets-a-cancellation.md)
 - [A rerun and another job both got the last of a quota](bugs/rerun-exceeds-the-quota.md)

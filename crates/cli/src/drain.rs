@@ -89,7 +89,7 @@ pub fn run(options: &Options) -> Result<()> {
         loop {
             // Two drains that start together must not each count on the other's lender.
             let revision = directory.revision()?;
-            reservations::check(member, 0, &directory, &secret)?;
+            reservations::protect(member, 0, &directory, &secret)?;
             if has_room(&directory, member, &secret, began.elapsed() < STRAYS_TIME)? {
                 if directory.begin_drain(member.id, revision)? {
                     break;

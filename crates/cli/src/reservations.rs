@@ -2,35 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use farside_directory::Directory;
+use anyhow::{Result, anyhow, ensure};
+use farside_directory::{Directory, JobRecord};
 use farside_wire::{JobId, Member, Secret, most_heap_bytes};
 
 use crate::values::show_size;
 use crate::{cluster, jobs};
 
 /// Refuses to let `lender` lend only `capacity_bytes`, if running jobs could then not have the rest of what they have reserved.
-pub fn check(lender: &Member, capacity_bytes: u64, directory: &Directory, secret: &Secret) -> Result<()> {
+///
+/// What a lender that stays will no longer hold for them is held by the others beforehand. False if that has failed, and is worth another try.
+pub fn protect(lender: &Member, capacity_bytes: u64, directory: &Directory, secret: &Secret) -> Result<bool> {
     let mut reserving = jobs::all(directory.jobs().map_err(cluster::with_cure)?);
     reserving.retain(|job| !job.is_waiting && job.reserved_bytes > 0);
     if reserving.is_empty() || capacity_bytes >= lender.capacity_bytes {
-        return Ok(());
+        return Ok(true);
     }
-    let members = directory.members().map_err(cluster::with_cure)?;
-    let reports = Vec::from_iter(cluster::query_all(members.iter(), secret).into_iter().flatten());
+    let mut members = directory.members_as_ordered().map_err(cluster::with_cure)?;
+    members.iter_mut().filter(|it| it.id == lender.id).for_each(|it| it.capacity_bytes = capacity_bytes);
+    let answers = cluster::query_all(members.iter(), secret);
+    let reports = Vec::from_iter(answers.iter().flatten());
     let copies = reports.iter().flat_map(|report| &report.copies);
     let mut heaps = BTreeMap::<JobId, u64>::new();
     for ((heap, _), bytes) in BTreeMap::from_iter(copies.map(|copy| ((copy.job, copy.slab), copy.bytes))) {
         *heaps.entry(heap.job()).or_default() += bytes;
     }
-    let abandoned = jobs::abandoned(&reports);
+    let abandoned = jobs::abandoned(reports.iter().copied());
     heaps.retain(|job, _| !abandoned.contains(job));
     reserving.retain(|job| !abandoned.contains(&job.id) && reports.iter().any(|it| it.holders.contains(&job.id)));
-    let unused =
-        reserving.iter().map(|job| job.reserved_bytes.saturating_sub(heaps.get(&job.id).copied().unwrap_or(0)));
-    let unused_bytes: u64 = unused.sum();
+    let unused = |job: &JobRecord| job.reserved_bytes.saturating_sub(heaps.get(&job.id).copied().unwrap_or(0));
+    reserving.retain(|job| unused(job) > 0);
+    let unused_bytes: u64 = reserving.iter().map(unused).sum();
 
-    let others = members.iter().filter(|it| it.id != lender.id && !it.draining);
+    let others = members.iter().filter(|it| it.id != lender.id && !it.draining && it.capacity_bytes > 0);
     let others = others.map(|it| (it.host.as_str(), it.capacity_bytes));
     // Jobs do without room for repair while a lender is missing, but not after one has shrunk.
     let room_bytes = match capacity_bytes {
@@ -45,7 +49,18 @@ pub fn check(lender: &Member, capacity_bytes: u64, directory: &Directory, secret
         lender.address,
         show_size(room_bytes),
     );
-    Ok(())
+    if capacity_bytes == 0 {
+        return Ok(true);
+    }
+    let reports = answers.into_iter().map(Result::ok).collect();
+    crate::run::hold_elsewhere(&reserving, lender.id, &members, reports, secret).map_err(|job| {
+        let size = show_size(job.reserved_bytes);
+        anyhow!(
+            "running jobs have reserved that memory: {} ({}) would not get its {size}. Add a lender first",
+            job.name,
+            job.id
+        )
+    })
 }
 
 /// The most heap that these lenders, each a host and a size, could hold on two hosts.

@@ -1,4 +1,4 @@
-//! `farside resize`: changes a running lender's capacity. This only posts the order in the directory, and watches.
+//! `farside resize`: changes a running lender's capacity. This sees to the reservations, posts the order in the directory, and watches.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -46,8 +46,16 @@ pub fn run(options: &Options) -> Result<()> {
         wanted_bytes <= record.max_capacity_bytes,
         "{address} was started with {most}, and cannot lend more. Restart it with --capacity {wanted}"
     );
-    reservations::check(&record.member, wanted_bytes, &directory, &secret)?;
-    directory.set_capacity(record.member.id, wanted_bytes)?;
+    loop {
+        // Orders that are given together must not each count on the other's memory.
+        let revision = directory.revision().map_err(cluster::with_cure)?;
+        if reservations::protect(&record.member, wanted_bytes, &directory, &secret)?
+            && directory.begin_resize(record.member.id, wanted_bytes, revision)?
+        {
+            break;
+        }
+        std::thread::sleep(POLL_INTERVAL.mul_f64(fastrand::f64()));
+    }
 
     let (mut last_bytes, mut changed) = (u64::MAX, Instant::now());
     loop {

@@ -73,6 +73,15 @@ impl Directory {
         Ok(lenders.roster.into_iter().map(|each| each.member).filter(|each| lenders.alive.contains(&each.id)).collect())
     }
 
+    /// Those, as they will be once they have shrunk as they were ordered to.
+    pub fn members_as_ordered(&self) -> Result<Vec<Member>, Error> {
+        let entries = records::entries(&self.connection.secret, &self.get(records::LENDERS)?);
+        let Lenders { roster, alive } = Lenders::parse(&entries);
+        let members = roster.into_iter().map(|each| each.member).filter(|each| alive.contains(&each.id));
+        let order = |lender| records::decode_order(&entries, &records::capacity_key(lender)).unwrap_or(u64::MAX);
+        Ok(members.map(|it| Member { capacity_bytes: it.capacity_bytes.min(order(it.id)), ..it }).collect())
+    }
+
     /// Every lender that has joined and not left in good order, dead ones included, by address.
     pub fn roster(&self) -> Result<Vec<LenderRecord>, Error> {
         Ok(self.lenders()?.roster)
@@ -188,19 +197,27 @@ impl Directory {
         self.put(&records::drain_key(lender), &records::encode_order(&draining)?, None)
     }
 
-    /// The present moment, for [`Self::begin_drain`].
+    /// The present moment, for [`Self::begin_drain`] and [`Self::begin_resize`].
     pub fn revision(&self) -> Result<i64, Error> {
         let get = async |client: &mut Client| client.get(records::DRAINS, None).await;
         Ok(self.wait_for(self.connection.call(get))?.header().map_or(0, |header| header.revision()))
     }
 
-    /// Marks a lender as draining, unless any drain has been ordered or taken back after `revision`. Says whether it did.
+    /// Marks a lender as draining, unless any lender has been given an order after `revision`. Says whether it did.
     pub fn begin_drain(&self, lender: LenderId, revision: i64) -> Result<bool, Error> {
-        let key = records::drain_key(lender);
-        let put =
-            TxnOp::put(key.as_str(), signed::sign(&self.connection.secret, &key, &records::encode_order(&true)?), None);
-        let are_older = Compare::mod_revision(records::DRAINS, CompareOp::Less, revision + 1).with_prefix();
-        let begin = Txn::new().when([are_older]).and_then([put]);
+        self.put_next_order(&records::drain_key(lender), &records::encode_order(&true)?, revision)
+    }
+
+    /// Likewise for [`Self::set_capacity`].
+    pub fn begin_resize(&self, lender: LenderId, bytes: u64, revision: i64) -> Result<bool, Error> {
+        self.put_next_order(&records::capacity_key(lender), &records::encode_order(&bytes)?, revision)
+    }
+
+    fn put_next_order(&self, key: &str, order: &[u8], revision: i64) -> Result<bool, Error> {
+        let put = TxnOp::put(key, signed::sign(&self.connection.secret, key, order), None);
+        let are_older = [records::DRAINS, records::CAPACITIES]
+            .map(|orders| Compare::mod_revision(orders, CompareOp::Less, revision + 1).with_prefix());
+        let begin = Txn::new().when(are_older).and_then([put]);
         self.wait_for(self.connection.call(async |client| Ok(client.txn(begin.clone()).await?.succeeded())))
     }
 

@@ -67,6 +67,8 @@ pub struct Report {
     pub tls: bool,
     /// Its limit on open files.
     pub descriptor_limit: u64,
+    /// The capacity that it was started with.
+    pub max_capacity_bytes: u64,
     /// Its counters.
     pub counters: Counters,
     /// The jobs for which it keeps anything: a copy, room for one, or a reservation.
@@ -298,6 +300,7 @@ mod tests {
         Report {
             accounts: Vec::new(),
             descriptor_limit: 0,
+            max_capacity_bytes: 0,
             id: LenderId(0),
             tls: false,
             counters: Counters::default(),

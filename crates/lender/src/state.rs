@@ -224,6 +224,7 @@ impl State {
             id: self.id,
             tls: self.config.tls,
             descriptor_limit,
+            max_capacity_bytes: self.config.capacity_bytes / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES,
             counters,
             holders,
             abandoned: ledger.abandoned(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Signal, signal, wait_for, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, signal, wait_for, wait_until};
 
 fn held(cluster: &Cluster) -> Vec<u64> {
     cluster.status().lenders.iter().filter(|it| it.up).map(|it| it.held_bytes).collect()
@@ -64,6 +64,56 @@ fn neither_a_drain_nor_a_resize_takes_what_a_job_has_reserved_and_not_yet_alloca
     assert_eq!(cluster.stop(0), 0);
     cluster.farside(&["drain", &second]).finish().failure(1, &["have reserved"]);
     ledger.run(&["allocate 132", "write", "check"]);
+}
+
+fn resize(cluster: &Cluster, lender: usize, size: &str) -> Running {
+    cluster.farside(&["resize", &cluster.address(lender).to_string(), size]).start()
+}
+
+fn hoard(ledger: &mut Ledger) {
+    while ledger.ask("allocate 8") == "ok" {}
+}
+
+#[test]
+fn what_a_resized_lender_held_is_held_by_the_others_even_for_a_suspended_job() {
+    for (resizes, size) in [(1, "16MiB"), (2, "16MiB"), (2, "0")] {
+        let cluster = Cluster::start(5, "256MiB");
+        let mut ledger = Ledger::start(&cluster, &["--reserve=200MiB"]);
+        ledger.run(&["check"]);
+        let processes = [ledger.process.pid(), cluster.agents()[0]];
+        let mut rival = Ledger::start(&cluster, &[]);
+        rival.run(&["check"]);
+        processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        (0..resizes).for_each(|lender| _ = resize(&cluster, lender, size).finish().success());
+        // Each of the five began with 130 MiB.
+        wait_until("larger holds", || held(&cluster).iter().filter(|&&it| it > 150 << 20).count() == 5 - resizes);
+        hoard(&mut rival);
+        processes.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        ledger.run(&["allocate 8"; 23]);
+    }
+}
+
+#[test]
+fn resizes_that_begin_together_do_not_count_on_each_other() {
+    let cluster = Cluster::start(5, "256MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=400MiB"]);
+    ledger.run(&["check"]);
+    let orders = Vec::from_iter((0..5).map(|lender| resize(&cluster, lender, "128MiB")));
+    assert_eq!(orders.into_iter().map(Running::finish).filter(|it| it.status == 0).count(), 1);
+    ledger.run(&["allocate 384"]);
+}
+
+/// Neither share is larger than a resized lender, but both together are.
+#[test]
+fn resizes_leave_two_reservations_whole() {
+    let cluster = Cluster::start(5, "256MiB");
+    let mut ledgers = [(); 2].map(|()| Ledger::start(&cluster, &["--reserve=112MiB"]));
+    ledgers.iter_mut().for_each(|ledger| ledger.run(&["check"]));
+    let accepted = (0..5).filter(|&lender| resize(&cluster, lender, "116MiB").finish().status == 0).count();
+    assert!(accepted >= 2, "only {accepted}");
+    let mut rival = Ledger::start(&cluster, &[]);
+    hoard(&mut rival);
+    ledgers.iter_mut().for_each(|ledger| ledger.run(&["allocate 8"; 12]));
 }
 
 #[test]

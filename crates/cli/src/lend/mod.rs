@@ -12,7 +12,7 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -197,12 +197,17 @@ pub fn run(options: &Options) -> Result<()> {
         readiness.watch(member.id, options.cluster.directory()?, cluster::secret()?);
     }
     let (own_directory, own_secret) = (options.cluster.directory()?, secret.clone());
-    std::thread::spawn(move || crate::run::restore_for_silent_jobs(&own_directory, &own_secret));
+    let (resized, resizes) = mpsc::sync_channel(1);
+    std::thread::spawn(move || {
+        for () in std::iter::once(()).chain(resizes) {
+            crate::run::restore_for_silent_jobs(&own_directory, &own_secret);
+        }
+    });
     tracing::info!(id = %member.id, address = %member.address, capacity_bytes = member.capacity_bytes, "lending");
     let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
     let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
     let sizing = Sizing::new(limits, directory.watch_orders(member.id), registration, record.clone(), warnings);
-    serve(&lender, sizing, Presence::new(member.clone(), secret.clone()), &directory, signals, options);
+    serve(&lender, sizing, Presence::new(member.clone(), secret.clone()), &directory, signals, &resized, options);
 
     let used_bytes = lender.counters().used_bytes;
     ensure!(
@@ -284,13 +289,14 @@ fn register(directory: &Directory, record: &LenderRecord) -> Registration<Lender
     }
 }
 
-/// Returns when it is time to stop. The lease is no longer renewed then.
+/// Returns when it is time to stop. The lease is no longer renewed then. `resized` hears when etcd has a new size of this lender.
 fn serve(
     lender: &Lender,
     mut sizing: Sizing,
     mut presence: Presence,
     directory: &Directory,
     mut signals: Signals,
+    resized: &mpsc::SyncSender<()>,
     options: &Options,
 ) {
     let (mut watch, mut members) = (directory.watch_jobs(), directory.watch_members(Vec::new()));
@@ -349,6 +355,11 @@ fn serve(
             turn = listed.iter().filter(|member| member.id < lender.id()).count();
             lender.set_members(listed.clone());
             if !listed.is_empty() {
+                let size = |all: &[Member]| all.iter().find(|it| it.id == lender.id()).map(|it| it.capacity_bytes);
+                if deadline.is_none() && size(&last_listed).zip(size(&listed)).is_some_and(|(old, new)| old != new) {
+                    // If it is full, a turn is due anyway.
+                    let _ = resized.try_send(());
+                }
                 last_listed = listed;
             }
         }

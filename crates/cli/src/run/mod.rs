@@ -41,7 +41,7 @@ use anyhow::{Context, Result};
 use farside_directory::{JobRecord, whole_name};
 use farside_launch::{Commons, Door, Governing, Handover, Link, PRELOAD_VARIABLE, Settings, Stats, Without};
 
-pub use self::admission::upkeep::restore_for_silent_jobs;
+pub use self::admission::upkeep::{hold_elsewhere, restore_for_silent_jobs};
 use self::budget::Budget;
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, values};

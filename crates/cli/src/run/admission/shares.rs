@@ -32,6 +32,8 @@ pub struct Share<'a> {
     pub held_bytes: u64,
     /// What it has room to hold.
     pub most_bytes: u64,
+    /// The lender stays, but has shrunk too far to keep all that it was holding.
+    pub is_cut: bool,
 }
 
 /// Whether with these holds, each after its host, a job can allocate `bytes`.
@@ -43,16 +45,18 @@ pub fn cover<'a>(bytes: u64, holds: impl Iterator<Item = (&'a str, u64)>) -> boo
 /// What each lender should hold, after some have left. None is to hold less than it does.
 ///
 /// The shares allow for one loss, and the room beside them is then due to other jobs. So newcomers take the lost shares,
-/// and no share grows until so many have gone that not even two copies would fit.
+/// and no share grows until so many have gone that not even two copies would fit. A lender that has shrunk is no such loss: jobs
+/// still insist on room for repair, so the others make up for it at once.
 pub fn top_up(bytes: u64, shares: &[Share]) -> Vec<u64> {
     let raised = |level: u64| shares.iter().map(move |it| (it.host, it.held_bytes.max(it.most_bytes.min(level))));
     let (needed, largest) = (bytes + bytes / MARGIN_DIVISOR, shares.iter().map(|it| it.held_bytes).max().unwrap_or(0));
-    let has_two_copies = raised(largest).map(|it| it.1.saturating_sub(REMNANT_BYTES)).sum::<u64>() >= 2 * needed;
+    let is_tolerable = shares.iter().all(|it| !it.is_cut)
+        && raised(largest).map(|it| it.1.saturating_sub(REMNANT_BYTES)).sum::<u64>() >= 2 * needed;
     // A reservation on two lenders needs no room for repair, but one with a small part on a third would.
     let holders = || raised(0).filter(|it| it.1 > 0);
     let is_good_as_it_is = !can_repair_any_loss(holders().map(|it| it.0)) && cover(bytes, holders());
     let mut holds = Vec::from_iter(raised(0));
-    if has_two_copies && (!is_good_as_it_is || cover(bytes, raised(largest))) {
+    if is_tolerable && (!is_good_as_it_is || cover(bytes, raised(largest))) {
         let mut heirs = Vec::from_iter(raised(largest).enumerate());
         heirs.sort_by_key(|&(at, (_, bytes))| bytes - shares[at].held_bytes);
         while let Some((at, hold)) =
@@ -61,7 +65,7 @@ pub fn top_up(bytes: u64, shares: &[Share]) -> Vec<u64> {
             holds[at] = hold;
         }
     }
-    if has_two_copies {
+    if is_tolerable {
         return holds.into_iter().map(|it| it.1).collect();
     }
     let (mut too_few, mut enough) = (0_u64, (needed + REMNANT_BYTES).div_ceil(SLAB_UNIT_BYTES));
@@ -102,7 +106,8 @@ mod tests {
     /// Tops up the same 80 units, given each lender's hold and room.
     fn topped_up(lenders: &[(u64, u64)]) -> Vec<u64> {
         let bytes = |units| if units > 0 { units * SLAB_UNIT_BYTES + REMNANT_BYTES } else { 0 };
-        let share = |(host, &(held, most))| Share { host, held_bytes: bytes(held), most_bytes: bytes(most) };
+        let share =
+            |(host, &(held, most))| Share { host, held_bytes: bytes(held), most_bytes: bytes(most), is_cut: false };
         let shares = Vec::from_iter(["a", "b", "c", "d"].into_iter().zip(lenders).map(share));
         top_up(80 * SLAB_UNIT_BYTES, &shares)
             .iter()

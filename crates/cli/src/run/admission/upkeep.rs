@@ -1,7 +1,7 @@
 //! Keeping a running job's reservation whole, while lenders come and go.
 //!
 //! What is missing follows from the lenders' reports alone, and holds are only ever raised. So anybody may [restore](restore) them,
-//! also several at once: the job's agent, a job that is about to take room, and a lender that joins or leaves while the agent is silent.
+//! also several at once: the job's agent, a job that is about to take room, and a lender that joins, leaves or changes its size while the agent is silent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use farside_directory::{Directory, JobRecord, Jobs};
 use farside_lender::Report;
-use farside_wire::{LenderId, Member, Secret};
+use farside_wire::{LenderId, Member, Secret, most_heap_bytes};
 
 use super::shares::{self, Share};
 use super::{Holds, room_bytes};
@@ -38,7 +38,12 @@ pub fn keep(
                 let holds = listed
                     .iter()
                     .map(|it| (it.host.as_str(), held.get(&it.id).map_or(0, |&bytes| bytes.min(it.capacity_bytes))));
-                pause = (!shares::cover(job.reserved_bytes, holds)).then_some(Duration::ZERO);
+                // What is left of a share then depends on the lender's other jobs.
+                let sizes = BTreeMap::from_iter(before.iter().map(|it: &Member| (it.id, it.capacity_bytes)));
+                let has_shrunk =
+                    |it: &Member| sizes.get(&it.id).is_some_and(|&old| (1..old).contains(&it.capacity_bytes));
+                pause = (listed.iter().any(has_shrunk) || !shares::cover(job.reserved_bytes, holds))
+                    .then_some(Duration::ZERO);
                 before = listed;
             }
             let Some(time) = pause.filter(|&time| tried_at.elapsed() >= time) else { continue };
@@ -90,20 +95,67 @@ pub(super) fn restore(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], s
         return false;
     }
     let shares = shares_of(job, lenders);
-    let wanted = lenders.iter().zip(&shares).zip(shares::top_up(job.reserved_bytes, &shares));
-    let raised = wanted.filter(|((_, share), bytes)| *bytes > share.held_bytes);
-    let holds = Holds(raised.map(|((&(member, _), _), bytes)| (member.clone(), bytes)).collect());
+    let holds = raised(lenders, &shares, &shares::top_up(job.reserved_bytes, &shares));
     holds.ask(job.id, secret);
     !holds.0.is_empty()
 }
 
+/// Raises the `jobs`' holds as they will be due once a lender has shrunk to the size that it has among the `members`. Says whether all were granted.
+/// If that would leave one of the jobs short, nothing is raised, and that job is the error.
+pub fn hold_elsewhere<'a>(
+    jobs: &'a [JobRecord],
+    shrinking: LenderId,
+    members: &[Member],
+    mut reports: Vec<Option<Report>>,
+    secret: &Secret,
+) -> Result<bool, &'a JobRecord> {
+    let mut plans = Vec::new();
+    for job in jobs {
+        let lenders = Vec::from_iter(members.iter().zip(reports.iter().map(Option::as_ref)));
+        let shares = shares_of(job, &lenders);
+        if !members.iter().zip(&shares).any(|(member, share)| member.id == shrinking && share.is_cut) {
+            continue;
+        }
+        let wanted = shares::top_up(job.reserved_bytes, &shares);
+        let holds = shares.iter().zip(&wanted).map(|(share, &bytes)| (share.host, bytes));
+        if most_heap_bytes(&Vec::from_iter(holds)) < job.reserved_bytes {
+            return Err(job);
+        }
+        plans.push((job.id, raised(&lenders, &shares, &wanted)));
+        let added = Vec::from_iter(shares.iter().zip(wanted).map(|(share, bytes)| bytes - share.held_bytes));
+        for (report, bytes) in reports.iter_mut().zip(added).filter_map(|(it, bytes)| Some((it.as_mut()?, bytes))) {
+            report.counters.held_bytes += bytes;
+            report.accounts.iter_mut().for_each(|it| it.most_held_bytes = it.most_held_bytes.saturating_sub(bytes));
+        }
+    }
+    Ok(plans.iter().all(|(job, holds)| holds.ask(*job, secret)))
+}
+
+/// Those of the `wanted` holds that are larger than the `shares`.
+fn raised(lenders: &[(&Member, Option<&Report>)], shares: &[Share], wanted: &[u64]) -> Holds {
+    let larger = lenders.iter().zip(shares).zip(wanted).filter(|&((_, share), &bytes)| bytes > share.held_bytes);
+    Holds(larger.map(|((&(member, _), _), &bytes)| (member.clone(), bytes)).collect())
+}
+
 /// A lender that drains keeps its share for as long as it has its memory, but gets no more.
+/// On one that has shrunk, a share is worth what the other jobs' copies, promises and holds leave of it.
 fn shares_of<'a>(job: &JobRecord, lenders: &[(&'a Member, Option<&Report>)]) -> Vec<Share<'a>> {
     let share = |&(member, report): &(&'a Member, Option<&Report>)| {
-        let account = report.and_then(|report| report.accounts.iter().find(|it| it.job == job.id));
-        let held_bytes = account.map_or(0, |it| it.held_bytes.min(member.capacity_bytes));
-        let most_bytes = account.map_or(report.map_or(0, room_bytes), |it| it.most_held_bytes);
-        Share { host: &member.host, held_bytes, most_bytes: if member.draining { 0 } else { most_bytes } }
+        let host = &member.host;
+        let Some(report @ Report { counters, .. }) = report else {
+            return Share { host, held_bytes: 0, most_bytes: 0, is_cut: false };
+        };
+        let account = report.accounts.iter().find(|it| it.job == job.id);
+        let beyond = |bytes: u64| bytes.saturating_sub(member.capacity_bytes);
+        let booked_bytes = counters.used_bytes + counters.slack_bytes + counters.held_bytes;
+        let granted_bytes = account.map_or(0, |it| it.held_bytes);
+        let held_bytes =
+            granted_bytes.saturating_sub(beyond(booked_bytes.min(report.max_capacity_bytes).max(granted_bytes)));
+        let most_bytes = account.map_or(room_bytes(report), |it| it.most_held_bytes);
+        let is_cut = held_bytes < granted_bytes && member.capacity_bytes > 0;
+        let most_bytes =
+            if member.draining || is_cut { 0 } else { most_bytes.saturating_sub(beyond(counters.capacity_bytes)) };
+        Share { host, held_bytes, most_bytes, is_cut }
     };
     lenders.iter().map(share).collect()
 }
