@@ -48,6 +48,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A new agent forgot a cancellation, and a background script](bugs/new-agent-forgets-a-cancellation.md)
 - [Jobs started unlisted while etcd was full](bugs/full-etcd-starts-unlisted-jobs.md)
 - [A job was admitted before a restored etcd had caught up](bugs/job-admitted-before-etcd-has-caught-up.md)
+- [A lone lender in an emptied etcd was ready](bugs/lone-lender-in-an-emptied-etcd-is-ready.md)
+- [A rerun went on beside a job that etcd had lost](bugs/rerun-goes-on-beside-an-unlisted-job.md)
 - [`drain --forget` with a wrong secret removed a living lender](bugs/forget-with-a-wrong-secret-unlists-a-living-lender.md)
 - [The first lender in an emptied etcd was ready at once](bugs/lender-is-ready-before-etcd-has-caught-up.md)
 - [An invisible character made one rack pass for two](bugs/invisible-character-splits-a-rack.md)
@@ -450,6 +452,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [On crowded cores an injected latency of 20 µs took 8 ms](bugs/injected-latency-crawls-on-crowded-cores.md)
 - [A command failed while etcd's leader hung](bugs/paused-etcd-leader-fails-commands.md)
 - [A job outlasted its `--reserve-timeout` while etcd was down](bugs/reserve-timeout-hangs-without-etcd.md)
+- [Silent lenders kept a job beyond its `--reserve-timeout`](bugs/silent-lenders-outlast-reserve-timeout.md)
 - [A healthy lender stayed out of the list](bugs/living-lender-stays-unlisted.md)
 - [`rehearse` and `doctor` passed what would fail](bugs/rehearse-and-doctor-pass-what-fails.md)
 - [A growth log kept freed blocks from the heap, until allocations were refused](bugs/growth-log-hoards-freed-blocks.md)

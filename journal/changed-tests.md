@@ -505,3 +505,11 @@ So it was rightly refused memory unless a child was quick: in 1 run of 8 at ee38
 
 That reader found the other changes since ee383114 sound, but for two that are eased: `attached.c` has fewer stores, and `workers_that_cannot_be_served` lost its bare `MREMAP_DONTUNMAP`.
 Two cases of deleted reproducers have no test: a read-only mapping in a rehearsal, and Rust's `powf` in the dev profile with a dependency at level 3.
+
+## Readiness needs two hosts
+
+| Test | Change |
+|---|---|
+| `a_lender_is_ready_once_it_has_joined_and_stays_so`, `a_lender_with_a_new_secret_is_not_ready…` | Each has one more lender, as [a lone one is never ready](bugs/lone-lender-in-an-emptied-etcd-is-ready.md). Their assertions are the same |
+| `lone-lender-in-an-emptied-etcd-is-ready` | It is `however_long_they_stay_away…`. Its job is cut off from etcd too, and it looks after 15 s in place of 30 |
+| `silent-lenders-outlast-reserve-timeout` | It is `and_while_the_lenders_or_the_jobs_agent_are_paused`, which asserts no time: the job must end before its calls have failed, and with its agent stopped |

@@ -10,4 +10,4 @@
 - **Cost:** up to 15 s for each such job, while a job stays unlisted.
 - **Not chosen:** waiting without a limit. A job whose agent is dead, and whose lenders never saw its entry, would stop the queue for good. A job that is replaced meanwhile ends when it is back in touch.
 - **Later:** a job with a quota waits beyond the 15 s if the unlisted holds, were they its owner's, would exceed that quota. That ends when they are abandoned. See `however_long_that_takes…`, seen to fail.
-- **Open:** a lender is ready after 4 s if no other reaches an emptied etcd. It keeps nothing on disk, and the others learn of it only through etcd, so it sees just what the first lender of a new cluster sees. That one must become ready, or an ordered start would never reach the second.
+- **Later still:** [a rerun waits for a job that is connected](rerun-goes-on-beside-an-unlisted-job.md), and [a lone lender is not ready](lone-lender-in-an-emptied-etcd-is-ready.md).

@@ -8,4 +8,4 @@
 - **Fix:** it must have been listed for 4 s without a break, and waits up to 10 s while others are registering again. Lenders without a lease are asked too. A newcomer to an empty etcd has no evidence but time.
 - **Test:** `the_first_lender_in_an_emptied_etcd…` in `lists.rs`. Seen to fail without the fix.
 - **Cost:** 4 s for each lender of a rolling update.
-- **Left:** if no other lender reaches the emptied etcd in those 4 s, the cluster cannot be told from a new one. A stopping lender still stays for a last copy.
+- **Later:** it [waits for a second host](lone-lender-in-an-emptied-etcd-is-ready.md), however long.

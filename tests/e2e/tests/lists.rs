@@ -45,6 +45,7 @@ fn cluster_with_a_quota() -> Cluster {
 fn a_lender_with_a_new_secret_is_not_ready_while_one_with_the_old_lives() {
     let mut cluster = Cluster::start(1, "8MiB");
     std::fs::write(cluster.secret_file(), "a new secret").unwrap();
+    cluster.add_lender();
     let new = cluster.add_lender_with(PROBED);
     wait_until("a verdict", || is_ready(&cluster, new) || cluster.process(new).stderr().contains("another secret"));
     std::thread::sleep(Duration::from_secs(6));
@@ -70,6 +71,24 @@ fn the_first_lender_in_an_emptied_etcd_waits_for_the_others() {
     cluster.resume(new);
     std::thread::sleep(Duration::from_secs(7));
     assert!(!is_ready(&cluster, new));
+    cluster.add_lender();
+    wait_until("it to be ready", || is_ready(&cluster, new));
+}
+
+#[test]
+fn however_long_they_stay_away_and_although_no_job_shows_that_there_are_any() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let _job = Ledger::filled(&cluster, &[&through_proxy]);
+    proxy.set_cut(true);
+    cluster.pause(1);
+    cluster.kill(0);
+    cluster.wipe_etcd();
+    let new = cluster.add_lender_with(PROBED);
+    std::thread::sleep(Duration::from_secs(15));
+    assert!(!is_ready(&cluster, new));
+    proxy.set_cut(false);
+    cluster.resume(1);
     cluster.add_lender();
     wait_until("it to be ready", || is_ready(&cluster, new));
 }
@@ -270,6 +289,27 @@ fn a_rerun_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
     wait_until("the old job's end", || !old.process.is_running());
 }
 
+/// The lenders that reach etcd know nothing of that job.
+#[test]
+fn however_long_that_takes_if_the_job_is_running() {
+    let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
+    let old = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
+    let id = cluster.directory().jobs().unwrap().leased[0].id;
+    proxy.set_cut(true);
+    restart_etcd_after(&mut cluster, RESTORE);
+    wait_until("the leases to lapse", || cluster.directory().members().is_ok_and(|it| it.is_empty()));
+    (0..2).for_each(|_| _ = cluster.add_lender());
+    let options = ["--local-memory=48MiB", "--replaces=nightly", "--reserve=8MiB", "--reserve-timeout=17s"];
+    let rerun = cluster.run(&options[..2], "true").start();
+    cluster.run(&options, "true").finish().failure(75, &[]);
+    assert!(rerun.is_running(), "{}", rerun.stderr());
+    rerun.wait_for_output("waiting for etcd to list a job");
+    proxy.set_cut(false);
+    rerun.finish().success();
+    assert!(cluster.directory().has_exited(id).unwrap());
+    wait_until("the old job's end", || !old.process.is_running());
+}
+
 #[test]
 fn a_reserve_timeout_passes_while_etcd_is_dead_paused_or_full() {
     let faults: [fn(&mut Cluster); 3] =
@@ -286,4 +326,21 @@ fn a_reserve_timeout_passes_while_etcd_is_dead_paused_or_full() {
         second.finish().failure(75, &["--reserve-timeout has passed"]);
     };
     std::thread::scope(|scope| faults.into_iter().for_each(|fault| _ = scope.spawn(move || check(fault))));
+}
+
+#[test]
+fn and_while_the_lenders_or_the_jobs_agent_are_paused() {
+    let cluster = cluster_with_a_quota();
+    let first = submit(&cluster, &[]);
+    first.wait_for_output("started");
+    let others = cluster.agents();
+    let second = submit(&cluster, &["--reserve-timeout=15s"]);
+    waits_because(&second, "quota");
+    signal(cluster.agents().into_iter().find(|it| !others.contains(it)).unwrap(), Signal::STOP);
+    (0..3).for_each(|lender| cluster.pause(lender));
+    let third = submit(&cluster, &["--reserve-timeout=0"]).finish();
+    // It has not waited for its calls to fail.
+    assert!(third.status == 75 && !third.stderr.contains("lenders answers"), "{third:?}");
+    second.finish().failure(75, &["--reserve-timeout has passed"]);
+    wait_until("both to leave the queue", || cluster.directory().jobs().unwrap().leased.len() == 1);
 }

@@ -85,7 +85,7 @@ fn the_doctor_fails_an_etcd_that_takes_no_writes() {
 
 #[test]
 fn a_lender_is_ready_once_it_has_joined_and_stays_so() {
-    let (cluster, address) = (Cluster::start(0, "8MiB"), metrics_address(7405));
+    let (cluster, address) = (Cluster::start(1, "8MiB"), metrics_address(7405));
     let (proxy, through_proxy) = cluster.etcd_proxy();
     proxy.set_cut(true);
     let lender = cluster

@@ -1,4 +1,4 @@
-//! When a rolling update may go on to the next lender: once this one has joined, and no data has a single copy.
+//! When a rolling update may go on to the next lender: once this one has joined a lender on another host, and no data has a single copy.
 //!
 //! That is never taken back. Kubernetes replaces all the pods that are not ready at once.
 
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_directory::{Directory, Error, LEASE_TIME, SETTLING_TIME};
-use farside_wire::{LenderId, Secret};
+use farside_wire::{LenderId, Secret, are_two_hosts};
 
 use crate::cluster;
 
@@ -51,6 +51,8 @@ enum Obstacle {
     /// etcd may just have come back with an empty or an old disk. A newcomer cannot tell, until the others register again.
     CatchingUp,
     Silence,
+    /// No other host answers. Unless the cluster is new, the last copies are on lenders that etcd may not even list.
+    OneHost,
     SingleCopy,
 }
 
@@ -79,5 +81,8 @@ fn obstacle(
         return Ok(Some(Obstacle::Silence));
     }
     let reports = Vec::from_iter(answers.iter().filter_map(|(member, answer)| Some((*member, answer.as_ref().ok()?))));
+    if !are_two_hosts(reports.iter().map(|(member, _)| member.host.as_str())) {
+        return Ok(Some(Obstacle::OneHost));
+    }
     Ok((cluster::risks(&reports, secret).under_replicated_bytes > 0).then_some(Obstacle::SingleCopy))
 }

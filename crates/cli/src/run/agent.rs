@@ -16,6 +16,7 @@ use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Door, Link, Settings};
 use farside_shelter::passing;
 use farside_wire::{JobId, LenderId, Member};
+use rustix::event::{PollFd, PollFlags};
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,7 @@ use super::listing::Listing;
 use super::mark::Mark;
 use super::monitoring::Port;
 use super::notebook::{Key, Notebook, Pages};
-use super::processes::{handle_of, has_ended, resume_on_news};
+use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::replacing::Vigil;
 use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
@@ -85,12 +86,22 @@ impl Request {
     }
 }
 
-/// Waits until the agent at the other end of `link` has admitted the job.
-pub fn await_admission(link: &Link) -> Result<()> {
+/// What the agent gets beyond `--reserve-timeout` to finish its last try, which may be its first.
+const LAST_TRY_TIME: Duration = Duration::from_secs(5);
+
+/// Waits until the agent at the other end of `link` has admitted the job. The `timeout` holds whatever that is waiting for.
+pub fn await_admission(link: &Link, timeout: Option<Duration>) -> Result<()> {
     let ended = |error| transient(format!("the job's agent ended unexpectedly: {error}"));
     // If this fails, the refusal can still be read.
     let _ = passing::send(link, io::stderr());
+    let began = Instant::now();
     loop {
+        let rest = timeout.map(|timeout| timeout.saturating_add(LAST_TRY_TIME).saturating_sub(began.elapsed()));
+        if !await_any(&mut [PollFd::new(link, PollFlags::IN)], rest) {
+            return Err(transient(
+                "--reserve-timeout has passed in a wait for lenders or for etcd. See `farside doctor`".to_owned(),
+            ));
+        }
         match link.receive().map_err(ended)? {
             Verdict::Waiting(line) => eprintln!("farside: {line}"),
             Verdict::Admitted => return Ok(()),
@@ -207,7 +218,7 @@ impl Agent {
             self.audience.set_standard_error(standard_error);
             locals.leave_out_the_callers();
             self.directory.set_deadline(self.deadline);
-            self.admit(link).inspect_err(|_| self.withdraw())?
+            self.admit(link, process).inspect_err(|_| self.withdraw())?
         };
         if self.request.record.is_waiting {
             self.directory.set_deadline(self.deadline);
@@ -257,25 +268,27 @@ impl Agent {
     }
 
     /// Checks the cluster, takes out the job's lease, and ends the jobs that it replaces.
-    fn admit(&mut self, link: &Link) -> Result<Listing> {
+    fn admit(&mut self, link: &Link, process: &OwnedFd) -> Result<Listing> {
         self.open_metrics(self.request.record.replaces.is_some())?;
         let members = self.directory.members().map_err(cluster::with_cure)?;
-        let known = reach::check(&members, &self.request.settings.secret)?;
+        reach::check(&members, &self.request.settings.secret)?;
         self.audience.set_members(members.clone());
         self.listen(&members, None);
         let (Request { record, settings, earlier_reruns, is_budget_pending, .. }, directory) =
             (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
 
-        if record.replaces.is_some() {
-            replacing::await_entries(&known, self.deadline, directory).map_err(cluster::with_cure)?;
-        }
         let say = |line| _ = link.send(&Verdict::Waiting(line));
+        if record.replaces.is_some() {
+            replacing::await_entries(&members, directory, &settings.secret, process, say)?;
+        }
         let mut replaced = replacing::find(record, directory, say).map_err(cluster::with_cure)?;
         let listing = Listing::new(directory.register_job(record).map_err(cluster::with_cure)?);
         self.is_listed = true;
         *earlier_reruns = replacing::earlier_reruns(record, directory).map_err(cluster::with_cure)?;
         replacing::add_rivals(&mut replaced, record, directory).map_err(cluster::with_cure)?;
+        // A rerun that has been given up must not end its own retry.
+        ensure!(!has_ended(process, Some(Duration::ZERO)), replacing::GONE);
         // Only now, or the next in the queue would get the memory.
         replacing::fence(&replaced, record, directory).map_err(cluster::with_cure)?;
         for old in &replaced {
@@ -368,7 +381,7 @@ impl Agent {
                         link.send(&Verdict::Waiting(format!("waiting for {size} of far memory: {reason}")))?;
                     }
                     last_reason = Some(reason);
-                    ensure!(!has_ended(process, Some(admission::RETRY_INTERVAL)), "the job ended while it waited");
+                    ensure!(!has_ended(process, Some(admission::RETRY_INTERVAL)), replacing::GONE);
                 }
             }
         }

@@ -261,7 +261,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     };
     keeper.start_agent(&request.into_pages(files)?)?;
     let link = Link::new(ours);
-    agent::await_admission(&link)?;
+    agent::await_admission(&link, reserve_timeout)?;
     keeper.enter()?;
     let handover = Handover::new(link.as_fd().try_clone_to_owned()?, runtime).with_stats_stream(stats_stream.flatten());
     let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;

@@ -5,7 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farside_wire::{JobId, Member, Secret, are_two_hosts};
+use farside_lender::Report;
+use farside_wire::{Member, Secret, are_two_hosts};
 
 use crate::cluster;
 use crate::transient::transient;
@@ -16,15 +17,15 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Succeeds as soon as lenders in service on two hosts have accepted the secret. A silent or misconfigured one delays that only by a moment.
 ///
-/// Returns the jobs that those lenders know.
-pub fn check(members: &[Member], secret: &Secret) -> Result<Vec<JobId>> {
+/// Returns their reports.
+pub fn check(members: &[Member], secret: &Secret) -> Result<Vec<Report>> {
     let members = Vec::from_iter(members.iter().filter(|it| !it.draining));
     if let Some(obstacle) = crate::placement::obstacle(&Vec::from_iter(members.iter().map(|it| it.host.as_str()))) {
         return Err(transient(obstacle));
     }
     let ((sender, answers), mut unasked) = (mpsc::channel(), members.iter().copied());
     let (mut sender, mut hosts, mut failures) = (Some(sender), Vec::new(), Vec::new());
-    let mut jobs = Vec::new();
+    let mut reports = Vec::new();
     loop {
         let next = unasked.find(|it| !hosts.contains(&it.host)).cloned();
         let answer = if let Some((member, sender)) = next.zip(sender.clone()) {
@@ -41,12 +42,12 @@ pub fn check(members: &[Member], secret: &Secret) -> Result<Vec<JobId>> {
         match answer {
             (Ok(report), member) => {
                 hosts.push(member.host);
-                jobs.extend(report.holders.into_iter().chain(report.connected));
+                reports.push(report);
             }
             (Err(error), member) => failures.push((member, error)),
         }
         if are_two_hosts(hosts.iter().map(String::as_str)) {
-            return Ok(jobs);
+            return Ok(reports);
         }
     }
     if let Some(message) = failures.iter().find_map(|(member, error)| cluster::rejection(member, error)) {

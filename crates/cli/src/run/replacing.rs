@@ -2,30 +2,58 @@
 //!
 //! Only the caller can know that a job is dead, since a lease outlasts its machine. So a job that lives is ended all the same.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_UNREACHABLE;
 use farside_directory::{Cancellation, Directory, Error, JobRecord, Jobs, LEASE_TIME, printable};
 use farside_launch::Commons;
-use farside_wire::JobId;
+use farside_wire::{JobId, Member, Secret};
 
 use super::listing::Listing;
-use crate::jobs;
+use super::processes::has_ended;
+use super::reach;
+use crate::{cluster, jobs};
 
 /// How long a rerun waits for a job that may be alive to end, before it takes its memory.
 const ENDING_TIME: Duration = Duration::from_secs(2);
 const VIGIL_PERIOD: Duration = Duration::from_millis(250);
+/// The longest that a silent lender delays a rerun.
+const WITNESS_TIME: Duration = Duration::from_secs(1);
+/// The pause between two looks for an unlisted job doubles, up to this.
+const LONGEST_PAUSE: Duration = VIGIL_PERIOD.saturating_mul(8);
 
-/// Waits for etcd to list the jobs that are `known` to lenders, but not beyond the `deadline`.
-pub fn await_entries(known: &[JobId], deadline: Option<Instant>, directory: &Directory) -> Result<(), Error> {
-    let end = deadline.into_iter().fold(Instant::now() + jobs::RELISTING_TIME, Instant::min);
-    while Instant::now() < end
-        && jobs::is_any_unlisted(known.iter().copied(), &jobs::all(directory.jobs()?), directory)?
-    {
-        std::thread::sleep(VIGIL_PERIOD);
+pub const GONE: &str = "the job ended while it waited";
+
+/// Waits for etcd to list the jobs that lenders know, since any of those may be the one to replace. `process` is the rerun's.
+///
+/// One that is connected may be running, and is awaited without a limit. Any other is dead or cut off, and ends by its [`Vigil`].
+pub fn await_entries(
+    members: &[Member],
+    directory: &Directory,
+    secret: &Secret,
+    process: &OwnedFd,
+    say: impl Fn(String),
+) -> anyhow::Result<()> {
+    // A job knows only some of the lenders, and those may have lost their leases.
+    let roster = directory.roster().map_err(cluster::with_cure)?;
+    let (began, mut pause) = (Instant::now(), VIGIL_PERIOD);
+    loop {
+        let answers = cluster::ask_all(roster.iter(), |it| cluster::query(&it.member, secret, WITNESS_TIME));
+        let mut reports = reach::check(members, secret)?;
+        reports.extend(answers.into_iter().flatten());
+        let holders = reports.iter().filter(|_| began.elapsed() < jobs::RELISTING_TIME).flat_map(|it| &it.holders);
+        let known = reports.iter().flat_map(|it| &it.connected).chain(holders).copied();
+        let is_behind = directory.jobs().and_then(|listed| jobs::is_any_unlisted(known, &jobs::all(listed), directory));
+        if !is_behind.map_err(cluster::with_cure)? {
+            return Ok(());
+        } else if pause == LONGEST_PAUSE / 2 {
+            say("waiting for etcd to list a job that lenders know, as --replaces may mean that one".to_owned());
+        }
+        anyhow::ensure!(!has_ended(process, Some(pause)), GONE);
+        pause = LONGEST_PAUSE.min(2 * pause);
     }
-    Ok(())
 }
 
 /// The jobs that `new` is to replace. It gets the best of their places. `say` is told of any that it names in vain.
