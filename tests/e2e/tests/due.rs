@@ -86,7 +86,13 @@ fn what_a_resized_lender_held_is_held_by_the_others_even_for_a_suspended_job() {
         processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
         (0..resizes).for_each(|lender| _ = resize(&cluster, lender, size).finish().success());
         // Each of the five began with 130 MiB.
-        wait_until("larger holds", || held(&cluster).iter().filter(|&&it| it > 150 << 20).count() == 5 - resizes);
+        wait_until("larger holds", || {
+            cluster
+                .status()
+                .lenders
+                .iter()
+                .all(|it| it.up && (it.capacity_bytes < 256 << 20 || it.held_bytes > 150 << 20))
+        });
         hoard(&mut rival);
         processes.into_iter().for_each(|pid| signal(pid, Signal::CONT));
         ledger.run(&["allocate 8"; 23]);
