@@ -47,6 +47,13 @@ static void limit(const char *deed, int resource, rlim_t soft, rlim_t hard) {
   printf("%lu %lu\n", now.rlim_cur, now.rlim_max);
 }
 
+// Runs this program again with so many arguments that it ignores, or returns.
+static void pass_words(long count) {
+  char **words = calloc(count + 2, sizeof *words);
+  for (long at = 0; at <= count; at++) words[at] = "end";
+  execv("/proc/self/exe", words);
+}
+
 int main(int count, char **deeds) {
   setvbuf(stdout, NULL, _IONBF, 0);
   char *far = (char *)(4L << 44) + (8L << 40);
@@ -81,6 +88,16 @@ int main(int count, char **deeds) {
       execv("/proc/self/exe", deeds + i);
     } else if (IS("stock_exec")) {
       execve("/proc/self/exe", deeds + i, (char *[]){"FARSIDE_CHILDREN=local", NULL});
+    } else if (IS("words")) {
+      SHOW((pass_words(n), -1));
+    } else if (IS("most_words")) {
+      for (int bit = 1 << 17, status; bit; bit /= 2) {
+        if (!fork()) clearenv(), pass_words(n + bit), _exit(1);
+        if (wait(&status) > 0 && !status) n += bit;
+      }
+      printf("%ld\n", n);
+    } else if (IS("end")) {
+      return 0;
     } else if (IS("local")) {
       SHOW(system("FARSIDE_CHILDREN=local grep 'address\\|data\\|open files' /proc/self/limits"));
     } else if (IS("thread")) {

@@ -22,6 +22,12 @@ pub(crate) fn stack_limit() -> u64 {
     getrlimit(Resource::Stack).current.unwrap_or(u64::MAX)
 }
 
+/// The most that an `exec` may pass, in strings and their pointers. The kernel derives that from the stack's limit, so the limit must not
+/// be raised for one that passes more: `xargs` and its like learn from `E2BIG` where to cut their lists.
+pub fn most_argument_bytes() -> usize {
+    usize::try_from(stack_limit() / 4).unwrap_or(usize::MAX).clamp(128 << 10, 6 << 20)
+}
+
 /// A lower hard limit refuses this. The next program then finds itself at the usual addresses, and allows for that.
 pub(crate) fn raise_stack_limit() {
     set_stack_limit(STACK_BYTES_AT_EXEC);

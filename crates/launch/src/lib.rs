@@ -35,7 +35,7 @@ pub use handover::{
     send_admission,
 };
 pub use invitation::{Call, Door, Invitation, Wish};
-pub use layout::{allows_own_addresses, with_own_addresses};
+pub use layout::{allows_own_addresses, most_argument_bytes, with_own_addresses};
 pub use link::Link;
 pub use program::{HAS_SANITIZER, check_program, is_a_program, is_executable, suits_a_child};
 pub use runtime::Runtime;

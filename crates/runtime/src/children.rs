@@ -30,7 +30,7 @@ pub(crate) fn prepare() {
     unsafe extern "C" fn execve(name: *const c_char, arguments: Strings, given: Strings) -> c_int {
         let call = |list: Strings| Call::new(libc::SYS_execve, &[name.addr(), arguments.addr(), list.addr()]);
         // SAFETY: the caller's contract is passed on.
-        unsafe { start(name, given, |list| _ = bypass(&call(list)).map_err(crate::glibc::set_errno)) };
+        unsafe { start(name, arguments, given, |list| _ = bypass(&call(list)).map_err(crate::glibc::set_errno)) };
         -1
     }
     SHEETS.get_or_init(|| ExitKey::new(Sheet::unmap));
@@ -41,7 +41,7 @@ pub(crate) fn prepare() {
 ///
 /// # Safety
 /// They are what `execve` takes.
-pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnce(Strings)) {
+pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strings, exec: impl Fn(Strings)) {
     let Some(job) = JOB.get() else { return exec(given) };
     let exec = |list| farside_cache::passing_on_huge_page_switch(|| !job.is_this_process(), || exec(list));
     if job.place.is_first() && job.is_this_process() {
@@ -55,19 +55,29 @@ pub(crate) unsafe fn start(path: *const c_char, given: Strings, exec: impl FnOnc
         (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
             .then(|| with_invitation(given, invitation))?
     };
-    let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
+    let stay_local = || {
         // A search of `PATH` tries files that are not there, and the process goes on after that.
         // SAFETY: it has been found readable.
         let may_run =
             || environment::is_readable(path) && farside_launch::is_a_program(unsafe { CStr::from_ptr(path) });
         limits::before_stock_exec(job.place.has_far_children || !crate::job::are_workers_forbidden(), may_run);
-        return exec(given);
+        exec(given);
     };
+    let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
+        return stay_local();
+    };
+    // SAFETY: it has been found readable.
+    let fits = environment::fit_an_exec(unsafe { CStr::from_ptr(path) }.count_bytes(), arguments, given);
     let exec = |list| limits::around_exec(|| exec(list));
-    if job.is_this_process() && !crate::pthread::is_only_thread() {
-        return exec(list);
+    if !fits || job.is_this_process() && !crate::pthread::is_only_thread() {
+        exec(list);
+    } else {
+        farside_launch::with_own_addresses(|| exec(list));
     }
-    farside_launch::with_own_addresses(|| exec(list));
+    // There may have been room for all but the invitation.
+    if crate::glibc::errno() == libc::E2BIG && fits {
+        stay_local();
+    }
 }
 
 /// Whether a variable says that the program is to be local, to be another job, or to be profiled.

@@ -4,6 +4,7 @@ use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
+use farside_abi::PAGE_BYTES;
 use farside_launch::{HANDOVER_VARIABLE, Handover, Invitation, PADDING_VARIABLE, PRELOAD_VARIABLE};
 
 use crate::glibc::read_memory;
@@ -96,28 +97,60 @@ pub(crate) unsafe fn take_handover() -> Option<Arrival> {
     Some(handover)
 }
 
+/// Reads the program's memory, and asks whether it may only on coming to another page.
+#[derive(Default)]
+struct Reader {
+    good_page: Option<usize>,
+}
+
+impl Reader {
+    fn byte(&mut self, address: usize) -> Option<u8> {
+        if self.good_page != Some(address / PAGE_BYTES) {
+            read_memory(address, &mut [0])?;
+            self.good_page = Some(address / PAGE_BYTES);
+        }
+        // SAFETY: its page is readable, and a program does not unmap the arguments of a call that is under way.
+        Some(unsafe { std::ptr::with_exposed_provenance::<u8>(address).read() })
+    }
+
+    /// With its terminator.
+    fn string_bytes(&mut self, start: usize) -> Option<usize> {
+        let mut end = start;
+        while self.byte(end)? != 0 {
+            end += 1;
+        }
+        Some(end + 1 - start)
+    }
+}
+
+/// The size of a list's C strings and of their pointers. `None` if any of that cannot be read.
+fn list_bytes(list: Strings) -> Option<usize> {
+    let (mut pointers, mut strings, mut bytes) = (Reader::default(), Reader::default(), 0);
+    for entry in (list.addr()..=usize::MAX).step_by(size_of::<usize>()).take_while(|_| !list.is_null()) {
+        let mut word = [0; size_of::<usize>()];
+        for (offset, byte) in word.iter_mut().enumerate() {
+            *byte = pointers.byte(entry + offset)?;
+        }
+        match usize::from_ne_bytes(word) {
+            0 => break,
+            start => bytes += word.len() + strings.string_bytes(start)?,
+        }
+    }
+    Some(bytes)
+}
+
 /// Whether all of a C string can be read.
 pub(crate) fn is_readable(text: *const c_char) -> bool {
-    let (mut address, mut piece) = (text.addr(), [0; 256]);
-    while let Some(bytes) = read_memory(address, &mut piece) {
-        if piece[..bytes].contains(&0) {
-            return true;
-        }
-        address += bytes;
-    }
-    false
+    Reader::default().string_bytes(text.addr()).is_some()
 }
 
 /// Whether a list of C strings is null, or can be read.
 pub(crate) fn are_readable(list: Strings) -> bool {
-    let entry = |index: usize| {
-        let mut word = [0; size_of::<usize>()];
-        read_memory(list.wrapping_add(index).addr(), &mut word).filter(|&bytes| bytes == word.len())?;
-        Some(std::ptr::with_exposed_provenance::<c_char>(usize::from_ne_bytes(word)))
-    };
-    list.is_null()
-        || (0..)
-            .map(entry)
-            .take_while(|&entry| entry != Some(std::ptr::null()))
-            .all(|entry| entry.is_some_and(is_readable))
+    list_bytes(list).is_some()
+}
+
+/// Whether a stock `exec` would have room for these lists, and for a path of that length.
+pub(crate) fn fit_an_exec(path_bytes: usize, arguments: Strings, environment: Strings) -> bool {
+    let sum = || Some(path_bytes + 1 + list_bytes(arguments)? + list_bytes(environment)?);
+    sum().is_some_and(|bytes| bytes <= farside_launch::most_argument_bytes())
 }

@@ -36,6 +36,7 @@ fn searching_exec() -> Exec {
 /// Calls `exec` with `environment`, to which a job adds its handover. `program` finds the file that is to run, by `name`.
 unsafe fn replace(
     name: Name,
+    arguments: Strings,
     environment: Strings,
     program: impl FnOnce() -> PathBuf,
     exec: impl FnOnce(Strings) -> c_int,
@@ -76,7 +77,7 @@ unsafe fn replace(
         (entries, turn)
     });
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
-    if crate::pthread::is_only_thread() {
+    if crate::pthread::is_only_thread() && environment::fit_an_exec(program.as_os_str().len(), arguments, environment) {
         handover.raise_stack_limit();
     }
     let (failure, error) = (exec(pointers.as_ptr()), errno());
@@ -156,10 +157,11 @@ unsafe extern "C" fn execveat(folder: c_int, name: Name, arguments: Strings, giv
         let whole = whole.map_or(name, CStr::as_ptr);
         replace(
             name,
+            arguments,
             given,
             || path(whole).into(),
             |environment| {
-                children::start(whole, environment, |list| {
+                children::start(whole, arguments, environment, |list| {
                     libc::syscall(libc::SYS_execveat, folder, name, arguments, list, flags);
                 });
                 -1
@@ -171,13 +173,23 @@ unsafe extern "C" fn execveat(folder: c_int, name: Name, arguments: Strings, giv
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execve(name: Name, arguments: Strings, given: Strings) -> c_int {
     // SAFETY: the caller's contract is passed on.
-    unsafe { replace(name, given, || path(name).into(), |environment| plain_exec()(name, arguments, environment)) }
+    unsafe {
+        replace(name, arguments, given, || path(name).into(), |environment| plain_exec()(name, arguments, environment))
+    }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execvpe(name: Name, arguments: Strings, given: Strings) -> c_int {
     // SAFETY: the caller's contract is passed on.
-    unsafe { replace(name, given, || search(path(name)), |environment| searching_exec()(name, arguments, environment)) }
+    unsafe {
+        replace(
+            name,
+            arguments,
+            given,
+            || search(path(name)),
+            |environment| searching_exec()(name, arguments, environment),
+        )
+    }
 }
 
 #[unsafe(no_mangle)]

@@ -141,6 +141,13 @@ fn a_step_with_openmp_may_fork_after_its_script_has_limited_the_stack() {
 }
 
 #[test]
+fn an_exec_has_as_much_room_for_arguments_as_a_stock_one() {
+    for limit in ["ulimit -Ss 2048", "ulimit -s 2048"] {
+        as_in_a_plain_run(limit, &[FIRST, STEP], "most_words words=50000 words=40000");
+    }
+}
+
+#[test]
 fn large_thread_local_variables_leave_our_threads_their_stacks() {
     let folder = scratch();
     let build = "echo '__thread char scratch[1 << 20];' | clang-22 -xc - -shared -fPIC -o locals.so";
