@@ -513,3 +513,10 @@ Two cases of deleted reproducers have no test: a read-only mapping in a rehearsa
 | `a_lender_is_ready_once_it_has_joined_and_stays_so`, `a_lender_with_a_new_secret_is_not_ready…` | Each has one more lender, as [a lone one is never ready](bugs/lone-lender-in-an-emptied-etcd-is-ready.md). Their assertions are the same |
 | `lone-lender-in-an-emptied-etcd-is-ready` | It is `however_long_they_stay_away…`. Its job is cut off from etcd too, and it looks after 15 s in place of 30 |
 | `silent-lenders-outlast-reserve-timeout` | It is `and_while_the_lenders_or_the_jobs_agent_are_paused`, which asserts no time: the job must end before its calls have failed, and with its agent stopped |
+
+## Adoption without `mbind`
+
+| Test | Change |
+|---|---|
+| `what_a_worker_discards_is_zeros_although…` | Its worker also sets the filter itself, as its lines would [now be adopted](bugs/workers-adopt-nothing-without-mbind.md) under an inherited one. Its assertions are the same |
+| `workers-adopt-nothing-without-mbind` | It is an ordinary test. `workers-adopt-nothing-beside-nfs` shows the part that is left |

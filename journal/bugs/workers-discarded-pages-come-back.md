@@ -8,4 +8,4 @@
 - **Fix:** after any failure the guardian serves the line again, with zeros for every missing page. The socket for saying so is made beforehand.
 - **Test:** `pools.rs`, `what_a_worker_discards_is_zeros_although…`; seen to fail without the fix.
 - **Cost:** none.
-- **What is left:** without `mbind` nothing shows whether a device is writing to a page of the window, so those lines are still not adopted. Guessing from the open files was rejected, as a wrong guess loses a read.
+- **Later:** those lines are [now adopted](workers-adopt-nothing-without-mbind.md) without `mbind` too.

@@ -93,10 +93,11 @@ fn wind_up(job: &Job) -> impl Sized + use<> {
     let turn = crate::halting::take_turn_to_end();
     crate::signals::refuse_unseen_handlers();
     crate::job::refuse_hidden_stores();
+    let pause = crate::mappings::pins::Pause::begin();
     fork::take_leave();
     job.report(None);
     farside_shelter::yield_to_ending();
-    turn
+    (turn, pause)
 }
 
 /// Decides an `exec` that has not come through the C library's functions, and so carries no handover.

@@ -238,6 +238,7 @@ fn leave(status: c_int) {
     Thread::current().inside(|| {
         let _turn = halting::take_turn_to_end();
         halting::shut_out_signals();
+        let _pause = crate::mappings::pins::Pause::begin();
         signals::refuse_unseen_handlers();
         job::refuse_hidden_stores();
         let halt_or_hold = || halt_the_program() || halting::are_held_by_agent();

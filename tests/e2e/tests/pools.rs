@@ -87,6 +87,26 @@ fn what_a_worker_discards_is_zeros_although_its_lines_could_not_be_adopted() {
     assert_eq!(job.finish().success(), "written\n0 wrong\n0 wrong\n");
 }
 
+fn without_mbind(source: &str, arguments: &[&str]) -> String {
+    let (cluster, confine) = (Cluster::start(4, "512MiB"), Program::compile("workers/discards.c", &[]).stock);
+    let program = Program::compile(source, &["-pthread"]).stock;
+    cluster.command(confine).args(["farside", "run", "--local-memory=96MiB"]).arg(program).args(arguments).success()
+}
+
+#[test]
+fn a_worker_adopts_its_lines_where_mbind_is_forbidden() {
+    let output = without_mbind("workers/overwrites.c", &["threads"]);
+    assert_eq!(output, "small\nsmall\ngrandchild: 0 wrong\nchild: 0 wrong\ngrandchild: 0 wrong\nparent: 0 wrong\n");
+}
+
+#[test]
+fn but_not_one_that_the_kernel_has_pinned() {
+    match without_mbind("workers/pinned.c", &[]).as_str() {
+        "unavailable\n" => farside_e2e::skip("io_uring is forbidden"),
+        output => assert_eq!(output, "read\n"),
+    }
+}
+
 #[test]
 fn a_childs_advice_on_huge_pages_makes_no_other_call() {
     let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/filtered_advice.c", &[]));

@@ -1,4 +1,4 @@
-// A worker writes over what it has inherited, where `mbind` is forbidden and so no such line can be adopted. It discards all that
+// A worker writes over what it has inherited, under a filter of its own against `mbind`, so that no such line can be adopted. It discards all that
 // after a line of input: first in a child of its own, and then itself.
 #define _GNU_SOURCE
 #include <errno.h>
@@ -39,6 +39,7 @@ int main(int count, char **arguments) {
   char *table = memset(mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, BYTES);
   if (fork()) return waited();
   void *volatile own = malloc(10 << 20);
+  if (prctl(PR_SET_SECCOMP, 2L, &(struct sock_fprog){4, filter})) return 2;
   memset(table, 2, BYTES);
   dprintf(1, "written\n");
   getchar();

@@ -139,9 +139,12 @@ impl Lines {
         test_if(&MAY_MIGRATE, || sys::resists_migration(&id.range())).inspect(|_| sys::reset_placement(&id.range()))
     }
 
-    /// Like [`Self::is_line_referenced`], but true if that cannot be found out.
-    pub(crate) fn may_be_referenced(&self, id: LineId) -> bool {
-        self.is_line_referenced(id) != Some(false)
+    /// Whether the kernel may yet write to a page of a write-protected line. Without `mbind`, the absence of pins proves as much as it does for an eviction.
+    pub(crate) fn may_be_written(&self, id: LineId, is_unpinned: fn(&Range<usize>) -> bool) -> bool {
+        self.is_line_referenced(id).unwrap_or_else(|| {
+            sys::await_remote_copies();
+            self.needs_reference_test.get().is_some_and(|is_needed| is_needed()) || !is_unpinned(&id.range())
+        })
     }
 
     /// Whether the kernel is known to be given references that last.

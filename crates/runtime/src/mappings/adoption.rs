@@ -246,7 +246,8 @@ impl State {
     fn take(&mut self, line: &Range<usize>, is_anonymous: bool) -> bool {
         kernel(libc::SYS_madvise, &[line.start, line.len(), libc::MADV_POPULATE_WRITE as usize]).is_ok()
             && fork::without_forks(|| {
-                fork::leave_snapshots(line, || self.adoption.take(line.start, is_anonymous)).is_ok()
+                fork::leave_snapshots(line, || self.adoption.take(line.start, is_anonymous, super::pins::is_unpinned))
+                    .is_ok()
             })
     }
 

@@ -14,6 +14,7 @@ mod forked;
 mod growth;
 mod hints;
 mod io_uring;
+pub(crate) mod pins;
 mod placement;
 pub(crate) mod proc_files;
 pub(crate) mod reservations;

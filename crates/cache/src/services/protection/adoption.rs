@@ -52,11 +52,11 @@ impl Adoption {
     }
 
     /// Takes a reserved line, which is private and writable, has no missing page, and is registered with no userfaultfd.
-    /// It fails if the line is not anonymous, and the kernel may be using one of its pages.
-    pub fn take(&mut self, start: usize, is_anonymous: bool) -> io::Result<()> {
+    /// It fails if the line is not anonymous, and the kernel may be using one of its pages. `is_unpinned` is asked about that where `mbind` is forbidden.
+    pub fn take(&mut self, start: usize, is_anonymous: bool, is_unpinned: fn(&Range<usize>) -> bool) -> io::Result<()> {
         let id = LineId::of(start).expect("inherited lines are far");
         if !is_anonymous {
-            let replaced = self.replace_by_copy(id);
+            let replaced = self.replace_by_copy(id, is_unpinned);
             self.protection.userfault.unregister(&id.range())?;
             replaced?;
         }
@@ -66,7 +66,7 @@ impl Adoption {
     }
 
     /// A thread that writes meanwhile faults again and again, until the copy is in place.
-    fn replace_by_copy(&mut self, id: LineId) -> io::Result<()> {
+    fn replace_by_copy(&mut self, id: LineId, is_unpinned: fn(&Range<usize>) -> bool) -> io::Result<()> {
         let (&Protection { lines, userfault, .. }, offset) = (self.protection, id.start() - FAR_BASE);
         let shadow = match self.shadows.entry(offset / SHADOW_BYTES) {
             Entry::Occupied(shadow) => *shadow.get(),
@@ -76,7 +76,7 @@ impl Adoption {
         userfault.register(&id.range())?;
         let unwired = Some(lines.line(id)).filter(|line| line.wires == 0);
         let is_protected = unwired.map(|_line| userfault.set_protected(&id.range(), true)).is_some();
-        if !is_protected || lines.may_be_referenced(id) {
+        if !is_protected || lines.may_be_written(id, is_unpinned) {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         // SAFETY: nothing can change the line. It is anonymous afterwards, so no other copy is made at this place of the shadow.
