@@ -27,6 +27,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A job that was cut off from etcd with its lenders never heard of new ones](bugs/job-misses-lenders-that-joined-during-a-cut.md)
 - [A suspended job whose agent is killed loses its heap](bugs/suspended-job-without-its-agent-loses-its-heap.md)
 - [A leftover guardian killed other jobs' processes](bugs/guardian-kills-strangers.md)
+- [An agent could kill a stranger by an ended process's id](bugs/agent-kills-by-stale-ids.md)
 - [A job succeeded without the child that had died with its guardian](bugs/rescued-child-dies-alone-with-its-guardian.md)
 - [The kernel could fill a newborn child's evicted pages with zeros](bugs/collapse-zeroes-a-newborn-childs-pages.md)
 - [What a worker had discarded got its parent's bytes back](bugs/workers-discarded-pages-come-back.md)
@@ -455,6 +456,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A command failed while etcd's leader hung](bugs/paused-etcd-leader-fails-commands.md)
 - [A job outlasted its `--reserve-timeout` while etcd was down](bugs/reserve-timeout-hangs-without-etcd.md)
 - [Silent lenders kept a job beyond its `--reserve-timeout`](bugs/silent-lenders-outlast-reserve-timeout.md)
+- [A killed agent took its job's status with it](bugs/killed-agent-loses-the-status.md)
 - [A healthy lender stayed out of the list](bugs/living-lender-stays-unlisted.md)
 - [`rehearse` and `doctor` passed what would fail](bugs/rehearse-and-doctor-pass-what-fails.md)
 - [A growth log kept freed blocks from the heap, until allocations were refused](bugs/growth-log-hoards-freed-blocks.md)

@@ -504,7 +504,8 @@ So it was rightly refused memory unless a child was quick: in 1 run of 8 at ee38
 | `runtimes.rs` | Its lenders have four times the budget, and it asserts that each program pages |
 
 That reader found the other changes since ee383114 sound, but for two that are eased: `attached.c` has fewer stores, and `workers_that_cannot_be_served` lost its bare `MREMAP_DONTUNMAP`.
-Two cases of deleted reproducers have no test: a read-only mapping in a rehearsal, and Rust's `powf` in the dev profile with a dependency at level 3.
+A read-only mapping in a rehearsal is `and_for_one_that_is_read_only`.
+One case of a deleted reproducer has no test: Rust's `powf` in the dev profile with a dependency at level 3.
 
 ## Readiness needs two hosts
 
@@ -520,3 +521,16 @@ Two cases of deleted reproducers have no test: a read-only mapping in a rehearsa
 |---|---|
 | `what_a_worker_discards_is_zeros_although…` | Its worker also sets the filter itself, as its lines would [now be adopted](bugs/workers-adopt-nothing-without-mbind.md) under an inherited one. Its assertions are the same |
 | `workers-adopt-nothing-without-mbind` | It is an ordinary test. `workers-adopt-nothing-beside-nfs` shows the part that is left |
+
+## A stopped agent that has gone
+
+The outside reproducer of [an ended step's heap](bugs/ended-step-keeps-its-heap-without-the-agent.md) stops the agent, waits for the job's end, and then sends the agent `SIGCONT`. That now fails with `ESRCH`, after the memory has been granted.
+
+The job's end [continues its agent](bugs/killed-job-with-a-stopped-agent-keeps-its-memory.md), and must, or a killed job would keep its memory. So the signal has long gone to a zombie, which `init` was measured to reap after 1.8 s.
+Since 28710e83 the agent is the gatekeeper's child, and is gone 10 ms after the job; the script polls every 50 ms. Keeping the zombie would serve only that script.
+
+| Test | Change |
+|---|---|
+| That reproducer | `the_script_gets_that_room…` in `deputy.rs` has its sizes and faults. It waits for the memory, not for 10 s. It also demands that the agent is still stopped at the grant, and then ends and reports |
+| `cancel-misses-orphans-of-su` | It is `and_that_has_become_another_user_as_by_su`, with a second orphan |
+| `rehearsal-keeps-an-orphan-alive` | It is `an_orphan_gets_the_parent…`, which compares the parent's id in place of a time |

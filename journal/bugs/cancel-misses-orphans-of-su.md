@@ -1,10 +1,12 @@
 # `cancel` missed the orphans of `su`
 
-**Status:** mended in part.
+**Status:** mended.
 
 - **Found by:** reading. The limits admitted it.
 - **How it showed:** an orphan whose limits had been reset ran on after `cancel` had succeeded.
 - **Cause:** orphans are known by a mark in one of their limits.
-- **Fix:** the gatekeeper puts a lifted mark back while the next program loads its C library, which waits for that. Remembering descendants at each of the agent's looks was rejected: `su -c 'job &'` is over between two.
-- **Test:** `cancelling_reaches_an_orphan_whose_limits_were_reset` in `endings.rs`.
-- **Cost:** one system call for each stopped `mmap` of a local process. Another user's process is marked only with `CAP_SYS_RESOURCE`. The machine of these tests lacks that, so the real `su` was tried only without it, and its orphan is still missed (`tests/bugs/cancel-misses-orphans-of-su`). The gatekeeper could name such processes to the agent instead; that was not tried.
+- **Fix:** the gatekeeper puts a lifted mark back while the next program loads its C library, which waits for that.
+  For another user's process that took `CAP_SYS_RESOURCE`, so the first fix failed in Docker. The kernel also allows it to a caller with that user's real ids, so a child of the gatekeeper's now takes those for the one call.
+- **Test:** `cancelling_reaches_an_orphan_whose_limits_were_reset` and `and_that_has_become_another_user_as_by_su` in `endings.rs`. The second was seen to fail with only the first fix.
+- **Cost:** one system call for each stopped `mmap` of a local process. Without that capability, also a read of `/proc` if the process is another user's, and a `fork` for each lifted mark.
+- **Not chosen:** remembering descendants at each of the agent's looks: `su -c 'job &'` is over between two. Naming such processes to the agent: their forked children would be missed. Changing the ids of a thread: the user could then kill the gatekeeper.

@@ -9,3 +9,5 @@
 - **Test:** `and_while_the_lenders_or_the_jobs_agent_are_paused` in `lists.rs`. Seen to fail without the fix.
 - **Cost:** the last try gets 5 s, so that a timeout of 0 allows one beside a silent lender. A slower try no longer succeeds.
 - **Not chosen:** passing the deadline to every call. The next call to be added would lack it, and a stopped agent keeps no time.
+- **Elsewhere:** a lender's last three calls to a silent etcd came on top of its `--stop-timeout`, and a drain's calls on top of its `--patience`. Both now give the directory their deadline.
+  `a_lenders_stop_timeout_ends…` was seen to fail without that. The drain has no test, as only its time differs.

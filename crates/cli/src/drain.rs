@@ -206,6 +206,7 @@ fn wait_until_empty(directory: &Directory, member: &Member, secret: &Secret, pat
     let (mut last_bytes, mut changed, mut told) = (u64::MAX, Instant::now(), None::<Instant>);
     let mut unmarked_since = None;
     loop {
+        directory.set_deadline(changed.checked_add(patience));
         // After etcd has lost its data, the lender soon writes the order again.
         let is_unmarked =
             directory.roster().is_ok_and(|all| all.iter().any(|it| it.member.id == member.id && !it.member.draining));

@@ -31,6 +31,8 @@ const CLOSED: u32 = u32::MAX;
 pub struct Commons {
     /// How the job ends, if Farside ends it.
     pub ending: Ending,
+    /// The status with which the first process has exited, plus one.
+    exit_status: AtomicU32,
     /// [`OPEN`], [`CLOSED`], or the id of a process that is finding out whether it may close.
     door: AtomicU32,
     /// When a process last forked or started a program, by the monotonic clock. 0 if none has.
@@ -120,6 +122,16 @@ impl Commons {
             rustix::mm::mmap_anonymous(std::ptr::from_ref(self).cast_mut().cast(), size_of::<Self>(), access, flags)
         }?;
         Ok(())
+    }
+
+    /// For the first process. A message to the agent would be lost if that died just after reading it.
+    pub fn set_exit_status(&self, status: u8) {
+        self.exit_status.store(u32::from(status) + 1, SeqCst);
+    }
+
+    /// `None` unless the first process has ended by an exit.
+    pub fn exit_status(&self) -> Option<u8> {
+        self.exit_status.load(SeqCst).checked_sub(1)?.try_into().ok()
     }
 
     /// Lets a process use the lenders. False if the job has ended, so that they would take its memory away.

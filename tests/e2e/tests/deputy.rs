@@ -84,3 +84,29 @@ fn an_ended_steps_heap_comes_back_although_the_agent_is_dead_or_stopped() {
         job.finish().success();
     }
 }
+
+/// The cluster has room for only one of the two heaps.
+#[test]
+fn the_script_gets_that_room_and_only_its_end_continues_a_stopped_agent() {
+    const STEP: &str = "import os; kept = b'x' * (250 << 20); print('ready', flush=True); input(); os._exit(0)";
+    const SCRIPT: &str =
+        "import subprocess, sys; subprocess.run([sys.executable, '-c', sys.argv[1]], check=True); input()
+print('granted', len(b'x' * (250 << 20)) >> 20, flush=True); input()";
+    for for_the_agent in [Signal::KILL, Signal::STOP] {
+        let cluster = Cluster::start(4, "256MiB");
+        let mut job = cluster.run(&["--local-memory=128MiB"], "/usr/bin/python3").args(["-c", SCRIPT, STEP]).start();
+        job.wait_for_output("ready");
+        let agent = cluster.agents()[0];
+        signal(agent, for_the_agent);
+        job.send_line("");
+        wait_until("the step's memory to come back", || cluster.status().used_bytes() < 48 << 20);
+        job.send_line("");
+        job.wait_for_output("granted 250");
+        let state = std::fs::read_to_string(format!("/proc/{agent}/stat")).unwrap_or_default();
+        assert_eq!(state.contains(") T "), for_the_agent == Signal::STOP);
+        job.send_line("");
+        job.finish().success();
+        wait_until("the agent's end", || cluster.agents().is_empty());
+        assert_eq!(farside_e2e::wait_for("the history", || cluster.directory().history().ok()?.pop()).status, Some(0));
+    }
+}

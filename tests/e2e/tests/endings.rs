@@ -196,6 +196,30 @@ fn cancelling_reaches_an_orphan_whose_limits_were_reset() {
     job.finish();
 }
 
+/// Root lacks `CAP_SYS_RESOURCE`, as in Docker. The second orphan starts no program.
+#[test]
+fn and_that_has_become_another_user_as_by_su() {
+    let confine = ["--bounding-set=-sys_resource", "--inh-caps=-sys_resource"];
+    let su = "setpriv --reuid=65534 --regid=65534 --clear-groups";
+    if farside_e2e::command("setpriv").args(confine).args(su.split(' ')).arg("true").finish().status != 0 {
+        return farside_e2e::skip("it needs root");
+    }
+    let (cluster, orphans) = (Cluster::start(2, "64MiB"), "sleep 900 & echo $!; read _ <&3 & echo $!");
+    let script = format!(
+        r#"exec 3<&0; (FARSIDE_CHILDREN=local exec {su} bash -c 'ulimit -Sx unlimited; exec sh -c "$0"' "$0"); echo ready >&2; exec sleep 900"#
+    );
+    let mut job = cluster.command("setpriv");
+    job.args(confine).args(["farside", "run", "--local-memory=48MiB", "--name=it", "bash", "-c", &script, orphans]);
+    let job = job.start();
+    job.wait_for_output("ready");
+    let mut left = Vec::from_iter(job.stdout().lines().map(|pid| pid.parse::<u32>().unwrap()));
+    assert_eq!(left.iter().filter(|&&pid| farside_e2e::is_alive(pid)).count(), 2);
+    cluster.farside(&["cancel", "--grace=1s", "it"]).success();
+    left.retain(|&pid| farside_e2e::is_alive(pid));
+    left.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    assert!(left.is_empty(), "{left:?}");
+}
+
 #[test]
 fn cancelling_succeeds_only_once_local_steps_orphans_and_subshells_have_gone() {
     let (night, _job) = Night::start(

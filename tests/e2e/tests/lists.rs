@@ -1,7 +1,10 @@
 //! Nothing is decided on lists that etcd has lost, cannot take, or has wrong.
 
+use std::io::Read;
+use std::net::TcpListener;
 use std::time::Duration;
 
+use farside_directory::JobRecord;
 use farside_e2e::{Cluster, Ledger, Proxy, Run, Running, Signal, command, listening, signal, wait_for, wait_until};
 
 fn curl(arguments: &[&str]) -> String {
@@ -252,6 +255,32 @@ fn a_restored_etcd_does_not_bring_back_the_reservation_of_a_job_that_has_ended()
     submit(&cluster, &["--reserve-timeout=2min"]).wait_for_output("started");
 }
 
+/// Otherwise each whose machine is silent would add its seconds to every try.
+#[test]
+fn the_agents_of_such_jobs_are_called_together() {
+    let cluster = Cluster::start(3, "128MiB");
+    let (model, directory) = (submit(&cluster, &[]), cluster.directory());
+    model.wait_for_output("started");
+    let record = directory.jobs().unwrap().leased.remove(0);
+    drop(model);
+    let is_met = |round: u64| {
+        let ports = [(); 2].map(|()| TcpListener::bind((cluster.address(0).ip(), 0)).unwrap());
+        let ids = [1, 2].map(|number| farside_wire::JobId(2 * round + number));
+        let _entries = [0, 1].map(|at| {
+            let agent_address = ports[at].local_addr().ok();
+            directory.register_job(&JobRecord { id: ids[at], agent_address, ..record.clone() }).unwrap()
+        });
+        let job = cluster.run(ALICES, "true").start();
+        let [mut first, second] = ports.map(|port| port.accept().unwrap().0);
+        first.set_nonblocking(true).unwrap();
+        let is_still_open = first.read_to_end(&mut Vec::new()).is_err();
+        ids.into_iter().for_each(|id| directory.announce_exit(id).unwrap());
+        drop((first, second, job));
+        is_still_open
+    };
+    assert!((0..5).any(is_met));
+}
+
 #[test]
 fn a_rerun_that_is_retried_as_etcd_is_restored_ends_the_old_job() {
     let (mut cluster, _proxy, _) = cluster_with_a_backup();
@@ -343,4 +372,15 @@ fn and_while_the_lenders_or_the_jobs_agent_are_paused() {
     assert!(third.status == 75 && !third.stderr.contains("lenders answers"), "{third:?}");
     second.finish().failure(75, &["--reserve-timeout has passed"]);
     wait_until("both to leave the queue", || cluster.directory().jobs().unwrap().leased.len() == 1);
+}
+
+#[test]
+fn a_lenders_stop_timeout_ends_its_last_calls_to_a_paused_etcd() {
+    let mut cluster = Cluster::with_options(1, &["--capacity=8MiB", "--stop-timeout=0"], false);
+    signal(cluster.etcd.pid(), Signal::STOP);
+    // Its other threads serve on until the one that takes the signal has a core.
+    wait_until("its silence", || cluster.directory().members().is_err());
+    assert_eq!(cluster.stop(0), 0);
+    let log = cluster.process(0).stderr();
+    assert!(log.contains("until the time was up"), "{log}");
 }

@@ -65,6 +65,12 @@ if 'FARSIDE_CLUSTER' in os.environ: mmap.mmap(-1, 400 << 20, flags=mmap.MAP_PRIV
 }
 
 #[test]
+fn and_for_one_that_is_read_only() {
+    let job = "import mmap, os; kept = mmap.mmap(-1, 400 << 20, mmap.MAP_PRIVATE, mmap.PROT_READ); os._exit(0)";
+    assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("outputs are the same"));
+}
+
+#[test]
 fn it_tells_a_job_that_differs_on_far_memory_from_one_that_never_repeats() {
     let differs = rehearse(&["--compare=out", "sh", "-c", "echo same > out; echo ${FARSIDE_CLUSTER:+far} >> out"]);
     assert!(differs.status == 1 && differs.stdout.contains("line 2 of out"), "{differs:#?}");
@@ -118,6 +124,31 @@ fn a_file_is_compared_only_once_an_orphan_has_written_it() {
     let script = "rm -f out; (while test -e /proc/$$; do sleep 0.1; done; sleep 0.5; echo $$) > out & : >> out";
     let outcome = rehearse(&["--compare=out", "sh", "-c", script]);
     assert!(outcome.status == 1 && outcome.stdout.contains("line 1 of out"), "{outcome:#?}");
+}
+
+#[test]
+fn even_if_that_has_lifted_its_limits_or_has_another_session_and_environment() {
+    let orphan = r#"sh -c 'while test -e /proc/$0; do sleep 0.1; done; sleep 0.5; echo $0' $$"#;
+    for (prefix, seconds) in [("exec env -i setsid", 0), ("ulimit -Sx unlimited; exec", 15)] {
+        let script =
+            format!("rm -f out; ({prefix} {orphan}) > out & : >> out; test -n \"$FARSIDE_CLUSTER\" || sleep {seconds}");
+        let outcome = rehearse(&["--compare=out", "bash", "-c", &script]);
+        assert!(outcome.status == 1 && outcome.stdout.contains("not repeatable"), "{outcome:#?}");
+    }
+}
+
+/// Some wait until that is process 1.
+#[test]
+fn an_orphan_gets_the_parent_that_it_gets_without_a_rehearsal() {
+    let job = "import os, time
+parent = os.getpid()
+if not os.fork():
+    while os.getppid() == parent: time.sleep(0.05)
+    os.write(2, b'adopted by %d.' % os.getppid())";
+    let stock = command("/usr/bin/python3").args(["-c", job]).start();
+    let line = farside_e2e::wait_for("the orphan", || Some(stock.stderr()).filter(|it| it.ends_with('.')));
+    let outcome = rehearse(&["--local-memory=128MiB", "/usr/bin/python3", "-c", job]);
+    assert!(outcome.status == 0 && outcome.stderr.matches(&line).count() == 2, "{outcome:#?}");
 }
 
 #[test]

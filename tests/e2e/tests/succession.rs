@@ -88,6 +88,24 @@ fn and_keeps_a_script_that_has_outlived_the_first_process() {
     wait_until("the job's end", || cluster.status().jobs.is_empty());
 }
 
+/// The job outlasts its first process, whose last report dies with the agent that has read it.
+#[test]
+fn the_history_has_the_status_although_agents_are_killed_again_and_again() {
+    const STEP: &str = "kept = bytes(80 << 20); open('grown', 'w'); input()";
+    let script = r#"mkfifo grown; exec 3<&0; /usr/bin/python3 -c "$0" <&3 & cat grown; exit 7"#;
+    let (cluster, folder) = (Cluster::start(2, "128MiB"), farside_e2e::scratch());
+    let mut job = cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", script, STEP]).current_dir(&folder).start();
+    wait_until("the first process's end", || !job.is_running());
+    for _ in 0..3 {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let agent = wait_for("an agent", || cluster.agents().pop());
+        signal(agent, Signal::KILL);
+        wait_until("its end", || !farside_e2e::is_alive(agent));
+    }
+    job.send_line("");
+    assert_eq!(wait_for("the history", || cluster.directory().history().ok()?.pop()).status, Some(7));
+}
+
 #[test]
 fn a_job_that_is_killed_together_with_its_agent_gives_its_memory_back() {
     let cluster = Cluster::start(2, "128MiB");

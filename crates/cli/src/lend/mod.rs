@@ -310,6 +310,7 @@ fn serve(
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
                 return;
             }
+            directory.set_deadline(deadline);
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
         }
         let states = watch.states(lender.jobs());

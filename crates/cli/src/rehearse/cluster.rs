@@ -78,13 +78,12 @@ impl PrivateCluster {
     }
 
     /// A job lasts as long as a child that it has left behind, and keeps its room meanwhile.
-    pub fn await_jobs(&self, limit: Duration) -> Result<()> {
-        let start = Instant::now();
+    pub fn await_jobs(&self, deadline: Instant) -> Result<()> {
         loop {
             let status = self.farside().args(["status", "--json"]).output()?.stdout;
             let status: serde_json::Value =
                 serde_json::from_slice(&status).context("the private cluster has failed")?;
-            if status["jobs"].as_array().is_none_or(Vec::is_empty) || start.elapsed() > limit {
+            if status["jobs"].as_array().is_none_or(Vec::is_empty) || Instant::now() > deadline {
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(100));

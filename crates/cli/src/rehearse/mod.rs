@@ -2,6 +2,7 @@
 
 mod cluster;
 mod curve;
+mod kin;
 mod sizes;
 mod summary;
 mod take;
@@ -17,11 +18,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use farside_cache::MIN_BUDGET_BYTES;
 use farside_launch::Stats;
-use rustix::process::Signal;
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 
-use crate::family::{self, family_of};
 use crate::run::stats_file;
 use crate::values::{self, show_size};
 use cluster::{Lenders, PrivateCluster};
@@ -113,7 +112,7 @@ pub fn run(options: &Options) -> Result<i32> {
         let far = record("far", command.arg("--").args(&options.command), Some(limit))?;
         check_far_run(&far, budget_bytes)?;
         if !far.was_stopped {
-            cluster.await_jobs(limit)?;
+            cluster.await_jobs(far.deadline)?;
         }
         let text = std::fs::read(&stats_path).with_context(|| format!("cannot read {}", stats_path.display()))?;
         stats = serde_json::from_slice(&text).context("cannot understand the far run's statistics")?;
@@ -163,7 +162,7 @@ fn end_runs_with_us() -> Result<()> {
     let mut signals = Signals::new([SIGTERM])?;
     std::thread::spawn(move || {
         for signal in &mut signals {
-            family::signal(&family_of(vec![std::process::id()], |pid| !family::runs_farside(pid))[1..], Signal::KILL);
+            kin::kill_all();
             let _ = signal_hook::low_level::emulate_default_handler(signal);
         }
     });

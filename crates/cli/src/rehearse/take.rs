@@ -5,15 +5,18 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Signal, WaitOptions, getpid, set_child_subreaper};
+use rustix::process::Signal;
 
 use super::curve::Needs;
+use super::kin::Kin;
 use super::sizes::Sizes;
 use crate::family::{self, family_of};
+use crate::run::processes::{handle_of, has_ended};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(5);
 /// A look that takes long is followed by a pause of this many times as long.
@@ -32,6 +35,8 @@ pub struct Take {
     pub sizes: Sizes,
     /// The peak resident size of its largest process, which no look can miss.
     pub peak_bytes: u64,
+    /// Whatever it has left behind is awaited until then.
+    pub deadline: Instant,
     /// What the user calls each output, and where its copy is.
     outputs: Vec<(String, PathBuf)>,
 }
@@ -68,39 +73,35 @@ impl Take {
 
     /// Returns once the processes that the command has left behind have ended too, as they may be writing its outputs.
     fn measure(command: &mut Command, limit: Option<Duration>) -> io::Result<Self> {
-        // Orphans then stay our descendants.
-        set_child_subreaper(Some(getpid()))?;
-        let strangers = family_of(vec![std::process::id()], |_| true);
-        let (start, pid, (running, ended)) = (Instant::now(), command.spawn()?.id(), mpsc::channel::<()>());
-        let processes = move || {
-            let belongs = |it| it == pid || !strangers.contains(&it) && !family::runs_farside(it);
-            family_of(vec![std::process::id()], belongs).split_off(1)
-        };
-        let sampled = processes.clone();
+        let (start, kin, (running, ended)) = (Instant::now(), Kin::spawn(command)?, mpsc::channel::<()>());
+        let (pid, sampled) = (kin.pid, Arc::clone(&kin));
         let sampler = std::thread::spawn(move || {
             let (mut sizes, mut pause) = (Sizes::default(), Duration::ZERO);
             while ended.recv_timeout(pause.max(SAMPLE_PERIOD)) == Err(RecvTimeoutError::Timeout) {
                 let age = start.elapsed();
+                sampled.note_mark();
                 if limit.is_some_and(|limit| age > limit) {
-                    family::signal(&family_of([vec![pid], sampled()].concat(), |_| true), Signal::KILL);
+                    family::signal(&family_of(sampled.living(), |_| true), Signal::KILL);
                     return (sizes, true);
                 }
-                sizes.look_at(pid, &sampled());
+                sizes.look_at(pid, &sampled.living());
                 pause = PAUSE_FACTOR * (start.elapsed() - age);
             }
             (sizes, false)
         });
-        let (status, peak_bytes) = wait(pid.cast_signed())?;
+        has_ended(&handle_of(pid)?, None);
         let time = start.elapsed();
         drop(running);
         let (mut sizes, was_stopped) = sampler.join().expect("sampling does not panic");
-        let (end, mut has_said) = (time + limit.unwrap_or(time.max(ORPHANS_TIME)), false);
+        kin.note_mark();
+        let (status, peak_bytes) = wait(pid.cast_signed())?;
+        let (deadline, mut has_said) = (start + time + limit.unwrap_or(time.max(ORPHANS_TIME)), false);
         while status.success() {
-            while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {}
-            let left = processes();
+            // One look can miss a process whose parent forks and ends meanwhile.
+            let left = Some(kin.living()).filter(|left| !left.is_empty()).unwrap_or_else(|| kin.living());
             if left.is_empty() {
                 break;
-            } else if start.elapsed() > end {
+            } else if Instant::now() > deadline {
                 eprintln!("farside: warning: the processes {left:?} still run, so the outputs may be unfinished");
                 break;
             } else if start.elapsed() > time + QUIET_TIME && !std::mem::replace(&mut has_said, true) {
@@ -109,7 +110,7 @@ impl Take {
             sizes.look_at(pid, &left);
             std::thread::sleep(ORPHANS_PERIOD);
         }
-        Ok(Self { status, seconds: time.as_secs_f64(), was_stopped, sizes, peak_bytes, outputs: Vec::new() })
+        Ok(Self { status, seconds: time.as_secs_f64(), was_stopped, sizes, peak_bytes, deadline, outputs: Vec::new() })
     }
 
     /// What an all-local run has shown.
@@ -144,17 +145,14 @@ fn first_different_line(mut one: impl BufRead, mut other: impl BufRead) -> io::R
     Ok(None)
 }
 
-/// Returns the status and the peak resident size, which only `wait4` reports for one child. Orphans are reaped meanwhile.
+/// Returns the status and the peak resident size, which only `wait4` reports for one child.
 fn wait(pid: i32) -> io::Result<(ExitStatus, u64)> {
     // SAFETY: `rusage` is plain integers.
     let (mut status, mut usage) = (0, unsafe { std::mem::zeroed::<libc::rusage>() });
-    loop {
-        // SAFETY: the call only fills those two.
-        match unsafe { libc::wait4(-1, &raw mut status, 0, &raw mut usage) } {
-            -1 => return Err(io::Error::last_os_error()),
-            ended if ended == pid => return Ok((ExitStatus::from_raw(status), usage.ru_maxrss.cast_unsigned() << 10)),
-            _ => {}
-        }
+    // SAFETY: the call only fills those two.
+    match unsafe { libc::wait4(pid, &raw mut status, 0, &raw mut usage) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok((ExitStatus::from_raw(status), usage.ru_maxrss.cast_unsigned() << 10)),
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use farside_directory::{Cluster, Directory, JobRecord};
+use farside_directory::{Cluster, Directory, EndedJob, JobRecord};
 use farside_launch::{Door, Link, Settings};
 use farside_shelter::passing;
 use farside_wire::{JobId, LenderId, Member};
@@ -423,11 +423,16 @@ impl Agent {
         // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
         let mending = thread::spawn(move || cores.mend());
         let status = tree.serve_the_rest();
-        self.notebook.write(Key::Ended, &status, &[]);
+        // A job whose program has never started is no part of the history.
+        let entry = self
+            .has_begun
+            .load(Ordering::Relaxed)
+            .then(|| self.watch.outcome().of(&self.request.record, status, host::unix_seconds()));
+        self.notebook.write(Key::Ended, &entry, &[]);
         // The next job may want the port, while this agent still waits for etcd.
         self.metrics = None;
         listing.lock().end();
-        self.report_end(status);
+        self.report_end(entry);
         let _ = (mending.join(), printing.map(|printing| printing.recv()));
     }
 
@@ -437,11 +442,9 @@ impl Agent {
         }
     }
 
-    /// `status` is the job's, if Farside has ended it. A job whose program has never started is no part of the history.
-    fn report_end(&self, status: Option<i32>) {
-        let entry = self.watch.outcome().ended_with(status).of(&self.request.record, host::unix_seconds());
+    fn report_end(&self, entry: Option<EndedJob>) {
         self.report_exit();
-        if self.has_begun.load(Ordering::Relaxed) {
+        if let Some(entry) = entry {
             // Nobody could be told of a failure.
             let _ = self.directory.remember(&entry);
         }

@@ -3,10 +3,16 @@
 //! Every descendant inherits the soft limit on file locks, which Linux has ignored since 2.4.25. So each job sets that to a vast
 //! number of its own.
 
-use farside_wire::JobId;
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use std::str::FromStr;
 
-#[derive(Clone, Copy)]
+use farside_wire::JobId;
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitOptions, geteuid, getrlimit, kill_process, prlimit, setrlimit, waitpid,
+};
+
+const LIMIT: &str = "Max file locks";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Mark(u64);
 
 impl Mark {
@@ -19,13 +25,21 @@ impl Mark {
         let _ = setrlimit(Resource::Locks, Rlimit { current: Some(self.0), ..getrlimit(Resource::Locks) });
     }
 
-    /// Marks a descendant again whose limit has been lifted, as `su` does. If it is another user's, that takes `CAP_SYS_RESOURCE`.
+    /// Marks a descendant again whose limit has been lifted, as `su` does. If it is another user's, only root can.
     pub fn renew_on(self, thread: i32) {
-        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        let (mut limit, Some(pid)) = (libc::rlimit { rlim_cur: 0, rlim_max: 0 }, Pid::from_raw(thread)) else { return };
+        let renew = || _ = prlimit(Some(pid), Resource::Locks, Rlimit { current: Some(self.0), maximum: None });
         // SAFETY: the kernel only fills that in.
-        unsafe { libc::prlimit(thread, libc::RLIMIT_LOCKS, std::ptr::null(), &raw mut limit) };
-        if let (libc::RLIM_INFINITY, Some(pid)) = (limit.rlim_cur, Pid::from_raw(thread)) {
-            let _ = prlimit(Some(pid), Resource::Locks, Rlimit { current: Some(self.0), maximum: None });
+        let is_refused = unsafe { libc::prlimit(thread, libc::RLIMIT_LOCKS, std::ptr::null(), &raw mut limit) } != 0;
+        if limit.rlim_cur == libc::RLIM_INFINITY {
+            renew();
+        } else if is_refused
+            && geteuid().is_root()
+            && let Some(folder) = farside_gate::file_of(thread, "")
+            && field(&format!("{folder}limits"), LIMIT).is_some_and(|limit: String| limit == "unlimited")
+            && let [Some(user), Some(group)] = ["Uid:", "Gid:"].map(|key| field(&format!("{folder}status"), key))
+        {
+            with_real_ids(user, group, renew);
         }
     }
 
@@ -40,9 +54,41 @@ impl Mark {
         self.0
     }
 
-    /// `prlimit` would not tell of another user's process.
+    /// That which a process wears. `prlimit` would not tell of another user's.
+    pub fn on(pid: u32) -> Option<Self> {
+        field(&format!("/proc/{pid}/limits"), LIMIT).filter(|limit: &u64| limit >> 62 == 1).map(Self)
+    }
+
     pub fn is_on(self, pid: u32) -> bool {
-        std::fs::read_to_string(format!("/proc/{pid}/limits"))
-            .is_ok_and(|limits| limits.contains(&format!(" {} ", self.0)))
+        Self::on(pid) == Some(self)
+    }
+}
+
+/// The first word after `key`, in a file of `/proc`.
+fn field<T: FromStr>(path: &str, key: &str) -> Option<T> {
+    let text = std::fs::read(path).ok()?;
+    String::from_utf8_lossy(&text)
+        .lines()
+        .find_map(|line| line.strip_prefix(key)?.split_whitespace().next()?.parse().ok())
+}
+
+/// Makes a system `call` in a child with these real ids. The limits of that user's processes then need no `CAP_SYS_RESOURCE`, which root lacks in Docker.
+///
+/// The user cannot trace the child, whose other ids stay root's, but could signal it. So a thread would not do.
+fn with_real_ids(user: libc::uid_t, group: libc::gid_t, call: impl Fn()) {
+    // SAFETY: the child makes only system calls, and leaves without running anything else.
+    let child = unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            libc::syscall(libc::SYS_setresgid, group, -1, -1);
+            libc::syscall(libc::SYS_setresuid, user, -1, -1);
+            call();
+            libc::_exit(0);
+        }
+        child
+    };
+    let Some(child) = Pid::from_raw(child.max(0)) else { return };
+    while matches!(waitpid(Some(child), WaitOptions::UNTRACED), Ok(Some((_, status))) if status.stopped()) {
+        let _ = kill_process(child, Signal::KILL);
     }
 }

@@ -47,7 +47,7 @@ pub enum Key {
     Cancellation,
     /// A far process has outlived the first, so the job lasts as long as any with a seat.
     Lasts,
-    /// The job has ended, so nobody may call any more.
+    /// The job has ended, so nobody may call any more. With its entry for the history.
     Ended,
     /// All is done.
     Done,

@@ -174,7 +174,11 @@ fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
     if reporter.has_finished.swap(true, Relaxed) {
         return;
     }
-    let is_heard = job.report(Some(status.to_le_bytes()[0]));
+    let status = status.to_le_bytes()[0];
+    if job.place.is_first() {
+        job.place.commons.set_exit_status(status);
+    }
+    let is_heard = job.report(Some(status));
     let Some(path) = &reporter.stats_path else { return };
     if is_heard {
         let is_awaited = |findings: &mut Findings| !findings.are_final;

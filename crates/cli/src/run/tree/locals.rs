@@ -164,3 +164,23 @@ fn can_be_ended(pid: u32) -> bool {
     Pid::from_raw(pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
         && handle_of(pid).is_ok_and(|process| !has_ended(&process, Some(Duration::ZERO)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Those that are stopped are killed later, by their ids.
+    #[test]
+    fn a_process_that_has_ended_does_not_stay_among_the_stopped() {
+        let mut children = [(); 2].map(|()| std::process::Command::new("sleep").arg("600").spawn().unwrap());
+        let mut stopped = Vec::from_iter(children.iter().map(std::process::Child::id));
+        children[0].kill().unwrap();
+        has_ended(&handle_of(stopped[0]).unwrap(), None);
+        let (mut pages, mark) = (Pages::default(), Mark::of(farside_directory::new_job_id().unwrap()));
+        let audience = Audience::new(&pages, Notebook::default());
+        Locals::new(audience, mark, &mut pages, Notebook::default()).stop_all_but(0, &mut stopped);
+        children[1].kill().unwrap();
+        assert_eq!(stopped, [children[1].id()]);
+        children.iter_mut().for_each(|child| _ = child.wait());
+    }
+}

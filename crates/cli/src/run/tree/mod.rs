@@ -197,8 +197,8 @@ impl Tree {
     }
 
     /// Then serves those that it has left, until the job has ended. A cancellation keeps even small and local ones in it.
-    /// Returns the status, if Farside has ended the job.
-    pub fn serve_the_rest(&mut self) -> Option<i32> {
+    /// Returns the status with which Farside has ended the job, or else that of the first process's exit.
+    pub fn serve_the_rest(&mut self) -> Option<u8> {
         let first = self.first.0;
         let is_far = |seat: &Seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != first;
         loop {
@@ -218,7 +218,7 @@ impl Tree {
         // Those that call from now on are local.
         (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
         self.programs.keys().for_each(|&seat| self.watch.end(seat));
-        self.ender.finish()
+        self.ender.finish().and_then(|status| status.try_into().ok()).or(self.commons.exit_status())
     }
 
     /// Waits for one of the `events`, for news of a child or for the next division, and deals with the last two.

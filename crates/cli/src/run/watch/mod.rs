@@ -180,7 +180,7 @@ impl Watch {
         let _ = rustix::net::shutdown(&link, rustix::net::Shutdown::Both);
         let last = reader.join().unwrap_or_default();
         let state = &mut *self.state();
-        state.outcome.add(&last, seat == 0);
+        state.outcome = state.outcome.with_peaks(&last.stats);
         if seat == 0 {
             state.findings = Findings::default();
             let Stats { peak_local_bytes, peak_far_bytes, peak_reserved_bytes, .. } = last.stats;

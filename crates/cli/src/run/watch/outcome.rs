@@ -1,12 +1,11 @@
 //! A job's figures over all the programs that it has run, for the cluster's history.
 
 use farside_directory::{EndedJob, JobRecord};
-use farside_launch::{Report, Stats};
+use farside_launch::Stats;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
-    status: Option<u8>,
     peak_local_bytes: u64,
     peak_reserved_bytes: u64,
     /// The wall time in which any of them has thrashed.
@@ -14,17 +13,6 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// Counts one more program, by its last report. The job's status is that of its first process.
-    pub fn add(&mut self, Report { stats, exit_status, .. }: &Report, is_first: bool) {
-        *self = self.with_peaks(stats);
-        self.status = if is_first { *exit_status } else { self.status };
-    }
-
-    /// With the `status` that Farside has given the job, if it has.
-    pub fn ended_with(self, status: Option<i32>) -> Self {
-        Self { status: status.and_then(|status| status.try_into().ok()).or(self.status), ..self }
-    }
-
     pub fn with_peaks(self, stats: &Stats) -> Self {
         Self {
             peak_local_bytes: self.peak_local_bytes.max(stats.peak_local_bytes),
@@ -33,8 +21,8 @@ impl Outcome {
         }
     }
 
-    pub fn of(self, job: &JobRecord, ended_at: u64) -> EndedJob {
-        let Self { status, peak_local_bytes, peak_reserved_bytes, thrashing_seconds } = self;
+    pub fn of(self, job: &JobRecord, status: Option<u8>, ended_at: u64) -> EndedJob {
+        let Self { peak_local_bytes, peak_reserved_bytes, thrashing_seconds } = self;
         EndedJob {
             id: job.id.to_string(),
             name: job.name.clone(),
