@@ -61,6 +61,49 @@ fn a_librarys_new_namesake_of_the_programs_function() {
 }
 
 #[test]
+fn so_it_is_if_the_archive_is_installed_or_the_caller_is_bitcode() {
+    let upgrade = "library 'V1 { price; rate; };' 'int price(void) { return 9; } int rate(void) { return 0; }'";
+    for archive in ["/usr/lib/../..$PWD/librate.a", "-lrate -flto", "-lrate -flto=thin -s"] {
+        assert_refused(&OLD_LIBRARY.replace("-lrate", archive), upgrade, "has gained rate");
+    }
+}
+
+#[test]
+fn a_function_that_has_moved_to_a_librarys_library() {
+    let build = "library '{ *; };' 'int price(void) { return 9; } int rate(void) { return 10; }'
+                 rate 0; RATE='price() + rate()'; link -L. -lprice -lrate -Wl,-rpath,$PWD";
+    let upgrade = "cp libprice.so libcore.so
+                   echo 'int price(void) { return 9; }' | clang-22 -shared -xc - -Wl,$PWD/libcore.so -o libprice.so";
+    assert_refused(build, upgrade, " rate");
+}
+
+const UNVERSIONED_LIBRARY: &str =
+    "library '{ *; };' 'int price(void) { return 19; }'; RATE='price()'; link -L. -lprice -Wl,-rpath,$PWD";
+
+#[test]
+fn a_librarys_first_versions() {
+    let upgrade = r#"library 'V1 { price; }; V2 { price; } V1;' \
+        'int old(void) { return 19; } int new(void) { return 0; } asm(".symver old, price@V1; .symver new, price@@V2");'
+        test $(./job) = 19"#;
+    assert_refused(UNVERSIONED_LIBRARY, upgrade, "has gained versions of price");
+}
+
+#[test]
+fn one_version_is_no_change() {
+    let upgrade = "library 'V1 { price; };' 'int price(void) { return 19; }'";
+    assert_eq!(shell(&format!("{UNVERSIONED_LIBRARY}; {upgrade}; tune; ./job.tuned")).success(), "19\n");
+}
+
+#[test]
+fn nor_is_a_function_that_only_discarded_code_had_called() {
+    let script = r#"echo 'void *calloc(unsigned long, unsigned long); void *unused(void) { return calloc(1, 1); }' > unused.c
+        farside-cc -O2 $sources/*.c unused.c -Wl,--gc-sections -o job; farside tune -- ./job 1000000 > log
+        nm -D job job.tuned | grep -c ' U calloc'"#;
+    let sources = root().join("tests/programs/build/clearing");
+    assert_eq!(shell(&format!("sources={}; {script}", sources.display())).success(), "1\n");
+}
+
+#[test]
 fn data_that_was_added_to_the_file() {
     assert_refused("RATE=19; link", "echo settings >> job", "data has been appended");
     assert_refused("RATE=19; link", "objcopy --add-section .settings=job.c job", "lose its section .settings");

@@ -47,6 +47,8 @@ pub struct Interface {
     exports: BTreeMap<String, String>,
     /// The names of all that it defines for the loader, copies included.
     pub(super) symbols: BTreeSet<String>,
+    /// Those of which it has an old version.
+    pub(super) superseded: HashSet<String>,
     /// What it takes from other files, each with its versions.
     imports: BTreeMap<String, BTreeSet<String>>,
     /// The sections that are not loaded, and that no tool has made. The program may read them from its file.
@@ -116,6 +118,7 @@ impl Interface {
             let (name, version, raw) = (text(symbol.name_bytes()?), version.unwrap_or_default(), symbol.elf_symbol());
             let protected = if raw.st_visibility() == elf::STV_PROTECTED { "protected " } else { "" };
             let old = if index.is_hidden() { "old " } else { "" };
+            self.superseded.extend(index.is_hidden().then(|| name.clone()));
             self.exports.insert(format!("the {old}{protected}symbol {name}{version}"), name);
         }
 
@@ -132,6 +135,12 @@ impl Interface {
     pub fn imports_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
         let names = self.imports.keys().map(String::as_str);
         names.filter(|&name| !other.imports.contains_key(name) && !name.starts_with("farside_"))
+    }
+
+    /// The names that it imports with a version, and `other` with none.
+    pub(super) fn imports_versioned_since<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
+        let versioned = self.imports.iter().filter(|(_, versions)| !versions.is_empty()).map(|(name, _)| name.as_str());
+        versioned.filter(|&name| other.imports.get(name).is_some_and(BTreeSet::is_empty))
     }
 
     /// The names that it and `other` do not both export, in the same way.

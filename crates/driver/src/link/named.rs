@@ -14,11 +14,9 @@ pub struct Named {
 }
 
 impl Named {
-    /// `None` for the compiler's and the C library's own archives, whose releases can stand in for each other.
+    /// `None` for a file that [`may_differ`].
     pub fn new(path: &Path, is_installed: bool, contents: &[u8]) -> Option<Self> {
-        let is_the_compilers = path.iter().any(|folder| folder == "gcc" || folder == "clang");
-        let is_glibcs = path.to_string_lossy().ends_with("_nonshared.a") || contents == object::archive::MAGIC;
-        let may_differ = is_installed && (is_the_compilers || is_glibcs);
+        let may_differ = is_installed && may_differ(path, contents);
         (!may_differ).then(|| Self { path: path.into(), digest: XxHash3_64::oneshot(contents) })
     }
 
@@ -31,6 +29,12 @@ impl Named {
         );
         Ok(())
     }
+}
+
+/// Whether an installed file is one of the compiler's and the C library's own archives, whose releases can stand in for each other.
+pub fn may_differ(path: &Path, contents: &[u8]) -> bool {
+    let is_the_compilers = path.iter().any(|folder| folder == "gcc" || folder == "clang");
+    is_the_compilers || path.to_string_lossy().ends_with("_nonshared.a") || contents == object::archive::MAGIC
 }
 
 /// The words inside a linker script's `INPUT` and `GROUP` commands.

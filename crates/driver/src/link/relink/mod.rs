@@ -31,7 +31,7 @@ use super::interface::Interface;
 use super::line::{self, Word};
 use super::structors::Structors;
 use super::unit::{Unit, in_parallel};
-use super::{SEAL, STOP_AFTER_IMPORTS, USUAL_HOMES, lld, member, runtime_library, unwinding};
+use super::{SEAL, STOP_AFTER_IMPORTS, USUAL_HOMES, lld, member, named, runtime_library, unwinding};
 use crate::{seal, section, toolchain};
 
 /// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
@@ -65,6 +65,8 @@ struct Input {
     flags: Vec<String>,
     /// ThinLTO is shown only its machine code, so its bitcode neither lends functions nor borrows any.
     stands_alone: bool,
+    /// It is from an archive of which the first link may have had another release.
+    may_differ: bool,
 }
 
 /// A bundle, unpacked into a temporary folder.
@@ -80,6 +82,8 @@ pub struct Relink {
     inputs: Vec<Input>,
     /// The arguments that make the first link again.
     first_line: Vec<OsString>,
+    /// Where the shared libraries that it loads are now.
+    libraries: Vec<PathBuf>,
     /// The options and the shared libraries.
     rest: Vec<OsString>,
 }
@@ -100,6 +104,7 @@ impl Relink {
         relink.keep_arithmetic_apart()?;
         relink.keep_unsplit_bitcode_apart()?;
         relink.first_line = whole_line;
+        relink.libraries = libraries.values().cloned().collect();
 
         let mut rest = vec!["-Bdynamic".into()];
         if relink.is_library {
@@ -133,8 +138,8 @@ impl Relink {
 
     fn empty(bundle: &Bundle, first: Interface) -> Result<Self> {
         let (work, is_library) = (crate::scratch::folder()?, bundle.is_library());
-        let (kept_as_built, copies, inputs, first_line, rest) = Default::default();
-        Ok(Self { kept_as_built, work, first, copies, is_library, inputs, first_line, rest })
+        let (kept_as_built, copies, inputs, first_line, libraries, rest) = Default::default();
+        Ok(Self { kept_as_built, work, first, copies, is_library, inputs, first_line, libraries, rest })
     }
 
     /// The symbols to which the link line gives another meaning, by `--wrap` or `--defsym`.
@@ -206,6 +211,7 @@ impl Relink {
                     is_rust,
                     flags,
                     stands_alone,
+                    may_differ: false,
                 });
                 return Ok(object_arguments(path, is_lazy));
             }
@@ -259,6 +265,7 @@ impl Relink {
                 self.inputs.push(Input {
                     name,
                     archive: path.rsplit('/').next().map(str::to_owned),
+                    may_differ: named::may_differ(Path::new(path), archive),
                     ..Input::default()
                 });
             }
