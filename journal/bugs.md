@@ -216,7 +216,6 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [With `-flto` a table or a `pow` differed in its last bit](bugs/users-lto-folds-otherwise.md)
 - [With a full `-flto` a last bit differed, and `-fvirtual-function-elimination` did not build](bugs/full-lto-rounds-otherwise.md)
 - [In Rust, the last bit of `powf` could differ from the stock build's](bugs/rusts-powers-round-otherwise.md) \*
-- [It still can with `lto = true`, or a dependency's own `opt-level`](bugs/rusts-powers-differ-under-some-profiles.md) (open)
 - [A file whose pragma switches `-ffast-math` off computed other numbers once tuned](bugs/fusing-in-spite-of-a-pragma-is-lost.md)
 - [A tuned fiber used another thread's variable if its accessor was weak](bugs/tuned-fiber-sees-through-a-weak-accessor.md)
 - [A tuned fiber that changed threads went on using its first thread's variable](bugs/tuned-fiber-uses-another-threads-variable.md)
@@ -336,6 +335,11 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Tuning in place undoes a program's rebuild](bugs/tuning-in-place-undoes-a-programs-rebuild.md)
 - [Tuning drops data that was appended to a program](bugs/tuning-drops-appended-data.md)
 - [Tuning binds to the new functions of an upgraded library](bugs/tuning-binds-to-an-upgraded-library.md)
+- [Tuning missed other upgrades of a library](bugs/tuning-misses-other-upgrades.md)
+- [The constructors of an archive's members ran in another order](bugs/archive-members-constructors-run-in-another-order.md)
+- [With thin archives, another definition was linked](bugs/thin-archives-link-another-definition.md)
+- [`--as-needed` kept a library that the stock link drops](bugs/as-needed-keeps-a-library-that-stock-drops.md)
+- [A library with `-Bsymbolic` ignored its dynamic list](bugs/symbolic-library-ignores-its-dynamic-list.md)
 - [Tuning reads installed archives and embedded files anew](bugs/tuning-reads-link-inputs-anew.md)
 - [Under two settings of a profile, the last bit of Rust's `powf` still differed](bugs/rusts-powers-differ-under-some-profiles.md)
 - [In Rust, each level of a recursion gained the variables of another crate's function](bugs/rust-recursion-gains-another-crates-variables.md)

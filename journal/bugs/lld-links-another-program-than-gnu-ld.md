@@ -6,7 +6,7 @@
 - **How it showed:** with `--gc-sections`, a registry in a named section lost its entries. Of two archives that define a function, the other one was taken. Some version scripts were refused.
 - **Cause:** the stock compiler uses GNU ld, and `farside-cc` used lld with its own defaults. The rule: only the compiler's name changes.
 - **Fix:** unless the user chose lld, [it gets GNU ld's defaults](../../crates/driver/src/link/gnu.rs). If the two would take different members of archives, or lld fails, GNU ld links.
-  The two may still order the constructors of archives' members differently.
+  The order of archives' members was [mended later](archive-members-constructors-run-in-another-order.md).
 - **Test:** `what_lld_would_link_otherwise_than_gnu_ld` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** a link that fails is tried twice. `farside tune` refuses what GNU ld has linked, and says why.
 - **Attempts to break it:** a tester's notes: a CMake project (circular static libraries, a shared one, flag probes, a stripped install) and libffi under configure and

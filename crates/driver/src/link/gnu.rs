@@ -3,10 +3,9 @@
 //! GNU ld takes from an archive only what is wanted by then, and lld goes back for what is wanted later. So they may take different
 //! members. They also differ in what they export, and in which libraries they keep. The only sure way to tell is to ask both.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
@@ -16,11 +15,15 @@ use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, RelocationTarget
 
 use super::bundle::{Bundle, Part};
 use super::line::{self, REPORTS, Word};
+use super::trace::Objects;
 use super::{Interface, always_needed, input, lld, member, response};
 use crate::toolchain;
 
 /// The options with which lld does as GNU ld does by default. They go first, so that the user's own win.
 pub const DEFAULTS: [&str; 3] = ["-z", "nostart-stop-gc", "--undefined-version"];
+
+/// Every process has it, whether or not a file asks for it.
+const LOADER: &str = "ld-linux-x86-64.so.2";
 
 /// How clang starts its options for LTO, which lld and LLVM's plugin for GNU ld both take.
 const LTO_OPTION: &[u8] = b"-plugin-opt=";
@@ -63,9 +66,14 @@ pub fn library_paths(arguments: &[OsString]) -> Vec<OsString> {
     added
 }
 
-/// The arguments after which lld makes the program that GNU ld makes of `arguments`; or `None` if there are no such.
-pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> {
-    let words = line::parse(arguments);
+/// The arguments of which lld makes the program that GNU ld makes of `arguments`; or `None` if there are no such. Both follow those
+/// for the `runtime`.
+pub fn amended(runtime: &[OsString], arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> {
+    let by_lld = |arguments: &[OsString]| Trial::run(&[runtime, arguments].concat(), work, |all| lld(all, work));
+    let by_gnu = |more: &[OsString]| {
+        Trial::run(&[runtime, arguments].concat(), work, |all| command(&[&line(all), more].concat(), work))
+    };
+    let mut words = line::parse(arguments);
     let bundle = input::collect(&words);
     let is_member = |part: &Part| matches!(part, Part::Object { archive: Some(_), is_lazy: true, .. });
     let wrapped: Vec<_> = line::values(&words, &["wrap"]).collect();
@@ -74,19 +82,45 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
         return None;
     }
     // If either fails, it is the other that links.
-    let Ok((ours, theirs)) = trials(&words, work) else { return Some(Vec::new()) };
+    let trials = by_gnu(&[]).and_then(|theirs| Ok((by_lld(arguments)?, theirs)));
+    let Ok((mut ours, theirs)) = trials else { return Some(arguments.to_vec()) };
 
     // A thin archive's members are not listed as such, so they are sought among all files.
     let files: HashSet<_> = theirs.trace.lines().filter_map(|line| line.rsplit([')', '/']).next()).collect();
     let is_taken = |part: &&Part| matches!(part, Part::Object { name, .. } if files.contains(name.as_str()));
     let taken: Vec<_> = bundle.parts.iter().filter(is_taken).collect();
-    if taken.iter().copied().any(is_odd)
-        || has_rival_namesakes(&taken)
-        || members(&theirs.trace) != members(&ours.trace)
+    if taken.iter().copied().any(is_odd) || has_rival_namesakes(&taken) {
+        return None;
+    }
+
+    let mut amended = arguments.to_vec();
+    if drop_what_gnu_ignores(&mut words, &ours, &theirs, work).ok()? {
+        amended = line::spell(&words);
+        ours = by_lld(&amended).ok()?;
+    }
+    if theirs.objects.chosen(&words) != ours.objects.chosen(&words) {
+        return None;
+    }
+    let is_in_order = theirs.objects.are_ordered_like(&ours.objects);
+    // What has no interface cannot be tuned anyway.
+    let Some(stock) = &theirs.interface else { return is_in_order.then_some(amended) };
+    if !is_in_order {
+        let path = work.join("map");
+        let map = || {
+            let _ = by_gnu(&["--no-demangle".into(), "-Map".into(), path.clone().into()]);
+            String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).into_owned()
+        };
+        amended = theirs.objects.spell_out(&ours.objects, &words, map, work).ok()?;
+        let has_all = |again: &Trial| again.trace.lines().count() == ours.trace.lines().count();
+        ours = by_lld(&amended).ok().filter(has_all)?;
+    }
+    let Some(own) = &ours.interface else { return Some(amended) };
+    let has_list = stock.interpreter.is_none() && words.iter().any(|word| is_option(word, &["dynamic-list"]));
+    if own.needed.iter().any(|name| !stock.needed.contains(name) && name != LOADER)
+        || has_list && stock.replaceable != own.replaceable
     {
         return None;
     }
-    let (Some(stock), Some(own)) = (&theirs.interface, &ours.interface) else { return Some(Vec::new()) };
 
     // No argument mends how they differ over patterns in a version script, or over common symbols that a library defines.
     let has_versions = stock.interpreter.is_none() && line::values(&words, &["version-script"]).next().is_some();
@@ -104,43 +138,79 @@ pub fn amendments(arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> 
 
     // GNU ld also serves the libraries that are loaded only for other libraries.
     let exports = stock.exports_beyond(own).map(|name| format!("--export-dynamic-symbol={name}").into());
-    let mut added: Vec<OsString> = if stock.interpreter.is_some() { exports.collect() } else { Vec::new() };
+    amended.extend(exports.filter(|_| stock.interpreter.is_some()));
     // And under `--as-needed` it keeps those that only a library, or only dead code, refers to.
     for name in stock.needed.iter().filter(|name| !own.needed.contains(name)) {
         let has_soname =
             |path: &&str| std::fs::read(path).is_ok_and(|file| input::soname(&file).as_ref() == Some(name));
         let path = theirs.trace.lines().find(|path| path == name || has_soname(path));
-        added.extend(always_needed(path.map_or_else(|| format!("-l:{name}").into(), OsString::from)));
+        amended.extend(always_needed(path.map_or_else(|| format!("-l:{name}").into(), OsString::from)));
     }
-    Some(added)
+    Some(amended)
+}
+
+/// Drops the libraries that only lld has kept, and a `-Bsymbolic` that only lld lets override a list of exceptions. Returns whether
+/// there were any.
+fn drop_what_gnu_ignores(words: &mut Vec<Word>, ours: &Trial, theirs: &Trial, work: &Path) -> Result<bool> {
+    let (Some(own), Some(stock), count) = (&ours.interface, &theirs.interface, words.len()) else { return Ok(false) };
+    for name in own.needed.iter().filter(|name| !stock.needed.contains(name)) {
+        for path in ours.trace.lines().filter(|path| is_known_as(path, name)) {
+            words.retain(|word| !leads_to(word, path));
+        }
+    }
+    let has_exceptions = own.binds_to_itself && !stock.binds_to_itself && stock.interpreter.is_none();
+    if has_exceptions {
+        // Given any list, lld binds all that is in none, and does not tell the loader to bind the rest too.
+        let list = work.join("empty.list");
+        std::fs::write(&list, "{ farside_nothing; };")?;
+        words.retain(|word| !is_option(word, &["Bsymbolic"]));
+        words.extend(line::parse(&["--dynamic-list".into(), list.into()]));
+    }
+    Ok(has_exceptions || words.len() != count)
+}
+
+/// Whether the file at `path` is the shared library that the loader knows by `name`.
+fn is_known_as(path: &str, name: &str) -> bool {
+    match std::fs::read(path).ok().and_then(|file| input::soname(&file)) {
+        Some(soname) => soname == name,
+        None => Path::new(path).ends_with(name),
+    }
+}
+
+/// Whether `word` is what has led a link to the shared library at `path`.
+fn leads_to(word: &Word, path: &str) -> bool {
+    match word {
+        Word::Input(input) => input == path,
+        Word::Option { name, value, .. } => {
+            let file = value.strip_prefix(':').map_or_else(|| format!("lib{value}.so"), str::to_owned);
+            matches!(&**name, "l" | "library") && Path::new(path).ends_with(file)
+        }
+    }
+}
+
+fn is_option(word: &Word, names: &[&str]) -> bool {
+    matches!(word, Word::Option { name, .. } if names.contains(&name.as_str()))
 }
 
 /// A link that is only looked at.
 struct Trial {
     /// The files that it read.
     trace: String,
+    objects: Objects,
     /// A static program has none.
     interface: Option<Interface>,
 }
 
-/// By lld, and by GNU ld. Both take the objects' machine code, and write none of the user's files.
-fn trials(words: &[Word], work: &Path) -> Result<(Trial, Trial)> {
-    let (output, mut arguments) = (work.join("trial"), Vec::<OsString>::new());
-    for word in words {
-        match word {
-            Word::Input(path) => arguments.push(path.into()),
-            Word::Option { name, .. } if REPORTS.contains(&name.as_str()) => {}
-            Word::Option { name, .. } if name == "dependency-file" || name == "fat-lto-objects" => {}
-            Word::Option { spelling, .. } => arguments.extend(spelling.iter().map(OsString::from)),
-        }
+impl Trial {
+    /// It takes the objects' machine code, and writes none of the user's files.
+    fn run(arguments: &[OsString], work: &Path, linker: impl Fn(&[OsString]) -> Result<Command>) -> Result<Self> {
+        let (output, mut words) = (work.join("trial"), line::parse(arguments));
+        words.retain(|word| !is_option(word, REPORTS) && !is_option(word, &["dependency-file", "fat-lto-objects"]));
+        let mut arguments = line::spell(&words);
+        arguments.extend(["--strip-debug".into(), "-t".into(), "-t".into(), "-o".into(), output.clone().into()]);
+        let trace = toolchain::capture(&mut linker(&arguments)?)?;
+        Ok(Self { objects: Objects::of(&trace), trace, interface: Interface::of(&std::fs::read(&output)?).ok() })
     }
-    arguments.extend(["--strip-debug".into(), "-t".into(), "-t".into(), "-o".into(), output.clone().into()]);
-    let trial = |mut linker: Command| -> Result<Trial> {
-        let trace = toolchain::capture(&mut linker)?;
-        Ok(Trial { trace, interface: Interface::of(&std::fs::read(&output)?).ok() })
-    };
-    let theirs = trial(command(&line(&arguments), work)?)?;
-    Ok((trial(lld(&arguments, work)?)?, theirs))
 }
 
 /// Whether an object refers to one of `symbols` that it defines itself. lld wraps such a reference, and GNU ld does not.
@@ -194,17 +264,4 @@ fn has_section(part: &Part, prefix: &str) -> bool {
     let is_meant = |name: &str| name.starts_with(prefix);
     ElfFile64::<LittleEndian>::parse(&contents[..])
         .is_ok_and(|file| file.sections().any(|section| section.size() > 0 && section.name().is_ok_and(is_meant)))
-}
-
-/// The members of the user's archives in a linker's trace, which has `(ARCHIVE)MEMBER` or `ARCHIVE(MEMBER)`. Those of a thin
-/// archive are left out, as GNU ld lists them like any file.
-fn members(trace: &str) -> BTreeSet<(PathBuf, String)> {
-    let member = |line: &str| {
-        let by_lld = || line.strip_suffix(')')?.rsplit_once('(');
-        let (archive, name) = line.strip_prefix('(').and_then(|rest| rest.rsplit_once(')')).or_else(by_lld)?;
-        let (archive, mut start) = (Path::new(archive).canonicalize().ok()?, [0; 8]);
-        std::fs::File::open(&archive).ok()?.read_exact(&mut start).ok()?;
-        (!input::is_system(&archive) && &start == b"!<arch>\n").then(|| (archive, name.to_owned()))
-    };
-    trace.lines().filter_map(member).collect()
 }

@@ -120,7 +120,7 @@ impl Collector {
 
     /// Notes a file that the next link will read again, if any of it becomes part of the program.
     fn name(&mut self, path: &Path) -> Option<()> {
-        if !self.named.insert(path.into()) || !self.mode.is_binary && is_shared_library(path) {
+        if !self.named.insert(path.into()) || !self.mode.is_binary && has_type(path, ET_DYN) {
             return None;
         }
         let contents = std::fs::read(path).ok()?;
@@ -203,10 +203,17 @@ pub fn is_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
 }
 
-fn is_shared_library(path: &Path) -> bool {
-    let mut header = vec![0; size_of::<FileHeader64<LittleEndian>>()];
-    std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut header)).is_ok()
-        && elf_type(&header) == Some(ET_DYN)
+/// Whether a file is an ELF file of this `kind`.
+pub fn has_type(path: &Path, kind: u16) -> bool {
+    const HEADER_BYTES: usize = size_of::<FileHeader64<LittleEndian>>();
+    // A header must be aligned, as a vector is.
+    first_bytes::<HEADER_BYTES>(path).map(Vec::from).is_some_and(|header| elf_type(&header) == Some(kind))
+}
+
+/// How a file starts.
+pub fn first_bytes<const COUNT: usize>(path: &Path) -> Option<[u8; COUNT]> {
+    let mut start = [0; COUNT];
+    std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut start)).ok().map(|()| start)
 }
 
 fn elf_type(contents: &[u8]) -> Option<u16> {

@@ -40,7 +40,7 @@ pub struct Interface {
     /// Its constructors and destructors.
     pub(super) structors: Structors,
     /// It was linked with `-Bsymbolic`.
-    binds_to_itself: bool,
+    pub(super) binds_to_itself: bool,
     /// It calls vector forms of `exp` and its like, which round otherwise than the plain ones.
     pub(super) calls_vector_library: bool,
     /// Each in words, with its version, kind and visibility; and its bare name.

@@ -101,6 +101,15 @@ pub fn product(words: &[Word]) -> Product {
     }
 }
 
+/// The arguments that `words` were read from.
+pub fn spell<'a>(words: impl IntoIterator<Item = &'a Word>) -> Vec<OsString> {
+    let spelling = |word: &'a Word| match word {
+        Word::Input(path) => std::slice::from_ref(path),
+        Word::Option { spelling, .. } => spelling,
+    };
+    words.into_iter().flat_map(spelling).map(OsString::from).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

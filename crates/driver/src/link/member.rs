@@ -219,7 +219,10 @@ pub fn has_indirect_function(contents: &[u8]) -> bool {
 }
 
 /// An archive with one member. lld needs no index.
-pub fn archive_of(contents: &[u8]) -> Vec<u8> {
-    let header = format!("!<arch>\n{:<16}{:<12}{:<6}{:<6}{:<8}{:<10}`\n", "member.o/", 0, 0, 0, 644, contents.len());
-    [header.as_bytes(), contents, &b"\n"[..contents.len() % 2]].concat()
+pub fn archive_of(name: &str, contents: &[u8]) -> Vec<u8> {
+    let entry = |name: &str, data: &[u8]| {
+        let header = format!("{name:<16}{:<12}{:<6}{:<6}{:<8}{:<10}`\n", 0, 0, 0, 644, data.len());
+        [header.as_bytes(), data, &b"\n"[..data.len() % 2]].concat()
+    };
+    [&object::archive::MAGIC[..], &entry("//", format!("{name}/\n").as_bytes()), &entry("/0", contents)].concat()
 }

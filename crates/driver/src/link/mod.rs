@@ -13,6 +13,7 @@ pub(crate) mod passes;
 mod relink;
 pub(crate) mod response;
 mod structors;
+mod trace;
 mod unit;
 mod unwinding;
 
@@ -84,10 +85,10 @@ pub fn main() -> Result<ExitCode> {
         std::fs::write(&sync, Module::parse(text.as_bytes())?.into_object()?)?;
         users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
     }
-    let amendments = is_like_gnu.then(|| gnu::amendments(&[&runtime[..], &users].concat(), work.path()));
-    let prefers_gnu = amendments.as_ref().is_some_and(|amendments| amendments.is_none() || moves_constructors);
+    let amended = is_like_gnu.then(|| gnu::amended(&runtime, &users, work.path()));
+    let prefers_gnu = amended.as_ref().is_some_and(|amended| amended.is_none() || moves_constructors);
     let first = FirstLink { is_like_gnu, prefers_gnu, is_lto, work: work.path() };
-    users.extend(amendments.flatten().filter(|_| !prefers_gnu).unwrap_or_default());
+    let users = amended.flatten().filter(|_| !prefers_gnu).unwrap_or(users);
 
     let words = line::parse(&users);
     let bundle = input::collect(&words);

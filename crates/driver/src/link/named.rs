@@ -14,9 +14,9 @@ pub struct Named {
 }
 
 impl Named {
-    /// `None` for a file that [`may_differ`].
+    /// `None` for an empty archive, and for one that [`is_the_toolchains`].
     pub fn new(path: &Path, is_installed: bool, contents: &[u8]) -> Option<Self> {
-        let may_differ = is_installed && may_differ(path, contents);
+        let may_differ = is_installed && (is_the_toolchains(path) || contents == object::archive::MAGIC);
         (!may_differ).then(|| Self { path: path.into(), digest: XxHash3_64::oneshot(contents) })
     }
 
@@ -32,9 +32,9 @@ impl Named {
 }
 
 /// Whether an installed file is one of the compiler's and the C library's own archives, whose releases can stand in for each other.
-pub fn may_differ(path: &Path, contents: &[u8]) -> bool {
+pub fn is_the_toolchains(path: &Path) -> bool {
     let is_the_compilers = path.iter().any(|folder| folder == "gcc" || folder == "clang");
-    is_the_compilers || path.to_string_lossy().ends_with("_nonshared.a") || contents == object::archive::MAGIC
+    is_the_compilers || path.to_string_lossy().ends_with("_nonshared.a")
 }
 
 /// The words inside a linker script's `INPUT` and `GROUP` commands.

@@ -265,7 +265,7 @@ impl Relink {
                 self.inputs.push(Input {
                     name,
                     archive: path.rsplit('/').next().map(str::to_owned),
-                    may_differ: named::may_differ(Path::new(path), archive),
+                    may_differ: named::is_the_toolchains(Path::new(path)),
                     ..Input::default()
                 });
             }
@@ -549,7 +549,7 @@ fn object_arguments(path: PathBuf, is_lazy: bool) -> Vec<OsString> {
 fn member_arguments(object: PathBuf, archive: &str, is_lazy: bool) -> Result<Vec<OsString>> {
     let path = object.with_added_extension("d").join(archive);
     fs::create_dir_all(object.with_added_extension("d"))?;
-    fs::write(&path, member::archive_of(&fs::read(object)?))?;
+    fs::write(&path, member::archive_of("member.o", &fs::read(object)?))?;
     Ok(if is_lazy {
         vec![path.into()]
     } else {

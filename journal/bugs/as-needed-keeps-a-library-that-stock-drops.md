@@ -1,0 +1,10 @@
+# `--as-needed` kept a library that the stock link drops
+
+**Status:** mended.
+
+- **Found by:** a test of builds from outside.
+- **How it showed:** of two shared libraries with one function, the program called the one that stood before its caller on the line.
+- **Cause:** the two trial links' libraries were compared in one direction only.
+- **Fix:** a library that only lld keeps [leaves the line](../../crates/driver/src/link/gnu.rs). If another trial still has it, as from a script, GNU ld links.
+- **Test:** `a_library_that_is_not_yet_needed_is_dropped` in `tests/e2e/tests/linkers.rs`; seen to fail without the fix.
+- **Cost:** one more trial for such a link.

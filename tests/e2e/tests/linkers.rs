@@ -1,0 +1,90 @@
+//! Where lld and GNU ld read one line differently, the program is still the stock compiler's, before and after tuning.
+
+use farside_e2e::{Run, command, scratch};
+
+/// `object NAME SOURCE` compiles with `$CC`. `part NAME DIGIT BODY` is one whose constructor prints that digit.
+const TOOLS: &str = r#"
+    object() { echo "int printf(const char *, ...), f(void), g(void), fee(void), tax(void), toll(void); $2" | $CC -O2 -fPIC $FLAGS -c -xc - -o $1.o; }
+    part() { object $1 "__attribute__((constructor)) static void start(void) { printf(\"$2\"); } int $1(void) { return $3; }"; }
+    main() { object main "$2 int main(void) { printf(\"%d\n\", $1); }"; }"#;
+
+/// `script` links a `job`, which prints `expected` whichever compiler is used.
+fn assert_prints(expected: &str, script: &str, is_tuned: bool) {
+    let tuning = if is_tuned { "farside tune -- ./job > log; ./job.tuned" } else { "./job" };
+    for (compiler, again) in [("clang-22", "./job"), ("farside-cc", tuning)] {
+        let (folder, whole) = (scratch(), format!("{TOOLS}\n{script}\n./job; {again}"));
+        let output = command("bash").args(["-ec", &whole]).env("CC", compiler).current_dir(&folder).success();
+        assert_eq!(output, format!("{expected}\n").repeat(2), "{compiler}: {script}");
+    }
+}
+
+/// GNU ld comes back for `fee` in a second pass.
+const PARTS: &str = "part fee 1 0; part tax 2 'fee()'; part toll 3 0; main 'tax() + toll()'";
+
+#[test]
+fn the_constructors_of_an_archives_members_keep_their_order() {
+    for (flags, link) in [
+        ("", "ar rc lib.a fee.o tax.o toll.o; $CC main.o lib.a"),
+        ("", "ar rcT lib.a fee.o tax.o toll.o; $CC main.o lib.a -s"),
+        ("", "ar rc lib.a fee.o tax.o toll.o; $CC main.o /usr/lib/../..$PWD/lib.a -Wl,-E,--exclude-libs=lib.a"),
+        ("", "ar rc a.a fee.o; ar rc b.a tax.o toll.o; $CC main.o -Wl,--start-group a.a b.a -Wl,--end-group"),
+        (
+            "",
+            "ar rc a.a fee.o; ar rc b.a tax.o; $CC main.o a.a -Wl,--whole-archive b.a -Wl,--no-whole-archive toll.o a.a",
+        ),
+        ("-flto=thin", "llvm-ar-22 rc lib.a fee.o tax.o toll.o; $CC $FLAGS main.o lib.a"),
+    ] {
+        assert_prints("2310", &format!("FLAGS={flags}; {PARTS}; {link} -o job"), true);
+    }
+}
+
+#[test]
+fn so_they_do_in_a_static_program() {
+    assert_prints("2310", &format!("{PARTS}; ar rc lib.a fee.o tax.o toll.o; $CC -static main.o lib.a -o job"), false);
+}
+
+#[test]
+fn and_if_the_members_have_one_name() {
+    let archive = "part f 9 0; for it in f fee tax toll; do cp $it.o part.o; ar qc lib.a part.o; done; ranlib lib.a";
+    assert_prints("2310", &format!("{PARTS}; {archive}; $CC main.o lib.a -o job"), true);
+}
+
+#[test]
+fn the_same_weak_definition_wins() {
+    let script = "object fee '__attribute__((weak)) int f(void) { return 1; } int fee(void) { return 0; }'
+                  object toll '__attribute__((weak)) int f(void) { return 3; } int toll(void) { return 0; }'
+                  object tax 'int tax(void) { return fee(); }'; object g 'int g(void) { return f(); }'
+                  main 'tax() + toll() + g()'; ar rc lib.a fee.o tax.o toll.o; $CC main.o lib.a g.o -o job";
+    assert_prints("3", script, true);
+}
+
+const RIVALS: &str = "object a 'int f(void) { return 1; }'; object b 'int f(void) { return 2; }'
+                      object g 'int g(void) { return f(); }'; main 'g()'";
+
+#[test]
+fn thin_archives_give_the_same_members() {
+    let link = "mkdir in; for it in a g b; do ar rcT in/$it.a $it.o; done; $CC main.o in/{a,g,b}.a -o job";
+    assert_prints("2", &format!("{RIVALS}; {link}"), false);
+    assert_prints("1", &format!("{RIVALS}; {}", link.replace("a,g,b", "g,a,b")), true);
+}
+
+#[test]
+fn a_library_that_is_not_yet_needed_is_dropped() {
+    for first in ["-la", "$PWD/liba.so"] {
+        let link = format!("$CC -L. -Wl,--as-needed,-rpath,$PWD {first} main.o g.o -lb -o job");
+        assert_prints("2", &format!("{RIVALS}; $CC -shared a.o -o liba.so; $CC -shared b.o -o libb.so; {link}"), true);
+    }
+}
+
+#[test]
+fn a_symbolic_library_keeps_its_exceptions() {
+    for exception in ["--dynamic-list=list", "--export-dynamic-symbol=scale"] {
+        let script = format!(
+            "object lib 'int scale = 1, other = 10; int f(void) {{ return scale * other; }}'; echo '{{ scale; }};' > list
+             $CC -shared lib.o -Wl,-Bsymbolic,{exception} -o lib.so
+             main 'f()' 'int scale = 3, other = 7;'; $CC main.o $PWD/lib.so -o job
+             test $(./job) = 30; test $CC = clang-22 || farside tune -l lib.so -- ./job > log"
+        );
+        assert_prints("30", &script, false);
+    }
+}
