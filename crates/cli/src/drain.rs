@@ -86,20 +86,24 @@ pub fn run(options: &Options) -> Result<()> {
         eprintln!("{address} is forgotten.");
     } else {
         let (began, mut has_told) = (Instant::now(), false);
-        loop {
+        let room = loop {
             // Two drains that start together must not each count on the other's lender.
             let revision = directory.revision()?;
             reservations::protect(member, 0, &directory, &secret)?;
-            if has_room(&directory, member, &secret, began.elapsed() < STRAYS_TIME)? {
+            let stage = if began.elapsed() < STRAYS_TIME { Stage::MayWait } else { Stage::MustDecide };
+            let room = find_room(&directory, member, &secret, stage)?;
+            if room != Room::NotYet {
                 if directory.begin_drain(member.id, revision)? {
-                    break;
+                    break room;
                 }
             } else if !std::mem::replace(&mut has_told, true) {
                 eprintln!("waiting for the cluster's jobs to drop copies that they may have abandoned");
             }
             std::thread::sleep(POLL_INTERVAL);
-        }
-        let has_promises = !wait_until_empty(&directory, member, &secret, options.patience)?.promises.is_empty();
+        };
+        let displaces = matches!(room, Room::Without(_));
+        let has_promises =
+            !wait_until_empty(&directory, member, &secret, options.patience, displaces)?.promises.is_empty();
         eprintln!("{address} is empty, and may be stopped.");
         if has_promises {
             eprintln!(
@@ -114,9 +118,26 @@ fn ask(member: &Member, secret: &Secret) -> Result<Report> {
     cluster::query(member, secret, QUERY_TIMEOUT).with_context(|| format!("cannot ask {}", member.address))
 }
 
-/// Refuses a drain that could not finish. If it `may_wait`, it is false while only slabs with a single copy are in the way.
-/// It is false too when it has had to take an abandoned job's memory.
-fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: bool) -> Result<bool> {
+/// Whether the other lenders can do without one.
+#[derive(PartialEq, Eq)]
+enum Room {
+    Enough,
+    /// Only slabs with a single copy are in the way.
+    NotYet,
+    /// Only these abandoned jobs are.
+    Without(Vec<JobId>),
+}
+
+/// How far a drain has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    MayWait,
+    MustDecide,
+    Accepted,
+}
+
+/// Refuses a drain that could not finish.
+fn find_room(directory: &Directory, member: &Member, secret: &Secret, stage: Stage) -> Result<Room> {
     let own = ask(member, secret)?;
     let members = directory.members()?;
     let others = members.iter().filter(|other| other.id != member.id);
@@ -143,19 +164,19 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     // Jobs rely on it even if it holds nothing: if it is the standby of their slabs, or another drain is under way.
     let is_empty = |report: &Report| report.counters.used_bytes + report.counters.slack_bytes == 0;
     let is_counted_on = !member.draining && others.iter().any(|(other, report)| other.draining && !is_empty(report));
-    if (is_empty(&own) && !is_counted_on) || heap_bytes <= most_heap_bytes(&sizes) {
-        return Ok(true);
-    } else if may_wait && twice.values().sum::<u64>() <= most_heap_bytes(&sizes) {
-        return Ok(false);
+    if (is_empty(&own) && !is_counted_on && stage != Stage::Accepted) || heap_bytes <= most_heap_bytes(&sizes) {
+        return Ok(Room::Enough);
+    } else if stage == Stage::MayWait && twice.values().sum::<u64>() <= most_heap_bytes(&sizes) {
+        return Ok(Room::NotYet);
     }
     let would_end = |gone: &[JobId]| {
         let living = slabs.iter().filter(|((heap, _), _)| !gone.contains(&heap.job()));
         living.map(|(_, bytes)| bytes).sum::<u64>() <= most_heap_bytes(&sizes_without(gone))
             && can_move(&own, &others, gone)
     };
-    let answering = others.iter().map(|(other, _)| *other).chain([member]);
-    if jobs::forfeit(abandoned, would_end, new_job_id()?, answering, secret) {
-        return Ok(false);
+    let displaced = jobs::in_the_way(abandoned, would_end);
+    if !displaced.is_empty() {
+        return Ok(Room::Without(displaced));
     }
     ensure!(
         are_two_hosts(sizes.iter().map(|&(host, _)| host)) || sizes.len() < 2,
@@ -202,7 +223,22 @@ fn can_move(own: &Report, others: &[(&Member, Report)], gone: &[JobId]) -> bool 
     can_place_copies(&Vec::from_iter(copies), staying.iter().map(|(host, report)| (*host, room_bytes(report))))
 }
 
-fn wait_until_empty(directory: &Directory, member: &Member, secret: &Secret, patience: Duration) -> Result<Report> {
+/// Takes the memory of the abandoned jobs that are all that is in an accepted drain's way. False if none is taken.
+fn displace(directory: &Directory, member: &Member, secret: &Secret) -> Result<bool> {
+    let Room::Without(displaced) = find_room(directory, member, secret, Stage::Accepted)? else { return Ok(false) };
+    let members = directory.members()?;
+    let lenders = members.iter().filter(|it| it.id != member.id).chain([member]);
+    Ok(jobs::forfeit(&displaced, new_job_id()?, lenders, secret))
+}
+
+/// A drain that `displaces` abandoned jobs does that last: when it has ended, or stands still. All jobs know of it by then, and leave it the room.
+fn wait_until_empty(
+    directory: &Directory,
+    member: &Member,
+    secret: &Secret,
+    patience: Duration,
+    mut displaces: bool,
+) -> Result<Report> {
     let (mut last_bytes, mut changed, mut told) = (u64::MAX, Instant::now(), None::<Instant>);
     let mut unmarked_since = None;
     loop {
@@ -222,7 +258,10 @@ fn wait_until_empty(directory: &Directory, member: &Member, secret: &Secret, pat
         if bytes != last_bytes {
             (last_bytes, changed) = (bytes, Instant::now());
         }
-        if bytes == 0 && !is_unmarked && changed.elapsed() >= SETTLING_TIME {
+        let has_settled = !is_unmarked && changed.elapsed() >= SETTLING_TIME;
+        if displaces && has_settled && displace(directory, member, secret).unwrap_or(false) {
+            (displaces, changed) = (false, Instant::now());
+        } else if bytes == 0 && has_settled {
             return Ok(report);
         }
         if bytes > 0 && changed.elapsed() >= patience {

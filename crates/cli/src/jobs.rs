@@ -57,20 +57,32 @@ pub fn abandoned<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<JobId
     Abandoned::agreed(lists.iter().map(|(abandoned, known)| (&abandoned[..], &known[..])))
 }
 
-/// Has the lenders take the memory of the fewest of those without which a request of `job` `is_granted`. False if none is taken.
+/// The fewest of those without which a request `is_granted`. None if all are not enough.
+pub fn in_the_way(abandoned: Vec<JobId>, is_granted: impl Fn(&[JobId]) -> bool) -> Vec<JobId> {
+    Abandoned::fewest(abandoned, |gone| is_granted(gone).then_some(())).unwrap_or_default().0
+}
+
+/// Has the lenders take the memory of the `displaced` jobs, for a request of `job` that nothing else can make fail any more.
+/// False if one of them is back, and none has lost anything.
 pub fn forfeit<'a>(
-    abandoned: Vec<JobId>,
-    is_granted: impl Fn(&[JobId]) -> bool,
+    displaced: &[JobId],
     job: JobId,
     lenders: impl Iterator<Item = &'a Member> + Clone,
     secret: &Secret,
 ) -> bool {
-    let (taken, ()) = Abandoned::fewest(abandoned, |gone| is_granted(gone).then_some(())).unwrap_or_default();
-    for &silent in &taken {
-        // A lender that misses this still lists the job at the next try.
+    if displaced.is_empty() {
+        return true;
+    }
+    let reports = Vec::from_iter(cluster::query_all(lenders.clone(), secret).into_iter().flatten());
+    let abandoned = abandoned(&reports);
+    if displaced.iter().any(|it| !abandoned.contains(it) && reports.iter().any(|report| report.holders.contains(it))) {
+        return false;
+    }
+    for &silent in displaced {
+        // A lender that misses this still offers the job's memory to whoever lacks room there.
         cluster::ask_all(lenders.clone(), |member| farside_lender::forfeit(member, secret, job, silent, QUERY_TIMEOUT));
     }
-    !taken.is_empty()
+    true
 }
 
 /// The leased jobs in the order of their arrival, and then the others.

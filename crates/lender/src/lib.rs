@@ -68,7 +68,7 @@ pub use dial::{BRIDGE_PASS_BYTES, bridge_pass};
 pub use job_link::JobBandwidth;
 pub use reach::unreached;
 pub use reader::{Reader, list_members, visit};
-pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, query, reclaim};
+pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, hold_instead, query, reclaim};
 pub use slack::Promise;
 pub use state::Config;
 use state::{Absentee, State};

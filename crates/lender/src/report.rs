@@ -133,6 +133,19 @@ pub fn hold(lender: &Member, secret: &Secret, job: JobId, bytes: u64, timeout: D
     Ok(tell(lender.id, lender.address, secret, job, Command::Hold { bytes }, timeout)? == Outcome::Held)
 }
 
+/// Likewise, in the place of abandoned jobs. See [`Command::HoldInstead`].
+pub fn hold_instead(
+    lender: &Member,
+    secret: &Secret,
+    job: JobId,
+    bytes: u64,
+    freed_bytes: u64,
+    timeout: Duration,
+) -> io::Result<bool> {
+    let command = if freed_bytes == 0 { Command::Hold { bytes } } else { Command::HoldInstead { bytes, freed_bytes } };
+    Ok(tell(lender.id, lender.address, secret, job, command, timeout)? == Outcome::Held)
+}
+
 /// Asks the other jobs on a lender to drop their extra copies, for a job that has not started yet. See [`Command::Appeal`].
 pub fn appeal(lender: &Member, secret: &Secret, job: JobId, timeout: Duration) -> io::Result<()> {
     tell(lender.id, lender.address, secret, job, Command::Appeal(Help::DropSpares), timeout).map(drop)

@@ -181,20 +181,28 @@ pub enum Command {
         /// How much; 0 ends the hold.
         bytes: u64,
     },
+    /// A hold in the place of [`Abandoned`] jobs, which keep their memory until they are [forfeited](Self::Forfeit).
+    /// So a reservation has all its room, out of any rival's reach, before it takes a heap.
+    HoldInstead {
+        /// How much.
+        bytes: u64,
+        /// The room that those jobs will leave here.
+        freed_bytes: u64,
+    },
     /// The whole job is about to end: take its memory back once its last connection has closed. The answer is [`Outcome::Pong`].
     Goodbye,
     /// The heap has ended, by an exit or an `exec`: take its memory back now. The job's agent says so, in any session.
     /// In the name of the job itself, it ends all its heaps. The answer is [`Outcome::Pong`].
     Reclaim,
     /// Something is about to be refused for want of room: take that job's memory, if it is [`Abandoned`]. Anyone may say so, in
-    /// any session. The answer is [`Outcome::Pong`].
+    /// any session, but for a heap whose [lock](Self::Lock) has lapsed: rivals may have got the room meanwhile. The answer is [`Outcome::Pong`].
     Forfeit(JobId),
     /// Asks for the cluster's lenders, in case the job's agent does not tell of them.
     ListMembers,
     /// Asks for the lender's [`Books`].
     Survey,
     /// Whether other heaps get no more room here for now, except for repairs. A job says so before it [forfeits](Self::Forfeit) another, so that
-    /// its request will still fit. It has no effect while another heap has said so, and none once this one is silent. It is answered as a ping.
+    /// its request will still fit. It has no effect while another heap has said so, and ends when this one falls silent. It is answered as a ping.
     Lock(bool),
     /// Has the lender ask every other job that has copies or promises there to make room. It is answered as a ping.
     Appeal(Help),
@@ -267,6 +275,8 @@ pub struct Books {
     pub used_bytes: u64,
     /// The free memory, less what is held for other jobs.
     pub free_bytes: u64,
+    /// By how much those holds exceed the free memory, as after a [`Command::HoldInstead`].
+    pub overbooked_bytes: u64,
     /// What is held for this job, and not yet taken by its copies.
     pub own_held_bytes: u64,
     /// Likewise for all other jobs.

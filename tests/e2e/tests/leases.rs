@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farside_directory::LEASE_TIME;
-use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Program, Run, Signal, signal, wait_until};
+use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Program, Run, Running, Signal, signal, wait_until};
 
 /// Long enough for a lease to lapse and for the grace of [`impatient_cluster`] to pass.
 const WELL_PAST_THE_GRACE: Duration = LEASE_TIME.saturating_add(Duration::from_secs(5));
@@ -247,6 +247,54 @@ fn an_abandoned_job_makes_way_for_a_drain() {
     cluster.farside(&["drain", &cluster.status().lenders[0].address.to_string()]).success();
     ledger.run(&["check"]);
     ledger.finish().success();
+}
+
+/// The last lender is slow, which leaves time between a command's steps.
+fn cluster_with_a_slow_lender(count: usize) -> Cluster {
+    let options = ["--capacity=160MiB", "--job-grace=1s", "--latency=50ms"];
+    let mut cluster = Cluster::with_options(count - 1, &options[..2], true);
+    cluster.add_lender_with(&options);
+    cluster
+}
+
+fn has_an_abandoned_job(cluster: &Cluster) -> impl Fn() -> bool + use<> {
+    let secret = farside_wire::Secret::from_bytes(&std::fs::read(cluster.secret_file()).unwrap());
+    let mut roster = cluster.directory().roster().unwrap().into_iter();
+    let it = roster.find(|it| it.pid == cluster.process(0).pid()).unwrap().member;
+    move || !farside_lender::query(it.id, it.address, &secret, farside_e2e::PATIENCE).unwrap().abandoned.is_empty()
+}
+
+/// Stops the `taker` as soon as the abandoned heap has gone, and lets it go on when the `rival` has all the room that it can get.
+fn outrun(cluster: &Cluster, rival: &mut Ledger, taker: impl FnOnce() -> Running) -> Running {
+    let (is_kept, agents) = (has_an_abandoned_job(cluster), cluster.agents());
+    wait_until("the grace to pass", &is_kept);
+    let (taker, began) = (taker(), std::time::Instant::now());
+    while is_kept() {
+        assert!(began.elapsed() < farside_e2e::PATIENCE, "no heap was taken: {}", taker.stderr());
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let processes = Vec::from_iter(cluster.agents().into_iter().filter(|it| !agents.contains(it)).chain([taker.pid()]));
+    processes.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    while rival.ask("allocate 8") == "ok" {}
+    processes.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    taker
+}
+
+#[test]
+fn no_rival_gets_the_room_for_which_a_reservation_has_taken_a_heap() {
+    let cluster = cluster_with_a_slow_lender(2);
+    let (_abandoned, mut rival) = (abandoned_job(&cluster, 2, &[]), Ledger::start(&cluster, &[]));
+    rival.run(&["check"]);
+    let taker = || Ledger::start(&cluster, &["--reserve=112MiB", "--reserve-timeout=30s"]).process;
+    Ledger::from(outrun(&cluster, &mut rival, taker)).run(&["allocate 96"]);
+}
+
+#[test]
+fn nor_that_for_which_a_drain_has() {
+    let cluster = cluster_with_a_slow_lender(4);
+    let (_abandoned, mut rival) = (abandoned_job(&cluster, 4, &[]), Ledger::filled(&cluster, &[]));
+    let address = cluster.status().lenders[0].address.to_string();
+    outrun(&cluster, &mut rival, || cluster.farside(&["drain", &address]).start()).finish().success();
 }
 
 /// The lender that has most of its heap has at least a quarter of its copies, and so no room for all of the other job's.

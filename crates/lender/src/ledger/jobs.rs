@@ -109,6 +109,18 @@ impl<M> Ledger<M> {
         fits
     }
 
+    /// For a job that has nothing here yet.
+    pub(super) fn hold_instead(&mut self, job: JobId, bytes: u64, freed_bytes: u64) -> bool {
+        let booked_bytes =
+            (self.used_bytes + self.needed_slack_bytes() + self.held_bytes()).saturating_sub(freed_bytes);
+        let fits = job == job.job() && bytes <= self.capacity_bytes.saturating_sub(booked_bytes);
+        let is_granted = fits && !self.abandoned.is_empty();
+        if is_granted {
+            self.set_hold(job, bytes);
+        }
+        is_granted
+    }
+
     fn most_held_bytes(&self, job: JobId) -> u64 {
         self.room(job).bytes + self.used_bytes_of(job)
     }

@@ -142,6 +142,8 @@ struct Account<M> {
     has_said_goodbye: bool,
     /// See [`Command::LetGo`].
     has_let_go: bool,
+    /// It has sent a [`Command::Lock`], and has not unlocked yet. The lock may have lapsed.
+    counts_on_lock: bool,
     /// See [`Command::FindSlow`].
     finds_slow: bool,
     /// See [`Command::Shares`].
@@ -332,12 +334,14 @@ impl<M> Ledger<M> {
             commands,
             has_said_goodbye,
             has_let_go: false,
+            counts_on_lock: false,
             finds_slow: false,
             shares: Vec::new(),
             absence: Absence::default(),
         };
         let account = self.accounts.entry(job).or_insert(new);
         account.has_let_go &= session <= account.session;
+        account.counts_on_lock &= session <= account.session;
         account.session = account.session.max(session);
         true
     }
@@ -354,7 +358,10 @@ impl<M> Ledger<M> {
             let is_for_anyone = matches!(command, Command::Reclaim | Command::Forfeit(_) | Command::Probe(_));
             account.session == session || is_for_anyone
         };
-        let is_locked_out = self.locked_by().is_some_and(|locker| locker != job);
+        let locker = self.locked_by();
+        // One that has lapsed must not return with its heap's next command.
+        self.lock = locker.and(self.lock);
+        let is_locked_out = locker.is_some_and(|locker| locker != job);
         let Some(account) = self.accounts.get_mut(&job).filter(is_heard) else { return Step::Close };
         account.commands += 1;
         account.appeal.take_if(|_| command == Command::Helped);
@@ -364,6 +371,7 @@ impl<M> Ledger<M> {
             }
             Command::Survey => return Step::Answer(self.answer(job, Outcome::Books(self.books(job).into()))),
             Command::Lock(locks) => {
+                account.counts_on_lock = locks;
                 if !is_locked_out {
                     self.lock = locks.then_some((job, session));
                 }
@@ -371,7 +379,7 @@ impl<M> Ledger<M> {
             }
             Command::Reserve { slab, .. } if is_locked_out => Outcome::Refused(slab),
             Command::StandBy { slab, ticket, .. } if is_locked_out => Outcome::Declined(slab, ticket),
-            Command::Hold { bytes: 1.. } if is_locked_out => Outcome::NotHeld,
+            Command::Hold { bytes: 1.. } | Command::HoldInstead { .. } if is_locked_out => Outcome::NotHeld,
             Command::Pull(pull) if is_locked_out && !matches!(pull.claim, Claim::Repair(_)) => {
                 Outcome::NoRoomToPull(pull.slab, pull.epoch)
             }
@@ -401,6 +409,7 @@ impl<M> Ledger<M> {
                 self.end(job);
                 Outcome::Pong
             }
+            Command::Forfeit(_) if account.counts_on_lock && locker != Some(job) => Outcome::Pong,
             Command::Forfeit(silent) => {
                 self.forfeit(silent);
                 Outcome::Pong
@@ -472,6 +481,10 @@ impl<M> Ledger<M> {
                 Outcome::StoodDown(slab, against)
             }
             Command::Hold { bytes } => match self.hold(job, bytes) {
+                true => Outcome::Held,
+                false => Outcome::NotHeld,
+            },
+            Command::HoldInstead { bytes, freed_bytes } => match self.hold_instead(job, bytes, freed_bytes) {
                 true => Outcome::Held,
                 false => Outcome::NotHeld,
             },
@@ -552,6 +565,7 @@ impl<M> Ledger<M> {
             shared,
             used_bytes: self.used_bytes,
             free_bytes: self.free_bytes_for(job),
+            overbooked_bytes: (self.unfilled_bytes - own_held_bytes).saturating_sub(self.free_bytes()),
             own_held_bytes,
             others_held_bytes: self.unfilled_bytes - own_held_bytes,
             others_covered_bytes: others.filter(|it| *it.0 != job.job()).map(|(_, it)| it.covered.bytes()).sum(),

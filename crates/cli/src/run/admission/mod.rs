@@ -3,6 +3,7 @@
 //! The directory only orders the queue. Each lender checks a hold against its own books, so nothing is overcommitted
 //! however jobs race, and a hold needs no etcd once it is made. It ends when the lender reclaims the job.
 //! One that is lost with its lender is [made again](upkeep).
+//! An abandoned job's memory is taken last, when the lenders hold its room for this job and etcd has recorded the start.
 
 mod queue;
 mod shares;
@@ -102,8 +103,8 @@ pub struct Waiter {
     /// The members that did not answer when they were last asked.
     silent: Vec<LenderId>,
     appealed_at: Option<Instant>,
-    /// The latest try took an abandoned job's memory.
-    has_taken_a_heap: bool,
+    /// The abandoned jobs whose memory it takes, once nothing else is in its way.
+    displaced: Vec<JobId>,
     /// The jobs whose reservations come before its own.
     earlier: Vec<JobRecord>,
     /// What the lenders held for each job at the latest try, unless that is abandoned.
@@ -124,7 +125,7 @@ impl Waiter {
             rejected_since: None,
             silent: Vec::new(),
             appealed_at: None,
-            has_taken_a_heap: false,
+            displaced: Vec::new(),
             earlier: Vec::new(),
             reserved: BTreeMap::new(),
             unlisted_since: None,
@@ -134,12 +135,6 @@ impl Waiter {
 
     /// Takes the reservation, if it is the job's turn and there is room.
     pub fn try_reserve(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
-        let turn = self.try_once(listing, directory, secret)?;
-        // The caller's time may be up, and that heap must not have gone for nothing.
-        if self.has_taken_a_heap { self.try_once(listing, directory, secret) } else { Ok(turn) }
-    }
-
-    fn try_once(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
         let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
         self.appealed_at = before.appealed_at;
         let silence = || Ok(Turn::Wait(SILENCE.to_owned()));
@@ -208,11 +203,16 @@ impl Waiter {
         }
         let has_silent_sibling = jobs.lapsed.iter().any(|it| it.owner == job.owner);
         let silent = SilentJobs(jobs.lapsed.iter().map(|it| format!("{} ({})", it.name, it.id)).collect());
-        let jobs = jobs::all(jobs);
+        let mut jobs = jobs::all(jobs);
         if let Some(reason) = queue::obstacle(job.id, &jobs, &quotas) {
-            self.has_taken_a_heap =
-                has_silent_sibling && free_quota(&job, &jobs, &quotas, &[members, draining].concat(), secret);
-            return Ok(Turn::Wait(reason));
+            if has_silent_sibling {
+                self.displaced =
+                    siblings_in_the_way(job.id, &jobs, &quotas, &[&members[..], &draining].concat(), secret);
+            }
+            if self.displaced.is_empty() {
+                return Ok(Turn::Wait(reason));
+            }
+            jobs.retain(|it| !self.displaced.contains(&it.id));
         }
         self.earlier.clone_from(&jobs);
         let Some(holds) = self.take_room(job.id, job.reserved_bytes, &members, &draining, secret) else {
@@ -226,8 +226,18 @@ impl Waiter {
         let may_exceed = quota < Some(queue::started_bytes(&job.owner, &jobs) + job.reserved_bytes + unlisted_bytes);
         let obstacle = match self.unlisted_since.filter(|since| may_exceed || since.elapsed() < jobs::RELISTING_TIME) {
             Some(_) => Some(OTHERS_REGISTERING.to_owned()),
-            None => self.leave_queue(listing, settled_since).and_then(|()| recount(listing, quota, directory)).err(),
+            None => self
+                .leave_queue(listing, settled_since)
+                .and_then(|()| recount(listing, quota, &self.displaced, directory))
+                .err(),
         };
+        let answering = members.iter().chain(&draining).filter(|it| !self.silent.contains(&it.id));
+        let obstacle = obstacle.or_else(|| {
+            (!jobs::forfeit(&self.displaced, job.id, answering, secret)).then(|| {
+                listing.edit(|record| record.is_waiting = true);
+                "a silent job that has its room is back".to_owned()
+            })
+        });
         if let Some(reason) = obstacle {
             holds.release(job.id, secret);
             return Ok(Turn::Wait(reason));
@@ -286,9 +296,10 @@ impl Waiter {
 /// Puts a job back that has just left the queue, if its owner's jobs now exceed the `quota`.
 ///
 /// A rerun takes an earlier place, and so does not wait for a job that is in its last try. Of two such, the later to leave sees the other.
-fn recount(listing: &Listing, quota: Option<u64>, directory: &Directory) -> Result<(), String> {
+fn recount(listing: &Listing, quota: Option<u64>, displaced: &[JobId], directory: &Directory) -> Result<(), String> {
     let (Some(quota), owner) = (quota, listing.record().owner) else { return Ok(()) };
-    let reason = match directory.jobs().map(jobs::all) {
+    let staying = |jobs| Vec::from_iter(jobs::all(jobs).into_iter().filter(|it| !displaced.contains(&it.id)));
+    let reason = match directory.jobs().map(staying) {
         Ok(jobs) if queue::started_bytes(&owner, &jobs) <= quota => return Ok(()),
         Ok(_) => queue::beyond_quota(&owner, quota),
         Err(_) => SILENCE.to_owned(),
@@ -297,47 +308,38 @@ fn recount(listing: &Listing, quota: Option<u64>, directory: &Directory) -> Resu
     Err(reason)
 }
 
-/// Takes the memory of the owner's abandoned jobs, if only their part of the quota is in the job's way.
-fn free_quota(
-    job: &JobRecord,
+/// The owner's abandoned jobs, if only their part of the quota keeps the job from being next.
+fn siblings_in_the_way(
+    job: JobId,
     jobs: &[JobRecord],
     quotas: &BTreeMap<String, u64>,
     members: &[Member],
     secret: &Secret,
-) -> bool {
-    let reports = cluster::query_all(members.iter(), secret);
-    let lenders: Vec<_> = members.iter().zip(reports.iter().map(|report| report.as_ref().ok())).collect();
-    let is_next = |gone: &[JobId]| {
-        let others: Vec<_> = jobs.iter().filter(|it| !gone.contains(&it.id)).cloned().collect();
-        queue::obstacle(job.id, &others, quotas).is_none()
-    };
+) -> Vec<JobId> {
     // A job counts towards its quota until all lenders say that it holds nothing.
-    reports.iter().all(Result::is_ok) && forfeit_for(job.id, job.reserved_bytes, is_next, &lenders, secret)
+    let reports: Vec<_> =
+        cluster::query_all(members.iter(), secret).into_iter().collect::<Result<_, _>>().unwrap_or_default();
+    jobs::in_the_way(jobs::abandoned(&reports), |gone| {
+        let others: Vec<_> = jobs.iter().filter(|it| !gone.contains(&it.id)).cloned().collect();
+        queue::obstacle(job, &others, quotas).is_none()
+    })
 }
 
-/// Takes abandoned jobs' memory, if without them the job `is_next` and has room.
-fn forfeit_for(
-    job: JobId,
-    bytes: u64,
-    is_next: impl Fn(&[JobId]) -> bool,
-    lenders: &[(&Member, Option<&Report>)],
-    secret: &Secret,
-) -> bool {
-    let is_granted = |gone: &[JobId]| {
-        let cleared: Vec<_> = lenders.iter().map(|(_, report)| report.map(|it| it.without(gone))).collect();
+fn booked_bytes(Report { counters, .. }: &Report) -> u64 {
+    counters.used_bytes + counters.slack_bytes + counters.held_bytes
+}
+
+fn room_bytes(report: &Report) -> u64 {
+    report.counters.capacity_bytes.saturating_sub(booked_bytes(report))
+}
+
+/// The shares of those lenders that do not drain, if they have room with some jobs `gone`.
+fn divide(bytes: u64, lenders: &[(&Member, Option<&Report>)], gone: &[JobId]) -> Option<Vec<u64>> {
+    if !gone.is_empty() {
+        let cleared = Vec::from_iter(lenders.iter().map(|(_, report)| report.map(|it| it.without(gone))));
         let cleared = lenders.iter().zip(&cleared).map(|(&(it, _), report)| (it, report.as_ref()));
-        is_next(gone) && divide(bytes, &cleared.collect::<Vec<_>>()).is_some()
-    };
-    let answering = lenders.iter().filter_map(|&(it, report)| report.and(Some(it)));
-    jobs::forfeit(jobs::abandoned(lenders.iter().filter_map(|it| it.1)), is_granted, job, answering, secret)
-}
-
-fn room_bytes(Report { counters, .. }: &Report) -> u64 {
-    counters.capacity_bytes.saturating_sub(counters.used_bytes + counters.slack_bytes + counters.held_bytes)
-}
-
-/// The shares of those lenders that do not drain, if they have room.
-fn divide(bytes: u64, lenders: &[(&Member, Option<&Report>)]) -> Option<Vec<u64>> {
+        return divide(bytes, &Vec::from_iter(cleared), &[]);
+    }
     let serving = lenders.iter().filter(|(it, _)| !it.draining);
     let rooms = serving.map(|(it, report)| (it.host.as_str(), report.map_or(0, room_bytes)));
     shares::divide(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
@@ -352,7 +354,7 @@ fn take_holds(
     secret: &Secret,
     waiter: &mut Waiter,
 ) -> Option<Holds> {
-    let Waiter { silent, has_taken_a_heap, earlier, reserved, .. } = waiter;
+    let Waiter { silent, displaced, earlier, reserved, .. } = waiter;
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let reports = cluster::ask_all(members.iter().chain(draining), |member| {
         if silent.contains(&member.id) {
@@ -376,12 +378,20 @@ fn take_holds(
     if existing.iter().filter(|job| upkeep::restore(job, &lenders, secret)).count() > 0 {
         return take_holds(job, bytes, members, draining, secret, waiter);
     }
-    let Some(shares) = divide(bytes, &lenders) else {
-        *has_taken_a_heap = forfeit_for(job, bytes, |_| true, &lenders, secret);
-        return None;
-    };
-    let holds = Holds(members.iter().cloned().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
-    if holds.ask(job, secret) {
+    let shares = divide(bytes, &lenders, displaced).or_else(|| {
+        let others = Vec::from_iter(abandoned.into_iter().filter(|it| !displaced.contains(it)));
+        let more = jobs::in_the_way(others, |gone| divide(bytes, &lenders, &[gone, displaced].concat()).is_some());
+        displaced.extend(more);
+        divide(bytes, &lenders, displaced)
+    })?;
+    let shares = Vec::from_iter(serving.iter().zip(shares).filter(|&(_, bytes)| bytes > 0));
+    let answers = cluster::ask_all(shares.iter(), |&(&(member, report), bytes)| {
+        let report = report.filter(|_| !displaced.is_empty());
+        let freed_bytes = report.map_or(0, |it| booked_bytes(it) - booked_bytes(&it.without(displaced)));
+        farside_lender::hold_instead(member, secret, job, bytes, freed_bytes, QUERY_TIMEOUT).unwrap_or(false)
+    });
+    let holds = Holds(shares.into_iter().map(|(&(member, _), bytes)| (member.clone(), bytes)).collect());
+    if !answers.contains(&false) {
         return Some(holds);
     }
     holds.release(job, secret);

@@ -13,7 +13,7 @@ use farside_lender::Report;
 use farside_wire::{LenderId, Member, Secret, most_heap_bytes};
 
 use super::shares::{self, Share};
-use super::{Holds, room_bytes};
+use super::{Holds, booked_bytes, room_bytes};
 use crate::roll_call::{self, Presence};
 use crate::{cluster, jobs};
 
@@ -147,10 +147,9 @@ fn shares_of<'a>(job: &JobRecord, lenders: &[(&'a Member, Option<&Report>)]) -> 
         };
         let account = report.accounts.iter().find(|it| it.job == job.id);
         let beyond = |bytes: u64| bytes.saturating_sub(member.capacity_bytes);
-        let booked_bytes = counters.used_bytes + counters.slack_bytes + counters.held_bytes;
         let granted_bytes = account.map_or(0, |it| it.held_bytes);
-        let held_bytes =
-            granted_bytes.saturating_sub(beyond(booked_bytes.min(report.max_capacity_bytes).max(granted_bytes)));
+        let held_bytes = granted_bytes
+            .saturating_sub(beyond(booked_bytes(report).min(report.max_capacity_bytes).max(granted_bytes)));
         let most_bytes = account.map_or(room_bytes(report), |it| it.most_held_bytes);
         let is_cut = held_bytes < granted_bytes && member.capacity_bytes > 0;
         let most_bytes =

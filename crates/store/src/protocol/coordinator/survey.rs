@@ -126,7 +126,9 @@ impl Survey {
             for gone in books.abandoned.extract_if(.., |it| jobs.contains(&it.job)) {
                 books.used_bytes = books.used_bytes.saturating_sub(gone.used_bytes);
                 books.others_held_bytes = books.others_held_bytes.saturating_sub(gone.held_bytes);
-                books.free_bytes += gone.used_bytes + gone.held_bytes;
+                let freed_bytes = gone.used_bytes + gone.held_bytes;
+                books.free_bytes += freed_bytes.saturating_sub(books.overbooked_bytes);
+                books.overbooked_bytes = books.overbooked_bytes.saturating_sub(freed_bytes);
                 for (against, bytes) in &mut books.kept {
                     *bytes = bytes.saturating_sub(gone.kept.get(against).copied().unwrap_or(0));
                 }

@@ -1,9 +1,11 @@
 //! Without standbys the lenders check only their free memory. The jobs must then keep to what the whole cluster could repair.
 
+use std::time::Duration;
+
 use farside_wire::control::Command;
 use farside_wire::{JobId, SLAB_UNIT_BYTES};
 
-use super::Cluster;
+use super::{Cluster, Job};
 use crate::protocol::{Config, Placement};
 
 const UNEQUAL: [(usize, u64); 5] = [(0, 128), (1, 128), (2, 48), (3, 48), (4, 48)];
@@ -193,4 +195,63 @@ fn an_abandoned_heap_is_taken_only_for_a_request_that_is_granted_whenever_a_riva
         takings += u32::from(was_taken);
     }
     assert!((1..2000).contains(&takings), "{takings}");
+}
+
+/// An abandoned job has 20 units, and the first job asks for `slabs` of five.
+fn cluster_with_a_taker(seed: u64, lenders: usize, slabs: usize) -> (Cluster, impl Fn(&Cluster) -> bool) {
+    let mut cluster = Cluster::new(seed, &Vec::from_iter((0..lenders).map(|host| (host, 60))), 3, 1);
+    cluster.configure(|config| Config { unreachable_timeout: Duration::from_secs(5), ..config });
+    assert!(cluster.take(2, &[4; 5]));
+    let abandoned = cluster.jobs.pop().unwrap().id;
+    cluster.lenders.iter_mut().for_each(|it| it.ledger.as_mut().unwrap().set_abandoned([abandoned].into()));
+    cluster.jobs[0].coordinator.handle_reserve(0, &vec![5 * SLAB_UNIT_BYTES; slabs], Placement::new(0));
+    cluster.jobs[0].is_reserving = true;
+    (cluster, move |it: &Cluster| it.living().any(|(_, ledger)| ledger.stock(abandoned).was_reclaimed))
+}
+
+fn lose_a_lender_during_a_forfeit(lenders: usize, slabs: usize) {
+    for seed in 0..50 {
+        let (mut cluster, was_taken) = cluster_with_a_taker(seed, lenders, slabs);
+        cluster.run_until("taken", was_taken);
+        cluster.lenders[0].ledger = None;
+        cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+        assert_eq!(cluster.jobs[0].refusals, 0, "taken in vain on {lenders} lenders, seed {seed}");
+    }
+}
+
+#[test]
+fn an_allocation_that_has_taken_a_heap_is_granted_although_a_lender_dies_just_then() {
+    for (lenders, slabs) in [(3, 10), (4, 16), (5, 22)] {
+        lose_a_lender_during_a_forfeit(lenders, slabs);
+    }
+}
+
+#[test]
+#[should_panic = "taken in vain"]
+fn so_it_is_if_that_leaves_a_single_host() {
+    lose_a_lender_during_a_forfeit(2, 10);
+}
+
+#[test]
+fn a_job_that_is_paused_until_its_lock_lapses_takes_no_heap_in_vain() {
+    for seed in 0..50 {
+        let (mut cluster, was_taken) = cluster_with_a_taker(seed, 3, 10);
+        let is_about_to =
+            |job: &Job| job.sessions.values().flat_map(|it| &it.commands).any(|it| matches!(it, Command::Forfeit(_)));
+        while !is_about_to(&cluster.jobs[0]) {
+            cluster.step();
+            cluster.jobs[0].step(cluster.now, &cluster.lenders);
+            assert!(!was_taken(&cluster));
+        }
+        let paused = cluster.jobs.remove(0);
+        cluster
+            .lenders
+            .iter_mut()
+            .flat_map(|it| &mut it.ledger)
+            .for_each(|it| _ = it.silent_jobs(Duration::ZERO, Duration::ZERO));
+        assert!(cluster.take(0, &[5; 4]));
+        cluster.jobs.insert(0, paused);
+        cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+        assert!(!was_taken(&cluster), "seed {seed}");
+    }
 }
