@@ -203,6 +203,21 @@ fn so_they_are_where_rustc_inlines_less() {
 }
 
 #[test]
+fn and_in_the_dev_profile() {
+    check(
+        "powers",
+        "unset CARGO_INCREMENTAL; $CARGO install -q --debug --path . --root . 2> log; cp bin/powers ../out/job",
+    );
+}
+
+#[test]
+fn rusts_max_and_min_give_the_stock_builds_zero() {
+    for option in ["", "--debug"] {
+        check("zeros", &format!("$CARGO install -q {option} --path . --root . 2> log; cp bin/zeros ../out/job"));
+    }
+}
+
+#[test]
 fn a_recursion_gains_no_variables_that_rustc_keeps_apart() {
     // Under `incremental` each module is a unit of its own. A profiling run has larger frames.
     for incremental in [0, 1] {

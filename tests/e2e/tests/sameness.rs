@@ -36,6 +36,15 @@ fn arithmetic_rounds_as_in_its_own_file_wherever_it_is_inlined() {
     }
 }
 
+#[test]
+fn the_greater_of_two_zeros_is_the_stock_builds() {
+    for flags in ["-O0", "-O2", "-Oz", "-O3 -march=native", "-O3 -march=native -flto=thin"] {
+        let program = Program::compile("same/zeros.c", &Vec::from_iter(flags.split(' ').chain(["-lm"])));
+        println!("{flags}");
+        assert_same_as_stock(&program, &["20000"], &["150000"]);
+    }
+}
+
 const AUDITED: [[&str; 2]; 2] = [["200000", "500000"], ["600000", "3000"]];
 
 #[test]

@@ -165,6 +165,11 @@ impl Builder {
         Value(ffi!(LLVMBuildICmp(self.0, predicate, left.0, right.0, UNNAMED)))
     }
 
+    /// The same for floating-point numbers.
+    pub fn compare_floats(&self, predicate: llvm_sys::LLVMRealPredicate, left: Value, right: Value) -> Value {
+        Value(ffi!(LLVMBuildFCmp(self.0, predicate, left.0, right.0, UNNAMED)))
+    }
+
     /// One of two values.
     pub fn select(&self, condition: Value, yes: Value, no: Value) -> Value {
         Value(ffi!(LLVMBuildSelect(self.0, condition.0, yes.0, no.0, UNNAMED)))

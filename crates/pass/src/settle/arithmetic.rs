@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 
+use super::extremes;
 use crate::ir::{Builder, Function, Opcode, Unit, Value};
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
@@ -23,6 +24,7 @@ const INEXACT: &[&str] = &[
 
 /// Returns whether there was anything to settle.
 pub fn settle(unit: Unit) -> bool {
+    let had_extremes = extremes::settle(unit);
     let calls: Vec<_> = unit.definitions().into_iter().flat_map(open_calls).collect();
     for &call in &calls {
         let callee = call.callee().expect("a direct call");
@@ -31,12 +33,13 @@ pub fn settle(unit: Unit) -> bool {
             None => settle_library_call(call, callee),
         }
     }
-    !calls.is_empty()
+    had_extremes || !calls.is_empty()
 }
 
 /// Keeps LLVM from computing any open call, or any vector of them, until the module is next written. Unlike [`settle`], it leaves them
-/// the same in the eyes of the vectoriser and the unroller.
+/// the same in the eyes of the vectoriser and the unroller. But [`extremes`] are settled, as vectorising changes those.
 pub fn forbid_folding(unit: Unit) {
+    extremes::settle(unit);
     let calls: Vec<_> = unit.definitions().into_iter().flat_map(open_calls).collect();
     // It calls each vector form, so that no pass drops their declarations before the vectoriser needs them.
     let anchor = unit.add_function(ANCHOR, unit.void().function(&[]));
@@ -59,11 +62,11 @@ pub fn forbid_folding(unit: Unit) {
     }
 }
 
-/// The calls whose last bit depends on what LLVM knows.
+/// The calls whose last bit or sign depends on what LLVM knows.
 pub fn open_calls(function: Function) -> Vec<Value> {
     let is_open = |call: &Value| {
         let name = call.callee().map(Function::name).unwrap_or_default();
-        name.starts_with(MULTIPLY_ADD) || is_inexact(&name)
+        name.starts_with(MULTIPLY_ADD) || is_inexact(&name) || extremes::is_open(*call)
     };
     function.instructions().into_iter().filter(is_open).collect()
 }

@@ -6,6 +6,7 @@
 //! and taken to have succeeded. A second link inlines more than the stock build, so all are settled before it begins.
 
 mod arithmetic;
+mod extremes;
 mod folded;
 mod licence;
 mod private;
