@@ -337,6 +337,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Tuning binds to the new functions of an upgraded library](bugs/tuning-binds-to-an-upgraded-library.md)
 - [Tuning missed other upgrades of a library](bugs/tuning-misses-other-upgrades.md)
 - [Once tuned, `fmax` and Rust's `max` gave the other zero](bugs/tuned-max-gives-the-other-zero.md)
+- [Once tuned, `memcmp` returned another value](bugs/tuned-memcmp-returns-another-value.md)
 - [The constructors of an archive's members ran in another order](bugs/archive-members-constructors-run-in-another-order.md)
 - [With thin archives, another definition was linked](bugs/thin-archives-link-another-definition.md)
 - [`--as-needed` kept a library that the stock link drops](bugs/as-needed-keeps-a-library-that-stock-drops.md)

@@ -45,6 +45,16 @@ fn the_greater_of_two_zeros_is_the_stock_builds() {
     }
 }
 
+#[test]
+fn comparisons_return_the_stock_builds_values() {
+    let other = root().join("tests/programs/same/differences_other.c");
+    for flag in ["-O0", "-O2", "-Os", "-flto=thin"] {
+        println!("{flag}");
+        let program = Program::compile("same/differences.c", &[other.to_str().unwrap(), flag]);
+        assert_same_as_stock(&program, &["1000000", "200000"], &["7000000", "1000"]);
+    }
+}
+
 const AUDITED: [[&str; 2]; 2] = [["200000", "500000"], ["600000", "3000"]];
 
 #[test]

@@ -11,6 +11,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::arithmetic::{self, open_calls};
+use super::comparisons;
 use crate::analysis::loops::Loops;
 use crate::ir::{Function, Unit};
 use crate::module::{LlvmError, Module};
@@ -28,7 +29,11 @@ type Bodies = HashMap<String, String>;
 
 /// Whether a module has a call that later passes might fold.
 pub fn has_open_calls(module: &Module) -> bool {
-    module.unit().definitions().into_iter().any(|function| !function.is_imported() && !open_calls(function).is_empty())
+    module.unit().definitions().into_iter().any(|function| !function.is_imported() && is_open(function))
+}
+
+fn is_open(function: Function) -> bool {
+    !open_calls(function).is_empty() || function.instructions().into_iter().any(comparisons::is_open)
 }
 
 /// A file's `bitcode`, with all that `passes` fold; or none if they fold nothing that matters. They are clang's remaining passes.
@@ -50,7 +55,7 @@ pub fn with_folded_calls(bitcode: &[u8], passes: &str) -> Result<Option<Vec<u8>>
 /// The functions of a module in which the `passes` of a link with LTO fold something.
 pub fn folded_by_link(bitcode: &[u8], passes: &str) -> Result<HashSet<String>, LlvmError> {
     let module = Module::parse(bitcode)?;
-    if module.unit().definitions().into_iter().all(|function| open_calls(function).is_empty()) {
+    if !module.unit().definitions().into_iter().any(is_open) {
         return Ok(HashSet::new());
     }
     let before = module.function_names();
@@ -70,6 +75,7 @@ fn compare(
     let stock = replay(module, passes, &is_wanted)?;
     let (whole, stock) = (stock.to_bitcode(), bodies(stock));
     let unfolded = Module::parse(bitcode)?;
+    comparisons::forbid_folding(unfolded.unit());
     arithmetic::forbid_folding(unfolded.unit());
     let unfolded = bodies(replay(unfolded, passes, is_wanted)?);
     let folded = stock.keys().filter(|&name| stock.get(name) != unfolded.get(name)).cloned().collect();
@@ -77,7 +83,7 @@ fn compare(
 }
 
 fn may_fold(function: Function) -> bool {
-    !function.is_imported() && function.attribute("optnone").is_none() && !open_calls(function).is_empty()
+    !function.is_imported() && function.attribute("optnone").is_none() && is_open(function)
 }
 
 /// The functions with open calls, and all that they call.
@@ -115,6 +121,7 @@ pub fn replay(module: Module, passes: &str, is_wanted: impl Fn(&str) -> bool) ->
 fn bodies(module: Module) -> Bodies {
     module.unit().function(arithmetic::ANCHOR).into_iter().for_each(Function::erase);
     arithmetic::settle(module.unit());
+    comparisons::settle(&module);
     module.strip_debug_information();
     let without_numbers = |definition: &str| {
         let words = definition.split("\n}\n").next().unwrap_or_default().split_whitespace();

@@ -6,6 +6,7 @@
 //! and taken to have succeeded. A second link inlines more than the stock build, so all are settled before it begins.
 
 mod arithmetic;
+mod comparisons;
 mod extremes;
 mod folded;
 mod licence;
@@ -30,6 +31,7 @@ const CXX_PERSONALITY: &str = "__gxx_personality_v0";
 /// [in the module](with_folded_calls) already.
 pub fn settle(module: &Module) -> bool {
     arithmetic::settle(module.unit())
+        | comparisons::settle(module)
         | licence::withhold_from_callees(module)
         | threads::settle(module)
         | settle_allocations(module)
