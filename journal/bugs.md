@@ -49,6 +49,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A new agent forgot a cancellation, and a background script](bugs/new-agent-forgets-a-cancellation.md)
 - [Jobs started unlisted while etcd was full](bugs/full-etcd-starts-unlisted-jobs.md)
 - [A job was admitted before a restored etcd had caught up](bugs/job-admitted-before-etcd-has-caught-up.md)
+- [A restored etcd revived a replaced job](bugs/restored-etcd-revives-a-replaced-job.md)
+- [`cancel` missed a step with a `farside run` of its own](bugs/cancel-misses-a-nested-run.md)
+- [A cancelled pipeline published a partial result](bugs/cancel-publishes-partial-results.md)
+- [A background subshell leaves its job](bugs/background-subshell-leaves-its-job.md)
 - [A lone lender in an emptied etcd was ready](bugs/lone-lender-in-an-emptied-etcd-is-ready.md)
 - [A rerun went on beside a job that etcd had lost](bugs/rerun-goes-on-beside-an-unlisted-job.md)
 - [`drain --forget` with a wrong secret removed a living lender](bugs/forget-with-a-wrong-secret-unlists-a-living-lender.md)
@@ -370,6 +374,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 ## Stock programs did not run as they are
 
 - [A rehearsal keeps an orphan alive](bugs/rehearsal-keeps-an-orphan-alive.md)
+- [A rehearsal ignores a background step's peak](bugs/rehearsal-ignores-a-background-steps-peak.md)
 - [A confined child dies at a call that its filter allows](bugs/confined-child-dies-at-munmap.md)
 - [`MADV_HUGEPAGE` trips a forked child's filter](bugs/childs-huge-page-advice-trips-its-filter.md)
 - [Short commands halve a job's budget](bugs/short-commands-halve-a-jobs-budget.md)

@@ -11,3 +11,4 @@
 - **Wrong guess:** the calls to absentees alone. With those bounded, the load average fell from 1,200 to 330, and it still stopped at 600. With the lease kept, 1,000 came up in 40 s on about three free cores, although 1,234 renewals failed.
 - **Open:** in a second run, at a load average of 130 on 32 cores, the ninth hundred was not up within 40 s. The cause was not traced. Each join still costs every lender an event, and leases that do lapse are written again.
   On the same machine when quiet, at e7b1a234, all 1,000 came up, and a job was right through a lender's death.
+  `tests/bugs/large-cluster-keeps-etcd-behind` gives it three cores; on a busy machine the seventh hundred did not come up.
