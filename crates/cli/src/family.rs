@@ -9,13 +9,25 @@ pub fn all() -> impl Iterator<Item = u32> {
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
+fn parent_of(pid: u32) -> Option<u32> {
+    let status = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
+    String::from_utf8_lossy(&status).rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()
+}
+
+/// Puts each process after its ancestors.
+pub fn sort_by_descent(pids: &mut [u32]) {
+    pids.sort_by_cached_key(|&pid| std::iter::successors(Some(pid), |&pid| parent_of(pid)).count());
+}
+
+/// The process group that `leader` has founded.
+pub fn group_of(leader: u32) -> Vec<u32> {
+    // SAFETY: it takes and returns integers.
+    all().filter(|pid| unsafe { libc::getpgid(pid.cast_signed()) } == leader.cast_signed()).collect()
+}
+
 /// The processes that descend from `roots`, after those. It leaves out each that `belongs` denies, with its descendants.
 pub fn family_of(roots: Vec<u32>, belongs: impl Fn(u32) -> bool) -> Vec<u32> {
-    let with_parent = |pid| -> Option<(u32, u32)> {
-        let status = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
-        Some((pid, String::from_utf8_lossy(&status).rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()?))
-    };
-    let all = all().filter_map(with_parent);
+    let all = all().filter_map(|pid| Some((pid, parent_of(pid)?)));
     let mut others: Vec<_> = all.filter(|(pid, _)| !roots.contains(pid)).collect();
     let mut family = roots;
     while let Some(at) = others.iter().position(|(_, parent)| family.contains(parent)) {

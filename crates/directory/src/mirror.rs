@@ -1,6 +1,6 @@
 //! A local copy of all signed keys under a prefix, kept current by a watch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -100,19 +100,38 @@ pub struct JobWatch {
     entries: BTreeMap<JobId, Vec<u8>>,
     /// Likewise the order to end it, with the time at which that runs out.
     cancellations: BTreeMap<JobId, (Vec<u8>, Instant)>,
+    /// Those of them that had no lease at the last look.
+    silent: BTreeSet<JobId>,
+    /// The latest that were cancelled, or given up while they were silent, with their orders. They may yet wake.
+    ended: VecDeque<(JobId, Option<Vec<u8>>)>,
     relisting: Option<JoinHandle<()>>,
 }
 
+const MOST_ENDED: usize = 1024;
+
 impl JobWatch {
     pub(crate) fn new(runtime: Handle, connection: Connection, mirror: Mirror) -> Self {
-        Self { runtime, connection, mirror, entries: BTreeMap::new(), cancellations: BTreeMap::new(), relisting: None }
+        let (entries, cancellations, silent, ended) = Default::default();
+        Self { runtime, connection, mirror, entries, cancellations, silent, ended, relisting: None }
     }
 
     /// Remembers the entries and the cancellations of these jobs, and writes back those that etcd has lost. A job that is silent cannot do so itself.
+    ///
+    /// If one that was ended from outside is listed again, so is its end.
     pub fn keep_listed(&mut self, jobs: &BTreeSet<JobId>) {
+        let Some(entries) = &*self.mirror.borrow() else { return };
+        for (job, _) in self.entries.extract_if(.., |&job, _| entries.contains_key(&records::exit_key(job))) {
+            let order = entries.get(&records::cancel_key(job)).cloned();
+            self.ended.extend((order.is_some() || self.silent.contains(&job)).then_some((job, order)));
+        }
+        self.ended.drain(..self.ended.len().saturating_sub(MOST_ENDED));
+        let revived = self.ended.iter().filter(|&&(job, _)| {
+            entries.contains_key(&records::started_key(job)) && !entries.contains_key(&records::exit_key(job))
+        });
+        let revived = BTreeMap::from_iter(revived.cloned());
+        self.silent = jobs.iter().copied().filter(|&job| !entries.contains_key(&records::job_key(job))).collect();
         self.entries.retain(|job, _| jobs.contains(job));
         self.cancellations.retain(|job, (_, until)| jobs.contains(job) && Instant::now() < *until);
-        let Some(entries) = &*self.mirror.borrow() else { return };
         let (mut lost, mut lost_orders) = (Vec::new(), Vec::new());
         for &job in jobs.iter().filter(|&&job| !entries.contains_key(&records::exit_key(job))) {
             match entries.get(&records::started_key(job)) {
@@ -127,11 +146,18 @@ impl JobWatch {
                 (None, known) => lost_orders.extend(known.map(|known| (job, known.clone()))),
             }
         }
-        if lost.len() + lost_orders.len() > 0 && self.relisting.as_ref().is_none_or(JoinHandle::is_finished) {
+        let until = Instant::now() + exits::EXIT_NOTICE_TIME;
+        lost_orders.extend(revived.iter().filter_map(|(&job, order)| Some((job, (order.clone()?, until)))));
+        if lost.len() + lost_orders.len() + revived.len() > 0
+            && self.relisting.as_ref().is_none_or(JoinHandle::is_finished)
+        {
             let connection = self.connection.clone();
             self.relisting = Some(self.runtime.spawn(async move {
                 for (job, (order, until)) in lost_orders {
                     let _ = cancel_again(&connection, job, &order, until).await;
+                }
+                for job in revived.into_keys() {
+                    let _ = exits::announce_exit(connection.clone(), job).await;
                 }
                 relist(connection, lost).await;
             }));

@@ -131,3 +131,54 @@ fn a_rerun_takes_over_the_port_of_its_metrics() {
     TcpStream::connect(address).unwrap();
     rerun.finish().success();
 }
+
+/// With so many pipelines, the first feed has ended long before the last has had its signal.
+#[test]
+fn no_process_of_a_cancelled_job_takes_anothers_end_for_the_end_of_its_input() {
+    let script =
+        "for part in $(seq 32); do sh -c 'echo ready >&2; exec sleep 900' | { read _; echo published; } & done; wait";
+    let cluster = Cluster::start(2, "64MiB");
+    for grace in ["--grace=0", "--grace=30s"].repeat(3) {
+        let job = cluster.run(&["--local-memory=512MiB", NIGHTLY[1]], "bash").args(["-c", script]).start();
+        wait_until("all feeds", || job.stderr().matches("ready").count() >= 32);
+        cluster.farside(&["cancel", grace, "nightly"]).success();
+        assert_ends(job, "has cancelled this job");
+    }
+}
+
+#[test]
+fn a_step_with_a_farside_run_of_its_own_is_cancelled_too() {
+    let cluster = Cluster::start(2, "64MiB");
+    let script = "farside run --local-memory=48MiB sh -c 'echo $$; echo ready >&2; exec sleep 900'; echo published";
+    let job = cluster.run(&["--local-memory=96MiB", NIGHTLY[1]], "bash").args(["-c", script]).start();
+    job.wait_for_output("ready");
+    cluster.farside(&["cancel", "nightly"]).success();
+    let left = Some(job.stdout().trim().parse().unwrap()).filter(|&pid| farside_e2e::is_alive(pid));
+    assert_eq!(left.inspect(|&pid| signal(pid, Signal::KILL)), None);
+}
+
+/// First the lenders remember it, and then only the rerun does.
+#[test]
+fn a_replaced_job_ends_when_it_wakes_although_etcd_has_lost_its_data_meanwhile() {
+    for is_rerun_over in [true, false] {
+        let mut cluster = Cluster::start(2, "64MiB");
+        let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], "--reserve=8MiB"]);
+        let resume = suspend(&cluster, &old);
+        // Otherwise the order would wait in the agent's socket.
+        cluster.etcd.kill();
+        cluster.etcd.restart().unwrap();
+        let mut rerun = Some(script(&cluster, &NIGHTLY));
+        (0..2).for_each(|lender| cluster.process(lender).wait_for_output("took a job's memory"));
+        match rerun.take_if(|_| is_rerun_over) {
+            Some(rerun) => _ = rerun.finish().success(),
+            None => (0..2).for_each(|lender| cluster.restart(lender)),
+        }
+        cluster.wipe_etcd();
+        wait_until("the others to register", || {
+            let has_note = rerun.is_none() || cluster.directory().reruns("nightly").is_ok_and(|it| !it.is_empty());
+            has_note && cluster.directory().members().is_ok_and(|it| it.len() == 2)
+        });
+        resume();
+        assert_ends(old, "this job");
+    }
+}

@@ -30,7 +30,7 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
     let JobRecord { id: job, pid, .. } = *record;
     let (mut watch, reason) = (directory.watch_cancellation(job), Reason::default());
     let shared_reason = Arc::clone(&reason);
-    let signal = move |signal| locals.signal_with_the_others(signal);
+    let signal = move |signal| locals.signal_with_the_others(pid, signal);
     thread::spawn(move || {
         let (mut obeyed, mut kill_at) = audience.cancellation().unzip();
         while kill_at.is_none_or(|at| now() < at) {

@@ -40,7 +40,7 @@ pub enum Key {
     Unfreed(JobId),
     /// The heap in which an agent saves those of local children. It ends with that agent.
     Proxy(JobId),
-    /// A descendant that is no part of the job, with its process.
+    /// A descendant that is no part of the job, and why, with its process.
     Seceded(u32),
     Figures,
     /// The order that is being obeyed, and when to kill.

@@ -194,10 +194,21 @@ impl Vigil {
 
     fn fate(&self) -> Result<Option<Fate>, Error> {
         let own = self.listing.record();
+        // An etcd that has been restored or emptied lacks this job's own word.
+        if let Some(name) = &own.replaces
+            && !self
+                .directory
+                .reruns(name)?
+                .iter()
+                .any(|it| it.owner == own.owner && it.submitted_at >= own.submitted_at)
+        {
+            // A full etcd must not keep the job from its fate.
+            let _ = self.directory.note_rerun(&own);
+        }
         let reruns = [self.directory.reruns(&own.name)?, self.directory.reruns(&own.id.to_string())?].concat();
         // An etcd that is restored from a backup brings old reruns back. Only the clocks tell those.
         let is_later = |new: &JobRecord| !self.earlier_reruns.contains(&new.id) && new.submitted_at >= own.submitted_at;
-        Ok(match reruns.iter().find(|new| is_later(new) && is_meant(&own, new)) {
+        Ok(match reruns.iter().find(|new| new.id != own.id && is_later(new) && is_meant(&own, new)) {
             Some(new) => Some(Fate::Replaced(canceller(new))),
             None => self.directory.has_exited(own.id)?.then_some(Fate::Forgotten),
         })

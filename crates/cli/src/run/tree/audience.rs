@@ -168,8 +168,8 @@ impl Audience {
         Some(is_done)
     }
 
-    /// It fails only for those that have ended already.
-    pub fn signal(&self, signal: Signal) {
-        self.state().processes.values().for_each(|process| _ = pidfd_send_signal(process, signal));
+    /// Does nothing if that process has ended.
+    pub(super) fn signal(&self, pid: u32, signal: Signal) {
+        self.state().processes.get(&pid).map(|process| pidfd_send_signal(process, signal));
     }
 }

@@ -38,13 +38,13 @@ impl Ender {
             ending.wait_for(Step::FirstIsDone, WINDING_UP_TIME);
             ending.wait_for(Step::Offered, PRINTING_TIME);
             let mut stopped = Vec::new();
-            locals.stop_all_but(pid, &mut stopped);
+            locals.stop_all_but(|| vec![pid], &mut stopped);
             ending.take(Step::OthersAreStopped);
             if !has_ended(&first, Some(EXITING_TIME)) {
                 let _ = pidfd_send_signal(&first, Signal::KILL);
             }
             // It may have started more meanwhile.
-            locals.stop_all_but(pid, &mut stopped);
+            locals.stop_all_but(|| vec![pid], &mut stopped);
             family::signal(&stopped, Signal::KILL);
         });
         Self { ending, thread: Some(thread), is_settled }

@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 
 use farside_launch::Commons;
 use farside_launch::memory::{process_bytes, process_sizes};
-use rustix::process::{Pid, Signal, test_kill_process};
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process};
+use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
 use crate::family::{self, family_of};
 use crate::run::mark::Mark;
 use crate::run::notebook::{Key, Notebook, Pages};
 use crate::run::processes::{handle_of, has_ended};
+use crate::run::watch::stopping::is_stopped;
 use crate::values::show_size;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -23,12 +25,22 @@ const PAUSE_FACTOR: u32 = 20;
 /// One that has this fraction of the budget is named, unless it is small anyway.
 const LARGE_DIVISOR: u64 = 16;
 const SMALL_BYTES: u64 = 32 << 20;
+/// A process's other threads run on until one has taken the signal. But some never stop, as the parent of a `vfork`.
+const STOPPING_TIME: Duration = Duration::from_millis(500);
+
+/// Why a descendant is outside the job's budget.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outsider {
+    /// A shell may start a logger before it becomes `farside run`.
+    TheCallers,
+    /// It has become a job of its own. If this job is cancelled or has to end, so does that.
+    InnerJob,
+}
 
 pub struct Locals {
     audience: Audience,
     mark: Mark,
-    /// Those that have become jobs of their own, and the caller's: a shell may start a logger before it becomes `farside run`.
-    seceded: Mutex<Vec<(u32, Arc<OwnedFd>)>>,
+    seceded: Mutex<Vec<(u32, Arc<OwnedFd>, Outsider)>>,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
     notebook: Notebook,
@@ -37,7 +49,7 @@ pub struct Locals {
 impl Locals {
     pub fn new(audience: Audience, mark: Mark, pages: &mut Pages, notebook: Notebook) -> Arc<Self> {
         let seceded = pages.keys().into_iter().filter_map(|key| match key {
-            Key::Seceded(pid) => Some((pid, Arc::new(pages.take::<()>(key)?.1.next()?))),
+            Key::Seceded(pid) => pages.take(key).and_then(|(why, mut files)| Some((pid, Arc::new(files.next()?), why))),
             _ => None,
         });
         let (bytes, further_bytes) = Default::default();
@@ -47,14 +59,14 @@ impl Locals {
     /// Call it before the program starts.
     pub fn leave_out_the_callers(&self) {
         for pid in family_of(self.audience.pids(), |_| true).split_off(self.audience.pids().len()) {
-            handle_of(pid).into_iter().for_each(|process| self.leave_out(pid, Arc::new(process)));
+            handle_of(pid).into_iter().for_each(|process| self.leave_out(pid, Arc::new(process), Outsider::TheCallers));
         }
     }
 
     /// Leaves a process and its descendants out of the job.
-    pub(super) fn leave_out(&self, pid: u32, process: Arc<OwnedFd>) {
-        self.notebook.write(Key::Seceded(pid), &(), &[process.as_fd()]);
-        self.seceded().push((pid, process));
+    pub(super) fn leave_out(&self, pid: u32, process: Arc<OwnedFd>, why: Outsider) {
+        self.notebook.write(Key::Seceded(pid), &why, &[process.as_fd()]);
+        self.seceded().push((pid, process, why));
     }
 
     /// What they had at the last look.
@@ -73,25 +85,47 @@ impl Locals {
         self.audience.pids().into_iter().filter_map(sizes).map(|[all, part]| all.saturating_sub(part)).sum()
     }
 
-    fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>)>> {
+    fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>, Outsider)>> {
         self.seceded.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Signals them and all the job's other processes.
-    pub fn signal_with_the_others(&self, signal: Signal) {
-        // They are found first, while their parents live.
-        let pids = self.find_with_orphans();
-        for signal in [signal, Signal::CONT] {
-            self.audience.signal(signal);
-            family::signal(&pids, signal);
+    /// Signals all the job's processes as if at one instant: none may take another's end for the end of its input.
+    ///
+    /// So they are stopped meanwhile. But a caller such as `su` would stop with the `first`, so that is spared if it can be.
+    pub fn signal_with_the_others(&self, first: u32, signal: Signal) {
+        let (group, all) = (family::group_of(first), self.all());
+        // The end of a group's leader would bring SIGHUP on a group that has stopped members.
+        let is_ours = !group.is_empty() && group.iter().all(|&pid| all.contains(&pid) || !can_be_ended(pid));
+        let leader = Pid::from_raw(first.cast_signed()).filter(|leader| is_ours && !leader.is_init());
+        let spared = || match leader {
+            Some(_) => family::group_of(first),
+            None => Vec::from_iter((group.is_empty() || first == 1).then_some(first)),
+        };
+        let (mut stopped, began) = (Vec::new(), Instant::now());
+        self.stop_all_but(spared, &mut stopped);
+        while began.elapsed() < STOPPING_TIME && stopped.iter().any(|&pid| !is_stopped(pid) && can_be_ended(pid)) {
+            std::thread::sleep(STOPPING_TIME / 100);
         }
+        stopped.reverse();
+        // Any other signal waits until its process is continued.
+        let (early, late) = if signal == Signal::KILL { (Signal::STOP, signal) } else { (signal, Signal::CONT) };
+        family::signal(&stopped, early);
+        let signal_the_spared = |signal| match leader {
+            Some(leader) => _ = kill_process_group(leader, signal),
+            None if stopped.contains(&first) => {}
+            None => self.audience.signal(first, signal),
+        };
+        signal_the_spared(signal);
+        family::signal(&stopped, late);
+        signal_the_spared(Signal::CONT);
     }
 
-    /// Stops all the job's processes but one, however fast they fork, and adds them to those that are `stopped`.
-    pub(super) fn stop_all_but(&self, spared: u32, stopped: &mut Vec<u32>) {
+    /// Stops all the job's processes but the `spared`, however fast they fork, and adds them to those that are `stopped`, parents first.
+    pub(super) fn stop_all_but(&self, spared: impl Fn() -> Vec<u32>, stopped: &mut Vec<u32>) {
         loop {
-            let mut running = [self.audience.pids(), self.find_with_orphans()].concat();
-            running.retain(|&pid| pid != spared && !stopped.contains(&pid) && can_be_ended(pid));
+            let (mut running, spared) = (self.all(), spared());
+            running.retain(|&pid| !spared.contains(&pid) && !stopped.contains(&pid) && can_be_ended(pid));
+            family::sort_by_descent(&mut running);
             if running.is_empty() {
                 // One may have ended before it could be stopped, and a stranger may soon have its id.
                 return stopped.retain(|&pid| can_be_ended(pid));
@@ -106,19 +140,33 @@ impl Locals {
         self.find_with_orphans().into_iter().any(can_be_ended)
     }
 
+    /// With those that have seats, and those of inner jobs.
+    fn all(&self) -> Vec<u32> {
+        [self.audience.pids(), self.find_with_orphans()].concat()
+    }
+
     /// Anybody could wear the job's mark. That earns it the job's signals, but no part of the budget.
     fn find_with_orphans(&self) -> Vec<u32> {
-        self.find(family::all().filter(|&pid| self.mark.is_on(pid)))
+        let mut marks = vec![self.mark];
+        marks.extend(
+            self.seceded()
+                .iter()
+                .filter(|it| it.2 == Outsider::InnerJob)
+                .filter_map(|(pid, process, _)| Mark::on(*pid).filter(|_| !has_ended(process, Some(Duration::ZERO)))),
+        );
+        self.find(family::all().filter(|&pid| Mark::on(pid).is_some_and(|it| marks.contains(&it))), true)
     }
 
     /// Those of `known` that belong here, and all that descend from them or from a process with a seat.
-    fn find(&self, known: impl IntoIterator<Item = u32>) -> Vec<u32> {
-        for (pid, _) in self.seceded().extract_if(.., |(_, process)| has_ended(process, Some(Duration::ZERO))) {
+    fn find(&self, known: impl IntoIterator<Item = u32>, with_inner_jobs: bool) -> Vec<u32> {
+        for (pid, ..) in self.seceded().extract_if(.., |(_, process, _)| has_ended(process, Some(Duration::ZERO))) {
             self.notebook.erase(Key::Seceded(pid));
         }
         // The first process of a container adopts its own agent.
         let belongs = |pid| {
-            pid != std::process::id() && self.seceded().iter().all(|it| it.0 != pid) && !family::runs_farside(pid)
+            let is_outside =
+                self.seceded().iter().any(|it| it.0 == pid && !(with_inner_jobs && it.2 == Outsider::InnerJob));
+            pid != std::process::id() && !is_outside && !family::runs_farside(pid)
         };
         let seated = self.audience.pids();
         let unseated = known.into_iter().filter(|&pid| !seated.contains(&pid) && belongs(pid));
@@ -131,7 +179,8 @@ impl Locals {
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
-                let (start, pids) = (Instant::now(), if commons.has_spawned() { self.find([]) } else { Vec::new() });
+                let (start, pids) =
+                    (Instant::now(), if commons.has_spawned() { self.find([], false) } else { Vec::new() });
                 let size = |pid| {
                     let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
@@ -178,7 +227,7 @@ mod tests {
         has_ended(&handle_of(stopped[0]).unwrap(), None);
         let (mut pages, mark) = (Pages::default(), Mark::of(farside_directory::new_job_id().unwrap()));
         let audience = Audience::new(&pages, Notebook::default());
-        Locals::new(audience, mark, &mut pages, Notebook::default()).stop_all_but(0, &mut stopped);
+        Locals::new(audience, mark, &mut pages, Notebook::default()).stop_all_but(Vec::new, &mut stopped);
         children[1].kill().unwrap();
         assert_eq!(stopped, [children[1].id()]);
         children.iter_mut().for_each(|child| _ = child.wait());

@@ -328,7 +328,7 @@ impl Tree {
     fn retire(&mut self, index: usize) {
         let Some(Program { pid, process, seat, heap, .. }) = self.programs.remove(&index) else { return };
         if seat.is_seceding.load(SeqCst) {
-            self.locals.leave_out(pid, process);
+            self.locals.leave_out(pid, process, locals::Outsider::InnerJob);
         }
         // Between two of its programs, the first process is still the job's.
         let stays = index == FIRST_SEAT && !has_ended(&self.first.1, Some(Duration::ZERO));
