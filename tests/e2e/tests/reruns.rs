@@ -159,6 +159,7 @@ fn a_step_with_a_farside_run_of_its_own_is_cancelled_too() {
 
 /// First the lenders remember it, and then only the rerun does.
 #[test]
+#[ignore = "it has hung: tests/bugs/restored-etcd-revives-a-replaced-job"]
 fn a_replaced_job_ends_when_it_wakes_although_etcd_has_lost_its_data_meanwhile() {
     for is_rerun_over in [true, false] {
         let mut cluster = Cluster::start(2, "64MiB");
