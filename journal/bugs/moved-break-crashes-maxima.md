@@ -13,3 +13,4 @@
   Nor a second pager for dictated addresses, with a far mapping as its swap; that was considered, and not built. Forks, syncs, core dumps and `/proc` would each need their own care again, or would read zeros.
 - **The soak's real programs** have passed whole, as first processes and as steps. Open MPI wrote 3.8 GiB to the lenders, Julia 2.2, SBCL 0.8 and Maxima nothing; the test now demands paging of the first three.
   Of stress-ng's fourteen cases, `vm`, `mremap`, `malloc` and `memrate` paged in that run. In an earlier one the machine was short of memory, the lenders shrank, and Open MPI and Julia were refused their allocations.
+- **Why adoption does not serve such a heap,** by reading: a line's number is its offset in the far range, as are its places in a child's window and in a snapshot. The gate's filter, which cannot be changed once set, stops only calls on that range. So a bare `munmap` of an evicted low page would go unseen. Nothing was built.

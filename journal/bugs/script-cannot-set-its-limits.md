@@ -17,3 +17,4 @@
 - **A bug of that fix,** found by a test from outside: the limit stayed lifted if the target then ran a program without the runtime, as a supervisor's child does. Such an `exec` now asks the kernel. The same test has the case, and the finder's script passes.
   Reading a local process's vast limit gave too little, so only lifted ones are now corrected; another process's soft one can still be a few MiB off.
   By reading, a limit that is set in the middle of such an `exec` is still lost, and a target that cannot become far is bounded only from its next `exec`.
+- **The lost limit** now has [an expected failure](../../tests/bugs/limits-on-memory-go-wrong-at-an-exec/run), which aims at that moment and lost 231 of 1,000. No fix was tried: the target would have to announce its `exec` to the setter.

@@ -12,3 +12,5 @@
 - **Cost:** a step that has retreated runs tuned libraries as if untuned.
 - **A step that had called `sbrk`, or reserved over 8 MiB of addresses,** met the refusals too, as both woke it for good. It now [stays small](../../crates/runtime/src/job/growth.rs) until it has opened or allocated 8 MiB, and until then its blocks are the C library's.
   Its runtime may retreat while nothing has been evicted, just as such a heap is inherited whole. The test is `it_is_still_small_with_a_break_or_a_reservation`, seen to fail without the fix.
+- **An attempt for several threads** let the runtime retreat beside four, at a bare `fork`. Twelve runs of twelve passed while those slept, made small allocations, made stopped calls or forked. None of twelve ended within 5 s while they allocated 16 MiB,
+  probably as that waits for threads which have gone. A retreat also clears the local heap's locks, which a living thread may hold, and 46 places look at the mode without a lock. So it needs a point at which every thread is known to be outside the runtime, and there is none.

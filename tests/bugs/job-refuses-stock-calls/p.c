@@ -1,14 +1,23 @@
 // Names the calls that fail.
 #define _GNU_SOURCE
+#include <errno.h>
+#include <sched.h>
 #include <stdio.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#define MSEAL 462
 #define TRY(call) ((call) < 0 ? puts(#call), fflush(stdout) : 0)
 
 static long bare(long number, const void *first, const void *second) {
     __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(0L) : "rcx", "r11", "memory");
+    return number;
+}
+
+static long getpid_of_i386(void) {
+    long number = 20;
+    __asm__ volatile("int $0x80" : "+a"(number) : : "r8", "r9", "r10", "r11");
     return number;
 }
 
@@ -20,5 +29,8 @@ int main(void) {
     if (getpid() != parent) _exit(0);
     TRY(madvise(heap, bytes, MADV_WIPEONFORK));
     TRY(syscall(SYS_set_robust_list, list, sizeof list));
+    TRY(getpid_of_i386());
+    TRY(unshare(CLONE_FILES));
+    TRY(syscall(MSEAL, heap, bytes, 0) && errno != ENOSYS ? -1 : 0);
     TRY(bare(SYS_execve, "/bin/true", (char *[]){"true", NULL}));
 }
