@@ -414,6 +414,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A step without far memory had a job's limits](bugs/small-step-has-a-jobs-limits.md)
 - [`xargs` cut its list at other places in a job](bugs/exec-takes-more-arguments-than-stock.md)
 - [In a container, what a worker wrote over inherited memory stayed local](bugs/workers-adopt-nothing-without-mbind.md)
+- [A job of many threads and forks once took 69 MiB in a budget of 64](bugs/relay-race-exceeds-its-budget.md)
 - [Maxima aborted at its start](bugs/moved-break-crashes-maxima.md)
 - [Open MPI's ranks crashed](bugs/open-mpi-ranks-crash.md)
 - [A pool of forked workers broke when their parent changed its heap](bugs/pandas-process-pool-breaks.md)
