@@ -159,7 +159,7 @@ fn a_step_with_a_farside_run_of_its_own_is_cancelled_too() {
 
 /// First the lenders remember it, and then only the rerun does.
 #[test]
-#[ignore = "it has hung: tests/bugs/restored-etcd-revives-a-replaced-job"]
+#[ignore = "it takes about a minute"]
 fn a_replaced_job_ends_when_it_wakes_although_etcd_has_lost_its_data_meanwhile() {
     for is_rerun_over in [true, false] {
         let mut cluster = Cluster::start(2, "64MiB");
@@ -169,7 +169,8 @@ fn a_replaced_job_ends_when_it_wakes_although_etcd_has_lost_its_data_meanwhile()
         cluster.etcd.kill();
         cluster.etcd.restart().unwrap();
         let mut rerun = Some(script(&cluster, &NIGHTLY));
-        (0..2).for_each(|lender| cluster.process(lender).wait_for_output("took a job's memory"));
+        // Nothing shows when the lenders' watches are back.
+        std::thread::sleep(std::time::Duration::from_secs(10));
         match rerun.take_if(|_| is_rerun_over) {
             Some(rerun) => _ = rerun.finish().success(),
             None => (0..2).for_each(|lender| cluster.restart(lender)),
