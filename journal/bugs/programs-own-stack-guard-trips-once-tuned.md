@@ -16,3 +16,5 @@
   Any tuned frame that is larger than the stock one overruns some stack, and LLVM has no way to keep spilled registers off it. Two cures are left, and neither was tried:
   - To run only plain copies on a stack that cannot grow. Every tuned function would need one, and a program of fibers would go by page faults.
   - To run tuned frames on a stack of ours. But fibers may be copied or resumed on another thread, and collectors scan them.
+- **A probe of the first cure:** with a preloaded `farside_begin_frame` that refuses every frame, the reproducer's fiber used 80 bytes, against 376 tuned and 128 stock. So the cure may work, and is still to be built.
+  It would not help a hidden guard on the main stack, and the tests of `exits.rs` demand buffers on fibers.

@@ -88,3 +88,9 @@ fn a_symbolic_library_keeps_its_exceptions() {
         assert_prints("30", &script, false);
     }
 }
+
+#[test]
+fn a_library_that_a_script_names_is_dropped_too() {
+    let script = "main '(int)ldexp(1.5, power)' 'double ldexp(double, int); int power = 1;'";
+    assert_prints("3", &format!("{script}; $CC -Wl,--as-needed -lm main.o -o job"), true);
+}

@@ -183,7 +183,9 @@ fn leads_to(word: &Word, path: &str) -> bool {
         Word::Input(input) => input == path,
         Word::Option { name, value, .. } => {
             let file = value.strip_prefix(':').map_or_else(|| format!("lib{value}.so"), str::to_owned);
-            matches!(&**name, "l" | "library") && Path::new(path).ends_with(file)
+            // A script such as `libm.so` leads to `libm.so.6`.
+            let is_versioned = Path::new(path).with_extension("").ends_with(&file);
+            matches!(&**name, "l" | "library") && (is_versioned || Path::new(path).ends_with(file))
         }
     }
 }
