@@ -77,6 +77,14 @@ fn a_library_that_is_not_yet_needed_is_dropped() {
 }
 
 #[test]
+fn a_library_that_is_named_twice_loads_where_it_is_first_wanted() {
+    let script = "object a 'int f(void) { return 1; } int fee(void) { return 0; }'; $CC -shared a.o -o liba.so
+                  object b 'int f(void) { return 2; } int tax(void) { return 0; }'; $CC -shared b.o -o libb.so
+                  main 'f() + fee() + tax()'; $CC -L. -Wl,--as-needed,-rpath,$PWD -la main.o -lb -la -o job";
+    assert_prints("2", script, true);
+}
+
+#[test]
 fn a_symbolic_library_keeps_its_exceptions() {
     for exception in ["--dynamic-list=list", "--export-dynamic-symbol=scale"] {
         let script = format!(

@@ -117,6 +117,7 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], work: &Path) -> Opt
     let Some(own) = &ours.interface else { return Some(amended) };
     let has_list = stock.interpreter.is_none() && words.iter().any(|word| is_option(word, &["dynamic-list"]));
     if own.needed.iter().any(|name| !stock.needed.contains(name) && name != LOADER)
+        || loaded_too_soon(own, stock).next().is_some()
         || has_list && stock.replaceable != own.replaceable
     {
         return None;
@@ -149,13 +150,30 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], work: &Path) -> Opt
     Some(amended)
 }
 
-/// Drops the libraries that only lld has kept, and a `-Bsymbolic` that only lld lets override a list of exceptions. Returns whether
-/// there were any.
+/// The libraries that `own` lists before one that `stock` lists first. The order decides whose definitions win. Under `--as-needed`
+/// lld lists a library where it is first named, and GNU ld where it is first wanted.
+fn loaded_too_soon<'a>(own: &'a Interface, stock: &'a Interface) -> impl Iterator<Item = &'a String> {
+    let place = |name: &String| stock.needed.iter().position(|it| it == name && it != LOADER);
+    let overtakes = move |&(at, name): &(usize, &String)| {
+        own.needed[at..].iter().filter_map(place).any(|later| Some(later) < place(name))
+    };
+    own.needed.iter().enumerate().filter(overtakes).map(|(_, name)| name)
+}
+
+/// Drops the mentions of libraries that only lld has heeded, and a `-Bsymbolic` that only lld lets override a list of exceptions.
+/// Returns whether there were any.
 fn drop_what_gnu_ignores(words: &mut Vec<Word>, ours: &Trial, theirs: &Trial, work: &Path) -> Result<bool> {
     let (Some(own), Some(stock), count) = (&ours.interface, &theirs.interface, words.len()) else { return Ok(false) };
     for name in own.needed.iter().filter(|name| !stock.needed.contains(name)) {
         for path in ours.trace.lines().filter(|path| is_known_as(path, name)) {
             words.retain(|word| !leads_to(word, path));
+        }
+    }
+    for name in loaded_too_soon(own, stock) {
+        let Some(path) = ours.trace.lines().find(|path| is_known_as(path, name)) else { continue };
+        let mut mentions = (0..words.len()).filter(|&at| leads_to(&words[at], path));
+        if let (Some(first), Some(_)) = (mentions.next(), mentions.next()) {
+            words.remove(first);
         }
     }
     let has_exceptions = own.binds_to_itself && !stock.binds_to_itself && stock.interpreter.is_none();
@@ -177,7 +195,7 @@ fn is_known_as(path: &str, name: &str) -> bool {
     }
 }
 
-/// Whether `word` is what has led a link to the shared library at `path`.
+/// Whether `word` is what has led a link to the shared library at `path`: itself, or by a script, as `libm.so` names `libm.so.6`.
 fn leads_to(word: &Word, path: &str) -> bool {
     match word {
         Word::Input(input) => input == path,
