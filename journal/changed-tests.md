@@ -534,3 +534,21 @@ Since 28710e83 the agent is the gatekeeper's child, and is gone 10 ms after the 
 | That reproducer | `the_script_gets_that_room…` in `deputy.rs` has its sizes and faults. It waits for the memory, not for 10 s. It also demands that the agent is still stopped at the grant, and then ends and reports |
 | `cancel-misses-orphans-of-su` | It is `and_that_has_become_another_user_as_by_su`, with a second orphan |
 | `rehearsal-keeps-an-orphan-alive` | It is `an_orphan_gets_the_parent…`, which compares the parent's id in place of a time |
+
+## A second reading, at bbda626a
+
+By reading alone. **What it calls eased has not been put back.**
+
+| Test | Verdict |
+|---|---|
+| `job-given-up` | The old one was wrong. The new one is narrower: it lacks a living agent that is cut off and returns |
+| A stopped agent that has gone | The old one was wrong only in its clean-up. **Eased:** limits of 10 and 30 s became 600 |
+| Two tests of readiness that gained a lender | Sound |
+| The lone lender, as an ordinary test | **Eased:** it watches for 15 s, not 30, and lacks the case with a connected job |
+| Silent lenders, likewise | **Eased:** a bound of 8 s became a check of the message |
+| The resize beside a suspended job, likewise | **Eased:** it reserves 200 MiB, not 240, waits longer for holds, and lacks the mode `drain` |
+| Resizes at once, likewise | Stricter assertions, but one trial, not three |
+| Workers without `mbind`, likewise | **Eased:** it lacks the bound of 30 s and the load `plain`. Its check of the output is stricter |
+| Orphans of `su`, a rehearsal's orphan, `discards.c` | Sound |
+
+`a_lender_is_not_ready_while_data_has_one_copy` asks after 3 s, when no lender is ready yet, so it proves little. `the_agents_of_such_jobs_are_called_together` passes without its fix.

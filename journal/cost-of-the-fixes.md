@@ -49,3 +49,16 @@ All 18 far runs were right, and within the budget.
 | `join` | 8.2 s (7.5-8.8) | 7.6 s (6.7-8.5) |
 | `rollup` | 4.2 s (4.0-4.2) | 4.4 s (4.1-4.7) |
 | `pagerank` | 7.2 s (6.7-7.3) | 6.6 s (6.5-7.5) |
+
+## From 1a2f8d8f to bbda626a
+
+**Each job's ranges overlap, and `join` is not 30% slower.** `bench/slowdown JOB --mb 2048 --threads 4 --lenders 4 --seed 1`, with 8% local for the core jobs and 20% for the engines.
+The commits ran in turn, four jobs at a time with 8 cores each, on 32 AMD EPYC cores. These are the far runs' seconds, in order; the host was disturbed during the first of 1a2f8d8f.
+
+| Job | 1a2f8d8f | bbda626a |
+|---|---|---|
+| `join` | 6.2, 5.4, 5.6 | 5.7, 5.2, 5.7 |
+| `rollup` | 4.6, 3.6, 3.3 | 3.5, 3.4, 3.3 |
+| `pagerank` | 5.7, 5.5, 5.0 | 5.4, 5.2, 5.3 |
+| `tpch_duckdb` | 11.0, 9.3, 9.1 | 8.6, 9.1, 10.2 |
+| `tpch_polars` | 9.7, 6.6, 6.3 | 6.5, 6.6, 5.9 |

@@ -73,3 +73,23 @@ The check's load and limits are unchanged. It ran in parts, with two to fifteen 
 **The collector's thrashing is no regression.** Side by side and untuned, 1a2f8d8f and ee383114 had each done about 4,800 tests of `_core` after 19 minutes, and fetched 19.8 and 21.1 GB.
 pytest's heap is 450 MiB, and dozens of tests have the collector follow every pointer in it, with about 100 MiB of cache. That took half a minute or more each time.
 Freezing those objects, a larger budget or smaller parts would each end it, and each would lighten the load. So the check stays as it is, and has still to pass in one run on a quiet machine.
+
+## At 1bbe475d and after
+
+| Check | Commit | Result |
+|---|---|---|
+| The tuned packages' own tests, whole and unchanged, three parts at a time and at a raised priority | 1bbe475d | Passed in one run of 37 minutes: all 13 parts, 93,522 tests. `_core` took 1,808 s |
+| The planted bugs | 15469635 | 34 of 34 caught. The check first failed with nothing planted: its list of tests that should panic lacked one, and now comes from the source |
+| The simulator, 84,000 of its 100,000 seeds | 1bbe475d | **[17 failed](bugs/rare-seeds-of-the-simulator-fail.md)** |
+| Generated programs: 150 of `loops` and 150 of `shapes`, from 1000, of the soak's 7,500 | 636262fc | All agree |
+
+These ran once for each commit, at full size, on an idle machine of 32 cores. **Each misses a mark, at both commits.**
+
+| Load | 1a2f8d8f | 1bbe475d |
+|---|---|---|
+| The storm: the worst second after a freed section, against 70% | 56% | 54%. Its other marks are met |
+| `mixed`: prefetched bytes unused, against 1% | 2.4%, and 49% of one join's | 3.2%, and 48%, on a disturbed host. 40 of 40 jobs were right at both |
+| The hot lender's `one-minute`: a key and a range, against 1.1x | 1.08x and 1.37x; links 83% full | 1.10x and 1.10x; links 87% full, against 90% |
+| The flood's `records`: demand reads' worst p99 wait, against twice the idle one | 741 ms against 5.8, at one depth | 262 ms against 4.1; it misses at four depths. `lines` and `quick-lines` meet their marks |
+
+Not run at these commits: the long checker and its tours, the hot lender's two longer cases, the long fuzzers, the soak's slow tests, the long open bugs as a whole, Slurm, Kubernetes and the alerts.

@@ -25,3 +25,8 @@ Farside must end the job when a step has lost its data, or a pipeline would prin
 So no check can tell a feigned loss from a true one, and the only choice is which promise gives way. The wrong total was judged the worse.
 
 Room beyond the quota could be bounded: the agent could compare the lenders' figures with the job's limit. That was not tried, and nor was `UFFD_FEATURE_EVENT_FORK`.
+
+## Two more attempts
+
+An agent that polls the lenders, and ends a job that such a child keeps over its quota, passed its test. A copied key escaped its count, it had no full run of the tests, and it is not merged.
+Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or read zeros.

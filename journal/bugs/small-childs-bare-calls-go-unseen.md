@@ -19,3 +19,8 @@
 - **Not chosen:** reading the caller's stack pointer from outside. A fiber's stack may be a local array of the main one. An alternate stack of ours was tried, and [undone](childs-timer-overruns-its-stack.md#a-second-attempt-which-was-undone).
 - **Test:** `syncs.rs`: `so_does_a_child_to_which_no_call_can_be_handed_back…`. `pools.rs`: `a_small_childs_bare_mmap_needs_no_room_on_its_stack`. The `_Fork` case of `a_small_child_remaps…`.
 - **Cost:** a small child's bare `mmap` stays local, which is an open bug, and its forks make one more stopped call. Its bare `io_uring_setup`, and its bare `mremap` or `mlock` of far memory, still need room for a signal.
+
+## An attempt without the signal
+
+The overrun is real: a bare `io_uring_setup`, `mremap` or `mlock` overwrote about 3,500 bytes below a full stack. Handing those calls back by `ptrace` ended that, and made a bare `mmap` far again,
+but a traced child's bare `mremap` then failed or ended the job. It passed the tests of children, had no full run of the others, and is not merged.
