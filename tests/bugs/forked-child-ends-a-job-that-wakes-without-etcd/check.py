@@ -29,7 +29,7 @@ def trial(reader):
         for i, host in enumerate("def"):
             c.spec.append((host, "192MiB"))
             c.lender(3 + i)
-            c.until(lambda status: any(it["up"] and it["host"] == host for it in status["lenders"]))
+            c.until(lambda status, host=host: any(it["up"] and it["host"] == host for it in status["lenders"]))
             time.sleep(1)
             c.l[i].terminate()
             c.l[i].wait()
