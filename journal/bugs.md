@@ -680,3 +680,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A forked child ends a job that wakes without etcd](bugs/forked-child-ends-a-job-that-wakes-without-etcd.md) (open)
 - [An orphan's sync fails beside one unreachable lender](bugs/orphans-sync-fails-beside-one-unreachable-lender.md) (open)
 - [Rare seeds of the simulator fail](bugs/rare-seeds-of-the-simulator-fail.md) (open)
+- [A command that was suspended in a handshake failed](bugs/suspended-command-fails-in-a-handshake.md)

@@ -34,7 +34,11 @@ impl Stream {
     /// fails with [`io::ErrorKind::WouldBlock`] until the lender has said all.
     pub fn shake(&mut self, caller: &mut Caller, secret: &Secret) -> io::Result<(LenderId, Verdict)> {
         loop {
-            let bytes = self.read(caller.space())?;
+            let bytes = match self.read(caller.space()) {
+                // A read with a timeout ends so if its process is stopped and continued.
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                read => read?,
+            };
             if bytes == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
