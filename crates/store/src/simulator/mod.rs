@@ -42,19 +42,36 @@ fn run_with_slow_pulls(seeds: Range<u64>) -> Tally {
 }
 
 fn run_in_clusters(seeds: Range<u64>, play: fn(u64)) {
-    run_each(seeds, |seed| {
-        play(seed);
-        Tally::new()
-    });
+    run_each(seeds, |seed| untallied(seed, play));
+}
+
+/// Plays a story that counts no events.
+fn untallied(seed: u64, play: fn(u64)) -> Tally {
+    play(seed);
+    Tally::new()
 }
 
 fn run_each(seeds: Range<u64>, play: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
+    let (tally, failed) = sweep(seeds, MOST_FAILURES, play);
+    assert!(failed.is_empty(), "seed {} failed, of {failed:?}", failed.first().unwrap());
+    tally
+}
+
+/// Plays the seeds on all cores, and returns those that failed. A thread stops after `max_failures`.
+fn sweep(
+    seeds: Range<u64>,
+    max_failures: usize,
+    play: impl Fn(u64) -> Tally + Sync + RefUnwindSafe,
+) -> (Tally, BTreeSet<u64>) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |thread| {
         let (mut tally, mut failed) = (Tally::new(), Vec::new());
         for seed in seeds.clone().skip(thread).step_by(threads) {
-            catch_unwind(|| play(seed)).map_or_else(|_| failed.push(seed), |part| add(&mut tally, part));
-            if failed.len() == MOST_FAILURES {
+            match catch_unwind(|| play(seed)) {
+                Ok(part) => add(&mut tally, part),
+                Err(_) => failed.push(seed),
+            }
+            if failed.len() == max_failures {
                 break;
             }
         }
@@ -68,8 +85,7 @@ fn run_each(seeds: Range<u64>, play: impl Fn(u64) -> Tally + Sync + RefUnwindSaf
             failed.extend(seeds);
         }
     });
-    assert!(failed.is_empty(), "seed {} failed, of {failed:?}", failed.first().unwrap());
-    tally
+    (tally, failed)
 }
 
 fn add(total: &mut Tally, part: Tally) {
@@ -342,44 +358,48 @@ fn many_seeds() -> Range<u64> {
     first..first + number("SIMULATOR_SEEDS", 100_000)
 }
 
+/// A story's name, and the function that plays it for a seed.
+type Story = (&'static str, fn(u64) -> Tally);
+
+const STORIES: &[Story] = &[
+    ("data: faults", |seed| World::new(seed).run()),
+    ("data: slow pulls", |seed| World::new(seed).run_with_slow_pulls(seed)),
+    ("data: apart", |seed| World::new(seed).run_apart()),
+    ("data: congested", |seed| World::new(seed).run_congested(seed)),
+    ("data: rounds", |seed| World::new(seed).run_with_rounds()),
+    ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
+    ("data: suspended", |seed| World::new(seed).run_suspended()),
+    ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
+    ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),
+    ("data: suspended after frees", |seed| World::new(seed).run_suspended_after_frees()),
+    ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
+    ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
+    ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),
+    ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
+    ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
+    ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
+    ("capacity: plain", |seed| untallied(seed, capacity::run)),
+    ("capacity: sized", |seed| untallied(seed, capacity::run_sized)),
+    ("capacity: shared hosts", |seed| untallied(seed, capacity::run_brim_full_on_shared_hosts)),
+    ("capacity: brim-full", |seed| untallied(seed, capacity::run_brim_full)),
+    ("capacity: restarts", |seed| untallied(seed, capacity::run_with_restarts)),
+    ("capacity: racing", |seed| untallied(seed, capacity::run_racing)),
+    ("capacity: shrinking", |seed| untallied(seed, capacity::run_shrinking)),
+];
+
+/// Plays every seed of every chosen story, whatever fails, and then lists all failures.
 #[test]
 #[ignore = "takes minutes"]
 fn many_seeds_lose_nothing() {
     let seeds = many_seeds();
-    let is_chosen = |name: &str| std::env::var("SIMULATOR_STORY").map_or(true, |story| name.contains(&story));
-    type Story<T> = (&'static str, fn(u64) -> T);
-    let with_data: [Story<Tally>; _] = [
-        ("data: faults", |seed| World::new(seed).run()),
-        ("data: slow pulls", |seed| World::new(seed).run_with_slow_pulls(seed)),
-        ("data: apart", |seed| World::new(seed).run_apart()),
-        ("data: congested", |seed| World::new(seed).run_congested(seed)),
-        ("data: rounds", |seed| World::new(seed).run_with_rounds()),
-        ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
-        ("data: suspended", |seed| World::new(seed).run_suspended()),
-        ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
-        ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),
-        ("data: suspended after frees", |seed| World::new(seed).run_suspended_after_frees()),
-        ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
-        ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
-        ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),
-        ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
-        ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
-        ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
-    ];
-    for (name, play) in with_data.into_iter().filter(|(name, _)| is_chosen(name)) {
-        println!("{name}: {:#?}", run_each(seeds.clone(), play));
+    let chosen = std::env::var("SIMULATOR_STORY").unwrap_or_default();
+    let mut failures = Vec::new();
+    for (name, play) in STORIES.iter().filter(|(name, _)| name.contains(&chosen)) {
+        let (tally, failed) = sweep(seeds.clone(), usize::MAX, play);
+        println!("{name}: {tally:#?}");
+        if !failed.is_empty() {
+            failures.push(format!("{name}: {failed:?}"));
+        }
     }
-    let of_capacity: [Story<()>; _] = [
-        ("capacity: plain", capacity::run),
-        ("capacity: sized", capacity::run_sized),
-        ("capacity: shared hosts", capacity::run_brim_full_on_shared_hosts),
-        ("capacity: brim-full", capacity::run_brim_full),
-        ("capacity: restarts", capacity::run_with_restarts),
-        ("capacity: racing", capacity::run_racing),
-        ("capacity: shrinking", capacity::run_shrinking),
-    ];
-    for (name, play) in of_capacity.into_iter().filter(|(name, _)| is_chosen(name)) {
-        run_in_clusters(seeds.clone(), play);
-        println!("{name}");
-    }
+    assert!(failures.is_empty(), "these seeds failed:\n{}", failures.join("\n"));
 }
