@@ -16,5 +16,30 @@
   The test is `another_of_the_jobs_processes_may_set_them`, seen to fail without the fix. **Open** for [a setter without the runtime](../../tests/bugs/prlimit-from-outside-starves-a-process/run): the target is not told, and may not raise a hard limit again.
 - **A bug of that fix,** found by a test from outside: the limit stayed lifted if the target then ran a program without the runtime, as a supervisor's child does. Such an `exec` now asks the kernel. The same test has the case, and the finder's script passes.
   Reading a local process's vast limit gave too little, so only lifted ones are now corrected; another process's soft one can still be a few MiB off.
-  By reading, a limit that is set in the middle of such an `exec` is still lost, and a target that cannot become far is bounded only from its next `exec`.
-- **The lost limit** now has [an expected failure](../../tests/bugs/limits-on-memory-go-wrong-at-an-exec/run), which aims at that moment and lost 231 of 1,000. No fix was tried: the target would have to announce its `exec` to the setter.
+  By reading, a target that cannot become far is bounded only from its next `exec`.
+
+## A limit that was set during an `exec` was lost
+
+A test that aims at that moment lost 231, 186 and 118 limits of 1,000. There were three races: the setter lifted a limit after the target had read its own for the last time; the target wrote back a value older than the setter's; and the setter saw far addresses that were gone when it wrote.
+
+| Option | Verdict |
+|---|---|
+| Keep the limit in the memory that the job shares, locked across the `exec` | Not built. A small forked child has no slot there. A supervisor that stops its child, limits it and continues it would wait for ever. A robust lock is released before the mappings are replaced, so the setter would still see the old ones |
+| Mark each process with a runtime by a special limit, which `prlimit` exchanges atomically | Not built. Every `exec` would have to remove the mark, even in jobs without limits, and a bare one cannot |
+| The target announces its `exec` by a mapping | Not built. The child of a `vfork` would leave it in its parent |
+| **The target announces it by a descriptor that closes at the `exec`** | Chosen: 0 of 1,000. Each side writes and then looks, so nobody waits. The target also uses the old value that `prlimit` returns as a compare-and-swap |
+
+A child's `exec` through `syscall` lost even its own limits, and now gives the kernel the true ones.
+Two loud faults were mended with it:
+
+- **After a failed `exec` of a local program** nothing could be mapped. The limits are now lifted again. A hard one cannot be without privilege, so `E2BIG` is foreseen, as missing files already were.
+- **A limit that arrived between a step's `exec` and its runtime's start** ended the job with 78. The step now runs locally, under that limit.
+
+The tests are in `steps.rs`, and run `limit_at_exec.c`. All five of its cases fail at 902e5cdf.
+A child's `exec` of a local program costs about ten more system calls.
+
+**What is left, by reading:**
+
+- Under a hard limit, an `exec` that fails for another reason, such as `ETXTBSY`, leaves its caller unable to map. The calls fail with `ENOMEM`.
+- A limit that arrives in the milliseconds while a runtime reserves its addresses ends the job with 78.
+- A target announces no `exec` if it has no free descriptor, or goes around the C library's functions. A small forked child that makes it by a bare instruction, which no thread of ours sees, keeps lifted limits.

@@ -55,14 +55,7 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
         (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
             .then(|| with_invitation(given, invitation))?
     };
-    let stay_local = || {
-        // A search of `PATH` tries files that are not there, and the process goes on after that.
-        // SAFETY: it has been found readable.
-        let may_run =
-            || environment::is_readable(path) && farside_launch::is_a_program(unsafe { CStr::from_ptr(path) });
-        limits::before_stock_exec(job.place.has_far_children || !crate::job::are_workers_forbidden(), may_run);
-        exec(given);
-    };
+    let stay_local = || limits::around_stock_exec(|| may_succeed(path, arguments, given), || exec(given));
     let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
         return stay_local();
     };
@@ -78,6 +71,14 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     if crate::glibc::errno() == libc::E2BIG && fits {
         stay_local();
     }
+}
+
+/// False if the kernel is sure to refuse an `exec`, after which the process goes on. A search of `PATH` tries files that are not there,
+/// and `xargs` lists that are too long.
+pub(crate) fn may_succeed(path: *const c_char, arguments: Strings, given: Strings) -> bool {
+    // SAFETY: it is read only once it has been found readable.
+    let is_a_program = || farside_launch::is_a_program(unsafe { CStr::from_ptr(path) });
+    environment::is_readable(path) && is_a_program() && environment::fit_an_exec(0, arguments, given)
 }
 
 /// Whether a variable says that the program is to be local, to be another job, or to be profiled.

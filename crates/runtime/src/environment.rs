@@ -123,8 +123,8 @@ impl Reader {
     }
 }
 
-/// The size of a list's C strings and of their pointers. `None` if any of that cannot be read.
-fn list_bytes(list: Strings) -> Option<usize> {
+/// The size of a list's C strings and of their pointers. `None` if any of that cannot be read, or if a string is larger than allowed.
+fn list_bytes(list: Strings, max_string_bytes: usize) -> Option<usize> {
     let (mut pointers, mut strings, mut bytes) = (Reader::default(), Reader::default(), 0);
     for entry in (list.addr()..=usize::MAX).step_by(size_of::<usize>()).take_while(|_| !list.is_null()) {
         let mut word = [0; size_of::<usize>()];
@@ -133,7 +133,7 @@ fn list_bytes(list: Strings) -> Option<usize> {
         }
         match usize::from_ne_bytes(word) {
             0 => break,
-            start => bytes += word.len() + strings.string_bytes(start)?,
+            start => bytes += word.len() + strings.string_bytes(start).filter(|&it| it <= max_string_bytes)?,
         }
     }
     Some(bytes)
@@ -146,11 +146,14 @@ pub(crate) fn is_readable(text: *const c_char) -> bool {
 
 /// Whether a list of C strings is null, or can be read.
 pub(crate) fn are_readable(list: Strings) -> bool {
-    list_bytes(list).is_some()
+    list_bytes(list, usize::MAX).is_some()
 }
 
 /// Whether a stock `exec` would have room for these lists, and for a path of that length.
 pub(crate) fn fit_an_exec(path_bytes: usize, arguments: Strings, environment: Strings) -> bool {
-    let sum = || Some(path_bytes + 1 + list_bytes(arguments)? + list_bytes(environment)?);
+    /// Linux's `MAX_ARG_STRLEN`.
+    const MAX_STRING_BYTES: usize = 32 * PAGE_BYTES;
+    let sum =
+        || Some(path_bytes + 1 + list_bytes(arguments, MAX_STRING_BYTES)? + list_bytes(environment, MAX_STRING_BYTES)?);
     sum().is_some_and(|bytes| bytes <= farside_launch::most_argument_bytes())
 }

@@ -11,14 +11,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::{io, ptr};
 
-use farside_gate::Verdict;
+use farside_gate::{Call, Verdict};
 use farside_launch::{HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
 
 use crate::environment::{self, HANDOVER, Strings, are_readable, is_readable};
 use crate::glibc::{end_job, errno, next, say, set_errno};
 use crate::job::{JOB, Job};
 use crate::thread::Thread;
-use crate::{children, fork};
+use crate::{children, fork, limits};
 
 type Name = *const c_char;
 type Exec = unsafe extern "C" fn(Name, Strings, Strings) -> c_int;
@@ -101,10 +101,15 @@ fn wind_up(job: &Job) -> impl Sized + use<> {
 }
 
 /// Decides an `exec` that has not come through the C library's functions, and so carries no handover.
-pub(crate) fn refuse_bare() -> Verdict {
-    let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return Verdict::Proceed };
-    if !job.place.is_first() {
-        job.place.seat.is_leaving.store(true, SeqCst);
+pub(crate) fn refuse_bare(call: &Call) -> Verdict {
+    let job = JOB.get().filter(|job| job.is_this_process());
+    if !job.is_some_and(|job| job.place.is_first()) {
+        if let Some(job) = job {
+            job.place.seat.is_leaving.store(true, SeqCst);
+        }
+        let [path, arguments, given, ..] = call.arguments.map(ptr::with_exposed_provenance::<c_char>);
+        let is_by_path = call.number == libc::SYS_execve;
+        limits::before_bare_exec(|| !is_by_path || children::may_succeed(path, arguments.cast(), given.cast()));
         return Verdict::Proceed;
     }
     say(

@@ -5,12 +5,19 @@
 //! runtime knows them by that. A program that will have no runtime is given the true ones.
 //!
 //! Limits that are set for another process with a runtime are lifted too. They bound only its far heap, until its next `exec`.
+//!
+//! That process may be changing them too, or be about to lose its runtime, and neither can wait for the other, which may be stopped.
+//! So each writes first and looks afterwards: the target shows an [`ExecNotice`] before it reads its limits for the last time, and the
+//! setter looks for one after it has lifted them. At least one sees the other, and sets the true ones.
 
 use std::ffi::c_int;
+use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use farside_gate::{Call, bypass};
 use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
+use rustix::fs::{Mode, OFlags};
 
 use crate::glibc::{read_memory, write_memory};
 
@@ -53,14 +60,58 @@ impl Shifted {
         [soft, less(hard, LIFTED).unwrap_or(hard)]
     }
 
+    /// Gives the kernel what `encode` makes of the program's limits and the kernel's hard one. Returns the program's soft limit.
+    ///
+    /// Another process may set them meanwhile, and its limits then win.
+    fn rewrite(&self, encode: impl Fn(Limits, u64) -> Limits) -> u64 {
+        let Ok(mut kernels) = exchange(self.0, None) else { return RLIM_INFINITY };
+        let mut programs = self.as_the_programs(kernels);
+        loop {
+            let new = encode(programs, kernels[1]);
+            if new == kernels {
+                return programs[0];
+            }
+            // `found` is what the kernel had just before the attempt, and `now` what it has after.
+            let (found, now) = match exchange(self.0, Some(new)) {
+                Ok(old) => (old, new),
+                Err(_) => exchange(self.0, None).map_or((kernels, kernels), |unchanged| (unchanged, unchanged)),
+            };
+            if found == kernels {
+                return programs[0];
+            }
+            (programs, kernels) = (self.as_the_programs(found), now);
+        }
+    }
+
     /// Makes the kernel's soft limit so much higher than the program's, which it returns.
     fn shift_by(&self, bytes: u64) -> u64 {
-        let Ok([kernels, hard]) = exchange(self.0, None) else { return RLIM_INFINITY };
-        let [soft, _] = self.as_the_programs([kernels, hard]);
-        if more(soft, bytes) != kernels {
-            let _ = exchange(self.0, Some([more(soft, bytes).min(hard), hard]));
-        }
-        soft
+        self.rewrite(|[soft, _], hard| [more(soft, bytes).min(hard), hard])
+    }
+}
+
+/// Tells other processes that this one is about to run a program without the runtime.
+///
+/// It is a folder that is open for appending, as no program has one. A descriptor is the only mark that a forked child, the child of a
+/// `vfork` and a process without `/proc` can all make, and that the kernel removes only after the `exec` has replaced the mappings.
+struct ExecNotice(#[expect(dead_code, reason = "it only has to be open")] OwnedFd);
+
+impl ExecNotice {
+    const FLAGS: OFlags = OFlags::DIRECTORY.union(OFlags::APPEND).union(OFlags::CLOEXEC);
+
+    fn show() -> Option<Self> {
+        rustix::fs::open(c"/", Self::FLAGS, Mode::empty()).ok().map(Self)
+    }
+
+    /// Whether the process with this folder in `/proc` has one.
+    fn is_shown_by(folder: &Path) -> bool {
+        let flags_of = |descriptor: std::fs::DirEntry| {
+            let text = std::fs::read_to_string(descriptor.path()).ok()?;
+            u32::from_str_radix(text.lines().find_map(|line| line.strip_prefix("flags:\t"))?, 8).ok()
+        };
+        farside_shelter::privately(|| {
+            let descriptors = std::fs::read_dir(folder.join("fdinfo")).into_iter().flatten().flatten();
+            descriptors.filter_map(flags_of).any(|flags| OFlags::from_bits_retain(flags).contains(Self::FLAGS))
+        })
     }
 }
 
@@ -75,6 +126,13 @@ fn lift() {
 /// Returns the lower of the program's soft limits.
 fn lower() -> u64 {
     SHIFTED.iter().map(|limit| limit.shift_by(limit.2.load(Relaxed))).fold(RLIM_INFINITY, u64::min)
+}
+
+/// Whether the hard limits let a runtime start. A supervisor may have set true ones just after this program's `exec`.
+pub(crate) fn allow_a_start() -> bool {
+    SHIFTED
+        .iter()
+        .all(|limit| !exchange(limit.0, None).is_ok_and(|[_, hard]| hard < farside_abi::FAR_RANGE.len() as u64))
 }
 
 /// Starts a runtime, and leaves out of the limits what that maps.
@@ -99,25 +157,63 @@ pub(crate) fn around_exec<T>(exec: impl FnOnce() -> T) -> T {
     if ARE_SET.load(Relaxed) { (lift(), exec(), lower()).1 } else { exec() }
 }
 
-/// Call it before the `exec` of any other program. If that fails although the file `may_run`, this process can map no more.
-/// Another process may have set them, which shows only if this one `may_ask` the kernel.
-pub(crate) fn before_stock_exec(may_ask: bool, may_run: impl FnOnce() -> bool) {
-    farside_shelter::restore_file_limit();
-    let is_shifted = |limit: &Shifted| exchange(limit.0, None).is_ok_and(|it| limit.as_the_programs(it) != it);
-    ((ARE_SET.load(Relaxed) || may_ask && SHIFTED.iter().any(is_shifted)) && may_run()).then(make_true);
+/// Whether the kernel's limits may be lifted ones. Another process's show only by a call that a filter of the program's might forbid.
+fn may_be_lifted() -> bool {
+    let has_far_children = crate::job::JOB.get().is_some_and(|job| job.place.has_far_children);
+    ARE_SET.load(Relaxed) || has_far_children || !crate::job::are_workers_forbidden()
 }
 
-/// Gives the kernel the program's own limits, for good.
-pub(crate) fn make_true() {
-    for limit in &SHIFTED {
-        if let Some(kernels) = exchange(limit.0, None).ok().filter(|&it| limit.as_the_programs(it) != it) {
-            let _ = exchange(limit.0, Some(limit.as_the_programs(kernels)));
-        }
+/// Call it before an `exec` that the program makes by itself, and whose outcome is unknown here.
+pub(crate) fn before_bare_exec(may_succeed: impl FnOnce() -> bool) {
+    let is_shifted = |limit: &Shifted| exchange(limit.0, None).is_ok_and(|it| limit.as_the_programs(it) != it);
+    if may_be_lifted() && SHIFTED.iter().any(is_shifted) && may_succeed() {
+        make_true();
     }
 }
 
+/// Makes the `exec` of a program that will have no runtime.
+///
+/// A hard limit cannot be lifted again without privilege. So if the `exec` fails although it `may_succeed`, this process may be
+/// unable to map any more.
+pub(crate) fn around_stock_exec(may_succeed: impl FnOnce() -> bool, exec: impl FnOnce()) {
+    farside_shelter::restore_file_limit();
+    if !(may_be_lifted() && may_succeed()) {
+        return exec();
+    }
+    let notice = ExecNotice::show();
+    make_true();
+    exec();
+    drop(notice);
+    for limit in &SHIFTED {
+        limit.rewrite(|[soft, hard], _| [more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]);
+    }
+}
+
+/// Gives the kernel the program's own limits.
+pub(crate) fn make_true() {
+    for limit in &SHIFTED {
+        limit.rewrite(|programs, _| programs);
+    }
+}
+
+/// Sets another process's limits, lifted if that has a runtime and keeps it. Returns the kernel's old ones.
+fn set_for_another(process: usize, resource: Resource, new: Limits) -> Result<Limits, c_int> {
+    let folder = format!("/proc/{process}");
+    let keeps_runtime = || !ExecNotice::is_shown_by(folder.as_ref()) && has_far_addresses(folder.as_ref());
+    if !keeps_runtime() {
+        return exchange_with(process, resource, Some(new));
+    }
+    let old = exchange_with(process, resource, Some(new.map(|limit| more(limit, LIFTED))));
+    // One look can miss the notice: no descriptors are listed while another thread than the first takes over for its `exec`.
+    if keeps_runtime() && keeps_runtime() {
+        return old;
+    }
+    let later = exchange_with(process, resource, Some(new));
+    old.or(later)
+}
+
 /// Whether the process with this folder in `/proc` has them reserved.
-pub(crate) fn has_far_addresses(folder: &std::path::Path) -> bool {
+pub(crate) fn has_far_addresses(folder: &Path) -> bool {
     let (start, path) = (format!("{:x}-", farside_abi::FAR_BASE), folder.join("maps"));
     let list = farside_shelter::privately(|| std::fs::read(path));
     list.is_ok_and(|list| list.split(|&byte| byte == b'\n').any(|line| line.starts_with(start.as_bytes())))
@@ -147,6 +243,12 @@ fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
     limit.map_or_else(|| farside_shelter::as_the_programs(kernels), |limit| limit.as_the_programs(kernels))
 }
 
+/// Another process's limits as its program has them. Only lifted ones show that it has a runtime.
+fn as_anothers(resource: Resource, kernels: Limits) -> Limits {
+    let is_lifted = |limit: &u64| (LIFTED..LIFTED + VAST).contains(limit);
+    if kernels.iter().any(is_lifted) { as_the_programs(resource, kernels) } else { kernels }
+}
+
 /// Corrects the limits that the kernel has told the program.
 ///
 /// # Safety
@@ -154,13 +256,9 @@ fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
 pub(crate) unsafe fn amend(call: &Call) {
     if let Some((resource, _, old @ 1..)) = arguments(call) {
         let old = std::ptr::with_exposed_provenance_mut::<Limits>(old);
-        let is_lifted = |limit: &u64| (LIFTED..LIFTED + VAST).contains(limit);
+        let correct = if process_of(call) == 0 { as_the_programs } else { as_anothers };
         // SAFETY: the kernel has written them there.
-        unsafe {
-            if process_of(call) == 0 || old.read_unaligned().iter().any(is_lifted) {
-                old.write_unaligned(as_the_programs(resource, old.read_unaligned()));
-            }
-        }
+        unsafe { old.write_unaligned(correct(resource, old.read_unaligned())) };
     }
 }
 
@@ -178,18 +276,14 @@ impl Change {
         let ((resource, new_address, old_address), mut bytes) = (arguments(call)?, [[0; size_of::<u64>()]; 2]);
         read_memory(new_address, bytes.as_flattened_mut()).filter(|&read_bytes| read_bytes == size_of::<Limits>())?;
         let [soft, hard] = bytes.map(u64::from_ne_bytes);
-        let process = process_of(call);
-        let has_runtime = || process == 0 || has_far_addresses(format!("/proc/{process}").as_ref());
-        (soft <= hard && has_runtime()).then_some(Self { resource, new: [soft, hard], old_address, process })
+        (soft <= hard).then_some(Self { resource, new: [soft, hard], old_address, process: process_of(call) })
     }
 
     /// `has_own_memory` is false in the child of a `vfork`. The error is an `errno`.
     pub(crate) fn make(&self, has_own_memory: bool) -> Result<usize, c_int> {
         let Self { resource, new: [soft, hard], old_address, process } = *self;
         let old = match SHIFTED.iter().find(|limit| limit.0 == resource) {
-            Some(limit) if process != 0 => {
-                limit.as_the_programs(exchange_with(process, resource, Some(self.new.map(|it| more(it, LIFTED))))?)
-            }
+            Some(_) if process != 0 => as_anothers(resource, set_for_another(process, resource, self.new)?),
             Some(limit) => {
                 let old = exchange(resource, Some([more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]))?;
                 ARE_SET.store(true, Relaxed);

@@ -101,7 +101,8 @@ fn admit_child(call: farside_launch::Call) -> Option<Admission> {
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
     let admission = can_be_far.then(move || call.make(Admission::receive))?.ok()?;
     let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
-    (is_unconfined && crate::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
+    let may_start = is_unconfined && crate::limits::allow_a_start();
+    (may_start && crate::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
 }
 
 /// Prepares a new program, and gives it its heap.

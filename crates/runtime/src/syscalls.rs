@@ -32,7 +32,7 @@ fn serve(call: &Call) -> Verdict {
     retreat::make_way_for(call);
     crate::fork::expect_copy(call);
     match call.number {
-        libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(),
+        libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(call),
         libc::SYS_exit_group => {
             BEFORE_EXIT.wait()(call.int(0));
             Verdict::Proceed

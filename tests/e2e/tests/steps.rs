@@ -69,6 +69,33 @@ fn another_of_the_jobs_processes_may_set_them() {
     and_then_far("prlimit --pid $$ --as=4000000000; lines=$(seq 200000)", &[STEP], "addresses");
 }
 
+fn run_limit_at_exec(case: &str) -> String {
+    let (cluster, program) = (Cluster::start(4, "128MiB"), Program::compile("limit_at_exec.c", &[]));
+    cluster.run(&["--local-memory=96MiB"], program.stock).arg(case).current_dir(&scratch()).success()
+}
+
+#[test]
+fn a_supervisors_limit_on_memory_holds_if_its_child_is_starting_a_local_program() {
+    assert_eq!(run_limit_at_exec("race"), "0 of 1000 limits were lost\n");
+}
+
+#[test]
+fn a_supervisors_limit_on_memory_holds_if_its_childs_runtime_has_yet_to_start() {
+    assert_eq!(run_limit_at_exec("early"), "0 of 1 limits were lost\n");
+}
+
+#[test]
+fn a_limit_on_memory_outlasts_an_exec_through_syscall() {
+    assert_eq!(run_limit_at_exec("raw"), "0 of 1 limits were lost\n");
+}
+
+#[test]
+fn a_process_with_a_limit_on_memory_can_map_after_a_failed_exec() {
+    for case in ["too_long", "busy_file"] {
+        assert_eq!(run_limit_at_exec(case), "mapped\n", "{case}");
+    }
+}
+
 #[test]
 fn a_sigsegv_that_is_sent_waits_while_it_is_blocked() {
     and_then_far("", &[FIRST, STEP, WORKER], "hold_sigsegv fill=120 map=1 take_sigsegv");

@@ -1,0 +1,96 @@
+// limit_at_exec CASE: a limit on addresses meets an exec.
+//
+//   race       limits 1,000 children, each at another moment while it starts a local program
+//   early      limits a child after its exec, and before its runtime starts
+//   raw        limits itself, and starts a program through `syscall`
+//   too_long   sets a hard limit, fails to start a local program with too long an argument, and maps a page
+//   busy_file  the same with a soft limit, and a program that is open for writing
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/resource.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static const struct rlimit LIMIT = {4L << 30, 4L << 30};
+static const char SELF[] = "/proc/self/exe";
+
+static void start_locally(const char *path, char *word) {
+  execve(path, (char *[]){"limit_at_exec", word, NULL}, (char *[]){"FARSIDE_CHILDREN=local", NULL});
+}
+
+// Runs in the child, once its input has ended.
+static int lacks_the_limit(void) {
+  struct rlimit own;
+  getchar();
+  getrlimit(RLIMIT_AS, &own);
+  return own.rlim_cur != LIMIT.rlim_cur || own.rlim_max != LIMIT.rlim_max;
+}
+
+static int has_child_failed(void) {
+  int status;
+  return wait(&status) < 0 || status;
+}
+
+static int is_lost_in_a_race(int spins, volatile int *is_starting) {
+  int go[2], child = pipe(go) ?: fork();
+  if (!child) dup2(go[0], 0), close(go[1]), *is_starting = 1, start_locally(SELF, "check"), _exit(2);
+  while (!*is_starting) {}
+  while (spins--) *is_starting = 0;
+  prlimit(child, RLIMIT_AS, &LIMIT, NULL);
+  close(go[0]), close(go[1]);
+  return has_child_failed();
+}
+
+// A traced child stops at the end of its exec.
+static int is_lost_early(void) {
+  int status, child = fork();
+  if (!child) close(0), ptrace(PTRACE_TRACEME, 0, 0, 0), execl(SELF, "limit_at_exec", "check", NULL), _exit(2);
+  while (wait(&status) == child && WIFSTOPPED(status) && WSTOPSIG(status) != SIGTRAP) ptrace(PTRACE_CONT, child, 0, WSTOPSIG(status));
+  return prlimit(child, RLIMIT_AS, &LIMIT, NULL) || ptrace(PTRACE_DETACH, child, 0, 0) || has_child_failed();
+}
+
+static int is_lost_by_a_raw_exec(void) {
+  if (fork()) return has_child_failed();
+  close(0);
+  setrlimit(RLIMIT_AS, &LIMIT);
+  _exit(syscall(SYS_execve, SELF, (char *[]){"limit_at_exec", "check", NULL}, environ));
+}
+
+static int map_after_a_failed_exec(int is_too_long) {
+  static char too_long[1 << 20];
+  char copy[] = "copy.XXXXXX";
+  if (is_too_long) {
+    setrlimit(RLIMIT_AS, &LIMIT);
+    start_locally(SELF, memset(too_long, 'x', sizeof too_long - 1));
+    if (errno != E2BIG) return 2;
+  } else {
+    sendfile(mkstemp(copy), open(SELF, O_RDONLY), NULL, 1 << 30);
+    chmod(copy, 0700);
+    setrlimit(RLIMIT_AS, &(struct rlimit){LIMIT.rlim_cur, RLIM_INFINITY});
+    start_locally(copy, "check");
+    if (errno != ETXTBSY || unlink(copy)) return 2;
+  }
+  dprintf(1, mmap(NULL, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0) == MAP_FAILED ? "refused\n" : "mapped\n");
+  return 0;
+}
+
+int main(int count, char **words) {
+  const char *name = words[1];
+  if (!strcmp(name, "check")) return lacks_the_limit();
+  if (!strcmp(name, "early")) return printf("%d of 1 limits were lost\n", is_lost_early()) < 0;
+  if (!strcmp(name, "raw")) return printf("%d of 1 limits were lost\n", is_lost_by_a_raw_exec()) < 0;
+  if (strcmp(name, "race")) return fork() ? has_child_failed() : map_after_a_failed_exec(!strcmp(name, "too_long"));
+  int lost = 0, *is_starting = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  for (int round = 1; round <= 1000; round++) lost += is_lost_in_a_race(round * 100, is_starting);
+  printf("%d of 1000 limits were lost\n", lost);
+}
