@@ -55,7 +55,8 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
         (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
             .then(|| with_invitation(given, invitation))?
     };
-    let stay_local = || limits::around_stock_exec(|| may_succeed(path, arguments, given), || exec(given));
+    let stay_local =
+        || limits::around_stock_exec(may_ask_for_limits(), || may_succeed(path, arguments, given), || exec(given));
     let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
         return stay_local();
     };
@@ -71,6 +72,11 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     if crate::glibc::errno() == libc::E2BIG && fits {
         stay_local();
     }
+}
+
+/// False if a filter of the program's might forbid that, and nothing else needs the call.
+pub(crate) fn may_ask_for_limits() -> bool {
+    JOB.get().is_some_and(|job| job.place.has_far_children) || !crate::job::are_workers_forbidden()
 }
 
 /// False if the kernel is sure to refuse an `exec`, after which the process goes on. A search of `PATH` tries files that are not there,

@@ -109,7 +109,8 @@ pub(crate) fn refuse_bare(call: &Call) -> Verdict {
         }
         let [path, arguments, given, ..] = call.arguments.map(ptr::with_exposed_provenance::<c_char>);
         let is_by_path = call.number == libc::SYS_execve;
-        limits::before_bare_exec(|| !is_by_path || children::may_succeed(path, arguments.cast(), given.cast()));
+        let may_succeed = || !is_by_path || children::may_succeed(path, arguments.cast(), given.cast());
+        limits::before_bare_exec(children::may_ask_for_limits(), may_succeed);
         return Verdict::Proceed;
     }
     say(

@@ -157,27 +157,22 @@ pub(crate) fn around_exec<T>(exec: impl FnOnce() -> T) -> T {
     if ARE_SET.load(Relaxed) { (lift(), exec(), lower()).1 } else { exec() }
 }
 
-/// Whether the kernel's limits may be lifted ones. Another process's show only by a call that a filter of the program's might forbid.
-fn may_be_lifted() -> bool {
-    let has_far_children = crate::job::JOB.get().is_some_and(|job| job.place.has_far_children);
-    ARE_SET.load(Relaxed) || has_far_children || !crate::job::are_workers_forbidden()
-}
-
 /// Call it before an `exec` that the program makes by itself, and whose outcome is unknown here.
-pub(crate) fn before_bare_exec(may_succeed: impl FnOnce() -> bool) {
+pub(crate) fn before_bare_exec(may_ask: bool, may_succeed: impl FnOnce() -> bool) {
     let is_shifted = |limit: &Shifted| exchange(limit.0, None).is_ok_and(|it| limit.as_the_programs(it) != it);
-    if may_be_lifted() && SHIFTED.iter().any(is_shifted) && may_succeed() {
+    if (may_ask || ARE_SET.load(Relaxed)) && SHIFTED.iter().any(is_shifted) && may_succeed() {
         make_true();
     }
 }
 
-/// Makes the `exec` of a program that will have no runtime.
+/// Makes the `exec` of a program that will have no runtime. Another process may have set the limits, which shows only if this one
+/// `may_ask` the kernel.
 ///
 /// A hard limit cannot be lifted again without privilege. So if the `exec` fails although it `may_succeed`, this process may be
 /// unable to map any more.
-pub(crate) fn around_stock_exec(may_succeed: impl FnOnce() -> bool, exec: impl FnOnce()) {
+pub(crate) fn around_stock_exec(may_ask: bool, may_succeed: impl FnOnce() -> bool, exec: impl FnOnce()) {
     farside_shelter::restore_file_limit();
-    if !(may_be_lifted() && may_succeed()) {
+    if !((may_ask || ARE_SET.load(Relaxed)) && may_succeed()) {
         return exec();
     }
     let notice = ExecNotice::show();
