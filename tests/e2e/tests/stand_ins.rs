@@ -155,6 +155,23 @@ fn functions_with_the_c_librarys_names_are_called_by_the_program_and_not_by_the_
     }
 }
 
+/// The program has such a table too, and that lists its imports beside its definitions.
+#[test]
+fn wrappers_are_called_in_a_library_with_only_a_system_v_hash_table() {
+    let style = "-Wl,--hash-style=sysv";
+    let (wrappers, model) =
+        (library(&["-DLIBRARY", style]), library(&["-DMODEL", &library(&["-DMATHS"]), "-lm", style]));
+    let cluster = cluster();
+    for placement in ["-pie", "-no-pie"] {
+        let program = Program::compile("process/namesakes.c", &[&wrappers, &model, style, placement, "-fno-builtin"]);
+        let expected = program.stock_output(&[]);
+        assert!(expected.starts_with("close 3\n"), "{expected}");
+        assert_eq!(command(&program.far).success(), expected, "{placement}");
+        let job = cluster.run(&["--local-memory", "48MiB"], &program.stock).finish();
+        assert_eq!(job.success_within(48), expected, "{placement}");
+    }
+}
+
 #[test]
 fn the_runtime_loads_no_library_but_the_c_library() {
     let libraries = |mut run: Command| {
