@@ -1,6 +1,6 @@
 # A small forked child's bare calls went unseen
 
-**Status:** mended, but for a bare `mremap` of far memory in a child that has blocked the signal by a bare instruction.
+**Status:** mended. In a child that cannot be traced, a bare `mremap` that grows or moves far memory fails.
 
 - **Found by:** reading, and tests from outside.
 - **How it showed:** a sync returned 0 without what the child had mapped by a bare instruction. Its bare `mremap` of far memory failed, or ended the job. After a bare `io_uring_setup`, as liburing makes, its whole heap stayed local. And any `mremap` failed after `chroot`.
@@ -24,3 +24,24 @@
 
 The overrun is real: a bare `io_uring_setup`, `mremap` or `mlock` overwrote about 3,500 bytes below a full stack. Handing those calls back by `ptrace` ended that, and made a bare `mmap` far again,
 but a traced child's bare `mremap` then failed or ended the job. It passed the tests of children, had no full run of the others, and is not merged.
+
+## Handing back by `ptrace`
+
+- **How it showed:** a bare `mlock` on a stack with 1 KiB left changed 2,597 bytes of the table below it, with status 0.
+- **Fix:** the signal is gone. A thread of the gatekeeper's [seizes the caller](../../crates/gate/src/handing_back.rs), keeps its registers and its mask as a debugger would, has it map a stack, runs the runtime's code there, and puts everything back.
+  The kernel saves and restores all state, and no byte of the program's stack is touched. The tracer sets the mask too, so a child that has blocked every signal is now served, where it used to end the job.
+- **A child that cannot be traced** has another tracer, or is not dumpable in a job without `CAP_SYS_PTRACE`. Its `mlock` and `io_uring_setup` proceed, and it then stays local, as before under a blocked signal.
+  Its `mremap` fails with `ENOMEM` and a message. A move used to be let through, and ended the job: that is what had sunk the first attempt.
+- **Yama** lets only ancestors trace, and its exception is not inherited. So each new child names the gatekeeper by `PR_SET_PTRACER`, unless a filter would kill it for that. The kernel at hand had no Yama, so this is by reading.
+- **Options,** all but the last weighed on paper:
+
+  | Option | Why not |
+  |---|---|
+  | Always fail with an `errno` | It breaks liburing's and rustix's users in every forked worker |
+  | Save what lies below the stack, and put it back after the signal | It needs the same right as `ptrace`, and still meets guard pages |
+  | Move only the stack pointer by `ptrace`, and let the signal save the rest | glibc's handler has `SA_ONSTACK`. A thread that was on its alternate stack would seem to have left it, and the frame would overwrite that |
+  | Jump to a stub that saves the registers itself, and detach at once | The stub has to unblock signals and restore its last registers in one step, which takes a forged signal frame |
+  | Stay attached for the whole call | Chosen. No state is kept in the child |
+
+- **Test:** `pools.rs`: `a_small_childs_bare_calls_on_far_memory_change_neither_its_stack_nor_its_registers` and `a_traced_childs_bare_mremap…`. Before the fix their program had 2,177 wrong bytes, 2,183 when traced, and ended with 78 when it had blocked its signals.
+- **Cost:** a thread for each such call, and two stops for each system call that it takes. Not timed. Each fork makes one more `prctl`.

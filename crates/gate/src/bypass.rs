@@ -19,12 +19,14 @@ pub(crate) const PAGE: usize = FAR_RANGE.end + LINE_BYTES;
 const CODE: [u8; 3] = [0x0f, 0x05, 0xc3];
 /// The filter sees the address that follows the instruction.
 pub(crate) const RETURN_ADDRESS: usize = PAGE + 2;
+/// The word here tells the gatekeeper where the calls that it [hands back](crate::handing_back) are made.
+pub(crate) const ENTRY_SLOT: usize = PAGE + size_of::<usize>();
 const MAX_ERRNO: c_int = 4095;
 
 /// [`PAGE`], once the code is there.
 static MAPPED: AtomicUsize = AtomicUsize::new(0);
 
-pub(crate) fn map() -> io::Result<()> {
+pub(crate) fn map(entry: unsafe extern "C" fn()) -> io::Result<()> {
     // A forked child has inherited it.
     if MAPPED.load(Acquire) != 0 {
         return Ok(());
@@ -34,6 +36,7 @@ pub(crate) fn map() -> io::Result<()> {
     unsafe {
         let page = rustix::mm::mmap_anonymous(ptr::without_provenance_mut(PAGE), PAGE_BYTES, access, flags)?;
         page.cast::<[u8; 3]>().write(CODE);
+        page.byte_add(ENTRY_SLOT - PAGE).cast::<usize>().write(entry as usize);
         rustix::mm::mprotect(page, PAGE_BYTES, MprotectFlags::READ | MprotectFlags::EXEC)?;
     }
     MAPPED.store(PAGE, Release);

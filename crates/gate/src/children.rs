@@ -28,6 +28,8 @@ use crate::sources::Source;
 /// This advice empties pages without an event on the userfaultfd, so a child's job would fill them again. Or it undoes such advice.
 pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 1, libc::MADV_WIPEONFORK];
 
+const CANNOT_REMAP: &str = "farside: refused a forked child's `mremap` of far memory by a bare instruction. That takes `ptrace`, \
+    and the child has another tracer or may not be traced. Call the C library's `mremap` or `syscall`\n";
 const ENDING_TIME: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 const UFFDIO_WAKE: libc::Ioctl = 0x8010_aa02;
 const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
@@ -99,14 +101,19 @@ impl Children {
     /// Why a stopped call must fail, if it is a served child's and its job could not follow it.
     pub fn objection(&self, call: &Call, is_callers: impl Fn(i32) -> bool) -> Option<Errno> {
         let [address, bytes, new_bytes, ..] = call.arguments;
+        let must_move = call.int(3) & (libc::MREMAP_FIXED | libc::MREMAP_DONTUNMAP) != 0;
         let error = match call.number {
-            libc::SYS_mremap if FAR_RANGE.contains(&address) && new_bytes > bytes => Errno::NOMEM,
+            libc::SYS_mremap if FAR_RANGE.contains(&address) && (new_bytes > bytes || must_move) => Errno::NOMEM,
             libc::SYS_madvise if FAR_RANGE.contains(&address) && UNSEEN_ADVICE.contains(&call.int(2)) => Errno::INVAL,
             libc::SYS_process_madvise if UNSEEN_ADVICE.contains(&call.int(3)) => Errno::INVAL,
             _ if is_fork(call) => Errno::NOSYS,
             _ => return None,
         };
-        self.all.values().any(|child| is_callers(child.process) && child.is_forked()).then_some(error)
+        let child = self.all.values().find(|child| is_callers(child.process) && child.is_forked())?;
+        if call.number == libc::SYS_mremap {
+            let _ = child.handle.with(|handle| tell_process(handle, CANNOT_REMAP));
+        }
+        Some(error)
     }
 
     pub fn hear_socket(&mut self, poller: &Poller, number: u64) {

@@ -23,9 +23,9 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
-use crate::calls::{Calls, MOST_GIVEN, RESTART};
+use crate::calls::{Calls, MOST_GIVEN};
 use crate::children::{Children, is_fork};
-use crate::handing_back::Unanswered;
+use crate::handing_back::hand_back;
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
 use crate::same_memory::{self, Sameness};
@@ -69,7 +69,6 @@ struct Gatekeeper {
     jobs: Vec<Job>,
     next_number: u64,
     children: Children,
-    unanswered: Unanswered,
     unseen: Unseen,
     syncs: Syncs,
 }
@@ -98,10 +97,10 @@ pub fn serve(
     // Each job takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let (poller, (jobs, next_number, children, unanswered, unseen)) = (Poller::new()?, Default::default());
+    let (poller, (jobs, next_number, children, unseen)) = (Poller::new()?, Default::default());
     epoll::add(&poller, &listener.0, EventData::new_u64(Source::Listener.key()), EventFlags::IN)?;
     let syncs = Syncs::new(Arc::clone(&listener), Arc::new(save));
-    Gatekeeper { listener, poller, jobs, next_number, children, unanswered, unseen, syncs }.run(&greet)
+    Gatekeeper { listener, poller, jobs, next_number, children, unseen, syncs }.run(&greet)
 }
 
 impl Gatekeeper {
@@ -135,7 +134,7 @@ impl Gatekeeper {
     }
 
     fn route(&mut self, stopped: Stopped, greet: &dyn Fn(i32)) {
-        let Self { listener, poller, jobs, next_number, children, unanswered, unseen, syncs } = self;
+        let Self { listener, poller, jobs, next_number, children, unseen, syncs } = self;
         let (call, mut may_be_in_a_job) = (stopped.call(), false);
         let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
             jobs.iter().position(|job| {
@@ -154,7 +153,7 @@ impl Gatekeeper {
             }
             // To give a job a stranger's call would let the stranger change its memory.
             (None, _) if may_be_in_a_job && changes_far_memory(&call) => Err(Errno::PERM.into()),
-            (None, None) if unanswered.hand_back(&stopped, unseen) => return listener.answer(stopped.id, RESTART),
+            (None, None) if hand_back(listener, &stopped, unseen) => return,
             (None, _) => match children.objection(&call, |process| {
                 has_thread(process, stopped.thread) || same_memory::by_kernel(process, stopped.thread) == Some(true)
             }) {
@@ -190,7 +189,6 @@ impl Gatekeeper {
             (Some(Request::Greet), _) => Ok(1),
             (Some(Request::Sync(list)), _) => return syncs.begin(stopped, list),
             (Some(Request::Unseen(index)), _) => unseen.edge(stopped.thread, index),
-            (Some(Request::TakenBack), _) => (unanswered.hear(stopped.thread), Ok(0)).1,
             (Some(Request::Mappings), _) => {
                 let list = std::fs::File::open(file_of(stopped.thread, "maps").unwrap_or_default());
                 list.and_then(|list| listener.give(&stopped, list.as_fd(), None))

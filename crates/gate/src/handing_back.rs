@@ -1,124 +1,159 @@
 //! A small forked child has the runtime's code, but no thread of the runtime's to decide its stopped calls. So those that it must
-//! know of are *handed back*: the caller is sent a signal and told to start its call again, and the handler makes it instead.
+//! know of are *handed back*: the gatekeeper borrows the caller by `ptrace`, and has it run that code on a stack made for the call.
 //!
-//! The handler [says so](take_back). If a call comes again without that, the process has no such handler, and is treated like any other.
+//! **Invariant: nothing is written to the program's stack,** which may be a fiber's with no room left. That rules out a signal.
 //!
-//! A signal could overrun the program's stack. So none is sent for a call that only maps local memory. That is
-//! [noted](crate::unseen) instead.
+//! A child that cannot be traced, as under a debugger, is treated like any other process. So is a call that only maps local memory.
+//! What those may map is [noted](crate::unseen).
 
-use std::collections::BTreeSet;
-use std::ffi::{c_int, c_long};
+use std::ffi::c_int;
+use std::io;
+use std::sync::{Arc, OnceLock, mpsc};
 
 use farside_abi::FAR_RANGE;
-use libc::{siginfo_t, ucontext_t};
+use libc::user_regs_struct;
 
-use crate::Call;
-use crate::instructions::SYSCALL;
-use crate::listener::Stopped;
-use crate::messages::Request;
+use crate::listener::{Listener, Stopped};
 use crate::threads::{Mappings, Status};
+use crate::tracee::{Context, Tracee};
 use crate::unseen::Unseen;
+use crate::{CHILDRENS_SIGNAL, Call, Verdict, bypass};
 
-/// glibc's `SIGSETXID`, which programs cannot block or handle.
-pub const SIGNAL: c_int = 33;
-const MARK: c_int = crate::REQUEST_ADVICE;
-/// A thread that is killed before its handler has run is never heard of again.
-const MOST_UNANSWERED: usize = 4096;
+/// Only the pages that are touched take memory.
+const STACK_BYTES: usize = 512 << 10;
+/// The stack goes here if it can. The kernel might choose the very addresses to which the call moves a mapping.
+const STACK_HINT: usize = bypass::PAGE + STACK_BYTES;
+/// The signals that an instruction raises cannot wait. Nor can the C library's own, which a worker's threads would inherit blocked.
+const URGENT_SIGNALS: [c_int; 7] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS, CHILDRENS_SIGNAL];
 
-/// A `siginfo_t` of the kind that `sigqueue` sends.
-#[derive(Default)]
-#[repr(C)]
-struct Note {
-    signal: c_int,
-    mark: c_int,
-    code: c_int,
-    number: c_long,
-    return_address: usize,
-    rest: [usize; 12],
+/// Makes a call that has been handed back, given the address that it returns to. Its result is the kernel's: a value, or minus an `errno`.
+pub type Handler = fn(&Call, usize) -> i64;
+
+static HANDLER: OnceLock<Handler> = OnceLock::new();
+
+/// Has `handler` make the calls that are handed back to this process's forked children.
+pub fn take_calls_back(handler: Handler) {
+    HANDLER.get_or_init(|| handler);
 }
 
-impl Note {
-    fn of(info: &siginfo_t) -> Option<&Self> {
-        // SAFETY: both are 128 bytes of integers.
-        Some(unsafe { &*std::ptr::from_ref(info).cast::<Self>() })
-            .filter(|it| (it.code, it.mark) == (libc::SI_QUEUE, MARK))
+/// The gatekeeper's part. Says whether the call has been handed back; otherwise it has yet to be answered.
+pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mut Unseen) -> bool {
+    let (call, thread) = (stopped.call(), stopped.thread);
+    let is_far = FAR_RANGE.contains(&call.arguments[0]);
+    let (is_needed, maps_heap) = match call.number {
+        libc::SYS_mmap if call.int(3) & (libc::MAP_ANONYMOUS | libc::MAP_FIXED) == libc::MAP_ANONYMOUS => (false, true),
+        libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
+        libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
+        libc::SYS_io_uring_setup => (true, false),
+        _ => return false,
+    };
+    let status = Status::of(thread);
+    // Every child that has the runtime's code has that handler.
+    if status.as_ref().is_some_and(|status| !status.handles(CHILDRENS_SIGNAL)) {
+        return false;
     }
+    let mappings = Mappings::of(thread);
+    if mappings.as_ref().is_some_and(|mappings| !mappings.have_runtime()) {
+        return false;
+    }
+    let is_handed_back = is_needed
+        && mappings.is_some()
+        && status.is_some_and(|status| start_tracer(Arc::clone(listener), stopped.clone(), status.handled_signals()));
+    if maps_heap && !is_handed_back {
+        unseen.note(thread, mappings.as_ref());
+    }
+    is_handed_back
 }
 
-/// The gatekeeper's part: the threads that have been sent the signal.
-#[derive(Default)]
-pub(crate) struct Unanswered(BTreeSet<i32>);
-
-impl Unanswered {
-    /// Says whether the signal has been sent. If so, the call must be told to start again.
-    pub fn hand_back(&mut self, stopped: &Stopped, unseen: &mut Unseen) -> bool {
-        let (call, thread) = (stopped.call(), stopped.thread);
-        let is_far = FAR_RANGE.contains(&call.arguments[0]);
-        let (is_needed, maps_heap) = match call.number {
-            libc::SYS_mmap if call.int(3) & (libc::MAP_ANONYMOUS | libc::MAP_FIXED) == libc::MAP_ANONYMOUS => {
-                (false, true)
-            }
-            libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
-            libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
-            libc::SYS_io_uring_setup => (true, false),
-            _ => return false,
-        };
-        if self.0.len() > MOST_UNANSWERED {
-            self.0.clear();
+/// Says whether a new thread has seized the caller, and so sees to its call. That may take long, as it may need far memory.
+fn start_tracer(listener: Arc<Listener>, stopped: Stopped, handled_signals: u64) -> bool {
+    let (seized, is_seized) = mpsc::channel();
+    let trace = move || -> io::Result<()> {
+        let tracee = Tracee::seize(stopped.thread)?;
+        let _ = seized.send(());
+        // The caller stops only once it has an answer. This one stands if it cannot make the call.
+        listener.answer(stopped.id, Verdict::Return(Err(libc::ENOMEM)));
+        let mut context = tracee.await_context()?;
+        // The caller may have been killed, and its id given to a stranger.
+        if context.registers.rip == stopped.return_address as u64
+            && let Some(result) = make_in_tracee(&tracee, &context, handled_signals)?
+        {
+            context.registers.rax = result;
+            context.registers.orig_rax = u64::MAX;
         }
-        let status = Status::of(thread);
-        // Every child that has the runtime's code has the handler.
-        if status.as_ref().is_some_and(|status| !status.handles(SIGNAL)) {
-            return false;
-        }
-        let mappings = Mappings::of(thread);
-        if mappings.as_ref().is_some_and(|mappings| !mappings.have_runtime()) {
-            return false;
-        }
-        let send = |status| send(thread, &status, call.number, stopped.return_address);
-        let is_sent = !self.0.remove(&thread)
-            && status.filter(|_| is_needed && mappings.is_some()).is_some_and(send)
-            && self.0.insert(thread);
-        if maps_heap && !is_sent {
-            unseen.note(thread, mappings.as_ref());
-        }
-        is_sent
-    }
-
-    pub fn hear(&mut self, thread: i32) {
-        self.0.remove(&thread);
-    }
+        tracee.release(context)
+    };
+    std::thread::Builder::new().name("hand-back".into()).spawn(trace).is_ok() && is_seized.recv().is_ok()
 }
 
-/// The thread is stopped, so its mask cannot change meanwhile.
-fn send(thread: i32, status: &Status, number: c_long, return_address: usize) -> bool {
-    let note = Note { signal: SIGNAL, mark: MARK, code: libc::SI_QUEUE, number, return_address, ..Note::default() };
-    // SAFETY: the kernel only reads the note.
-    let queue =
-        |process: i32| unsafe { libc::syscall(libc::SYS_rt_tgsigqueueinfo, process, thread, SIGNAL, &raw const note) };
-    status.handles(SIGNAL) && !status.blocks(SIGNAL) && status.process().map(queue) == Some(0)
+/// Has a thread make the call from which it is about to return, by the runtime's code. `None` if it cannot.
+fn make_in_tracee(tracee: &Tracee, context: &Context, handled_signals: u64) -> io::Result<Option<u64>> {
+    let (program, entry) = (context.registers, tracee.peek(bypass::ENTRY_SLOT)?);
+    // A job of an older release, inside one of ours, has no entry.
+    if entry == 0 {
+        return Ok(None);
+    }
+    // The program's handlers wait for the call's end, as they do for the kernel.
+    let urgent_signals: u64 = URGENT_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
+    tracee.set_blocked_signals((context.blocked_signals | handled_signals) & !urgent_signals)?;
+
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_STACK;
+    let map_stack = user_regs_struct {
+        rip: bypass::PAGE as u64,
+        rax: libc::SYS_mmap.cast_unsigned(),
+        rdi: STACK_HINT as u64,
+        rsi: STACK_BYTES as u64,
+        rdx: (libc::PROT_READ | libc::PROT_WRITE).cast_unsigned().into(),
+        r10: flags.cast_unsigned().into(),
+        r8: u64::MAX,
+        r9: 0,
+        ..program
+    };
+    let stack = tracee.run(map_stack, bypass::RETURN_ADDRESS)?.rax;
+    if stack.cast_signed() < 0 {
+        return Ok(None);
+    }
+    let top = stack + STACK_BYTES as u64;
+    let make_call = user_regs_struct { rip: entry, rsp: top, rax: program.orig_rax, rcx: program.rip, ..program };
+    Ok(Some(tracee.run(make_call, bypass::RETURN_ADDRESS)?.rbx))
 }
 
-/// The handler's part. If the signal hands a call back, `make` is given that and the address that it returns to.
-/// Says whether the signal was such.
-#[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
-pub fn take_back(
-    info: &siginfo_t,
-    context: &mut ucontext_t,
-    make: impl FnOnce(&Call, usize) -> Result<usize, c_int>,
-) -> bool {
-    use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI};
-    let Some(note) = Note::of(info) else { return false };
-    let _ = crate::job::ask(Request::TakenBack);
-    let registers = &mut context.uc_mcontext.gregs;
-    let word = |name: c_int| registers[name.cast_unsigned() as usize].cast_unsigned() as usize;
-    // Otherwise another signal's handler has come between, and the call will be stopped again.
-    if word(REG_RIP) + SYSCALL.len() == note.return_address && registers[REG_RAX as usize] == note.number {
-        let call = Call::new(note.number, &[REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(word));
-        let result = make(&call, note.return_address);
-        registers[REG_RAX as usize] =
-            result.map_or_else(|error| -i64::from(error), |value| (value as u64).cast_signed());
-        registers[REG_RIP as usize] = (note.return_address as u64).cast_signed();
+/// Where a borrowed thread begins, with the registers of its `syscall` instruction, at the top of a new stack. It ends by unmapping
+/// that stack, with the call's result in `rbx`. Its tracer then takes over.
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn entry() {
+    #[repr(C)]
+    struct Pushed {
+        arguments: [usize; 6],
+        number: libc::c_long,
+        return_address: usize,
     }
-    true
+
+    extern "C" fn make(call: &Pushed) -> i64 {
+        let Some(handler) = HANDLER.get() else { return -i64::from(libc::ENOMEM) };
+        handler(&Call::new(call.number, &call.arguments), call.return_address)
+    }
+
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        ".cfi_undefined rip",
+        "push rcx", "push rax", "push r9", "push r8", "push r10", "push rdx", "push rsi", "push rdi",
+        "mov rdi, rsp",
+        "cld",
+        "call {make}",
+        "mov rbx, rax",
+        "add rsp, {pushed_bytes}",
+        "lea rdi, [rsp - {stack_bytes}]",
+        "mov esi, {stack_bytes}",
+        "mov eax, {munmap}",
+        "movabs rcx, {bypass}",
+        "jmp rcx",
+        ".cfi_endproc",
+        make = sym make,
+        pushed_bytes = const size_of::<Pushed>(),
+        stack_bytes = const STACK_BYTES,
+        munmap = const libc::SYS_munmap,
+        bypass = const bypass::PAGE,
+    )
 }

@@ -3,14 +3,19 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use farside_shelter::{Courier, shelter};
 use rustix::net::RecvFlags;
+use rustix::process::{PTracer, Pid, set_ptracer};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::listener::Stopped;
 use crate::messages::{List, Message, Request};
-use crate::{Call, Verdict, bypass, same_memory};
+use crate::{Call, Verdict, bypass, handing_back, same_memory};
+
+/// Its process id, or 0 if that is in another namespace.
+static GATEKEEPER: AtomicI32 = AtomicI32::new(0);
 
 /// Where a job receives its stopped calls.
 pub struct Gate {
@@ -23,7 +28,10 @@ impl Gate {
         let number = RawFd::try_from(ask(Request::Join)?).map_err(io::Error::other)?;
         // SAFETY: the gatekeeper has made the descriptor for us.
         let socket = shelter(unsafe { OwnedFd::from_raw_fd(number) });
-        bypass::map()?;
+        if let Ok(gatekeeper) = rustix::net::sockopt::socket_peercred(&socket) {
+            GATEKEEPER.store(gatekeeper.pid.as_raw_pid(), Relaxed);
+        }
+        bypass::map(handing_back::entry)?;
         same_memory::mark()?;
         Ok(Self { socket })
     }
@@ -74,6 +82,14 @@ pub fn entrust_child(userfault: BorrowedFd, lifeline: BorrowedFd) -> io::Result<
     match rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut [0]))? {
         0 => Err(rustix::io::Errno::MFILE.into()),
         _ => Ok(()),
+    }
+}
+
+/// Lets the gatekeeper [hand calls back](crate::handing_back) to this forked child where Yama lets only ancestors trace a process.
+pub fn allow_tracing() {
+    if let Some(gatekeeper) = Pid::from_raw(GATEKEEPER.load(Relaxed)) {
+        // Without Yama it fails, and is not needed.
+        let _ = set_ptracer(PTracer::ProcessID(gatekeeper));
     }
 }
 

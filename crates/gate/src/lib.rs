@@ -30,6 +30,7 @@ mod same_memory;
 mod sources;
 mod syncs;
 mod threads;
+mod tracee;
 mod trial;
 mod unseen;
 
@@ -38,8 +39,8 @@ pub use bypass::bypass;
 pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
-pub use handing_back::{SIGNAL as CHILDRENS_SIGNAL, take_back};
-pub use job::{Gate, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
+pub use handing_back::take_calls_back;
+pub use job::{Gate, allow_tracing, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
 pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
 };
@@ -48,6 +49,9 @@ pub use threads::{addresses_of, file_of};
 pub use trial::run_filter;
 
 use std::ffi::{c_int, c_long};
+
+/// glibc's `SIGSETXID`, which programs cannot block or handle. Every forked child of a job has the runtime's handler for it.
+pub const CHILDRENS_SIGNAL: c_int = 33;
 
 /// A system call.
 #[derive(Clone, Copy, Debug)]

@@ -11,7 +11,7 @@ use crate::foreign::X32_BIT;
 use crate::{Call, Verdict};
 
 /// `struct seccomp_notif`: a call whose thread is waiting for an answer.
-#[derive(FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Stopped {
     pub id: u64,

@@ -28,8 +28,6 @@ pub(crate) enum Request {
     Entrust,
     /// Returns 1, which no kernel does. The Rust and Python APIs make this call too, where there is no runtime.
     Greet,
-    /// The thread has got the signal by which a call is [handed back](crate::handing_back).
-    TakenBack,
     /// Returns the number of the thread's own `maps`, from `/proc`.
     Mappings,
     /// Returns 1 once the process's heap has been [saved from outside](crate::syncs). Without a list, that is all of its private,
@@ -57,7 +55,6 @@ impl Request {
             Self::Greet => (20, [0; 2]),
             Self::Sync(None) => (21, [0; 2]),
             Self::Sync(Some(List { address, count })) => (22, [address, count]),
-            Self::TakenBack => (30, [0; 2]),
             Self::Mappings => (31, [0; 2]),
             Self::Unseen(index) => (32, [index, 0]),
         };
@@ -73,7 +70,6 @@ impl Request {
             20 => Self::Greet,
             21 => Self::Sync(None),
             22 => Self::Sync(Some(List { address: call.arguments[3], count: call.arguments[4] })),
-            30 => Self::TakenBack,
             31 => Self::Mappings,
             32 => Self::Unseen(call.arguments[3]),
             // An older runtime asks with 0, and would wait for the listener. The kernel refuses its call.

@@ -32,17 +32,12 @@ impl Status {
     }
 
     pub fn handles(&self, signal: i32) -> bool {
-        self.lists("SigCgt:", signal)
+        self.handled_signals() >> (signal - 1) & 1 == 1
     }
 
-    pub fn blocks(&self, signal: i32) -> bool {
-        self.lists("SigBlk:", signal)
-    }
-
-    fn lists(&self, key: &str, signal: i32) -> bool {
-        self.field(key)
-            .and_then(|set| u64::from_str_radix(set, 16).ok())
-            .is_some_and(|set| set >> (signal - 1) & 1 == 1)
+    /// A bit for each, as in the kernel's sets.
+    pub fn handled_signals(&self) -> u64 {
+        self.field("SigCgt:").and_then(|set| u64::from_str_radix(set, 16).ok()).unwrap_or(0)
     }
 }
 

@@ -34,8 +34,8 @@ static PERMITTED: AtomicU64 = AtomicU64::new(0);
 static SECURE_BITS: AtomicU32 = AtomicU32::new(0);
 static IS_ANNOUNCED: AtomicBool = AtomicBool::new(false);
 
-/// It is asked first about each signal, and says whether it has dealt with it.
-pub(crate) static OTHER_USES: OnceLock<fn(&siginfo_t, &mut libc::ucontext_t) -> bool> = OnceLock::new();
+/// It is shown each signal first, and does not return from one that is meant for it.
+pub(crate) static OTHER_USES: OnceLock<fn(&siginfo_t)> = OnceLock::new();
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
 /// Call it again in a forked child that starts threads of ours.
@@ -108,10 +108,8 @@ fn follow_caller() -> rustix::io::Result<()> {
 unsafe extern "C" fn take_turn(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has called this as a handler, and glibc's was set for this signal.
     unsafe {
-        if let Some(handle) = OTHER_USES.get()
-            && handle(&*info, &mut *context.cast())
-        {
-            return;
+        if let Some(handle) = OTHER_USES.get() {
+            handle(&*info);
         }
         if (*info).si_code != libc::SI_TKILL {
             return halting::on_signal(context.cast());

@@ -71,7 +71,7 @@ const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
 type DoWithout = fn();
 
 /// The calls that filters often forbid, with arguments that do nothing but look like ours, and how the runtime does without each.
-const DISPENSABLE: [(c_long, &[c_int], DoWithout); 10] = [
+const DISPENSABLE: [(c_long, &[c_int], DoWithout); 11] = [
     (libc::SYS_process_vm_readv, &[], farside_shelter::stop_peeking),
     (libc::SYS_mbind, &[], farside_cache::do_without_mbind),
     (libc::SYS_kill, &[c_int::MAX, SIGSETXID], crate::halting::do_without_kill),
@@ -82,6 +82,7 @@ const DISPENSABLE: [(c_long, &[c_int], DoWithout); 10] = [
     (libc::SYS_capget, &[], crate::ids::stop_following),
     (libc::SYS_capset, &[], crate::ids::stop_following),
     (libc::SYS_prctl, &[], crate::ids::stop_following),
+    (libc::SYS_prctl, &[libc::PR_SET_PTRACER], crate::fork::do_without_ptracer),
     (libc::SYS_prctl, &[libc::PR_GET_THP_DISABLE], farside_cache::do_without_huge_page_switch),
     (libc::SYS_prctl, &[libc::PR_SET_THP_DISABLE, 0, 0, 1], farside_cache::do_without_huge_page_switch),
 ];

@@ -1,46 +1,35 @@
-//! What a small forked child does in a signal's handler, as it has no thread of ours.
+//! What a small forked child does on the program's own threads, as it has none of ours.
 
-use std::ffi::c_int;
-
-use farside_gate::{Call, bypass};
-use libc::{siginfo_t, ucontext_t};
+use farside_gate::Call;
+use libc::siginfo_t;
 
 use crate::caller::Caller;
-use crate::signals::SIGSETXID;
 use crate::syscall_function::gated_syscall;
 use crate::{glibc, ids};
 
-/// Call it once, when the runtime has threads. Every kind of fork passes the handler on.
+/// Call it once, when the runtime has threads. Every kind of fork passes the handlers on.
 pub(crate) fn prepare() {
-    ids::OTHER_USES.get_or_init(|| handle);
+    farside_gate::take_calls_back(make_bare_call);
+    ids::OTHER_USES.get_or_init(|| hear_alarm);
     ids::wrap_handler();
 }
 
-fn handle(info: &siginfo_t, context: &mut ucontext_t) -> bool {
+/// Ends the job if the signal says that the guardian has been killed.
+fn hear_alarm(info: &siginfo_t) {
     /// The kernel's reason for the guardian's alarm.
-    const POLL_IN: c_int = 1;
+    const POLL_IN: std::ffi::c_int = 1;
     if info.si_code == POLL_IN {
         farside_shelter::end_job(farside_launch::EXIT_TRY_AGAIN, farside_launch::forks::WITHOUT_GUARDIAN);
     }
-    farside_gate::take_back(info, context, make_bare_call)
 }
 
-/// Makes it as the C library's `syscall` would, and leaves `errno` alone.
-fn make_bare_call(call: &Call, return_address: usize) -> Result<usize, c_int> {
+/// Makes a call that has been handed back as the C library's `syscall` would, and leaves `errno` alone.
+fn make_bare_call(call: &Call, return_address: usize) -> i64 {
     let ([first, second, third, fourth, fifth, sixth], kept) = (call.arguments, glibc::errno());
-    unblock();
     // SAFETY: the program has asked for it.
     let returned =
         unsafe { gated_syscall(call.number, first, second, third, fourth, fifth, sixth, Caller(return_address)) };
-    let result = usize::try_from(returned).map_err(|_| glibc::errno());
+    let result = if returned < 0 { -i64::from(glibc::errno()) } else { returned };
     glibc::set_errno(kept);
     result
-}
-
-/// The threads of a worker that starts now would inherit the handler's mask.
-fn unblock() {
-    let set = 1_u64 << (SIGSETXID - 1);
-    let arguments = [libc::SIG_UNBLOCK as usize, (&raw const set).expose_provenance(), 0, size_of::<u64>()];
-    // SAFETY: the kernel only reads the set.
-    let _ = unsafe { bypass(&Call::new(libc::SYS_rt_sigprocmask, &arguments)) };
 }

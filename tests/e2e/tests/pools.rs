@@ -77,6 +77,23 @@ fn a_small_childs_bare_mmap_needs_no_room_on_its_stack() {
 }
 
 #[test]
+fn a_small_childs_bare_calls_on_far_memory_change_neither_its_stack_nor_its_registers() {
+    let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("workers/handed_back.c", &[]));
+    for how in ["plain", "blocked", "interrupted"] {
+        let output = cluster.run(&["--local-memory=64MiB"], &program.stock).arg(how).success();
+        assert_eq!(output, program.stock_output(&[how]), "{how}");
+    }
+}
+
+#[test]
+fn a_traced_childs_bare_mremap_of_far_memory_fails_and_the_job_goes_on() {
+    let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("workers/handed_back.c", &[]));
+    let output = cluster.run(&["--local-memory=64MiB"], &program.stock).arg("traced").success();
+    let refused = format!("{} {}", -libc::ENOMEM, -libc::ENOMEM);
+    assert_eq!(output, program.stock_output(&["traced"]).replace("grown moved", &refused));
+}
+
+#[test]
 fn what_a_worker_discards_is_zeros_although_its_lines_could_not_be_adopted() {
     let (cluster, program) = (Cluster::start(3, "512MiB"), Program::compile("workers/discards.c", &[]).stock);
     let mut job = cluster.command(&program).args(["farside", "run", "--local-memory=96MiB"]).arg(&program).start();

@@ -27,6 +27,7 @@ pub(super) static FORBIDS_REQUESTS: AtomicBool = AtomicBool::new(false);
 pub(super) static FORBIDS_WINDOW: AtomicBool = AtomicBool::new(false);
 /// The device can make a userfaultfd too.
 pub(super) static FORBIDS_USERFAULTFD: AtomicBool = AtomicBool::new(false);
+pub(super) static FORBIDS_PTRACER: AtomicBool = AtomicBool::new(false);
 static FORBIDDEN_NEED: OnceLock<&str> = OnceLock::new();
 
 /// Call it before this process sets a filter.
@@ -36,7 +37,13 @@ pub(crate) fn expect_filter(kills_with: impl Fn(c_long, &[c_int]) -> bool) {
     FORBIDS_SYNC.fetch_or(FOR_SYNC.into_iter().any(&kills), Relaxed);
     FORBIDS_WINDOW.fetch_or(FOR_WINDOW.into_iter().any(&kills), Relaxed);
     FORBIDS_USERFAULTFD.fetch_or(kills(libc::SYS_userfaultfd), Relaxed);
+    FORBIDS_PTRACER.fetch_or(kills_with(libc::SYS_prctl, &[libc::PR_SET_PTRACER]), Relaxed);
     NEEDED.into_iter().find(|&(_, number)| kills(number)).map(|(name, _)| FORBIDDEN_NEED.set(name));
+}
+
+/// For a process whose seccomp filter forbids `PR_SET_PTRACER`.
+pub(crate) fn do_without_ptracer() {
+    FORBIDS_PTRACER.store(true, Relaxed);
 }
 
 /// Fails if a child could not be served.

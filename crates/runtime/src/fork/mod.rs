@@ -42,7 +42,7 @@ use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use copies::expect_copy;
-pub(crate) use filters::expect_filter;
+pub(crate) use filters::{do_without_ptracer, expect_filter};
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;
@@ -259,8 +259,7 @@ pub(crate) fn is_small_child() -> bool {
 pub(crate) fn in_place<T>(end_threads: impl FnOnce() -> Option<T>) -> Option<T> {
     let _held = (local_ranges::hold(), Withheld::hold());
     end_threads().inspect(|_| {
-        farside_shelter::note_fork();
-        FORKED.store(std::process::id(), Relaxed);
+        become_forked_child();
         Mode::Forked.set();
         farside_sections::note_forked();
         // Nobody prepares its forks from now on, and all that it has inherited is there.
@@ -268,6 +267,14 @@ pub(crate) fn in_place<T>(end_threads: impl FnOnce() -> Option<T>) -> Option<T> 
             farside_cache::set_inherited(true);
         }
     })
+}
+
+fn become_forked_child() {
+    farside_shelter::note_fork();
+    FORKED.store(std::process::id(), Relaxed);
+    if !filters::FORBIDS_PTRACER.load(Relaxed) {
+        farside_gate::allow_tracing();
+    }
 }
 
 /// No other thread forks meanwhile. Calls may nest.
@@ -419,8 +426,7 @@ fn in_child() {
         else {
             return;
         };
-        farside_shelter::note_fork();
-        FORKED.store(std::process::id(), Relaxed);
+        become_forked_child();
         if failure.is_some() {
             // The parent ends the job.
             exit_now(EXIT_REFUSED);
