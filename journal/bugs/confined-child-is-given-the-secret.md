@@ -10,4 +10,4 @@
 - **Rejected:** keeping confined children local, which needs a detector for each way to confine; and one key for all children's tunnels, with which a child could read others' traffic.
 - **Test:** `tests/e2e/tests/confined.rs`, seen to fail without the fix; `a_heaps_key_opens_that_heap_and_nothing_else` in `crates/wire`.
 - **Cost:** the protocol changes. A heap's number is never used twice, so after eight million child processes a job's further ones are local.
-- **What is left,** by reading: keys that TLS renews after sixteen million records on one connection lie in ordinary memory.
+- **Keys that TLS renews** [go to that shard too](../transport-tls.md#renewed-keys).

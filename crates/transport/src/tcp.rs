@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -71,6 +71,19 @@ pub fn connect(socket: impl AsFd, address: SocketAddr) -> io::Result<()> {
         Ok(()) | Err(Errno::INPROGRESS) => Ok(()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// How long ago the kernel at the other end last sent data or an acknowledgement. It does that for a stopped process too.
+pub fn silence(socket: &impl AsFd) -> io::Result<Duration> {
+    // SAFETY: it consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut bytes = libc::socklen_t::try_from(size_of_val(&info)).expect("it is small");
+    let (file, space) = (socket.as_fd().as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the kernel writes at most `bytes` to `info`.
+    if unsafe { libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, space, &raw mut bytes) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()))
 }
 
 pub(crate) fn send(socket: &Socket, pieces: &[IoSlice<'_>]) -> io::Result<usize> {

@@ -7,6 +7,7 @@
 //! An idle tunnel holds no buffers, as a job has thousands.
 
 mod identity;
+mod renewal;
 mod stack;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use socket2::Socket;
 
 use crate::tcp;
 use identity::Identity;
+use renewal::Renewal;
 pub use stack::is_handling_keys;
 use stack::on_own_stack;
 
@@ -38,6 +40,8 @@ pub(crate) struct Tunnel {
     /// At the lender's end, until it is known which key the caller has.
     preface: Option<Box<Preface>>,
     handshake_bytes: usize,
+    /// At the caller's end.
+    renewal: Option<Renewal>,
     /// Received, and not yet given to `tls`.
     incoming: VecDeque<u8>,
     /// Encrypted, and not yet sent.
@@ -94,7 +98,8 @@ impl Tunnel {
 
     fn new(mut tls: Connection) -> Self {
         tls.set_buffer_limit(Some(RECORD_BYTES));
-        Self { tls, preface: None, handshake_bytes: 0, incoming: VecDeque::new(), outgoing: VecDeque::new() }
+        let renewal = matches!(tls, Connection::Client(_)).then(Renewal::default);
+        Self { tls, renewal, preface: None, handshake_bytes: 0, incoming: VecDeque::new(), outgoing: VecDeque::new() }
     }
 
     /// Exact, because every read ends by decrypting until there is plain text or nothing is left.
@@ -132,6 +137,9 @@ impl Tunnel {
     fn receive(&mut self, socket: &Socket) -> io::Result<usize> {
         let mut batch = Vec::with_capacity(BATCH_BYTES);
         let (bytes, _) = rustix::net::recv(socket, spare_capacity(&mut batch), RecvFlags::empty())?;
+        if let Some(renewal) = &mut self.renewal {
+            renewal.handle_received(&batch);
+        }
         self.incoming = batch.into();
         Ok(bytes)
     }
@@ -140,10 +148,11 @@ impl Tunnel {
     fn decrypt(&mut self, socket: &Socket) -> io::Result<()> {
         self.hear_preface()?;
         while !self.has_input() && !self.incoming.is_empty() {
-            let (was_handshaking, is_caller) = (self.tls.is_handshaking(), matches!(self.tls, Connection::Client(_)));
+            let was_handshaking = self.tls.is_handshaking();
+            let may_make_keys = self.renewal.as_ref().is_some_and(|it| was_handshaking || it.may_have_key_update);
             let bytes = self.tls.read_tls(&mut self.incoming)?;
             let mut process = || self.tls.process_new_packets();
-            if let Err(error) = if was_handshaking && is_caller { on_own_stack(process)? } else { process() } {
+            if let Err(error) = if may_make_keys { on_own_stack(process)? } else { process() } {
                 if was_handshaking {
                     // The alert lets a lender count a caller with another secret. The connection ends in any case.
                     let _ = tcp::send_opening(socket, &self.take_output()?);
@@ -179,6 +188,9 @@ impl Tunnel {
         let mut taken_bytes = 0;
         loop {
             while !rest.is_empty() && self.outgoing.len() < BATCH_BYTES / RECORD_BYTES {
+                if self.renewal.as_mut().is_some_and(Renewal::is_due_before_write) {
+                    on_own_stack(|| self.tls.refresh_traffic_keys())?.map_err(io::Error::other)?;
+                }
                 let plain_bytes = self.tls.writer().write_vectored(rest)?;
                 IoSlice::advance_slices(&mut rest, plain_bytes);
                 let unsent = self.take_output()?;

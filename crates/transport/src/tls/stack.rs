@@ -13,7 +13,7 @@ const GUARD_BYTES: usize = 4 << 10;
 
 thread_local!(static IS_HANDLING_KEYS: Cell<bool> = const { Cell::new(false) });
 
-/// Whether this thread is in a caller's handshake. An allocator should keep what it gives then from forked children.
+/// Whether this thread is in a caller's handshake, or renews its keys. An allocator should keep what it gives then from forked children.
 #[inline]
 pub fn is_handling_keys() -> bool {
     IS_HANDLING_KEYS.get()
