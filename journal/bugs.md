@@ -23,6 +23,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Lost data, silent wrong answers, and holes for strangers
 
+- [Lenders in containers on one machine passed for separate hosts](bugs/containers-pass-for-hosts.md)
+- [`farside status --json` called data safe that it had not seen](bugs/status-counts-unseen-data-as-safe.md)
 - [One crash gives away a cut-off orphan's heap](bugs/one-crash-gives-away-a-cut-off-orphans-heap.md)
 - [A job that was cut off from etcd with its lenders never heard of new ones](bugs/job-misses-lenders-that-joined-during-a-cut.md)
 - [A suspended job whose agent is killed loses its heap](bugs/suspended-job-without-its-agent-loses-its-heap.md)

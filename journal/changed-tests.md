@@ -552,3 +552,10 @@ By reading alone. **What it calls eased has not been put back.**
 | Orphans of `su`, a rehearsal's orphan, `discards.c` | Sound |
 
 `a_lender_is_not_ready_while_data_has_one_copy` asks after 3 s, when no lender is ready yet, so it proves little. `the_agents_of_such_jobs_are_called_together` passes without its fix.
+
+## Sums that may be unknown, and readiness
+
+| Test | Change |
+|---|---|
+| The end-to-end tests' `Status` | It reads a `null` sum as the largest size, so no wait for 0 ends on one. `unseen_data.rs` reads the JSON itself |
+| `a_lender_is_not_ready_while_data_has_one_copy` | Stricter. It asked after 3 s, when no lender is ready yet. It now waits until the lender has judged the data |

@@ -59,3 +59,25 @@ suite passed too, once, with `--tls` added to its lenders by hand.
   share grew from 7.3 to about 11 MiB, and the job had not ended after 400 s. In 54 MiB it took 4 s.
 - **The handshake is deep.** In the test profile it overflowed a stack of 32 KiB, and fitted in 48. It runs on whichever thread first
   needs the connection, which may be the program's. So it has a stack of its own, and a thread of 16 KiB is enough.
+
+## On unless on loopback
+
+TLS was first off unless asked for, because of the cost above. `deploy/make-config` asked for it, but whoever started a lender by hand, as the example in its help does, sent heaps across the network in the clear.
+Now a lender uses it if it listens on, or advertises, any address but loopback. The advertised address counts because a forwarder can stand in front of a loopback port.
+`--tls=false` switches it off, and `bench/slowdown --namespaces` passes that, so that its figures stay comparable. The playground is on loopback, and is as fast as before.
+
+## Renewed keys
+
+The keys of a job's connections lie in memory that forked children find wiped, because all that a handshake allocates goes there. Reading showed a gap: rustls renews a key after 2^24 records, in the middle of a read or a write, and
+the new one went to ordinary memory. That is 256 GiB, or a few minutes of small round trips on one connection.
+
+| Option | Against it |
+|---|---|
+| Every read and write on the handshake's stack | Three more system calls each. |
+| Reconnect before the limit | Every caller would meet a broken connection, which the store takes for a fault: it repeats requests, and may fence. |
+| ChaCha20, which has no such limit | It is slower than AES with the processor's help. Not measured here. |
+| Wrap the cipher, so that only its keys are allocated apart | The secrets from which they derive would stay on the thread's stack. |
+| **Know beforehand when keys are made** | The caller has to follow the records' headers. |
+
+The caller renews by itself after 2^23 records, on that stack, so rustls never does. The lender's renewals are encrypted, but their length of 22 bytes is not. A batch with a record of that length is decrypted on that stack.
+[The tests](../crates/transport/src/tls/renewal.rs) count the keys that are allocated each way. Without the look at lengths, 3 of 6 were exposed in one, and 2 of 2 in the other.

@@ -29,6 +29,8 @@ class Namespaces:
     def __init__(self, lenders, capacity_mib, *options, cores, offloads):
         self.lenders, self.cores, self.offloads = lenders, cores, offloads
         self.options = ["--capacity", f"{capacity_mib}MiB", "--keep-free", "0", *options]
+        if "--tls" not in options:
+            self.options.append("--tls=false")
         self.bridge, self.hosts, self.undo = f"fs{os.getpid()}", 1, ExitStack()
 
     def __enter__(self):

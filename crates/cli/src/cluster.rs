@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use farside_directory::{Cluster, Directory, Pem, Tls};
 use farside_lender::Report;
-use farside_wire::{Member, Risks, Secret, visible_text};
+use farside_wire::{Member, Secret, visible_text};
 
 use crate::transient::transient;
 use crate::variables::{CLUSTER, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, SECRET_FILE};
@@ -145,15 +145,6 @@ pub fn ask_all<'a, M: Sync + 'a, T: Send>(
     std::thread::scope(|scope| {
         let asking: Vec<_> = members.map(|member| scope.spawn(|| ask(member))).collect();
         asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
-    })
-}
-
-/// Judges the slabs by the reports of the lenders that have answered, which may be asked again.
-pub fn risks(reports: &[(&Member, &Report)], secret: &Secret) -> Risks {
-    let members = || reports.iter().map(|&(member, _)| member);
-    let hosts = || members().map(|member| member.host.as_str());
-    Report::risks(hosts().zip(reports.iter().map(|&(_, report)| report)), || {
-        hosts().zip(query_all(members(), secret)).map(|(host, answer)| Some((host, answer.ok()?))).collect()
     })
 }
 

@@ -13,7 +13,7 @@ use farside_wire::{Member, Risks, Secret};
 
 use crate::cluster::{self, ClusterOptions};
 use crate::values::show_size;
-use crate::{host, placement, tools, variables};
+use crate::{host, jobs, placement, risks, tools, variables};
 
 /// A stable Rust whose LLVM is the pass's.
 const FITTING_RUST: &str = "1.95.0";
@@ -225,8 +225,8 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         Ok(secret) => secret,
         Err(error) => return examination.note("secret", Failure(format!("{error:#}"))),
     };
-    let list = |it: Directory| Ok((it.roster()?, it.members()?, it.strangers()?, it.try_writing()));
-    let (roster, members, strangers, written) =
+    let list = |it: Directory| Ok((it.roster()?, it.members()?, it.strangers()?, it.try_writing(), it));
+    let (roster, members, strangers, written, directory) =
         match options.directory().and_then(|directory| list(directory).map_err(cluster::with_cure)) {
             Ok(lists) => lists,
             Err(error) => return examination.note("etcd", Failure(format!("{error:#}"))),
@@ -250,9 +250,10 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         cluster::query(member, &secret, cluster::QUERY_TIMEOUT).map(|report| (report, start.elapsed()))
     });
     let (mut hosts, mut in_the_clear, mut reports) = (Vec::new(), Vec::new(), Vec::new());
-    for (LenderRecord { member, .. }, answer) in roster.iter().zip(&answers) {
+    for (record, answer) in roster.iter().zip(&answers) {
+        let member = &record.member;
         let has_lease = members.iter().any(|it| it.id == member.id);
-        examination.note("lender", lender(member, has_lease, answer))?;
+        examination.note("lender", lender(record, has_lease, answer))?;
         let Ok((report, _)) = answer else { continue };
         reports.push((member, report));
         hosts.extend((has_lease && !member.draining).then_some(member.host.as_str()));
@@ -273,12 +274,17 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     }
     examination.note("TLS", encryption(reports.len(), &in_the_clear))?;
     placement::rack_at_risk(&reports).into_iter().try_for_each(|text| examination.note("racks", Warning(text)))?;
-    data_at_risk(cluster::risks(&reports, &secret))
+    let jobs = match jobs::list(&directory, &secret) {
+        Ok(jobs) => jobs::all(jobs),
+        Err(error) => return examination.note("etcd", Failure(format!("{:#}", cluster::with_cure(error)))),
+    };
+    data_at_risk(risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &secret))
         .into_iter()
         .try_for_each(|finding| examination.note("data", finding))
 }
 
-fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duration)>) -> Finding {
+fn lender(record: &LenderRecord, has_lease: bool, answer: &io::Result<(Report, Duration)>) -> Finding {
+    let member = &record.member;
     let address = member.address;
     match answer {
         Ok(_) if !has_lease => Failure(cluster::without_lease(address)),
@@ -299,7 +305,7 @@ fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duratio
             format!(
                 "{address} does not answer ({error}). Restart it on {}, or check its --advertise and the firewall; \
                  if it has gone for good: farside drain --forget {address}",
-                member.host
+                record.hostname.as_ref().unwrap_or(&member.host)
             )
         })),
     }
@@ -381,7 +387,10 @@ fn placement(hosts: &[&str]) -> Finding {
 }
 
 /// Judges the slabs that exist now.
-fn data_at_risk(risks: Risks) -> Vec<Finding> {
+fn data_at_risk(risks: Option<Risks>) -> Vec<Finding> {
+    let Some(risks) = risks else {
+        return vec![Warning("nothing is known of what the lenders that do not answer may hold".into())];
+    };
     let risks = [
         (
             risks.under_replicated_bytes,

@@ -1,14 +1,25 @@
 //! Facts about this machine and this process's share of it.
 
+use anyhow::{Context, Result};
 pub use farside_launch::memory::{MEMINFO, available_bytes, memory_limit_bytes, spare_bytes};
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
 /// More descriptors than this only slow down programs that close every possible one.
 const USEFUL_DESCRIPTORS: u64 = 65_536;
 
-/// This machine's name.
+/// The name of this machine, or of the container.
 pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// A name for this machine that all its containers agree on, whatever each is called, and without asking anyone. It lasts until
+/// the next boot, as does everything that a lender holds.
+pub fn boot_name() -> Result<String> {
+    const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+    /// 48 random bits. Two machines that drew the same would only pass for one.
+    const CHARACTERS: usize = 13;
+    let id = std::fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))?;
+    Ok(format!("boot-{}", String::from_iter(id.trim().chars().take(CHARACTERS))))
 }
 
 /// This process's user id, and its name. Another machine may lack the name, or give it another number.

@@ -24,6 +24,7 @@ mod remedy;
 mod report;
 mod reservations;
 mod resize;
+mod risks;
 mod roll_call;
 mod run;
 mod scratch;

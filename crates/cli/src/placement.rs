@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use farside_directory::LenderRecord;
 use farside_lender::Report;
 use farside_wire::{Member, can_repair_any_loss};
 
@@ -35,6 +36,19 @@ pub fn weakness(hosts: &[&str]) -> Option<String> {
         ));
     }
     None
+}
+
+/// Why two lenders would pass for two hosts although one's `--host` names the other's machine, and the cure.
+pub fn ambiguity(one: &LenderRecord, other: &LenderRecord) -> Option<String> {
+    let names_machine_of =
+        |named: &LenderRecord, unnamed: &LenderRecord| unnamed.hostname.as_ref() == Some(&named.member.host);
+    let (named, unnamed) =
+        [(one, other), (other, one)].into_iter().find(|&(it, its_peer)| names_machine_of(it, its_peer))?;
+    let host = &named.member.host;
+    Some(format!(
+        "lender {} has the host {host}, and {} runs on {host} without --host, so they would count as two hosts. Give both --host {host}",
+        named.member.address, unnamed.member.address
+    ))
 }
 
 /// The host of several lenders whose loss the others would lack the memory to repair, and the cure.

@@ -9,12 +9,12 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use farside_directory::{Activity, Directory, JobRecord, Jobs, LenderRecord};
 use farside_lender::{Counters, Report};
-use farside_wire::{Member, Risks, Secret};
+use farside_wire::{Member, Secret};
 use serde::Serialize;
 
 use crate::cluster::{self, ClusterOptions};
 use crate::values::{show_age, show_size};
-use crate::{history, host, jobs, placement, table};
+use crate::{history, host, jobs, placement, risks, table};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -66,11 +66,11 @@ pub fn run(options: &Options) -> Result<()> {
 
 #[derive(Serialize)]
 struct Status {
-    /// Judged by the current copies on the lenders that answered.
-    #[serde(flatten)]
-    risks: Risks,
+    /// This and the next two are `null` if the data is [out of sight](risks::assess), so that no script reads that as safe.
+    under_replicated_bytes: Option<u64>,
+    no_standby_bytes: Option<u64>,
     /// Only a host that is lost while a copy moves within another makes it more than 0.
-    same_host_bytes: u64,
+    same_host_bytes: Option<u64>,
     /// Why a whole host's loss could not be repaired.
     #[serde(skip_serializing_if = "Option::is_none")]
     rack_warning: Option<String>,
@@ -83,6 +83,9 @@ struct LenderStatus {
     address: SocketAddr,
     id: String,
     host: String,
+    /// The name of its machine or container, if it has no `--host`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hostname: Option<String>,
     pid: u32,
     up: bool,
     draining: bool,
@@ -124,8 +127,9 @@ impl Status {
     fn gather(directory: &Directory, secret: &Secret) -> Result<Self> {
         let roster = directory.roster().map_err(cluster::with_cure)?;
         let members = directory.members().map_err(cluster::with_cure)?;
-        let Jobs { leased, lapsed, .. } = jobs::list(directory, secret).map_err(cluster::with_cure)?;
         let answers = cluster::query_all(roster.iter().map(|record| &record.member), secret);
+        // Silent lenders take seconds, in which the jobs' listed sizes catch up.
+        let Jobs { leased, lapsed, .. } = jobs::list(directory, secret).map_err(cluster::with_cure)?;
         if answers.iter().all(Result::is_err) {
             let mut errors =
                 roster.iter().zip(&answers).filter_map(|(record, answer)| Some((record, answer.as_ref().err()?)));
@@ -136,7 +140,8 @@ impl Status {
         let answered = roster.iter().zip(&answers).filter_map(|(it, answer)| Some((&it.member, answer.as_ref().ok()?)));
         let same_host_bytes = Report::same_host_bytes(answered.clone().map(|(it, report)| (it.host.as_str(), report)));
         let answered: Vec<_> = answered.collect();
-        let (risks, rack_warning) = (cluster::risks(&answered, secret), placement::rack_at_risk(&answered));
+        let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, leased.iter().chain(&lapsed), secret);
+        let rack_warning = placement::rack_at_risk(&answered);
         let lenders = roster
             .into_iter()
             .zip(&answers)
@@ -145,13 +150,20 @@ impl Status {
         let reports: Vec<_> = answers.into_iter().flatten().collect();
         let silent = lapsed.into_iter().map(|job| JobStatus { state: "silent", ..JobStatus::new(job, &reports) });
         let jobs = leased.into_iter().map(|job| JobStatus::new(job, &reports)).chain(silent).collect();
-        Ok(Self { risks, same_host_bytes, rack_warning, lenders, jobs })
+        Ok(Self {
+            under_replicated_bytes: risks.map(|it| it.under_replicated_bytes),
+            no_standby_bytes: risks.map(|it| it.no_standby_bytes),
+            same_host_bytes: risks.map(|_| same_host_bytes),
+            rack_warning,
+            lenders,
+            jobs,
+        })
     }
 }
 
 impl LenderStatus {
     fn new(
-        LenderRecord { member, pid, .. }: LenderRecord,
+        LenderRecord { member, pid, hostname, .. }: LenderRecord,
         members: &[Member],
         answer: &std::io::Result<Report>,
     ) -> Self {
@@ -166,7 +178,7 @@ impl LenderStatus {
             Err(error) => cluster::rejection(&member, error),
         };
         let (Member { address, host, draining, .. }, tls) = (member, answer.as_ref().is_ok_and(|report| report.tls));
-        Self { address, id, host, pid, up, draining, tls, error, warning, counters }
+        Self { address, id, host, hostname, pid, up, draining, tls, error, warning, counters }
     }
 
     fn row(&self) -> [String; 8] {
@@ -180,7 +192,7 @@ impl LenderStatus {
             [capacity_bytes, used_bytes, served_bytes, written_bytes].map(show_size);
         [
             self.address.to_string(),
-            self.host.clone(),
+            self.hostname.as_ref().map_or_else(|| self.host.clone(), |name| format!("{name} ({})", self.host)),
             state.into(),
             self.pid.to_string(),
             capacity,
@@ -248,10 +260,10 @@ impl fmt::Display for Status {
         let used = show_size(up.iter().map(|counters| counters.used_bytes).sum());
         let capacity = show_size(up.iter().map(|counters| counters.capacity_bytes).sum());
         write!(f, "{} of {} lenders are up, with {used} of {capacity} in use. ", up.len(), self.lenders.len())?;
-        match self.risks.under_replicated_bytes {
-            0 if up.is_empty() => writeln!(f, "Nothing is known of the data.")?,
-            0 => writeln!(f, "Nothing awaits repair.")?,
-            bytes => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
+        match self.under_replicated_bytes {
+            None => writeln!(f, "Nothing is known of the data that is out of reach.")?,
+            Some(0) => writeln!(f, "Nothing awaits repair.")?,
+            Some(bytes) => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
         }
         let serving = self.lenders.iter().filter(|lender| lender.up && !lender.draining);
         if let Some(obstacle) = placement::obstacle(&serving.map(|lender| lender.host.as_str()).collect::<Vec<_>>()) {
@@ -268,8 +280,8 @@ impl fmt::Display for Status {
         if held_bytes > 0 {
             writeln!(f, "Another {} is held for reservations.", show_size(held_bytes))?;
         }
-        if self.risks.no_standby_bytes > 0 {
-            writeln!(f, "{} has no room set aside for its repair.", show_size(self.risks.no_standby_bytes))?;
+        if let Some(bytes @ 1..) = self.no_standby_bytes {
+            writeln!(f, "{} has no room set aside for its repair.", show_size(bytes))?;
         }
         Ok(())
     }

@@ -146,7 +146,7 @@ mod tests {
     fn listing(roster: &[Member], alive: &[u64]) -> Option<Lenders> {
         let roster = roster
             .iter()
-            .map(|member| LenderRecord { member: member.clone(), pid: 0, max_capacity_bytes: 0 })
+            .map(|member| LenderRecord { member: member.clone(), pid: 0, max_capacity_bytes: 0, hostname: None })
             .collect();
         Some(Lenders { roster, alive: alive.iter().copied().map(LenderId).collect() })
     }

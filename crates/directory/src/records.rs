@@ -60,6 +60,8 @@ pub struct LenderRecord {
     /// The capacity that it started with, which it cannot exceed.
     #[serde(default)]
     pub max_capacity_bytes: u64,
+    /// The name of its machine or container, if it has no `--host`. Its host is then known by the kernel's boot id.
+    pub hostname: Option<String>,
 }
 
 /// A job's entry.
@@ -98,6 +100,8 @@ pub struct JobRecord {
     pub stands_aside: bool,
     /// Its `--replaces`.
     pub replaces: Option<String>,
+    /// The size of all its slabs, counting one copy, as of its agent's last look. `None` before the first.
+    pub far_bytes: Option<u64>,
     /// What it has lately done. `None` if it has not answered, as when it is stopped.
     pub activity: Option<Activity>,
     /// Where lenders can find out whether it is suspended.
@@ -265,6 +269,7 @@ impl Lenders {
             .filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok())
         {
             record.member.host = printable(&record.member.host);
+            record.hostname = record.hostname.as_deref().map(printable);
             record.member.draining |= decode_order(entries, &drain_key(record.member.id)).unwrap_or(false);
             if entries.contains_key(&alive_key(record.member.id)) {
                 lenders.alive.insert(record.member.id);

@@ -14,7 +14,7 @@ fn secret() -> Secret {
 fn lender(id: u64, port: u16) -> LenderRecord {
     let address = ([127, 0, 0, 1], port).into();
     let member = Member { id: LenderId(id), address, host: "host".into(), capacity_bytes: 1 << 30, draining: false };
-    LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30 }
+    LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30, hostname: None }
 }
 
 fn job(id: u64) -> JobRecord {
@@ -31,6 +31,7 @@ fn job(id: u64) -> JobRecord {
         is_waiting: false,
         place: None,
         stands_aside: false,
+        far_bytes: None,
         activity: None,
         agent_address: None,
         replaces: None,

@@ -163,6 +163,16 @@ impl Commons {
     /// To find those out takes system calls, which are saved if the sum is at most `harmless_bytes` anyway.
     pub fn count_reserved(&self, seat: &Seat, bytes: u64, harmless_bytes: u64) -> u64 {
         seat.reserved_bytes.store(bytes, SeqCst);
+        self.sum_reserved(seat, harmless_bytes)
+    }
+
+    /// What the job's heaps have on the lenders or are about to ask for, as its agent sees it.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.sum_reserved(&self.proxy, 0)
+    }
+
+    /// The sum of [`Self::count_reserved`]. `seat` is the caller's own, and so known to be alive.
+    fn sum_reserved(&self, seat: &Seat, harmless_bytes: u64) -> u64 {
         let heaps = || {
             self.seats
                 .iter()

@@ -20,7 +20,7 @@ except OSError:
 
 
 def is_safe(status):
-    return sum(it["up"] for it in status["lenders"]) == 5 and status["under_replicated_bytes"] + status["no_standby_bytes"] == 0
+    return sum(it["up"] for it in status["lenders"]) == 5 and status["under_replicated_bytes"] == status["no_standby_bytes"] == 0
 
 
 for victim in 4, 0:

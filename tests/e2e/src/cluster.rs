@@ -7,7 +7,7 @@ use std::process::Command;
 
 use farside_directory::{Directory, LocalEtcd};
 use farside_wire::Secret;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 use crate::{Proxy, Run, Running, Signal, any_own_port, command, processes_with, scratch, wait_for, wait_until};
 
@@ -15,10 +15,17 @@ use crate::{Proxy, Run, Running, Signal, any_own_port, command, processes_with, 
 #[derive(Debug, Deserialize)]
 #[allow(missing_docs, reason = "the keys of `farside status --json`")]
 pub struct Status {
+    #[serde(deserialize_with = "unknown_as_worst")]
     pub under_replicated_bytes: u64,
+    #[serde(deserialize_with = "unknown_as_worst")]
     pub no_standby_bytes: u64,
     pub lenders: Vec<LenderStatus>,
     pub jobs: Vec<JobStatus>,
+}
+
+/// Reads a sum of data at risk. One that is `null` may be any size.
+fn unknown_as_worst<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or(u64::MAX))
 }
 
 /// One of [`Status::lenders`].

@@ -106,9 +106,11 @@ fn a_lender_is_not_ready_while_data_has_one_copy() {
     let _job = Ledger::filled(&cluster, &[]);
     cluster.kill(0);
     wait_until("its lease to lapse", || cluster.directory().members().is_ok_and(|members| members.len() == 1));
-    cluster.add_lender_with(&["--capacity=8MiB", "--metrics", &address]);
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(get(&address, "/ready").contains(" 503 "));
+    let lender = cluster.add_lender_with(&["--capacity=8MiB", "--metrics", &address]);
+    let log = || cluster.process(lender).stderr();
+    let is_ready = || get(&address, "/ready").contains(" 200 ");
+    wait_until("it to judge the data", || log().contains("not ready: data awaits repair") || is_ready());
+    assert!(!is_ready());
     cluster.add_lender();
     wait_until("it to be ready", || get(&address, "/ready").contains(" 200 "));
 }
@@ -225,6 +227,25 @@ fn a_lender_is_private_unless_told_otherwise_and_explains_bad_addresses() {
     lend("7400").failure(2, &["HOST:PORT"]);
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     lend(&taken.local_addr().unwrap().to_string()).failure(1, &["in use"]);
+}
+
+#[test]
+fn a_lender_that_is_reached_beyond_loopback_uses_tls_unless_told_not_to() {
+    let cluster = Cluster::start(0, "8MiB");
+    let uses_tls = |listen: &str, options: &[&str], variable: Option<&str>| {
+        let mut lend = cluster.farside(&["lend", "--capacity=8MiB", "--threads=1", "--log-json", "--listen", listen]);
+        let lender = lend.args(options).envs(variable.map(|value| ("FARSIDE_TLS", value))).start();
+        lender.wait_for_output("\"lending\"");
+        let log = lender.stderr();
+        assert!(log.contains("\"tls\":"), "{log}");
+        log.contains("\"tls\":true")
+    };
+    let advertise = format!("--advertise={}", metrics_address(7407));
+    assert!(uses_tls("0.0.0.0:0", &[&advertise], None));
+    assert!(!uses_tls("0.0.0.0:0", &[&advertise, "--tls=false"], None));
+    assert!(!uses_tls("0.0.0.0:0", &[&advertise], Some("false")));
+    assert!(!uses_tls("127.0.0.1:0", &[], None));
+    assert!(uses_tls("127.0.0.1:0", &["--tls"], Some("false")));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
 use farside_directory::{Directory, JobState, LenderRecord, Registration};
 use farside_lender::{Config, JobBandwidth, Lender, caretaker};
@@ -30,7 +30,7 @@ use crate::cluster::{self, ClusterOptions};
 use crate::metrics::{self, LenderMetrics};
 use crate::roll_call::Calls;
 use crate::values::{self, show_size};
-use crate::{health, host, variables};
+use crate::{health, host, placement, variables};
 use presence::{Occupant, Presence};
 use readiness::Readiness;
 use reclaim::{Reason, Reclaimer, Signs, Sweep};
@@ -87,13 +87,22 @@ pub struct Options {
     advertise: Option<SocketAddr>,
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// Encrypt every connection to this lender. Callers follow by themselves, and the secret serves as the certificate
-    // It keeps the heap secret and whole on the network; that gain has no figure. Off by default because `join`,
-    // `rollup` and `pagerank` took 10%, 46% and 31% longer with it, and its tunnels take 3 to 5 MiB of a job's budget.
-    // Turn it on, for every lender, if others can read or change the traffic. See journal/transport-tls.md.
-    #[arg(long, env = variables::TLS, value_parser = values::Visible(BoolishValueParser::new()))]
-    tls: bool,
-    /// What fails together, such as a machine or a rack; a slab's two copies never share it [default: the host's name]
+    /// Encrypt every connection to this lender, or with --tls=false none. Callers follow by themselves, and the secret serves
+    /// as the certificate [default: true, unless it is reached only over loopback]
+    // It keeps the heap secret and whole on the network; that gain has no figure. Off by default on loopback, where only root
+    // can listen in, because `join`, `rollup` and `pagerank` took 10%, 46% and 31% longer with it, and its tunnels take 3 to
+    // 5 MiB of a job's budget. Turn it on there to see what it costs a job. See journal/transport-tls.md.
+    #[arg(
+        long,
+        env = variables::TLS,
+        value_name = "BOOL",
+        num_args = 0..=1,
+        default_missing_value = "true",
+        value_parser = values::Visible(BoolishValueParser::new())
+    )]
+    tls: Option<bool>,
+    /// What fails together, such as a machine or a rack; a slab's two copies never share it [default: its machine, known by the
+    /// kernel's boot id, which containers share]
     #[arg(long, value_name = "NAME", value_parser = values::host)]
     host: Option<String>,
     /// Threads that serve requests [default: one a core, up to 8, as far as memory is left for their buffers]
@@ -140,6 +149,14 @@ pub struct Options {
     log_json: bool,
 }
 
+impl Options {
+    /// A loopback port with another public address is behind a forwarder, whose callers cross a network too.
+    fn uses_tls(&self) -> bool {
+        let is_loopback = |address: SocketAddr| address.ip().to_canonical().is_loopback();
+        self.tls.unwrap_or(!(is_loopback(self.listen) && self.advertise.is_none_or(is_loopback)))
+    }
+}
+
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
     check_capacity(options.capacity, 1)?;
@@ -150,12 +167,16 @@ pub fn run(options: &Options) -> Result<()> {
         !options.advertise.unwrap_or(listen).ip().is_unspecified(),
         "jobs cannot connect to {listen}. Add --advertise with an address of this machine that they can reach"
     );
+    let (host, hostname) = match &options.host {
+        Some(host) => (host.clone(), None),
+        None => (host::boot_name().context("give --host, as the machine is unknown")?, Some(host::name())),
+    };
     start_logging(options)?;
 
     let job_bandwidth = options.job_bandwidth.zip(options.job_links.clone());
     let config = Config {
         listen,
-        tls: options.tls,
+        tls: options.uses_tls(),
         latency: options.latency,
         bandwidth_bytes_per_s: options.bandwidth,
         job_bandwidth: job_bandwidth.map(|(bytes_per_s, file)| JobBandwidth { bytes_per_s, file }),
@@ -168,9 +189,9 @@ pub fn run(options: &Options) -> Result<()> {
     let lending = || format!("cannot lend {} at {listen}", show_size(options.capacity));
     tracing::info!(bytes = options.capacity, "committing the memory");
     let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
-    tracing::info!(address = %lender.address(), tls = options.tls, "listening");
+    tracing::info!(address = %lender.address(), tls = options.uses_tls(), "listening");
     let warnings = Warnings::new(vec!["it has not joined the directory yet".to_owned()].into());
-    let member = lender.member(&options.host.clone().unwrap_or_else(host::name));
+    let member = lender.member(&host);
     let readiness = Readiness::default();
     if let Some(address) = options.metrics {
         let (own_address, lender, warnings) = (lender.address(), Arc::clone(&lender), Arc::clone(&warnings));
@@ -186,12 +207,16 @@ pub fn run(options: &Options) -> Result<()> {
     }
 
     let member = Member { address: options.advertise.unwrap_or(member.address), ..member };
-    let record =
-        LenderRecord { member: member.clone(), pid: std::process::id(), max_capacity_bytes: member.capacity_bytes };
+    let record = LenderRecord {
+        member: member.clone(),
+        pid: std::process::id(),
+        max_capacity_bytes: member.capacity_bytes,
+        hostname,
+    };
     if member.address != lender.address() {
         await_address(&member, &secret);
     }
-    let registration = register(&directory, &record);
+    let registration = register(&directory, &record)?;
     let signals = Signals::new([SIGINT, SIGTERM])?;
     if options.metrics.is_some() {
         readiness.watch(member.id, options.cluster.directory()?, cluster::secret()?);
@@ -276,12 +301,26 @@ fn await_address(member: &Member, secret: &Secret) {
     }
 }
 
+/// Lists the lender, unless its host is [ambiguous](placement::ambiguity).
+fn register(directory: &Directory, record: &LenderRecord) -> Result<Registration<LenderRecord>> {
+    // It looks afterwards, so that of two which start together at least one sees the other.
+    let registration = await_directory(|| directory.register_lender(record));
+    let (roster, members) = await_directory(|| Ok((directory.roster()?, directory.members()?)));
+    let mut living = roster.iter().filter(|other| members.iter().any(|it| it.id == other.member.id));
+    if let Some(ambiguity) = living.find_map(|other| placement::ambiguity(record, other)) {
+        registration.end();
+        directory.forget_lender(&record.member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));
+        bail!(ambiguity);
+    }
+    Ok(registration)
+}
+
 /// Waits for etcd as long as it takes: machines boot in any order.
-fn register(directory: &Directory, record: &LenderRecord) -> Registration<LenderRecord> {
+fn await_directory<T>(call: impl Fn() -> Result<T, farside_directory::Error>) -> T {
     let mut pause = Duration::from_millis(250);
     loop {
-        match directory.register_lender(record) {
-            Ok(registration) => return registration,
+        match call() {
+            Ok(answer) => return answer,
             Err(error) => tracing::warn!(%error, "waiting for the directory; check --cluster if this goes on"),
         }
         std::thread::sleep(pause);

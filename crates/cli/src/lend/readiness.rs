@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use farside_directory::{Directory, Error, LEASE_TIME, SETTLING_TIME};
 use farside_wire::{LenderId, Secret, are_two_hosts};
 
-use crate::cluster;
+use crate::{cluster, jobs, risks};
 
 const PAUSE: Duration = Duration::from_secs(2);
 /// Those who have not noticed that etcd went away take a little longer to register again than the others.
@@ -33,9 +33,7 @@ impl Readiness {
                 match obstacle(lender, listed_since.elapsed(), &directory, &secret) {
                     Ok(None) => return self.0.store(true, Relaxed),
                     Ok(Some(Obstacle::Unlisted)) | Err(_) => listed_since = Instant::now() + PAUSE,
-                    Ok(Some(Obstacle::Stranger(address))) if told.replace(address) != Some(address) => {
-                        tracing::error!(%address, "not ready: that lender has another secret, or an older Farside");
-                    }
+                    Ok(Some(obstacle)) if told.replace(obstacle) != Some(obstacle) => obstacle.log(),
                     Ok(Some(_)) => {}
                 }
                 std::thread::sleep(PAUSE);
@@ -44,6 +42,7 @@ impl Readiness {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Obstacle {
     Unlisted,
     /// No job can use both this lender and that one.
@@ -53,7 +52,22 @@ enum Obstacle {
     Silence,
     /// No other host answers. Unless the cluster is new, the last copies are on lenders that etcd may not even list.
     OneHost,
+    /// Some data has fewer than two copies in reach, or may have.
     SingleCopy,
+}
+
+impl Obstacle {
+    fn log(self) {
+        match self {
+            Self::Unlisted | Self::CatchingUp => {}
+            Self::Stranger(address) => {
+                tracing::error!(%address, "not ready: that lender has another secret, or an older Farside");
+            }
+            Self::Silence => tracing::info!("not ready: a lender does not answer"),
+            Self::OneHost => tracing::info!("not ready: no lender on another host answers"),
+            Self::SingleCopy => tracing::info!("not ready: data awaits repair"),
+        }
+    }
 }
 
 fn obstacle(
@@ -84,5 +98,6 @@ fn obstacle(
     if !are_two_hosts(reports.iter().map(|(member, _)| member.host.as_str())) {
         return Ok(Some(Obstacle::OneHost));
     }
-    Ok((cluster::risks(&reports, secret).under_replicated_bytes > 0).then_some(Obstacle::SingleCopy))
+    let risks = risks::assess(&roster, &reports, &jobs::all(jobs::list(directory, secret)?), secret);
+    Ok(risks.is_none_or(|it| it.under_replicated_bytes > 0).then_some(Obstacle::SingleCopy))
 }

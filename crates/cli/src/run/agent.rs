@@ -400,7 +400,7 @@ impl Agent {
         if !self.has_begun.load(Ordering::Relaxed) {
             let _ = link.send(&Verdict::Admitted);
         }
-        listing.publish_activity(self.watch.scraper());
+        listing.publish_activity(tree.commons(), self.watch.scraper());
         let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
         thread::spawn(move || {
             loop {

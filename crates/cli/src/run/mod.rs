@@ -233,6 +233,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         is_waiting: reserved_bytes > 0,
         place: None,
         stands_aside: false,
+        far_bytes: None,
         activity: None,
         agent_address: None,
         replaces: options.replaces.clone(),

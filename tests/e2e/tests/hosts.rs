@@ -1,0 +1,78 @@
+//! Which lenders count as one host when nobody says so with `--host`.
+
+use farside_e2e::{Cluster, Ledger, Run, Running, Signal, command, scratch, skip, wait_until};
+
+/// Starts a lender in a container that has a name of its own, on a machine whose kernel has this boot id.
+fn lend_in_container(cluster: &Cluster, name: &str, boot_id: char) -> Running {
+    let script = r#"hostname "$1" && echo "$2" > "$3" && mount --bind "$3" /proc/sys/kernel/random/boot_id &&
+                    exec farside lend --capacity=256MiB --threads=1 --listen=127.0.0.1:0"#;
+    let boot_id = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx".replace('x', &boot_id.to_string());
+    let file = cluster.secret_file().with_file_name(name);
+    cluster.command("unshare").args(["-um", "sh", "-c", script, "sh", name, &boot_id]).arg(file).start()
+}
+
+fn has_containers() -> bool {
+    let folder = scratch();
+    let mut trial = command("unshare");
+    trial.args(["-um", "mount", "--bind"]).args([folder.path(), folder.path()]).finish().status == 0
+}
+
+#[test]
+fn a_machine_with_two_containers_never_holds_both_copies() {
+    if !has_containers() {
+        return skip("it needs namespaces for mounts and host names");
+    }
+    let cluster = Cluster::start(0, "8MiB");
+    let containers = [("a0", 'a'), ("a1", 'a'), ("b0", 'b'), ("b1", 'b')];
+    let lenders = containers.map(|(name, machine)| lend_in_container(&cluster, name, machine));
+    lenders.iter().for_each(|lender| lender.wait_for_output("lending"));
+    let mut job = Ledger::start(&cluster, &[]);
+    job.run(&["allocate 160", "write"]);
+
+    let status = cluster.status();
+    let held_by = |machine: &[Running]| -> u64 {
+        let there = status.lenders.iter().filter(|listed| machine.iter().any(|lender| lender.pid() == listed.pid));
+        there.map(|listed| listed.used_bytes).sum()
+    };
+    assert!(held_by(&lenders[..2]) >= 160 << 20 && held_by(&lenders[2..]) >= 160 << 20, "{status:#?}");
+    let hosts = Vec::from_iter(cluster.directory().members().unwrap().into_iter().map(|member| member.host));
+    assert_eq!(std::collections::BTreeSet::from_iter(&hosts).len(), 2, "{hosts:?}");
+
+    lenders[..2].iter().for_each(|lender| lender.signal(Signal::KILL));
+    let _replacement = lend_in_container(&cluster, "c0", 'c');
+    job.run(&["check"]);
+}
+
+#[test]
+fn a_container_that_joins_an_emptied_etcd_shares_the_host_of_one_that_is_not_listed_again_yet() {
+    if !has_containers() {
+        return skip("it needs namespaces for mounts and host names");
+    }
+    let mut cluster = Cluster::start(0, "8MiB");
+    let first = lend_in_container(&cluster, "first", 'a');
+    first.wait_for_output("lending");
+    first.signal(Signal::STOP);
+    cluster.wipe_etcd();
+    let second = lend_in_container(&cluster, "second", 'a');
+    second.wait_for_output("lending");
+    first.signal(Signal::CONT);
+    wait_until("both to be listed", || cluster.directory().members().is_ok_and(|members| members.len() == 2));
+    let status = cluster.farside(&["status"]).success();
+    assert!(["first", "second", "two copies need two hosts"].iter().all(|words| status.contains(words)), "{status}");
+}
+
+#[test]
+fn a_lender_without_a_host_does_not_join_beside_one_whose_host_names_its_machine() {
+    let named = format!("--host={}", command("hostname").success().trim());
+    let options = ["lend", "--capacity=8MiB", "--threads=1", "--listen=127.0.0.1:0", &named];
+    let (with_host, without_host) = (&options[..], &options[..4]);
+    for (first, second) in [(with_host, without_host), (without_host, with_host)] {
+        let cluster = Cluster::start(0, "8MiB");
+        let lender = cluster.farside(first).start();
+        lender.wait_for_output("lending");
+        let rival = cluster.farside(second).start();
+        wait_until("it to join or to stop", || !rival.is_running() || rival.stderr().contains("lending"));
+        assert!(rival.stderr().contains("Give both --host"), "{}", rival.stderr());
+        assert_eq!(cluster.status().lenders.len(), 1);
+    }
+}
