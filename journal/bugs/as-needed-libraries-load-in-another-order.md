@@ -8,4 +8,22 @@
 - **Fix:** the early mention is dropped. If the order still differs, GNU ld links.
 - **Test:** `a_library_that_is_named_twice_loads_where_it_is_first_wanted` in `linkers.rs`. Its link line was seen to give the other answer without the fix.
 - **Cost:** one more trial link for such a line. A program whose order still differs cannot be tuned.
-- **What is left:** by reading, a library that only GNU ld keeps is added last, whatever its place there.
+
+## A library that only GNU ld keeps
+
+That fix compared the orders before it added the libraries that only dead code or another library wants. lld then listed such a library at its first mention, or last.
+With `--gc-sections --as-needed -la main.c -lb -la`, the stock program called `libb` and ours `liba`, untuned and local.
+
+| Option | Outcome |
+|---|---|
+| Compare the final lists, and let GNU ld link if they differ | Right, but a program would lose its tuning for a library that only dead code wants. It stays as the last resort |
+| Sort the `DT_NEEDED` entries of the linked file | Not tried: lld has by then taken each symbol's version from the wrong library |
+| GNU ld's list at the head of lld's line | Not tried: the C library would then answer for a function that an archive defines, and the member would be left out |
+| GNU ld's objects, then its list, then the rest | **Chosen.** The code that spells out the objects was there. It replaces the dropping of early mentions |
+
+A line whose lists differ takes two more trial links. Any other takes none.
+
+**A relative, found by trying the same lines with `-flto`:** the trials link machine code, so they agreed. The real link then dropped a library whose only caller LTO had removed,
+which GNU ld keeps: 8 of 12 lines had another list, and 4 called another function. Under LTO the list is now always named.
+
+The test is `a_library_that_only_gnu_ld_keeps_loads_in_its_stock_place` in `linkers.rs`; seen to fail without the fix.

@@ -1,6 +1,6 @@
 # A table that a coroutine computes differed in a last bit, even untuned
 
-**Status:** mended, unless the source comes through a pipe.
+**Status:** mended.
 
 - **Found by:** the author of [the fix](tables-differ-under-other-flags.md) for other tables.
 - **How it showed:** `-1 + i * .1` in a coroutine's loop was fused in the stock build, and not in ours.
@@ -12,3 +12,16 @@
 - **Attempts to break it:** a tester found that `-frecord-command-line` failed such a file's tuning, as clang puts backslashes into the record. GNU `ar` also left such an object out of its index where an older LLVM's plugin is installed, so its bitcode's section is now hidden too. Both are mended, and in the test. Its author's 20 generated programs of 25 tables, under ten sets of flags, matched to the bit, untuned and tuned. Five had differed before.
   A tester's notes: Precompiled headers, modules, OpenMP, shared libraries and a dozen sets of flags held. `-frecord-command-line` failed the tuning, and GNU `ar` left
   such an object out of its index if an older LLVM's plugin was installed; both scripts passed after their fixes.
+
+## Through a pipe
+
+A command that named a pipe was never run again, so `farside-c++ -x c++ -c - < coroutine.cpp` kept its fat object, in which 12 values differed. So did one with `-MF -`.
+
+| Option | Outcome |
+|---|---|
+| Copy each pipe to a file, and name that | `__FILE__`, messages and the search for `"headers"` would change. And an output cannot be copied |
+| Compile every such command once, by the stock passes | Right for any stream, but all piped sources would be tuned after unrolling |
+| Put a copy of standard input in its place, and do the above for all other streams | **Chosen.** The source keeps its name. [clang is asked](../../crates/driver/src/streams.rs) whether a dash is an input, since reading by mistake could hang a build |
+
+A pipe that is joined to an option, as in `-Wl,--version-script=/dev/fd/63`, now counts too. The test is `a_coroutine_that_is_compiled_through_pipes…`; seen to fail without the fix.
+Asking clang costs one more start of it, for commands with a dash.

@@ -7,7 +7,6 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::io::{IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -17,6 +16,7 @@ use crate::link::{
     FULL_LTO_FLAG, INTEL_FLAG, UNOPTIMISED_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, coroutines, hide_bitcode,
     passes, response,
 };
+use crate::streams::{Streams, is_stream};
 use crate::{seal, toolchain};
 
 const THIN_LTO_FLAG: &str = "-flto=thin";
@@ -41,8 +41,11 @@ pub fn main() -> Result<ExitCode> {
     let lto = users_lto(&expanded);
     let is_lto = lto.is_some();
     let (include_folder, linker) = (toolchain::include_folder()?, toolchain::home()?.join("farside-ld"));
+    let compiler = if is_cxx { "clang++" } else { "clang" };
+    let streams = Streams::spool(compiler, &arguments, &expanded)?;
     let clang = |first_flags: &[&str], bitcode_flags: &[&str]| {
-        let mut clang = toolchain::llvm_tool(if is_cxx { "clang++" } else { "clang" });
+        streams.rewind()?;
+        let mut clang = toolchain::llvm_tool(compiler);
         if is_lto {
             clang.env(USER_LTO_VARIABLE, "1");
         }
@@ -50,11 +53,11 @@ pub fn main() -> Result<ExitCode> {
             clang.env(USER_LLD_VARIABLE, "1");
         }
         clang.args(first_flags).args(clang_arguments(&arguments, bitcode_flags, &include_folder, &linker));
-        clang
+        anyhow::Ok(clang)
     };
     let is_intel =
         has(INTEL_FLAG) || expanded.iter().any(|argument| argument.as_bytes().ends_with(b"x86-asm-syntax=intel"));
-    let can_repeat = !expanded.iter().any(is_stream);
+    let can_repeat = streams.can_repeat;
     let compiles = has("-c") || has("--compile");
     let cannot_seal = compiles && objects(&expanded).iter().any(is_stream);
     let embeds = [
@@ -79,10 +82,11 @@ pub fn main() -> Result<ExitCode> {
         || cannot_seal
         || (is_intel && !can_repeat)
     {
-        return Err(toolchain::become_tool(&mut clang(&[], &[])));
+        return Err(toolchain::become_tool(&mut clang(&[], &[])?));
     }
     let full = lto.filter(|&flag| flag == FULL_LTO_FLAG);
-    let own_flags = Vec::from_iter([Some(seal::OPEN), is_intel.then_some(INTEL_FLAG), full].into_iter().flatten());
+    let open_seal = [seal::OPEN, seal::RELEASE].concat();
+    let own_flags = Vec::from_iter([Some(&*open_seal), is_intel.then_some(INTEL_FLAG), full].into_iter().flatten());
     let line = [own_flags, passes::flags_to_record(&expanded)].concat().join(" ");
     let is_recorded = has("-frecord-command-line") || has("-frecord-gcc-switches");
     let line = if is_recorded { format!("{} {line}", expanded.join(" ".as_ref()).display()) } else { line };
@@ -95,30 +99,37 @@ pub fn main() -> Result<ExitCode> {
     let unsplit = (splits && full.is_none() && !has_cfi).then_some("-fno-split-lto-unit");
     let has_colours = std::io::stderr().is_terminal() && env::var_os("TERM").is_some_and(|name| name != "dumb");
     let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
-    let mut output = toolchain::run_in_our_place(&mut clang(
-        colours.as_slice(),
-        &[&[lto.unwrap_or(THIN_LTO_FLAG), "-ffat-lto-objects"][..], &record, unsplit.as_slice()].concat(),
-    ))?;
-    // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails gets
-    // only machine code.
-    if can_repeat && !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {
-        return Err(toolchain::become_tool(&mut clang(&[], &[])));
-    }
-    let is_meant = |object: &PathBuf| {
-        object.is_file() && std::fs::read(object).is_ok_and(|it| coroutines::may_round_otherwise(&it))
-    };
-    let rounds_otherwise = || match compiles {
-        true => objects(&expanded).iter().any(is_meant),
-        false => memchr::memmem::find(&output.stderr, coroutines::WARNING.as_bytes()).is_some(),
-    };
-    if can_repeat && !is_lto && output.status.success() && rounds_otherwise() {
-        if expanded.iter().any(|argument| instruments(&argument.to_string_lossy())) {
-            return Err(toolchain::become_tool(&mut clang(&[], &[])));
+    let fat_flags = [&[lto.unwrap_or(THIN_LTO_FLAG), "-ffat-lto-objects"][..], &record, unsplit.as_slice()].concat();
+    // A fat object may round otherwise than the stock build. So it is tried only if there is a second chance, or nothing to fear.
+    let mut output = None;
+    if can_repeat || is_lto || !passes::optimises(&passes::flags_to_record(&expanded)) {
+        let fat = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &fat_flags)?)?;
+        // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails
+        // gets only machine code.
+        if can_repeat && !fat.status.success() && memchr::memmem::find(&fat.stderr, IN_ASSEMBLY).is_some() {
+            return Err(toolchain::become_tool(&mut clang(&[], &[])?));
         }
-        let line = format!("{line} {UNOPTIMISED_FLAG}");
-        let flags = [coroutines::EMBED_FLAGS, &record[..3], &[&line]].concat();
-        output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &flags))?;
+        let is_meant = |object: &PathBuf| {
+            object.is_file() && std::fs::read(object).is_ok_and(|it| coroutines::may_round_otherwise(&it))
+        };
+        let rounds_otherwise = || match compiles {
+            true => objects(&expanded).iter().any(is_meant),
+            false => memchr::memmem::find(&fat.stderr, coroutines::WARNING.as_bytes()).is_some(),
+        };
+        let must_repeat = can_repeat && !is_lto && fat.status.success() && rounds_otherwise();
+        output = (!must_repeat).then_some(fat);
     }
+    let output = match output {
+        Some(output) => output,
+        None if expanded.iter().any(|argument| instruments(&argument.to_string_lossy())) => {
+            return Err(toolchain::become_tool(&mut clang(&[], &[])?));
+        }
+        None => {
+            let line = format!("{line} {UNOPTIMISED_FLAG}");
+            let flags = [coroutines::EMBED_FLAGS, &record[..3], &[&line]].concat();
+            toolchain::run_in_our_place(&mut clang(colours.as_slice(), &flags)?)?
+        }
+    };
     std::io::stderr().write_all(&output.stderr)?;
     if output.status.success() && compiles {
         for object in objects(&expanded) {
@@ -157,12 +168,6 @@ fn instruments(flag: &str) -> bool {
 fn chooses_lld(argument: &[u8]) -> bool {
     let linker = argument.strip_prefix(b"-fuse-ld=").or(argument.strip_prefix(b"--ld-path="));
     linker.is_some_and(|linker| memchr::memmem::find(linker, b"lld").is_some())
-}
-
-/// Whether an argument names what can be read or written only once.
-fn is_stream(argument: &impl AsRef<Path>) -> bool {
-    let is_piped = |kind: std::fs::FileType| kind.is_fifo() || kind.is_socket();
-    argument.as_ref() == "-" || argument.as_ref().metadata().is_ok_and(|file| is_piped(file.file_type()))
 }
 
 /// The files that a compilation may have written: those that are named as its output, or else are named after an input.

@@ -19,6 +19,7 @@ mod progress;
 mod scratch;
 mod seal;
 mod section;
+mod streams;
 mod toolchain;
 pub mod tune;
 

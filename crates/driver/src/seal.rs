@@ -12,6 +12,8 @@ use twox_hash::XxHash3_64;
 
 /// A seal that says nothing, like those of the objects that clang links at once.
 pub const OPEN: &str = "farside-seal=0000000000000000";
+/// What follows an object's seal. Another release may have saved its bitcode otherwise, or recorded less about it.
+pub const RELEASE: &str = concat!("@", env!("CARGO_PKG_VERSION"));
 /// How every seal starts.
 pub const PREFIX: &str = "farside-seal=";
 
@@ -41,6 +43,13 @@ pub fn is_broken(contents: &[u8], section: &str) -> bool {
     let text = file.section_by_name(section).and_then(|section| section.data().ok()).unwrap_or_default();
     let mut seals = memchr::memmem::find_iter(text, PREFIX).filter_map(|start| text.get(start..start + OPEN.len()));
     seals.any(|seal| seal != OPEN.as_bytes() && seal != closed(&file).as_bytes())
+}
+
+/// Whether another release of `farside-cc` has compiled an object, or any of those that were joined in it.
+pub fn is_of_another_release(object: &[u8]) -> bool {
+    let text = crate::section::find(object, IN_OBJECT).unwrap_or_default();
+    let mut ends = memchr::memmem::find_iter(text, PREFIX).filter_map(|start| text.get(start + OPEN.len()..));
+    ends.any(|end| end.split(|byte| b" \\\0".contains(byte)).next() != Some(RELEASE.as_bytes()))
 }
 
 /// Whether something follows all that the file's headers describe, as after `cat job settings.zip`.

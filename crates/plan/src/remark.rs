@@ -118,6 +118,11 @@ pub enum Obstacle {
         /// The name of its file.
         object: String,
     },
+    /// A whole object keeps its machine code, as another release has compiled it.
+    OtherRelease {
+        /// The name of its file.
+        object: String,
+    },
     /// A whole object keeps its machine code, as options such as `-mllvm` may have decided the last bits of its arithmetic.
     UnrepeatablePasses {
         /// The name of its file.

@@ -85,6 +85,30 @@ fn a_library_that_is_named_twice_loads_where_it_is_first_wanted() {
 }
 
 #[test]
+fn a_library_that_only_gnu_ld_keeps_loads_in_its_stock_place() {
+    // Only dead code calls `fee`, and only `libg` calls `toll`. An archive's `rand` stands before the C library's.
+    let script = "FLAGS=-fsemantic-interposition
+                  object a 'int f(void) { return 1; } int fee(void) { return 0; } int toll(void) { return 0; }'
+                  object b 'int f(void) { return 2; } int tax(void) { return f(); }'
+                  object g 'int g(void) { return toll(); }'; for it in a b g; do $CC -shared $it.o -o lib$it.so; done
+                  object own 'int rand(void) { return 10; }'; ar rc own.a own.o
+                  FLAGS='-ffunction-sections'; DECLARED='int rand(void);'
+                  link() { $CC -L. -Wl,--gc-sections,--as-needed,-rpath,$PWD \"$@\" -o job; }";
+    let dead = r#"main 'tax() + rand()' "$DECLARED int unused(void) { return fee(); }""#;
+    let indirect = r#"main 'tax() + g() + rand()' "$DECLARED""#;
+    let dead_under_lto = format!(r#"FLAGS="$FLAGS -flto"; {dead}"#);
+    for (expected, main, line) in [
+        ("12", dead, "-la main.o own.a -lb -la"),
+        ("11", dead, "main.o own.a -la -lb"),
+        ("11", &dead_under_lto, "-flto -Wl,--no-gc-sections main.o own.a -la -lb"),
+        ("11", indirect, "main.o own.a -lg -la -lb"),
+        ("12", indirect, "main.o own.a -la -lg -lb -la"),
+    ] {
+        assert_prints(expected, &format!("{script}; {main}; link {line}"), true);
+    }
+}
+
+#[test]
 fn a_symbolic_library_keeps_its_exceptions() {
     for exception in ["--dynamic-list=list", "--export-dynamic-symbol=scale"] {
         let script = format!(

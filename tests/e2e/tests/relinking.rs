@@ -781,6 +781,35 @@ fn a_table_in_a_coroutine() {
 }
 
 #[test]
+fn a_coroutine_that_is_compiled_through_pipes_has_the_stock_table() {
+    same_as_stock(
+        "job() { $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job; rm coroutine.o; }
+         CXX=\"$CXX -O2 -std=c++20\"
+         cat coroutine.cpp | $CXX -xc++ -c - -o coroutine.o; job
+         cat coroutine.cpp | $CXX -xc++ /dev/stdin -o job 2>&1; ./job
+         cat coroutine.cpp | $CXX -xc++ -c /dev/fd/3 -o coroutine.o 3<&0 < /dev/null; job
+         echo unread | { $CXX -c coroutine.cpp -MMD -MF -; cat; }; job",
+    );
+}
+
+#[test]
+fn the_bitcode_of_another_releases_object_is_never_compiled() {
+    let script = "cp $0/* .; age() { LC_ALL=C sed -i -E 's/(farside-seal=.{16})@/\\1 /' $1; }
+                  farside-cc -O2 -c main.c sum.c weight.c; age sum.o
+                  farside-cc *.o -o job 2>&1; farside tune -- ./job 2>&1; test \"$(./job)\" = \"$(./job.tuned)\"
+                  farside-cc -O2 -flto=thin -c weight.c; age weight.o; farside-cc -flto=thin *.o -o job";
+    let folder = scratch();
+    let mut shell = command("sh");
+    let outcome =
+        shell.args(["-ec", script]).arg(root().join("tests/programs/build/links")).current_dir(&folder).finish();
+    for said in ["warning: sum.o was compiled by another release", "sum.o is left as it was"] {
+        assert!(outcome.stdout.contains(said), "{outcome:#?}");
+    }
+    assert!(!outcome.stdout.contains("weight.o"), "{outcome:#?}");
+    assert!(outcome.status != 0 && outcome.stderr.contains("weight.o was compiled with -flto by"), "{outcome:#?}");
+}
+
+#[test]
 fn tables_and_powers_that_the_users_own_lto_computes() {
     same_as_stock(
         "echo '#include <math.h>

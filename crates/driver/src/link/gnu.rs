@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
+use farside_abi::RUNTIME_LIBRARY;
 use farside_pass::Module;
 use object::read::elf::ElfFile64;
 use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, RelocationTarget};
@@ -68,7 +69,7 @@ pub fn library_paths(arguments: &[OsString]) -> Vec<OsString> {
 
 /// The arguments of which lld makes the program that GNU ld makes of `arguments`; or `None` if there are no such. Both follow those
 /// for the `runtime`.
-pub fn amended(runtime: &[OsString], arguments: &[OsString], work: &Path) -> Option<Vec<OsString>> {
+pub fn amended(runtime: &[OsString], arguments: &[OsString], is_lto: bool, work: &Path) -> Option<Vec<OsString>> {
     let by_lld = |arguments: &[OsString]| Trial::run(&[runtime, arguments].concat(), work, |all| lld(all, work));
     let by_gnu = |more: &[OsString]| {
         Trial::run(&[runtime, arguments].concat(), work, |all| command(&[&line(all), more].concat(), work))
@@ -104,22 +105,33 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], work: &Path) -> Opt
     let is_in_order = theirs.objects.are_ordered_like(&ours.objects);
     // What has no interface cannot be tuned anyway.
     let Some(stock) = &theirs.interface else { return is_in_order.then_some(amended) };
-    if !is_in_order {
+    let libraries = || loaded(stock).flat_map(|name| always_needed(theirs.argument_for(name)));
+    let has_same_libraries = |trial: &Trial| trial.interface.as_ref().is_none_or(|own| loaded(own).eq(loaded(stock)));
+    if !is_in_order || !has_same_libraries(&ours) {
         let path = work.join("map");
         let map = || {
             let _ = by_gnu(&["--no-demangle".into(), "-Map".into(), path.clone().into()]);
             String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).into_owned()
         };
-        amended = theirs.objects.spell_out(&ours.objects, &words, map, work).ok()?;
+        let (objects, rest) = theirs.objects.spell_out(&ours.objects, &words, map, work).ok()?;
+        amended = [&objects[..], &rest].concat();
         let has_all = |again: &Trial| again.trace.lines().count() == ours.trace.lines().count();
         ours = by_lld(&amended).ok().filter(has_all)?;
+
+        // Under `--as-needed` GNU ld lists a library where it is first wanted, even by another library or by dead code. lld lists it
+        // where it is first named. So GNU ld's list goes first, but for the members of archives, whose place it must not take.
+        if !has_same_libraries(&ours) {
+            amended = objects.into_iter().chain(libraries()).chain(rest).collect();
+            ours = by_lld(&amended).ok().filter(has_same_libraries)?;
+        }
+    }
+    // The trials link machine code. lld would drop a library whose last caller LTO removes, and GNU ld has listed it by then.
+    if is_lto {
+        amended.extend(libraries());
     }
     let Some(own) = &ours.interface else { return Some(amended) };
     let has_list = stock.interpreter.is_none() && words.iter().any(|word| is_option(word, &["dynamic-list"]));
-    if own.needed.iter().any(|name| !stock.needed.contains(name) && name != LOADER)
-        || loaded_too_soon(own, stock).next().is_some()
-        || has_list && stock.replaceable != own.replaceable
-    {
+    if has_list && stock.replaceable != own.replaceable {
         return None;
     }
 
@@ -140,24 +152,12 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], work: &Path) -> Opt
     // GNU ld also serves the libraries that are loaded only for other libraries.
     let exports = stock.exports_beyond(own).map(|name| format!("--export-dynamic-symbol={name}").into());
     amended.extend(exports.filter(|_| stock.interpreter.is_some()));
-    // And under `--as-needed` it keeps those that only a library, or only dead code, refers to.
-    for name in stock.needed.iter().filter(|name| !own.needed.contains(name)) {
-        let has_soname =
-            |path: &&str| std::fs::read(path).is_ok_and(|file| input::soname(&file).as_ref() == Some(name));
-        let path = theirs.trace.lines().find(|path| path == name || has_soname(path));
-        amended.extend(always_needed(path.map_or_else(|| format!("-l:{name}").into(), OsString::from)));
-    }
     Some(amended)
 }
 
-/// The libraries that `own` lists before one that `stock` lists first. The order decides whose definitions win. Under `--as-needed`
-/// lld lists a library where it is first named, and GNU ld where it is first wanted.
-fn loaded_too_soon<'a>(own: &'a Interface, stock: &'a Interface) -> impl Iterator<Item = &'a String> {
-    let place = |name: &String| stock.needed.iter().position(|it| it == name && it != LOADER);
-    let overtakes = move |&(at, name): &(usize, &String)| {
-        own.needed[at..].iter().filter_map(place).any(|later| Some(later) < place(name))
-    };
-    own.needed.iter().enumerate().filter(overtakes).map(|(_, name)| name)
+/// The program's own libraries that are loaded with a file. Their order decides whose definitions win.
+fn loaded(file: &Interface) -> impl Iterator<Item = &String> {
+    file.needed.iter().filter(|&name| name != LOADER && name != RUNTIME_LIBRARY)
 }
 
 /// Drops the mentions of libraries that only lld has heeded, and a `-Bsymbolic` that only lld lets override a list of exceptions.
@@ -167,13 +167,6 @@ fn drop_what_gnu_ignores(words: &mut Vec<Word>, ours: &Trial, theirs: &Trial, wo
     for name in own.needed.iter().filter(|name| !stock.needed.contains(name)) {
         for path in ours.trace.lines().filter(|path| is_known_as(path, name)) {
             words.retain(|word| !leads_to(word, path));
-        }
-    }
-    for name in loaded_too_soon(own, stock) {
-        let Some(path) = ours.trace.lines().find(|path| is_known_as(path, name)) else { continue };
-        let mut mentions = (0..words.len()).filter(|&at| leads_to(&words[at], path));
-        if let (Some(first), Some(_)) = (mentions.next(), mentions.next()) {
-            words.remove(first);
         }
     }
     let has_exceptions = own.binds_to_itself && !stock.binds_to_itself && stock.interpreter.is_none();
@@ -230,6 +223,14 @@ impl Trial {
         arguments.extend(["--strip-debug".into(), "-t".into(), "-t".into(), "-o".into(), output.clone().into()]);
         let trace = toolchain::capture(&mut linker(&arguments)?)?;
         Ok(Self { objects: Objects::of(&trace), trace, interface: Interface::of(&std::fs::read(&output)?).ok() })
+    }
+
+    /// The argument that links to the shared library which this link has listed by `name`.
+    fn argument_for(&self, name: &str) -> OsString {
+        let has_soname =
+            |path: &str| std::fs::read(path).is_ok_and(|file| input::soname(&file).as_deref() == Some(name));
+        let path = self.trace.lines().find(|&path| path == name || has_soname(path));
+        path.map_or_else(|| format!("-l:{name}").into(), OsString::from)
     }
 }
 

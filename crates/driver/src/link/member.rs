@@ -145,7 +145,9 @@ pub fn definitions(contents: &[u8]) -> Vec<(String, bool)> {
 /// Why the fat object `name` must keep its machine code, if it must.
 pub fn obstacle(name: &str, contents: &[u8]) -> Option<Obstacle> {
     let object = name.to_owned();
-    if calls_vector_library(contents) {
+    if seal::is_of_another_release(contents) {
+        Some(Obstacle::OtherRelease { object })
+    } else if calls_vector_library(contents) {
         Some(Obstacle::VectorLibrary { object })
     } else if seal::is_broken(contents, seal::IN_OBJECT) {
         Some(Obstacle::Edited { object })

@@ -24,7 +24,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::process::{Command, ExitCode, ExitStatus};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use farside_pass::Module;
 
 pub use bundle::{Bundle, Part};
@@ -66,6 +66,10 @@ pub fn main() -> Result<ExitCode> {
     let is_like_gnu = env::var_os(USER_LLD_VARIABLE).is_none();
     let without_lto: Vec<_> = users.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
     let as_compiled = env::var_os(USER_LTO_VARIABLE).map(|_| input::collect(&line::parse(&without_lto)));
+    if let Some(name) = as_compiled.as_ref().and_then(|bundle| of_other_releases(bundle, member::offers_bitcode).next())
+    {
+        bail!("{name} was compiled with -flto by another release of Farside; compile it again");
+    }
     let lto_inputs = as_compiled.filter(|bundle| !bundle.has_unreadable_bitcode());
     let is_lto = lto_inputs.is_some();
     let moves_constructors = lto_inputs.is_some_and(|bundle| gnu::lto_moves_constructors(&bundle));
@@ -85,7 +89,7 @@ pub fn main() -> Result<ExitCode> {
         std::fs::write(&sync, Module::parse(text.as_bytes())?.into_object()?)?;
         users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
     }
-    let amended = is_like_gnu.then(|| gnu::amended(&runtime, &users, work.path()));
+    let amended = is_like_gnu.then(|| gnu::amended(&runtime, &users, is_lto, work.path()));
     let prefers_gnu = amended.as_ref().is_some_and(|amended| amended.is_none() || moves_constructors);
     let first = FirstLink { is_like_gnu, prefers_gnu, is_lto, work: work.path() };
     let users = amended.flatten().filter(|_| !prefers_gnu).unwrap_or(users);
@@ -93,6 +97,9 @@ pub fn main() -> Result<ExitCode> {
     let words = line::parse(&users);
     let bundle = input::collect(&words);
     coroutines::warn(&bundle);
+    if let Some(name) = of_other_releases(&bundle, |_| true).next() {
+        eprintln!("farside-ld: warning: {name} was compiled by another release of Farside; build again from clean");
+    }
     let stored = (product != Product::Other).then(|| bundle.to_bytes()).transpose()?;
     let (status, is_by_lld) = first.run(&[runtime, users].concat(), stored.as_deref())?;
     if status.success() && is_by_lld {
@@ -102,6 +109,16 @@ pub fn main() -> Result<ExitCode> {
         seal::close(line::output(&words), seal::IN_PROGRAM)?;
     }
     Ok(toolchain::exit_code(status))
+}
+
+/// The names of the objects that another release has compiled, and for whose contents `is_meant` holds.
+fn of_other_releases(bundle: &Bundle, is_meant: fn(&[u8]) -> bool) -> impl Iterator<Item = String> {
+    bundle.parts.iter().filter_map(move |part| match part {
+        Part::Object { name, contents, archive, .. } if seal::is_of_another_release(contents) && is_meant(contents) => {
+            Some(archive.as_ref().map_or_else(|| name.clone(), |archive| format!("{archive}({name})")))
+        }
+        _ => None,
+    })
 }
 
 /// A link reads its inputs more than once. So each script or list that is a pipe gives way to a copy in `work`.

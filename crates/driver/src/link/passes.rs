@@ -63,9 +63,13 @@ pub fn may_have_fused(module: &Module, flags: &[String]) -> bool {
     flags.iter().any(|flag| flag == FUSING_FLAG) && module.adds_floats()
 }
 
-/// Whether clang optimises under the recorded `flags`. An earlier release recorded no level but `-O3`.
-pub fn optimises(flags: &[String]) -> bool {
-    flags.iter().rfind(|flag| is_level(flag)).is_none_or(|level| level != "-O0" && level != "--optimize=0")
+/// Whether clang optimises under the recorded `flags`. Bitcode that has no record of them counts as optimised.
+pub fn optimises(flags: &[impl AsRef<str>]) -> bool {
+    flags
+        .iter()
+        .map(AsRef::as_ref)
+        .rfind(|flag| is_level(flag))
+        .is_none_or(|level| level != "-O0" && level != "--optimize=0")
 }
 
 fn is_level(flag: &str) -> bool {
@@ -94,7 +98,7 @@ impl Passes {
         let mut known = self.0.lock().expect("nothing panics");
         if !known.contains_key(flags) {
             let mut clang = toolchain::llvm_tool("clang");
-            // An earlier release recorded no level but `-O3`.
+            // Bitcode that is not `farside-cc`'s has no record of its level.
             clang.arg("-O2").args(flags.iter().filter(|&flag| flag != UNREPEATABLE_FLAG)).args([
                 "-flto=thin",
                 "-ffat-lto-objects",

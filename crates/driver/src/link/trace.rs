@@ -81,7 +81,7 @@ impl Objects {
         own == others && !has_namesakes(&own)
     }
 
-    /// The line of `words`, changed to start with GNU ld's objects in their order, up to the last that it chose.
+    /// The line of `words` in two parts: GNU ld's objects in their order, up to the last that it chose; and all the rest.
     ///
     /// `ours` are lld's. `map` gives GNU ld's map, and is asked only about members that share a name.
     pub fn spell_out(
@@ -90,7 +90,7 @@ impl Objects {
         words: &[Word],
         map: impl FnOnce() -> String,
         work: &Path,
-    ) -> Result<Vec<OsString>> {
+    ) -> Result<(Vec<OsString>, Vec<OsString>)> {
         let (chosen, map) = (self.chosen(words), std::cell::LazyCell::new(map));
         let moved = &self.order[..self.order.iter().rposition(|it| chosen.contains(it)).map_or(0, |last| last + 1)];
         let (mut archives, mut turns, mut arguments) = (Archives::default(), HashMap::new(), Vec::new());
@@ -113,16 +113,17 @@ impl Objects {
                 }
             });
         }
+        let mut rest = Vec::new();
         for (at, word) in words.iter().enumerate() {
             // The compiler brackets each whole archive of its own, such as a sanitizer's. All others have been spelt out.
             let is_toolchains = |next: &Word| matches!(named_by(next), Some(Taken::File(path)) if is_left_out(&path));
             let is_spent = matches!(word, Word::Option { name, .. } if name == "whole-archive")
                 && !words.get(at + 1).is_some_and(is_toolchains);
             if !is_spent && named_by(word).is_none_or(|taken| !turns.contains_key(&taken)) {
-                arguments.extend(line::spell([word]));
+                rest.extend(line::spell([word]));
             }
         }
-        Ok(arguments)
+        Ok((arguments, rest))
     }
 }
 

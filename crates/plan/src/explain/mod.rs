@@ -38,6 +38,7 @@ fn left_as_built(report: &Report) -> String {
             Obstacle::VectorLibrary { object }
             | Obstacle::Assembly { object }
             | Obstacle::Edited { object }
+            | Obstacle::OtherRelease { object }
             | Obstacle::LooseArithmetic { object, has_lto: false }
             | Obstacle::UnrepeatablePasses { object } => object.clone(),
             Obstacle::LooseArithmetic { object, has_lto: true } => format!("all that -flto links with {object}"),
@@ -295,6 +296,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::Edited { .. } => (
             "it was edited, or joined with others by `-r`, after it was compiled, and compiling it again would undo that",
             "Move its loops to a file that is linked as it was compiled.",
+        ),
+        Obstacle::OtherRelease { .. } => (
+            "another release of Farside compiled it, and its bitcode may not do what its machine code does",
+            "Build the program again from clean.",
         ),
         Obstacle::UnrepeatablePasses { .. } => (
             "options such as -mllvm steered its compilation, and another could change the last bits of its arithmetic",
