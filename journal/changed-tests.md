@@ -559,3 +559,10 @@ By reading alone. **What it calls eased has not been put back.**
 |---|---|
 | The end-to-end tests' `Status` | It reads a `null` sum as the largest size, so no wait for 0 ends on one. `unseen_data.rs` reads the JSON itself |
 | `a_lender_is_not_ready_while_data_has_one_copy` | Stricter. It asked after 3 s, when no lender is ready yet. It now waits until the lender has judged the data |
+
+## The checker, put back
+
+| Test | Change |
+|---|---|
+| The short checker | It runs beside the pool again, with the same limits, seeds and load. Its proxy has [a fast path](checker-design.md#the-proxys-fast-path). The soak's expected failure is gone |
+| `job-given-up` | Its agents live again, are cut off, and return. The form in which they are killed stays, as `job-without-agent-given-up`. Both now also [hold what the jobs send to lenders](checker-design.md#cutting-off-an-agent), as a job that had not stopped yet could call them again. This has had no second reader |

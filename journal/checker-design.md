@@ -26,6 +26,35 @@ It learns who is calling from `sock_diag` and `/proc`, so it can cut a lender's 
 Linux shares cores between sessions before processes. On 16 cores at a load of 200, sixteen clusters in one session got
 under three cores; with a session each, twelve made 1,248 faults in about a quarter of an hour.
 
+## The proxy's fast path
+
+On crowded cores that event loop was running, or waiting for a core, for four fifths of a cluster's life, and [rounds came near the limit](bugs/short-checker-failed-beside-the-pool.md).
+
+| Option | Verdict |
+|---|---|
+| Several processes | Not built. A tap is a closure over a scenario's state, and must strike in the middle of a transfer. Each chunk would need a call between processes. |
+| Python threads that `splice` | Not built. Each chunk still takes the interpreter's lock. |
+| **A native thread for each direction that no fault concerns** | Chosen. It peeks, sends, and only then discards, so it holds no bytes, and the loop can take over at any point. |
+
+A block or a tap recalls the relays that it concerns before it returns, so faults begin as exactly as before. Taps that harm one lender now name it.
+
+| Series 8 of the short form | The loop ran, and waited | Slowest round | Whole series |
+|---|---|---|---|
+| Before, on 16 cores at a load of 73 | 16 s, 30 s | 14.8 s | 59 s |
+| After, at a load of 77 | 2.5 s, 4.8 s | 3.5 s | 25 s |
+| Before, on four cores beside six busy sessions | 12 s, 68 s | 31 s | 100 s; a second run had not ended at 110 s |
+| After, at the same time on other cores | 3.5 s, 26 s | 10 and 13 s | 71 and 76 s |
+
+These are single runs on a shared machine. What is left is mostly the jobs' own wait for cores.
+
+## Cutting off an agent
+
+Lenders call an agent's port directly. `job-given-up` copies that socket with `pidfd_getfd`, and attaches a filter that drops every packet, so the agent runs on while calls to it go unanswered.
+A network namespace would need a privilege, and a stopped agent rightly counts as alive.
+
+In one of its first six runs the lenders never gave the job up. That run's connections were not recorded. But in 1,100 trials, 28 took over 0.15 s to stop all threads after `SIGSTOP`, and one had not after 4 s, for a reason that was not found.
+A job that still runs when its connections are reset calls the lenders again, and stays connected. So the scenario now also holds whatever those processes send.
+
 ## Where the checker itself was wrong
 
 - A drain and a kill together left four lenders of 160 MiB for 544 MiB of slabs and the load's scratch tables. The

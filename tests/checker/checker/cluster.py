@@ -84,7 +84,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, farside, folder, record, layout):
+    def __init__(self, farside, program_folder, folder, record, layout):
         self.farside, self.folder, self.record = farside, folder, record
         self.layout, count = layout, len(layout.lenders)
         pid = os.getpid()
@@ -93,7 +93,8 @@ class Cluster:
         self.secret.touch(0o600)
         self.secret.write_text(secrets.token_hex(32))
         self.status_pid, self.is_status_apart = None, False  # Unless it is apart, it shares the jobs' way to the lenders.
-        self.network = Network(self.callers)
+        self.named_callers = {}  # Processes that a scenario has to tell from the jobs, by name.
+        self.network = Network(self.callers, program_folder)
         self.members = [self.member(index) for index in range(MEMBERS)]
         self.lenders = [self.lender(index) for index in range(count)]
         self.job_environment = self.environment("job", count)
@@ -103,7 +104,7 @@ class Cluster:
 
     def callers(self):
         lenders = {node.name: node.process.pid for node in self.lenders if node.process}
-        return lenders | ({"operator": self.status_pid} if self.is_status_apart and self.status_pid else {})
+        return lenders | self.named_callers | ({"operator": self.status_pid} if self.is_status_apart and self.status_pid else {})
 
     def member(self, index):
         name, url = f"etcd{index}", lambda port: f"http://{self.host}:{port}"

@@ -69,21 +69,21 @@ def slow(stage, lender):
     until = time.monotonic() + 4  # It costs time for as long as it lasts, so it must end by itself.
 
     def delay(chunk):
-        if lender.name in chunk.connection.nodes and time.monotonic() < until:
+        if time.monotonic() < until:
             chunk.due = time.monotonic() + delays.uniform(0, longest_seconds)
 
     stage.fault("slow lender", lender.name)
-    return stage.network.tap(delay)
+    return stage.network.tap(delay, lender.name)
 
 
 def black_hole(stage, lender):
     """Small packets pass and large ones vanish, as on a path with the wrong MTU. So it answers probes, and moves no data."""
 
     def swallow(chunk):
-        if lender.name in chunk.connection.nodes and is_lender(chunk.connection.nodes[1]) and len(chunk.data) > 4000:
+        if is_lender(chunk.connection.nodes[1]) and len(chunk.data) > 4000:
             chunk.data, chunk.connection.silent = b"", True
 
-    untap = stage.network.tap(swallow)
+    untap = stage.network.tap(swallow, lender.name)
     stage.fault("large packets lost", lender.name)
 
     def cure():
@@ -122,7 +122,7 @@ def damage(kind, harm):
 
         def strike(chunk):
             nonlocal seen
-            if lender.name not in chunk.connection.nodes or not is_lender(chunk.connection.nodes[1]):
+            if not is_lender(chunk.connection.nodes[1]):
                 return
             if seen in strikes:
                 # Headers are a small part of the bytes, and would otherwise hardly ever be hit.
@@ -131,7 +131,7 @@ def damage(kind, harm):
                 stage.fault(kind, lender.name)
             seen += 1
 
-        untap = stage.network.tap(strike)
+        untap = stage.network.tap(strike, lender.name)
 
         def cure():
             untap()

@@ -2,13 +2,12 @@
 
 import contextlib
 import ctypes
-import os
 import re
 import socket
 from pathlib import Path
 
-LIBC = ctypes.CDLL(None)
-SYS_PIDFD_GETFD = 438
+from .ports import LIBC, descriptors_of
+
 SO_MEMINFO, RECEIVE_QUEUE, SEND_QUEUE = 55, 0, 5
 
 
@@ -24,15 +23,10 @@ def footprint_bytes(pid):
 
 
 def socket_bytes(pid):
-    process, total = os.pidfd_open(pid), 0
-    try:
-        for number in os.listdir(f"/proc/{pid}/fd"):
-            if (copy := LIBC.syscall(SYS_PIDFD_GETFD, process, int(number), 0)) >= 0:
-                counts = (ctypes.c_uint32 * 6)()
-                length = ctypes.c_uint32(ctypes.sizeof(counts))
-                LIBC.getsockopt(copy, socket.SOL_SOCKET, SO_MEMINFO, counts, ctypes.byref(length))
-                os.close(copy)
-                total += counts[RECEIVE_QUEUE] + counts[SEND_QUEUE]
-    finally:
-        os.close(process)
+    total = 0
+    for copy in descriptors_of(pid):
+        counts = (ctypes.c_uint32 * 6)()
+        length = ctypes.c_uint32(ctypes.sizeof(counts))
+        LIBC.getsockopt(copy, socket.SOL_SOCKET, SO_MEMINFO, counts, ctypes.byref(length))
+        total += counts[RECEIVE_QUEUE] + counts[SEND_QUEUE]
     return total

@@ -1,7 +1,7 @@
 """A TCP proxy in front of every lender and every etcd member, which holds, slows, cuts and corrupts what passes.
 
 A partition holds bytes, as TCP would, and delivers them late when it heals; so requests from before a failure arrive
-after it, unless the connections are reset first.
+after it, unless the connections are reset first. While no fault concerns a direction, relay.py passes its bytes on.
 """
 
 import asyncio
@@ -14,6 +14,8 @@ import threading
 import time
 from dataclasses import dataclass
 from typing import Callable, Optional
+
+from .relay import Relays
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 
@@ -51,6 +53,15 @@ class Chunk:
     due: float = 0  # by time.monotonic()
 
 
+@dataclass(eq=False)
+class Tap:
+    action: Callable
+    node: Optional[str]
+
+    def sees(self, direction):
+        return self.node is None or self.node in direction
+
+
 class End(asyncio.Protocol):
     """One of a connection's two sockets, and what it has received but not yet passed on."""
 
@@ -69,15 +80,31 @@ class End(asyncio.Protocol):
         self.transport = transport
         self.connection.end_opened(self)
 
+    @property
+    def direction(self):
+        """The sender and the receiver of what it reads."""
+        return self.connection.nodes[self.side], self.connection.nodes[1 - self.side]
+
     def chunk(self, data):
-        return Chunk(self.connection.nodes[self.side], self.connection.nodes[1 - self.side], data, self.connection)
+        return Chunk(*self.direction, data, self.connection)
 
     def data_received(self, data):
         self.first_byte = self.first_byte or data[:1]
         if not self.connection.silent:
             self.waiting.append(chunk := self.chunk(data))
-            for action in self.connection.network.taps:
-                action(chunk)
+            for tap in self.connection.network.taps:
+                if tap.sees(self.direction):
+                    tap.action(chunk)
+            self.pass_on()
+            self.relay_if_idle()
+
+    def relay_if_idle(self):
+        network, transports = self.connection.network, [self.transport, self.other.transport]
+        if self.waiting or self.connection.silent or any(transport.is_closing() for transport in transports):
+            return
+        if not self.other.transport.get_write_buffer_size():
+            source, sink = (transport.get_extra_info("socket").fileno() for transport in transports)
+            network.relays.start(self, source, sink, lambda: not network.meddles_with(self.direction), self.pass_on)
             self.pass_on()
 
     def connection_lost(self, _):
@@ -95,7 +122,8 @@ class End(asyncio.Protocol):
 
     def pass_on(self):
         network, sink = self.connection.network, self.other.transport
-        while self.waiting and sink and not network.holds(chunk := self.waiting[0]):
+        while self.waiting and sink and not network.holds(self.direction):
+            chunk = self.waiting[0]
             if (delay := chunk.due - time.monotonic()) > 0:
                 network.loop.call_later(delay, self.pass_on)
                 break
@@ -105,7 +133,8 @@ class End(asyncio.Protocol):
             if chunk.afterwards:
                 chunk.afterwards()
         if self.transport:
-            self.transport.pause_reading() if self.waiting or self.other.full else self.transport.resume_reading()
+            is_paused = self.waiting or self.other.full or self in network.relays
+            self.transport.pause_reading() if is_paused else self.transport.resume_reading()
 
 
 class Connection:
@@ -137,13 +166,17 @@ class Connection:
     def transports(self):
         return [end.transport for end in self.ends if end.transport]
 
-    def close(self):
+    def leave(self):
         self.network.connections.discard(self)
+        self.network.relays.recall(lambda end: end in self.ends)
+
+    def close(self):
+        self.leave()
         for transport in self.transports():
             transport.close()
 
     def reset(self):
-        self.network.connections.discard(self)
+        self.leave()
         for transport in self.transports():
             with contextlib.suppress(OSError):
                 transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -154,8 +187,9 @@ class Connection:
 class Network:
     """Nodes have names: lenderN, etcdN, `operator` at etcd, and `job` for all else."""
 
-    def __init__(self, lender_pids):
+    def __init__(self, lender_pids, program_folder):
         self.lender_pids = lender_pids
+        self.relays = Relays(program_folder)
         self.blocks, self.taps = [], []
         self.detours = {}  # New connections that are meant for one address go to another.
         self.connections = set()
@@ -185,6 +219,7 @@ class Network:
         for listener in self.listeners.values():
             self.loop.call_soon_threadsafe(listener.close)
         self.reset(lambda *_: True)
+        asyncio.run_coroutine_threadsafe(self.relays.ended(), self.loop).result()
         asyncio.run_coroutine_threadsafe(asyncio.sleep(0.1), self.loop).result()  # Sockets close a turn later.
         self.loop.call_soon_threadsafe(self.loop.stop)
         self.thread.join()
@@ -193,8 +228,11 @@ class Network:
     def for_each_connection(self, action):
         self.loop.call_soon_threadsafe(lambda: [action(connection) for connection in list(self.connections)])
 
-    def holds(self, chunk):
-        return any(matches(chunk.sender, chunk.receiver) for matches in self.blocks)
+    def holds(self, direction):
+        return any(matches(*direction) for matches in self.blocks)
+
+    def meddles_with(self, direction):
+        return self.holds(direction) or any(tap.sees(direction) for tap in self.taps)
 
     def block(self, matches):
         """Holds the bytes for which matches(sender, receiver), from now on. Returns the cure."""
@@ -204,12 +242,14 @@ class Network:
             self.for_each_connection(lambda connection: [end.pass_on() for end in connection.ends])
 
         self.blocks.append(matches)
+        self.relays.recall(lambda end: matches(*end.direction))
         return unblock
 
-    def tap(self, action):
-        """Shows each chunk to an action before it is passed on. Returns what ends that."""
-        self.taps.append(action)
-        return lambda: self.loop.call_soon_threadsafe(self.taps.remove, action)
+    def tap(self, action, node=None):
+        """Shows each chunk, or each from or to one node, to an action before it is passed on. Returns what ends that."""
+        self.taps.append(tap := Tap(action, node))
+        self.relays.recall(lambda end: tap.sees(end.direction))
+        return lambda: self.loop.call_soon_threadsafe(self.taps.remove, tap)
 
     def reset(self, matches):
         self.for_each_connection(lambda c: (matches(*c.nodes) or matches(*reversed(c.nodes))) and c.reset())

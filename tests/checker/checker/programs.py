@@ -7,7 +7,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import workload
+from . import relay, workload
 from .job import Shape, Variant
 
 SOURCES = Path(__file__).resolve().parent.parent / "clients"
@@ -18,9 +18,10 @@ SWITCHES = ["prefetch", "hints", "fields", "sections", "credits", "pacing", "bal
 def build(tools, folder, seed):
     """Leaves LANGUAGE.untuned, LANGUAGE.tuned and LANGUAGE.random (a random plan) in the folder.
 
-    `plain` is built too, as if it were a language: it is the C client, with cells that are not scrambled.
+    `plain` is built too, as if it were a language: it is the C client, with cells that are not scrambled. So is the proxy's relay.
     """
     folder.mkdir(parents=True, exist_ok=True)
+    relay.build(folder)
     environment = os.environ | {"PATH": f"{tools}{os.pathsep}{os.environ['PATH']}"}
     script = folder / "tuning.script"
     script.write_text(workload.tuning_script(Shape.blocks))

@@ -19,6 +19,7 @@ from . import absence, faults, operating, programs
 from .cluster import PATIENCE_SECONDS, wait_until
 from .faults import ON_A_LENDER, is_lender
 from .job import Shape
+from .ports import dropping_calls_to
 from .record import Broken
 from .workload import BLOCK_BYTES, FIELDS, FIRST_SPARE_TABLE, SHARING, SYNC, Operation, sweep, together, with_indexes
 
@@ -345,22 +346,34 @@ def reserve_everything(stage):
             raise Broken("reclaim", f"a reservation failed: {done.stderr}")
 
 
-def job_given_up(stage):
-    """A job is cut off beyond the grace, and another needs its memory. When it returns, it must not read on."""
+def job_given_up(does_agent_live, stage):
+    """A job is cut off beyond the grace, and another needs its memory. When it returns, it must not read on.
+
+    Its agent runs on and returns with it, or else has died.
+    """
     stage.finish_jobs()
-    with stage.record.condition("lost"):
+    with stage.record.condition("lost"), contextlib.ExitStack() as ports:
         variants = [programs.tuned(stage.program_folder, stage.random.randrange(2)), programs.any_variant(stage.program_folder, stage.random)]
         for variant in variants:
-            variant.further_options.append("--only-one-agent")
+            variant.further_options += [] if does_agent_live else ["--only-one-agent"]
         stage.start_jobs(Shape(unreachable_seconds=5), variants)
-        resume = absence.suspend(stage)
-        # Lenders call an agent past the proxy, so its death stands in for that part of the cut.
-        for agent in operating.agents_of(stage):
-            os.kill(agent, signal.SIGKILL)
-        unblock = stage.network.block(lambda *ends: "job" in ends and not any(map(is_lender, ends)))
+        resume, agents = absence.suspend(stage), operating.agents_of(stage)
+        for agent in agents:
+            if does_agent_live:
+                # Lenders call an agent past the proxy.
+                ports.enter_context(dropping_calls_to(agent))
+            else:
+                os.kill(agent, signal.SIGKILL)
+        # A signal takes a while to stop every thread. Meanwhile they must not call the lenders again, as the other job will.
+        outcasts = stage.cluster.named_callers = {f"outcast{pid}": pid for pid in [*agents, *(job.pid for job in stage.jobs)]}
+        unblock = stage.network.block(lambda *ends: outcasts.keys() & ends or ("job" in ends and not any(map(is_lender, ends))))
         stage.network.reset(lambda *ends: "job" in ends)
         reserve_everything(stage)
         stage.wait_for_reclaim()
+        if does_agent_live and not set(agents) <= set(operating.agents_of(stage)):
+            raise Broken("coverage", "an agent has not outlived the cut")
+        ports.close()
+        stage.cluster.named_callers = {}
         unblock()
         resume()
         stage.expect_unreachable()
@@ -589,7 +602,8 @@ def catalogue():
         "large-packets-lost": large_packets_lost,
         "each-holder-killed-after-sync": partial(holders_killed_after_sync, 100),
         "job-killed": job_killed,
-        "job-given-up": job_given_up,
+        "job-given-up": partial(job_given_up, True),
+        "job-without-agent-given-up": partial(job_given_up, False),
         "dead-lender-forgotten": operating.dead_lender_forgotten,
         "tls-switched-on": operating.tls_switched_on,
         "host-lost": operating.host_lost,
