@@ -12,3 +12,6 @@
 - **The slow lender that was not left** (the simulator's seed 720377): while its queue of relayed writes drained, one period without a lag acquitted it, and the relays filled the queue again. Such periods now count neither way,
   and a doubt lasts until the count is back at nought. 2,000 seeds pass, and `a_lone_slow_lender_is_always_left` is no longer an expected failure.
 - **Cost:** a job on crowded cores does not leave a lender whose round trips take under 200 ms. A lender on a crowded machine of its own is still named, rightly.
+- **The slow lender's partner** (the simulator's seed 22695): a relayed write counts against both of its lenders. Such periods neither convict nor acquit, but their figures stayed in the running means, which only halve in each period.
+  When the slow lender died, its partner was awaited for 754 ms, less than most others, and was convicted on the 3 s that it had shared. The first guess, that the dead one's wait was cut short, explains only one of the two further lags that this takes.
+  Now a doubted lender's figures are forgotten after each period with a shared wait. The test is `the_partner_of_a_slow_lender_is_not_convicted…` in `pace.rs`.

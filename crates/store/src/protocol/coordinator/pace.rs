@@ -94,6 +94,10 @@ impl Pace {
                 true => (before + 1).min(2 * LAGS_TO_DOUBT),
                 false => before.saturating_sub(1),
             };
+            // Its next waits are its own. Those that it has shared must not weigh on them.
+            if peers[peer].lags >= LAGS_TO_DOUBT && waits.get(&peer).is_some_and(|wait| wait.is_shared) {
+                self.recent.remove(&peer);
+            }
             if peers[peer].lags == 2 * LAGS_TO_DOUBT && (self.slow.len() < most_slow || self.slow.contains_key(&peer)) {
                 found.extend(self.slow.insert(peer, peers.now).is_none().then_some(peer));
             }
@@ -134,6 +138,7 @@ fn lagging(lenders: &BTreeMap<Peer, Figures>, own_delay: Duration) -> Vec<Peer> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::protocol::coordinator::peers::Loss;
 
     /// Seven lenders each move 100 MB for the job in 0.2 s, and 800 MB in all.
     fn lags(seconds: f64, load: f64) -> bool {
@@ -166,6 +171,30 @@ mod tests {
             .zip(figures.map(|(seconds, bytes, trips, load)| Figures { seconds, bytes, trips, load }))
             .collect();
         assert_eq!([100, 3000].map(|delay_us| lagging(&all, Duration::from_micros(delay_us)).len()), [1, 0]);
+    }
+
+    /// Lender 0 is slow, and relays writes to lender 1. Then it dies, and lender 1 gets its writes directly.
+    #[test]
+    fn the_partner_of_a_slow_lender_is_not_convicted_by_the_waits_that_they_shared() {
+        let (mut peers, mut pace) = (Peers::with_lenders(&[1; 8]), Pace::default());
+        let usual = Wait { time: Duration::from_millis(400), bytes: 10 << 20, trips: 10, is_shared: false };
+        let relayed = Wait { time: Duration::from_secs(3), bytes: 1 << 20, trips: 1, is_shared: true };
+        for _ in 0..6 {
+            for peer in 0..8 {
+                pace.handle_wait(Peer(peer), if peer < 2 { relayed } else { usual });
+            }
+            assert_eq!(pace.review(&mut peers), []);
+        }
+        assert!(peers[Peer(1)].is_doubted);
+
+        peers.handle_loss(Peer(0), Loss::Refused);
+        for _ in 0..6 {
+            for peer in 1..8 {
+                pace.handle_wait(Peer(peer), usual);
+            }
+            assert_eq!(pace.review(&mut peers), []);
+        }
+        assert!(!peers[Peer(1)].is_doubted);
     }
 
     #[test]
