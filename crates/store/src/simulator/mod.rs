@@ -180,6 +180,11 @@ fn a_job_that_reaches_only_a_few_lenders_outlives_a_restart_of_all() {
 }
 
 #[test]
+fn a_repair_that_is_refused_again_and_again_lets_the_lenders_clone_finish() {
+    run_each(0..10, |seed| World::new(seed).run_with_a_refusing_target());
+}
+
+#[test]
 fn a_crash_is_repaired_while_the_job_is_suspended_and_the_lenders_are_apart() {
     let tally = run_each(0..100, |seed| World::new(seed).run_suspended_and_apart(true));
     assert!(tally.contains_key("crash in the job's absence"), "{tally:#?}");
@@ -209,6 +214,12 @@ fn a_lender_that_a_running_job_cannot_reach_is_drained() {
 fn slabs_that_were_freed_while_their_lender_was_away_do_not_come_back() {
     let tally = run_each(0..50, |seed| World::new(seed).run_suspended_after_frees());
     assert!(tally.contains_key("release missed"), "{tally:#?}");
+}
+
+#[test]
+fn slabs_that_were_freed_while_all_lenders_moved_go_once_the_job_has_found_the_newcomers() {
+    let tally = run_each(0..4, |seed| World::new(seed).run_freeing_while_all_lenders_move());
+    assert!(tally.contains_key("release missed") && tally.contains_key("deputy read the directory"), "{tally:#?}");
 }
 
 #[test]
@@ -386,6 +397,16 @@ const STORIES: &[Story] = &[
     ("capacity: racing", |seed| untallied(seed, capacity::run_racing)),
     ("capacity: shrinking", |seed| untallied(seed, capacity::run_shrinking)),
 ];
+
+/// They failed the first long sweep, and play other stories since the protocol changed. Scripted tests hold their bugs.
+#[test]
+fn rare_seeds_that_once_failed_pass() {
+    World::new(33209).run_partly_cut_off();
+    World::new(22695).run_beside_slow_lenders(22695, 1, 1000);
+    for seed in [14028, 38492, 52764, 62216, 70240] {
+        World::new(seed).run_suspended();
+    }
+}
 
 /// Plays every seed of every chosen story, whatever fails, and then lists all failures.
 #[test]

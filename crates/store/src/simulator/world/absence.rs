@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use farside_wire::control::Command;
 use farside_wire::{Epoch, Member, SLAB_UNIT_BYTES, SlabId};
 
-use super::{RECOVERY_LIMIT, World};
+use super::{RECOVERY_LIMIT, RIVAL, World};
 use crate::protocol::Loss;
 use crate::simulator::Tally;
 use crate::simulator::caretaker::Rounds;
@@ -186,6 +187,46 @@ impl World {
         self.recover()
     }
 
+    /// The job reaches its last copy, and one lender whose free memory is promised to a rival. It asks that one again at every
+    /// review. Meanwhile the caretakers clone the copy to a lender beyond its reach, which takes longer than several reviews.
+    pub fn run_with_a_refusing_target(mut self) -> Tally {
+        const LOST: usize = 0;
+        const SOURCE: usize = 1;
+        const REFUSING: usize = 2;
+        const HIDDEN: usize = 3;
+        self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
+        self.lenders.clear();
+        self.network.outages.clear();
+        self.hosts = usize::MAX;
+        (0..2).for_each(|_| self.add_lender(None, 3));
+        self.wait_for_ever();
+        self.control.coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES], self.placement.clone());
+        self.reserving += 1;
+        self.work_for(FILLING_TIME);
+
+        (0..2).for_each(|_| self.add_lender(None, 3));
+        let others = [LOST, SOURCE, HIDDEN].map(|index| self.lenders[index].member.id);
+        let Lender { ledger, member, .. } = &mut self.lenders[REFUSING];
+        ledger.open_session(RIVAL, 1);
+        for against in others {
+            let (slab, bytes, partner) = (SlabId(against.0), member.capacity_bytes, member.id);
+            ledger.handle_command(RIVAL, 1, Command::StandBy { slab, bytes, against, partner, ticket: 0 }, |_| None);
+        }
+        self.let_job_reach(|machine| machine != HIDDEN);
+        self.lenders[HIDDEN].pull_time = Duration::from_secs(10);
+        (self.lenders[LOST].is_alive, self.absence().awaits_repair) = (false, true);
+        self.announce();
+        self.wait_until("a repair", Self::seems_repaired);
+
+        let until = self.network.now + RESTLESS_TIME;
+        while self.network.now < until {
+            self.step(true);
+            assert!(self.seems_repaired(), "the job has outdated the clone");
+        }
+        self.let_job_reach(|_| true);
+        self.recover()
+    }
+
     /// The job frees its slabs while a lender is paused, and is suspended before that returns.
     pub fn run_suspended_after_frees(mut self) -> Tally {
         self.wait_for_ever();
@@ -227,6 +268,29 @@ impl World {
         }
         self.suspend(self.network.now);
         self.wait_until("the job to find its heap", |world| world.is_repaired());
+    }
+
+    /// A job without an agent is cut off, and frees its slabs. Every lender that it knows is replaced at a new address, so the
+    /// caretakers keep those slabs until the job has found the newcomers.
+    pub fn run_freeing_while_all_lenders_move(mut self) -> Tally {
+        self.wait_for_ever();
+        self.fill();
+        (self.absence().has_agent, self.is_reckless) = (false, true);
+        self.let_job_reach(|_| false);
+        self.live_models().into_iter().for_each(|model| self.release(model));
+        let old = self.living();
+        (0..4).for_each(|_| self.add_lender(None, LARGE_UNITS));
+        for index in old {
+            self.lenders[index].is_alive = false;
+            self.announce();
+            self.wait_until("a repair", Self::seems_repaired);
+        }
+        if !self.newest_copies().is_empty() {
+            self.network.count("release missed");
+        }
+        self.let_job_reach(|_| true);
+        self.wait_until("the freed slabs to go", |world| world.newest_copies().is_empty());
+        self.network.tally
     }
 
     /// A lender is hidden from a running job, and then drained.
@@ -395,7 +459,7 @@ impl World {
 
     /// The directory speaks to the lenders, and to the job's agent.
     pub(super) fn list_members(&mut self) {
-        let members: Vec<Member> = self.living().into_iter().map(|index| self.lenders[index].member.clone()).collect();
+        let members = self.members();
         self.lenders.iter_mut().for_each(|lender| lender.ledger.members.clone_from(&members));
         if self.absence().has_agent {
             self.control.coordinator.handle_members(members);
@@ -409,6 +473,7 @@ impl World {
         if let Some(members) = self.control.coordinator.poll_members() {
             self.control.coordinator.handle_members(members);
         }
+        self.run_deputy();
         let rounds = &mut self.absence.as_mut().unwrap().rounds;
         rounds.extend(self.lenders[rounds.len()..].iter().map(|lender| Rounds::new(lender.member.id)));
         for (index, rounds) in rounds.iter_mut().enumerate() {
@@ -426,6 +491,21 @@ impl World {
         for model in self.live_models().into_iter().filter(|_| !self.is_reckless) {
             self.check_hosts(model, &self.models[model].completed, hosts, |index| self.lenders[index].is_alive);
         }
+    }
+
+    /// Lenders that crash at will can leave a job without an agent nobody to call. Its deputy then reads the directory for it.
+    /// It does so here only as a last resort, so that it covers for no failure to find a successor.
+    fn run_deputy(&mut self) {
+        let is_alone = || !self.view.read().contacts.iter().any(|contact| contact.is_up);
+        let is_last_resort = self.is_reckless && self.network.now >= RECOVERY_LIMIT / 2 && is_alone();
+        if is_last_resort && self.control.coordinator.poll_lack_of_lenders() == Some(true) {
+            self.network.count("deputy read the directory");
+            self.control.coordinator.handle_members(self.members());
+        }
+    }
+
+    fn members(&self) -> Vec<Member> {
+        self.living().into_iter().map(|index| self.lenders[index].member.clone()).collect()
     }
 
     /// So many hosts have all of a slab's writes up to `floor`, on lenders that count.

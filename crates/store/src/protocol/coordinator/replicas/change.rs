@@ -38,7 +38,8 @@ impl Replicas {
     /// Returns the bytes that were copied, if this completes a change.
     pub fn handle_fenced(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) -> Option<u64> {
         let change = self.change.as_mut().filter(|_| epoch == self.epoch)?;
-        change.unfenced.retain(|unfenced| *unfenced != peer);
+        // A repair that is tried again in its epoch fences its source again. Any one of the answers will do.
+        change.unfenced.remove(change.unfenced.iter().position(|&unfenced| unfenced == peer)?);
         if let Some(new) = change.new.filter(|new| new.source == peer) {
             let pull = Pull {
                 slab: self.id,
@@ -91,6 +92,7 @@ impl Replicas {
             new.stage = Stage::Complete;
         } else if matches!(outcome, Outcome::NoRoomToPull(..)) {
             self.refusals.push(peer);
+            self.is_epoch_unused = true;
             self.abort(peers);
         } else {
             let new = *new;
@@ -206,7 +208,13 @@ impl Replicas {
     pub(super) fn start(&mut self, kept: Copies, new: Option<NewCopy>, peers: &mut Peers) {
         let route = kept.iter().copied().chain(new.map(|new| new.target));
         assert!(peers.one_per_host(route).len() >= 2, "a route has copies on two hosts");
-        (self.epoch, self.needs_fence) = (self.epoch.next(), false);
+        let is_repair = peers.one_per_host(kept.clone()).len() < 2;
+        if std::mem::take(&mut self.is_epoch_unused) && is_repair {
+            // The source may be frozen in this epoch, so writes wait for a fence after the repair.
+            self.needs_fence = true;
+        } else {
+            (self.epoch, self.needs_fence) = (self.epoch.next(), false);
+        }
         self.entrusted.clear();
         kept.iter().for_each(|&peer| self.fence(peer, peers));
         if let Some(new) = new {

@@ -16,6 +16,7 @@
 //! after the source's fence.
 //!
 //! If no lender in the job's reach can take a repair, the copy that is left is *entrusted* to the lenders' caretakers, who may reach one.
+//! The job goes on asking the lenders that have refused. It does so in one epoch, since each new one outdates the caretakers' clones.
 
 mod change;
 mod search;
@@ -95,6 +96,8 @@ pub(super) struct Replicas {
     pub is_expendable: bool,
     /// A change has failed to bring its copies into `epoch`, or a write of `epoch` may be astray.
     needs_fence: bool,
+    /// The change that began `epoch` was refused by its target. So no write, no new copy and no pending pull has that epoch.
+    is_epoch_unused: bool,
     pub standbys: Standbys,
     /// The latest search for a target found none with room, or found all of them busy.
     lacks_room: bool,
@@ -129,6 +132,7 @@ impl Replicas {
             is_urgent: false,
             is_expendable: false,
             needs_fence: false,
+            is_epoch_unused: false,
             standbys,
             lacks_room: false,
             is_queued: false,
