@@ -34,6 +34,8 @@ pub(crate) struct Copies {
 struct Known {
     slabs: BTreeMap<SlabId, Whereabouts>,
     lenders: HashMap<LenderId, Lender>,
+    /// The job's [wakings](Enquiry::wakings) before the members were last listed.
+    listed_after: u32,
 }
 
 struct Lender {
@@ -54,7 +56,8 @@ impl Known {
 
 impl Copies {
     pub fn new(heap: JobId, secret: Secret, enquiry: &'static Enquiry) -> Self {
-        Self { heap, secret, enquiry, known: Mutex::default(), turn: Mutex::default() }
+        let known = Known { listed_after: enquiry.wakings(), ..Known::default() };
+        Self { heap, secret, enquiry, known: Mutex::new(known), turn: Mutex::default() }
     }
 
     /// Takes what the heap's process has said of a slab.
@@ -71,7 +74,12 @@ impl Copies {
         known.slabs.values().map(|slab| slab.bytes).sum()
     }
 
-    /// Tries each known copy once. If none serves, it looks for others, for the next try.
+    /// Whether the job has woken since the members were last listed. The copies may then be on lenders that nobody has named.
+    pub fn awaits_list(&self) -> bool {
+        self.known.lock().listed_after != self.enquiry.wakings()
+    }
+
+    /// Tries each known copy once. If none serves, it looks for others, and tries those.
     pub fn read(
         &self,
         (slab, offset): (SlabId, u32),
@@ -79,17 +87,27 @@ impl Copies {
         connections: &mut Connections,
         patience: Duration,
     ) -> Result<(), Unreachable> {
-        let known = self.known.lock();
-        let mut holders = known.slabs.get(&slab).map(|slab| slab.copies.clone()).unwrap_or_default();
-        holders.sort_by_key(|holder| known.lenders[&holder.lender].failed_at);
-        drop(known);
-        if holders.iter().any(|&holder| self.read_at(holder, (slab, offset), into, connections, patience)) {
+        let mut serves = |holder| self.read_at(holder, (slab, offset), into, connections, patience);
+        let holders = self.holders(slab);
+        if holders.iter().copied().any(&mut serves) {
             return Ok(());
         }
         self.meet_members(|_, _| true, patience);
         self.take_stock(|_, _| true, patience);
+        let is_new = |found: &Holder| holders.iter().all(|tried| tried.lender != found.lender);
+        if self.holders(slab).into_iter().filter(is_new).any(serves) {
+            return Ok(());
+        }
         let lenders = holders.iter().map(|holder| holder.address).collect();
         Err(Unreachable { lenders, lacks_second_copy: false, lacks_room: false, is_replaceable: false })
+    }
+
+    /// The known copies of a slab. Those whose lenders have failed come last.
+    fn holders(&self, slab: SlabId) -> Vec<Holder> {
+        let known = self.known.lock();
+        let mut holders = known.slabs.get(&slab).map(|slab| slab.copies.clone()).unwrap_or_default();
+        holders.sort_by_key(|holder| known.lenders[&holder.lender].failed_at);
+        holders
     }
 
     /// False if that copy does not serve.
@@ -173,6 +191,7 @@ impl Copies {
 
     /// Learns of the lenders that the chosen ones list, and says whether any has a current list. If not, the job's deputy reads the directory.
     fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) -> bool {
+        let wakings = self.enquiry.wakings();
         let answers =
             self.ask(&is_chosen, |lender, address| list_members(lender, address, &self.secret, self.heap, patience));
         let (mut known, mut members, mut has_list) = (self.known.lock(), Vec::new(), false);
@@ -182,8 +201,13 @@ impl Copies {
             has_list |= is_current;
             members.extend(list);
         }
-        if !has_list && known.lenders.iter().any(|(&id, lender)| is_chosen(id, lender)) {
-            members.extend(self.enquiry.ask().unwrap_or_default());
+        if has_list {
+            known.listed_after = wakings;
+        } else if known.lenders.iter().any(|(&id, lender)| is_chosen(id, lender))
+            && let Some(listed) = self.enquiry.ask()
+        {
+            known.listed_after = wakings;
+            members.extend(listed);
         }
         members.into_iter().for_each(|member| known.lender(member.id, member.address).host = Some(member.host));
         has_list

@@ -34,6 +34,7 @@ use farside_abi::EXIT_REFUSED;
 use farside_launch::{Commons, Settings, forks};
 use farside_shelter::{Kept, Poller, Step, WINDING_UP_TIME};
 use farside_store::Unreachable;
+use farside_store::waking::LEAST_ABSENCE;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
@@ -73,6 +74,8 @@ struct Guardian {
     buffer: Vec<u8>,
     /// Since when Farside has been seen to end the job.
     ending_since: Option<Instant>,
+    /// It has said that reads wait for a list of the members, and none has succeeded since.
+    has_told_of_waiting: bool,
 }
 
 type Shared<T> = Rc<RefCell<T>>;
@@ -202,6 +205,7 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
         next_number,
         buffer: vec![0; forks::MOST_REPORT_BYTES],
         ending_since,
+        has_told_of_waiting: false,
     };
     rustix::io::ioctl_fionbio(agent, true)?;
     for (file, source) in [(agent, Source::Agent), (guardian.readers.bell.as_fd(), Source::Readers)] {
@@ -216,9 +220,15 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
 impl Guardian {
     fn run(&mut self, agent: BorrowedFd) {
         let (mut events, mut last_tick, mut pause) = (Vec::with_capacity(TURN), Instant::now(), None::<Duration>);
+        let mut woke_at = Instant::now();
         while self.has_agent || !self.heaps.is_empty() {
             let timeout = pause.and_then(|pause| pause.try_into().ok());
             let _ = epoll::wait(&self.poller, rustix::buffer::spare_capacity(&mut events), timeout.as_ref());
+            // Without a pause it has no descendants. Then a parent's store tells of the waking.
+            let gap = std::mem::replace(&mut woke_at, Instant::now()).elapsed();
+            if pause.is_some() && gap >= LEAST_ABSENCE {
+                self.commons.enquiry.note_waking();
+            }
             for key in events.drain(..).map(|event: epoll::Event| event.data.u64()) {
                 self.hear(Source::with_key(key), agent);
             }

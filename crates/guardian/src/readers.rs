@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
+use farside_store::Unreachable;
 use rustix::event::EventfdFlags;
 
-use crate::copies::Connections;
+use crate::copies::{Connections, Copies};
+use crate::heap::Place;
 
 const MOST_READERS: usize = 16;
 /// A reader closes its connections after so long without work. It is longer than the pause between two
@@ -20,7 +22,7 @@ const MOST_DOUBLINGS: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A try waits for the lenders at most about so many times.
 const WAITS_IN_A_TRY: u32 = 4;
-/// The first try may only find where the copies are, and the next may span a suspension.
+/// One try may span a suspension, and the next may only learn of the present members.
 const FEWEST_TRIES: u32 = 3;
 
 type Channel<T> = (Sender<T>, Receiver<T>);
@@ -79,6 +81,8 @@ impl<T: Send + 'static> Readers<T> {
 pub(crate) struct Effort {
     pub tries: u32,
     pub waited: Duration,
+    /// The time that does not count towards the timeout, as the job had woken and had yet to see a list of the members.
+    pub excused: Duration,
 }
 
 impl Effort {
@@ -92,6 +96,23 @@ impl Effort {
         // Any more has gone by while the job was suspended.
         self.waited += began.elapsed().min(WAITS_IN_A_TRY * patience);
         self.tries += 1;
+        result
+    }
+
+    /// Makes the next try of a read. As in [the store](farside_store::waking), no time counts from the job's waking until the
+    /// members have been listed.
+    pub fn read(
+        &mut self,
+        copies: &Copies,
+        place: Place,
+        into: &mut [u8],
+        connections: &mut Connections,
+    ) -> Result<(), Unreachable> {
+        let was_awaiting_list = copies.awaits_list();
+        let result = self.make(|patience| copies.read(place, into, connections, patience));
+        if was_awaiting_list || copies.awaits_list() {
+            self.excused += std::mem::take(&mut self.waited);
+        }
         result
     }
 

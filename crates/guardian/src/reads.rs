@@ -9,6 +9,7 @@ use farside_launch::forks::Message;
 use farside_launch::proxy::{persist, send_heap};
 use farside_shelter::Kept;
 use farside_store::Unreachable;
+use farside_store::waking::{SETTLING_TIME, WAITING};
 
 use crate::heap::Place;
 use crate::memory::Ending;
@@ -52,7 +53,7 @@ impl Guardian {
             return self.deliver(read, &bytes);
         };
         self.readers.start(move |connections| {
-            let result = read.effort.make(|patience| copies.read(place, &mut bytes, connections, patience));
+            let result = read.effort.read(&copies, place, &mut bytes, connections);
             Outcome::Read(read, place, result.map(|()| bytes))
         });
         Ok(())
@@ -66,6 +67,11 @@ impl Guardian {
     ) -> Result<(), Ending> {
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };
         let ((heap, fork), is_awaited) = (one.snapshot.borrow().origin(), result.is_ok() || one.has_memory());
+        let is_waiting = result.is_err() && read.effort.excused >= SETTLING_TIME;
+        if is_waiting && !self.has_told_of_waiting {
+            one.tell(&format!("farside: {WAITING}\n"));
+        }
+        self.has_told_of_waiting = is_waiting || (self.has_told_of_waiting && result.is_err());
         let number = heap.borrow().number;
         self.hear_parent(number)?;
         let has_moved = heap.borrow().place(fork, read.range.start) != Some(place);

@@ -62,7 +62,7 @@ impl Guardian {
         let copies = Arc::clone(&heap.copies);
         self.readers.start(move |connections| {
             let mut bytes = vec![0; LINE_BYTES];
-            let result = rescue.effort.make(|patience| copies.read(place, &mut bytes, connections, patience));
+            let result = rescue.effort.read(&copies, place, &mut bytes, connections);
             Outcome::Rescued(rescue, result.map(|()| bytes))
         });
     }

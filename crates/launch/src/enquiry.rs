@@ -2,7 +2,7 @@
 //!
 //! The question and the answer lie in the commons, so they take no descriptor and no right. The job's deputy answers.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, Ordering::SeqCst};
 
 use farside_wire::{Member, control};
 
@@ -13,6 +13,7 @@ const ANSWER_BYTES: usize = 4096;
 #[repr(C)]
 pub struct Enquiry {
     is_asked: AtomicBool,
+    wakings: AtomicU32,
     /// A frame, whose checksum shows whether it is whole.
     answer: [AtomicU8; ANSWER_BYTES],
 }
@@ -23,6 +24,16 @@ impl Enquiry {
         self.is_asked.store(true, SeqCst);
         let frame = Vec::from_iter(self.answer.iter().map(|byte| byte.load(SeqCst)));
         control::decode(&frame, ANSWER_BYTES).ok().flatten().map(|(members, _)| members)
+    }
+
+    /// A process of the job has been suspended, so all lenders that the job knew may have been replaced.
+    pub fn note_waking(&self) {
+        self.wakings.fetch_add(1, SeqCst);
+    }
+
+    /// A number that changes at each [waking](Self::note_waking). A list of the members is current only if this has not changed since.
+    pub fn wakings(&self) -> u32 {
+        self.wakings.load(SeqCst)
     }
 
     /// Whether anybody has asked since the last call.

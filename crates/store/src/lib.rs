@@ -37,6 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use channel::Channel;
+pub use control::waking;
 use control::{Control, Order};
 pub use farside_wire::{
     Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, Outlook,

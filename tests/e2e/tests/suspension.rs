@@ -1,6 +1,8 @@
 //! Lenders repair and move the data of a job that is suspended, and the job finds it again.
 
-use farside_e2e::{Cluster, Ledger, Run, Signal, signal, wait_until};
+use std::time::Duration;
+
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, processes_with, scratch, signal, wait_until};
 
 const HEAP_BYTES: u64 = 96 << 20;
 
@@ -179,4 +181,44 @@ fn the_room_for_repair_returns_to_a_full_cluster_while_its_job_is_suspended() {
     cluster.wait_for_repair();
     signal_job(&cluster, &ledger, Signal::CONT);
     ledger.run(&["check", "write", "check"]);
+}
+
+/// All lenders are replaced while the job is suspended. When it wakes, etcd is down for more than twice its timeout, and a child reads.
+fn read_in_a_child_after_waking_without_etcd(fork_time: &str) {
+    let (mut cluster, mark) = (Cluster::start(3, "192MiB"), scratch());
+    let reader = Program::compile("cluster/late_reader.c", &[]).far;
+    let mut command = cluster.run(&["--local-memory=48MiB", "--unreachable-timeout=5s"], reader);
+    let mut job = command.arg(fork_time).env("MARK", mark.path()).start();
+    job.wait_for_output("ready");
+    let processes = processes_with(mark.path().to_str().unwrap());
+    let signal_all = |which| processes.iter().for_each(|&pid| signal(pid, which));
+
+    signal_all(Signal::STOP);
+    std::thread::sleep(Duration::from_secs(2));
+    for old in 0..3 {
+        cluster.add_lender();
+        assert_eq!(cluster.stop(old), 0);
+        cluster.wait_for_repair();
+    }
+    cluster.etcd.kill();
+    signal_all(Signal::CONT);
+
+    job.send_line("");
+    // A parent may hear of the newcomers from its agent before it forks. Then nothing has to wait.
+    if fork_time == "before" {
+        job.wait_for_output("waits for etcd");
+    }
+    std::thread::sleep(Duration::from_secs(12));
+    cluster.etcd.restart().unwrap();
+    assert_eq!(job.finish().success(), "ready\n0 wrong\n");
+}
+
+#[test]
+fn a_forked_child_that_wakes_without_etcd_waits_beyond_its_timeout() {
+    read_in_a_child_after_waking_without_etcd("before");
+}
+
+#[test]
+fn a_child_that_is_forked_after_waking_without_etcd_waits_beyond_its_timeout() {
+    read_in_a_child_after_waking_without_etcd("after");
 }

@@ -144,6 +144,7 @@ pub(crate) fn start(
         limit_bytes: far_limit_bytes,
         count_reserved: place::count_reserved,
         ask_for_members: place::ask_for_members,
+        note_waking,
         has_holds: has_reservation,
         credits: !without.credits,
         balancing: !without.balancing,
@@ -272,5 +273,12 @@ pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
         Thread::current().inside(|| {
             say(format_args!("refused an allocation of {}: {why}", ByteSize(bytes as u64)));
         });
+    }
+}
+
+/// Tells the guardian, which reads for forked children, that the lenders which it knows may all have been replaced.
+fn note_waking() {
+    if let Some(job) = JOB.get() {
+        job.place.commons.enquiry.note_waking();
     }
 }

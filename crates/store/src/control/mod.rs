@@ -2,7 +2,7 @@
 //!
 //! It sleeps unless a sync is under way or a slab is being reserved, released or mended, apart from a heartbeat a second.
 
-mod waking;
+pub mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice, IoSliceMut};
@@ -293,7 +293,9 @@ impl Driver {
             }
             let readable = self.sleep(sleep - gather);
             let (looked_at, now) = (clock.looked_at(), clock.look(sleep));
-            self.waking.handle_gap(clock.looked_at() - looked_at, now);
+            if self.waking.handle_gap(clock.looked_at() - looked_at, now) {
+                (self.shared.config.note_waking)();
+            }
             self.coordinator.set_time(now);
             self.coordinator.handle_own_delay((clock.looked_at() - asleep_since).saturating_sub(sleep));
             for peer in readable {

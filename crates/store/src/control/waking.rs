@@ -5,11 +5,12 @@
 use std::time::Duration;
 
 /// Lenders move nothing for a job that is away for less than this.
-const LEAST_ABSENCE: Duration = Duration::from_secs(2);
+pub const LEAST_ABSENCE: Duration = Duration::from_secs(2);
 /// Within this time a job has noticed which lenders are gone, and a working directory has answered.
-const SETTLING_TIME: Duration = Duration::from_secs(5);
+pub const SETTLING_TIME: Duration = Duration::from_secs(5);
 
-const WAITING: &str =
+/// What the user is told once the job has waited for [`SETTLING_TIME`].
+pub const WAITING: &str =
     "this job was suspended, and lenders that it knew no longer answer. It waits for etcd to name the present ones";
 
 #[derive(Default)]
@@ -20,11 +21,13 @@ pub(crate) struct Waking {
 }
 
 impl Waking {
-    /// Takes the real time that has just passed unattended.
-    pub fn handle_gap(&mut self, gap: Duration, now: Duration) {
-        if gap >= LEAST_ABSENCE {
+    /// Takes the real time that has just passed unattended, and says whether that was a suspension.
+    pub fn handle_gap(&mut self, gap: Duration, now: Duration) -> bool {
+        let has_woken = gap >= LEAST_ABSENCE;
+        if has_woken {
             *self = Self { woke_at: Some(now), has_told: false };
         }
+        has_woken
     }
 
     /// The job has a list that is newer than its waking.

@@ -27,6 +27,8 @@ pub struct Config {
     /// Is called every second while the job reaches too few lenders. It returns some or all that the directory has just listed, or `None`
     /// if that has not been read. It must not wait.
     pub ask_for_members: fn() -> Option<Vec<Member>>,
+    /// Is called when the store finds that its process [has been suspended](crate::waking). It must not wait.
+    pub note_waking: fn(),
     /// Whether lenders hold memory for the job. It then places no slab before it has heard how much.
     pub has_holds: bool,
     /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
@@ -69,6 +71,7 @@ impl Config {
             limit_bytes: None,
             count_reserved: |bytes, _| bytes,
             ask_for_members: || Some(Vec::new()),
+            note_waking: || (),
             has_holds: false,
             credits: true,
             balancing: true,
