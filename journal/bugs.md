@@ -680,7 +680,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Pools of forked workers crawled, and could pass their budget in silence](bugs/far-workers-thrash-in-a-small-budget.md)
 - [Under `--as-needed`, libraries loaded in another order](bugs/as-needed-libraries-load-in-another-order.md)
 - [The bitcode of an earlier release's objects was trusted](bugs/old-objects-are-trusted.md)
-- [A forked child ends a job that wakes without etcd](bugs/forked-child-ends-a-job-that-wakes-without-etcd.md) (open)
+- [A forked child ended a job that woke without etcd](bugs/forked-child-ends-a-job-that-wakes-without-etcd.md)
+- [A refused repair outdated the lenders' clones, for ever](bugs/refused-repair-outdates-the-lenders-clones.md)
 - [An orphan's sync fails beside one unreachable lender](bugs/orphans-sync-fails-beside-one-unreachable-lender.md) (open)
 - [Rare seeds of the simulator fail](bugs/rare-seeds-of-the-simulator-fail.md) (open)
 - [A command that was suspended in a handshake failed](bugs/suspended-command-fails-in-a-handshake.md)

@@ -566,3 +566,12 @@ By reading alone. **What it calls eased has not been put back.**
 |---|---|
 | The short checker | It runs beside the pool again, with the same limits, seeds and load. Its proxy has [a fast path](checker-design.md#the-proxys-fast-path). The soak's expected failure is gone |
 | `job-given-up` | Its agents live again, are cut off, and return. The form in which they are killed stays, as `job-without-agent-given-up`. Both now also [hold what the jobs send to lenders](checker-design.md#cutting-off-an-agent), as a job that had not stopped yet could call them again. This has had no second reader |
+
+## The simulator's job has a deputy
+
+**These await a second reading.**
+
+| Change | Why |
+|---|---|
+| In stories with caretakers, a job is told the members if lenders crash at will, it reaches none, and 450 s have passed | The model was wrong: it lacked the [deputy](bugs/job-without-agent-cannot-find-its-moved-heap.md), which a real job asks every second. Five [seeds](bugs/rare-seeds-of-the-simulator-fail.md) demanded that a job free slabs on lenders that it had no way to find. No check or limit has changed, nor has any seed that ends sooner. A job must still find successors by itself wherever lenders restart in good order |
+| `forked-child-ends-a-job-that-wakes-without-etcd` is two tests in `suspension.rs` | The same lenders, heap, timeout and 12 s without etcd. The second forks after the waking. The control, in which the parent reads, is in `deputy.rs` |
