@@ -27,6 +27,9 @@ pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 ///
 /// Returns `None` if a filter above it has a listener already. That is a gatekeeper's if the process descends from a job.
 pub fn install() -> io::Result<Option<OwnedFd>> {
+    // The process may have inherited the switch that `append_merging` keeps off. A kernel without KSM refuses.
+    // SAFETY: the option takes no pointer.
+    unsafe { libc::prctl(libc::PR_SET_MEMORY_MERGE, 0_usize, 0_usize, 0_usize, 0_usize) };
     let program = compile();
     match load(&program) {
         // Without `CAP_SYS_ADMIN`, the kernel takes a filter only from a process that can gain no privileges.
@@ -71,6 +74,7 @@ enum Step {
 pub(crate) fn compile() -> Vec<sock_filter> {
     let instruction_pointer = offset_of!(seccomp_data, instruction_pointer);
     let (mut program, c_library) = (Vec::new(), CLibrary::locate());
+    append_merging(&mut program);
     append_foreign(&mut program);
     for &(number, when) in RULES {
         let is_this_call = || {
@@ -96,6 +100,27 @@ pub(crate) fn compile() -> Vec<sock_filter> {
     }
     append(&mut program, &[], libc::SECCOMP_RET_ALLOW);
     program
+}
+
+/// Has `prctl(PR_SET_MEMORY_MERGE)` succeed and do nothing. It would let KSM merge far pages, and before Linux's commit
+/// 990d6c2194a9 a merged page loses userfaultfd's write protection, so the cache would miss the next store.
+///
+/// The switch outlasts `fork` and `exec`, and the child of a `vfork` sets it for its parent, so no process behind the gate may have it.
+fn append_merging(program: &mut Vec<sock_filter>) {
+    const I386_PRCTL: u32 = 172;
+    const X86_64_PRCTL: u32 = 157;
+    for (is_x86_64, number) in [(true, X86_64_PRCTL), (false, I386_PRCTL)] {
+        let steps = [
+            load_word(offset_of!(seccomp_data, arch)),
+            Step::Require(BPF_JEQ, AUDIT_ARCH_X86_64, is_x86_64),
+            load_word(offset_of!(seccomp_data, nr)),
+            Step::Require(BPF_JEQ, number, true),
+            load_word(offset_of!(seccomp_data, args)),
+            Step::Require(BPF_JEQ, libc::PR_SET_MEMORY_MERGE.cast_unsigned(), true),
+        ];
+        // An `errno` of 0 is a success.
+        append(program, &steps, libc::SECCOMP_RET_ERRNO);
+    }
 }
 
 /// Decides every call that is not one of x86-64's own.

@@ -78,6 +78,21 @@ fn the_files_in_proc_know_of_evicted_pages() {
 }
 
 #[test]
+fn the_kernel_may_never_merge_write_protected_far_pages() {
+    let program = Program::compile("advice/merging.c", &[]);
+    if program.stock_output(&["probe"]) == "unavailable\n" {
+        return skip("this kernel has no KSM");
+    }
+    let cluster = Cluster::start(4, "512MiB");
+    for way in ["itself", "vfork", "worker"] {
+        assert_eq!(cluster.run(&["--local-memory=96MiB"], &program.stock).arg(way).success(), "0 mergeable\n", "{way}");
+    }
+    let mut service = cluster.command(&program.stock);
+    service.args(["before", "farside", "run", "--local-memory=96MiB", "--"]).arg(&program.stock).arg("not");
+    assert_eq!(service.success(), "0 mergeable\n");
+}
+
+#[test]
 fn mallinfo_and_m_perturb_cover_the_far_heap() {
     check_everywhere("advice/figures.c", &[]);
 }

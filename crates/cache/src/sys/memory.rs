@@ -110,6 +110,16 @@ pub(crate) fn advise_as_frames(range: &Range<usize>) -> io::Result<()> {
     }
 }
 
+/// Keeps KSM from merging the pages of `range`, which could cost them userfaultfd's write protection.
+pub(crate) fn forbid_merging(range: &Range<usize>) -> io::Result<()> {
+    // SAFETY: the advice changes no byte.
+    match unsafe { advise(range, libc::MADV_UNMERGEABLE) } {
+        // The kernel has no KSM.
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => Ok(()),
+        result => result,
+    }
+}
+
 /// Frees the memory behind `range`, and the page table of each whole line in it.
 ///
 /// # Safety

@@ -55,6 +55,8 @@ impl Adoption {
     /// It fails if the line is not anonymous, and the kernel may be using one of its pages. `is_unpinned` is asked about that where `mbind` is forbidden.
     pub fn take(&mut self, start: usize, is_anonymous: bool, is_unpinned: fn(&Range<usize>) -> bool) -> io::Result<()> {
         let id = LineId::of(start).expect("inherited lines are far");
+        // The program's `MADV_MERGEABLE` has reached the kernel while the line was not the cache's.
+        sys::forbid_merging(&id.range())?;
         if !is_anonymous {
             let replaced = self.replace_by_copy(id, is_unpinned);
             self.protection.userfault.unregister(&id.range())?;
