@@ -105,14 +105,22 @@ addresses!(holes many_holes freed_addresses file_in_a_reservation small_reservat
 
 #[test]
 fn each_of_many_holes_faults() {
-    const MADV_GUARD_INSTALL: i32 = 102;
-    // SAFETY: it names no page.
-    if unsafe { libc::madvise(std::ptr::null_mut(), 0, MADV_GUARD_INSTALL) } != 0 {
-        return skip("the kernel has no guard markers");
-    }
     let (program, cluster) = (Program::compile("advice/addresses.c", &[]), Cluster::start(4, "256MiB"));
     for (mut job, position) in jobs(&cluster, &program, &["every_hole_faults"]).into_iter().zip(["first", "worker"]) {
         assert_eq!(job.env("POSITION", position).success(), "done\n");
+    }
+}
+
+#[test]
+fn many_holes_fault_on_a_kernel_without_guard_markers() {
+    let [old_kernel, program] =
+        ["advice/without_markers.c", "advice/touched_holes.c"].map(|source| Program::compile(source, &[]));
+    let cluster = Cluster::start(4, "256MiB");
+    for holes in ["1000", "3000"] {
+        assert_eq!(program.stock_output(&[holes]), "0\n");
+        let mut job = cluster.command(&old_kernel.stock);
+        job.args(["farside", "run", "--local-memory=64MiB", "--"]).arg(&program.stock).arg(holes);
+        assert_eq!(job.success(), "0\n", "of {holes} holes");
     }
 }
 

@@ -62,9 +62,11 @@ impl LineGuard<'_> {
         }
         self.runs.push(pages.clone(), heat, sys::now_ns());
         self.touch();
-        let range = page_range(self.id.start(), pages);
-        // SAFETY: the pages are this line's, and `bytes` is as long as they are.
-        unsafe { self.lines.userfault.copy(bytes.as_ptr() as usize, &range, intent == Intent::Write) };
+        for run in PageSet::from(pages.clone()).without(&self.lines.restrictions.kept_missing(self.id)).runs() {
+            let from = bytes[(run.start - pages.start) * PAGE_BYTES..].as_ptr().expose_provenance();
+            // SAFETY: the pages are this line's, and `bytes` is as long as they are.
+            unsafe { self.lines.userfault.copy(from, &page_range(self.id.start(), &run), intent == Intent::Write) };
+        }
     }
 
     /// Whether a forked child has shared its memory. That will not move as it is, and may no longer be one huge page.
@@ -113,7 +115,8 @@ impl LineGuard<'_> {
         }
         self.unprotect_frame(&frame);
         if frozen.pages != PageSet::default() {
-            self.map_zeros_at(all_pages.within(&frozen.pages).within(&self.missing_pages()));
+            let copied = all_pages.within(&frozen.pages).without(&frozen.kept_missing);
+            self.map_zeros_at(copied.within(&self.missing_pages()));
         }
         // SAFETY: those pages are mapped, and nothing has moved to their places in the slot.
         unsafe { frozen.move_to_frame(lines.userfault, all_pages, frame.start()) };
@@ -237,6 +240,7 @@ impl LineGuard<'_> {
     /// Fills with zeros the mapped pages among `pages` that the program has dropped behind our back, as the kernel
     /// would have.
     pub fn fill_holes(&mut self, pages: PageSet) {
+        let pages = pages.without(&self.lines.restrictions.kept_missing(self.id));
         for hole in pages.within(&self.missing_pages()).runs() {
             let whole = self.state() == State::Clean;
             self.fire_on(Event::Write, if whole { 0..LINE_PAGES } else { hole.clone() });

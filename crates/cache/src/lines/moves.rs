@@ -280,11 +280,17 @@ impl Lines {
     }
 
     /// Maps some of a frame's pages at the same offsets in a line. In a job that hands out references, the line gets a copy.
+    /// So does one with pages that are kept missing, which are dropped.
     ///
     /// # Safety
     /// Nothing is mapped at their destination.
     pub(super) unsafe fn move_from_frame(&self, frame: &Frame, pages: PageSet, to: LineId) {
-        let may_move = !self.expects_references();
+        let left_out = pages.within(&self.restrictions.kept_missing(to));
+        for run in left_out.runs() {
+            // SAFETY: the program has unmapped these bytes.
+            unsafe { sys::drop_pages(&page_range(frame.start(), &run)) };
+        }
+        let (pages, may_move) = (pages.without(&left_out), !self.expects_references() && left_out.is_empty());
         let step = if may_move { LINE_PAGES } else { COPIED_PAGES };
         for run in
             pages.runs().flat_map(|run| run.clone().step_by(step).map(move |first| first..run.end.min(first + step)))

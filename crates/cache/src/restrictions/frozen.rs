@@ -25,8 +25,8 @@ pub(crate) struct Frozen<'a> {
     pub pages: PageSet,
     /// Those of them that cannot be read either.
     pub hidden: PageSet,
-    /// Those hidden ones in whose place there is a [marker](super::Fence::Marker).
-    marked: PageSet,
+    /// Those hidden ones that are [kept missing](super::Fence::Missing). They count as zeros.
+    pub kept_missing: PageSet,
     /// The pages that are not frozen, and are executable.
     pub executable: PageSet,
     /// The pages in whose place there is another mapping.
@@ -58,14 +58,14 @@ impl Restrictions {
     pub(crate) fn frozen(&self, id: LineId) -> Frozen<'_> {
         let ranges = (!self.is_plain(&id.range())).then(|| self.ranges.read());
         let (mut pages, mut hidden, mut is_device_held) = (PageSet::default(), PageSet::default(), false);
-        let [mut executable, mut overlaid, mut marked] = [PageSet::default(); 3];
+        let [mut executable, mut overlaid, mut kept_missing] = [PageSet::default(); 3];
         for (piece, attributes) in ranges.iter().flat_map(|ranges| ranges.pieces(&id.range())) {
             is_device_held |= attributes.is_device_held;
             if attributes.allows(PROT_WRITE | PROT_EXEC) {
                 executable.insert(pages_of(id, &piece));
             }
-            if attributes.is_marked() {
-                marked.insert(pages_of(id, &piece));
+            if attributes.is_kept_missing() {
+                kept_missing.insert(pages_of(id, &piece));
             }
             if attributes.is_overlaid {
                 overlaid.insert(pages_of(id, &piece));
@@ -81,7 +81,7 @@ impl Restrictions {
             id,
             pages,
             hidden,
-            marked,
+            kept_missing,
             executable,
             overlaid,
             is_device_held,
@@ -133,10 +133,10 @@ impl Frozen<'_> {
                 copy(page_range(start, &run).start, page_range(to, &run));
             }
             let mut bounce = vec![0; BOUNCE_PAGES * PAGE_BYTES];
-            for page in pages.within(&self.marked).runs().flatten() {
+            for page in pages.within(&self.kept_missing).runs().flatten() {
                 copy(bounce.as_ptr().expose_provenance(), page_range(to, &(page..page + 1)));
             }
-            for run in pages.within(&self.hidden).without(&self.marked).runs() {
+            for run in pages.within(&self.hidden).without(&self.kept_missing).runs() {
                 for run in run.clone().step_by(BOUNCE_PAGES).map(|first| first..run.end.min(first + BOUNCE_PAGES)) {
                     let (from, into) = (page_range(start, &run).start, &mut bounce[..run.len() * PAGE_BYTES]);
                     // A kernel with `proc_mem.force_override=never` refuses.

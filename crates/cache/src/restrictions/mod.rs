@@ -10,7 +10,9 @@
 //! - A line with any other unusual page is *ceded* to the kernel, and is ordinary local memory for as long as that lasts.
 
 pub mod frozen;
+mod missing;
 
+use std::collections::VecDeque;
 use std::ffi::c_int;
 use std::fs::File;
 use std::io;
@@ -56,9 +58,8 @@ pub struct Attributes {
 pub(crate) enum Fence {
     /// That takes one of the 65,530 mappings that Linux allows by default, which a real hole would not.
     Protection,
-    /// The kernel's own guard, which stands in the page table in the page's place. Nothing can be mapped over it, and it outlasts an eviction.
-    /// Before Linux 6.13 there is none.
-    Marker,
+    /// The cache maps nothing there, and makes each fault fail: see [`missing`]. A ceded line has none, as its faults are the kernel's.
+    Missing,
 }
 
 impl Attributes {
@@ -81,11 +82,11 @@ impl Attributes {
 
     /// The protection that the kernel is given.
     pub(crate) fn of_mapping(self) -> c_int {
-        if self.is_marked() { Self::PLAIN.protection } else { self.enforced() }
+        if self.is_kept_missing() { Self::PLAIN.protection } else { self.enforced() }
     }
 
-    pub(crate) fn is_marked(self) -> bool {
-        self.fence == Some(Fence::Marker)
+    pub(crate) fn is_kept_missing(self) -> bool {
+        self.fence == Some(Fence::Missing)
     }
 
     pub(crate) fn allows(self, access: c_int) -> bool {
@@ -112,6 +113,8 @@ pub(crate) struct Ranges {
     current: RangeMap<usize, Attributes>,
     /// What changes that are under way will ask it for.
     pub coming: Vec<(Range<usize>, Attributes)>,
+    /// The [missing] pages that have `PROT_NONE` for now, oldest first.
+    closed_pages: VecDeque<usize>,
 }
 
 impl Ranges {
@@ -126,12 +129,13 @@ impl Ranges {
     /// How a new hole is to be fenced off.
     pub fn fence_for(&self, hole: &Range<usize>) -> Fence {
         const FEW_PIECES: usize = 2048;
-        /// Markers need page tables.
-        const MOST_MARKED_BYTES: usize = 16 * LINE_BYTES;
-        if self.current.len() < FEW_PIECES || hole.len() > MOST_MARKED_BYTES {
+        /// Each line of a hole that is kept missing has to be visited. Few holes are larger.
+        const MAX_MISSING_BYTES: usize = 16 * LINE_BYTES;
+        let stays_local = |index| self.of_line(LineId::new(index)).any(Attributes::stays_local);
+        if self.current.len() < FEW_PIECES || hole.len() > MAX_MISSING_BYTES || lines_touched(hole).any(stays_local) {
             Fence::Protection
         } else {
-            Fence::Marker
+            Fence::Missing
         }
     }
 
@@ -216,7 +220,7 @@ impl Restrictions {
     /// each. It never waits, and returns false if a change was under way at the fork.
     pub fn visit_protections(&self, range: &Range<usize>, mut visit: impl FnMut(Range<usize>, c_int)) -> bool {
         let Some(ranges) = self.ranges.try_read() else { return false };
-        let protected = ranges.current.overlapping(range).filter(|(_, now)| !now.is_marked());
+        let protected = ranges.current.overlapping(range).filter(|(_, now)| !now.is_kept_missing());
         protected.for_each(|(piece, now)| visit(overlap(piece, range), now.enforced()));
         true
     }

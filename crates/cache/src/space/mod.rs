@@ -334,8 +334,12 @@ impl AddressSpace {
             // SAFETY: the line is vacant, and stays so while the strays are locked.
             unsafe { sys::drop_pages(&oldest.range()) };
         }
-        // SAFETY: the line is vacant while the strays are locked, and committing the line will unmap the page.
-        unsafe { self.lines.userfault.map_zeros(id.start() + page * PAGE_BYTES) };
+        // The program may have unmapped the page since it faulted.
+        let ranges = self.lines.restrictions.ranges.read();
+        if !ranges.kept_missing(id).contains(page) {
+            // SAFETY: the line is vacant while the strays are locked, and committing the line will unmap the page.
+            unsafe { self.lines.userfault.map_zeros(id.start() + page * PAGE_BYTES) };
+        }
     }
 
     fn committed(&self, lines: &Range<usize>) -> impl Iterator<Item = LineId> {

@@ -157,17 +157,6 @@ pub(crate) unsafe fn take_page(page: usize, into: &mut [u8]) {
     unless_dying(take).unwrap_or_else(|error: io::Error| broken("evict memory under mprotect", &error));
 }
 
-/// Puts guard markers in the place of the pages of `range`, or takes them away. A kernel that has none does nothing.
-///
-/// # Safety
-/// The bytes of pages that get one are dead.
-pub(crate) unsafe fn set_markers(range: &Range<usize>, are_wanted: bool) {
-    const MADV_GUARD_INSTALL: i32 = 102;
-    const MADV_GUARD_REMOVE: i32 = 103;
-    // SAFETY: passed on to the caller.
-    let _ = unsafe { advise(range, if are_wanted { MADV_GUARD_INSTALL } else { MADV_GUARD_REMOVE }) };
-}
-
 /// Says whether forked children get `range`.
 pub(crate) fn set_inherited(range: &Range<usize>, is_inherited: bool) {
     // SAFETY: the advice changes no byte.

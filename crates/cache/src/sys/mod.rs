@@ -30,7 +30,7 @@ pub(crate) use memory::{
     PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, page_out, populate, populate_readable, visit_present,
 };
 pub(crate) use memory::{
-    advise_as_frames, allow_huge_pages, forbid_merging, resists_collapse, resists_migration, set_markers, split_huge_page, take_page,
+    advise_as_frames, allow_huge_pages, forbid_merging, resists_collapse, resists_migration, split_huge_page, take_page,
 };
 pub(crate) use memory::{
     collapse, lock, protect, renew_frame, replace_with_zeros, reset_placement, set_inherited, split_pieces, unlock,

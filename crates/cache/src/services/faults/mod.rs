@@ -166,6 +166,9 @@ impl Handler {
             wait.pause();
         }
         let page = fault.address % LINE_BYTES / PAGE_BYTES;
+        if faults.lines.restrictions.close_if_kept_missing(line, page) {
+            return faults.userfault.wake(&(fault.address..fault.address + PAGE_BYTES));
+        }
         // With room to spare nothing will be written back, so tracking writes to fresh memory is a waste.
         let is_fresh = faults.budget.fits_locally() && faults.table.home(fault.address) == Home::Zero;
         let sweep_pages = fetch::sweep_pages(faults.budget.capacity_bytes() / PAGE_BYTES);

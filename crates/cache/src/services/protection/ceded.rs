@@ -48,6 +48,7 @@ impl Protection {
             return Err(libc::ENOMEM);
         }
         for (id, is_dead) in lines().map(|id| (id, dead_lines.contains(&id.index()))) {
+            self.restrictions.protect_missing_pages(id)?;
             if !self.cede_if_vacant(id, is_dead)? {
                 self.cede_line(id, is_dead, change)?;
             }

@@ -14,7 +14,7 @@ use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
 use libc::{PROT_READ, PROT_WRITE};
 
-use crate::address::{LineId, PAGE_BYTES, PageSet, lines_touched, overlap, pages_of};
+use crate::address::{LineId, PAGE_BYTES, PageSet, lines_touched, overlap, page_range, pages_of};
 use crate::budget::Budget;
 use crate::eviction::Evictor;
 use crate::lanes::Lanes;
@@ -92,9 +92,6 @@ impl Change<'_> {
             if old.is_locked && !new.is_locked {
                 sys::unlock(range)?;
             }
-            if new.is_marked() && !old.is_marked() {
-                sys::set_markers(range, true);
-            }
             if (old.of_mapping(), old.key) == (new.of_mapping(), new.key) {
                 return Ok(());
             }
@@ -155,6 +152,7 @@ impl Protection {
             Ok(held)
         });
 
+        let mut has_missing_pages = steps.iter().any(|step| step.old.is_kept_missing());
         let mut ranges = self.restrictions.ranges.write();
         let result = prepared.and_then(|held| {
             // Another thread's change may have come between.
@@ -163,6 +161,8 @@ impl Protection {
                 if step.new.stays_local() && !step.old.stays_local() && !steps.iter().any(is_announced) {
                     return Err(libc::EAGAIN);
                 }
+                ranges.open_closed_pages(&step.range)?;
+                has_missing_pages |= step.new.is_kept_missing();
                 // SAFETY: that is what the steps above have seen to.
                 unsafe { change.carry_out(&step) }?;
                 ranges.set(step.range, step.new);
@@ -182,6 +182,11 @@ impl Protection {
         let lines = steps.iter().flat_map(|step| lines_touched(&step.range)).map(LineId::new);
         for id in lines.filter(|&id| self.restrictions.is_ceded(id)) {
             self.take_back(id, matches!(change, Change::Free) && overlap(&range, &id.range()) == id.range());
+        }
+        if has_missing_pages {
+            for step in &steps {
+                self.drop_pages_kept_missing(&step.range);
+            }
         }
         result
     }
@@ -203,8 +208,8 @@ impl Protection {
 
     /// Cedes the lines that a step needs to stay local. Returns the parts that it freezes while a device holds them.
     fn prepare(&self, step: &Step, change: Change) -> Result<Vec<Range<usize>>, c_int> {
-        if step.old.is_marked() && !step.new.is_marked() {
-            self.remove_markers(&step.range);
+        if step.old.is_kept_missing() && !step.new.is_kept_missing() {
+            self.fill_missing_pages(&step.range);
         }
         if step.new.stays_local() {
             return self.cede(&step.range, change).map(|()| Vec::new());
@@ -216,15 +221,30 @@ impl Protection {
         Ok(parts.filter(|part| self.is_device_held(part)).collect())
     }
 
-    /// No page that counts as mapped may be missing once it can be read.
-    fn remove_markers(&self, range: &Range<usize>) {
+    /// Takes away what is mapped at those pages of `range` that are kept missing.
+    fn drop_pages_kept_missing(&self, range: &Range<usize>) {
+        // The kernel must not fill the gaps with zeros.
+        if !self.lines.is_intercepting() {
+            self.lines.start_intercepting(&self.lines.lock_layout());
+        }
         for id in lines_touched(range).map(LineId::new) {
-            let (line, part) = (self.lines.line_at(id.start()), overlap(&id.range(), range));
-            // SAFETY: it takes no page away.
-            unsafe { sys::set_markers(&part, false) };
-            if let Some(mut line) = line {
+            // Whoever maps a line holds its lock, and may have looked at the attributes before they changed.
+            let _line = self.lines.line_if_ever_committed(id);
+            let ranges = self.restrictions.ranges.read();
+            let pages = ranges.kept_missing(id).within(&pages_of(id, &overlap(&id.range(), range)).into());
+            for run in pages.runs() {
+                // SAFETY: the program has unmapped these bytes.
+                unsafe { sys::drop_pages(&page_range(id.start(), &run)) };
+            }
+        }
+    }
+
+    /// No page that counts as mapped may be missing once it can be read.
+    fn fill_missing_pages(&self, range: &Range<usize>) {
+        for id in lines_touched(range).map(LineId::new) {
+            if let Some(mut line) = self.lines.line_at(id.start()) {
                 let mapped = line.pages().mapped;
-                line.fill_holes(mapped.within(&pages_of(id, &part).into()));
+                line.fill_holes(mapped.within(&pages_of(id, &overlap(&id.range(), range)).into()));
             }
         }
     }
