@@ -1,6 +1,6 @@
 # `/proc/self/pagemap` shows evicted pages as never touched
 
-**Status:** mended, but for readers that have no runtime or that it cannot see.
+**Status:** mended, but for a reader that has no runtime, or that opens the file unseen.
 
 - **Found by:** a test of stock and tuned programs from outside, at 1a2f8d8f.
 - **How it showed:** a program that zeroes only the pages that are present or swapped skipped most of 32,768, with status 0.
@@ -15,6 +15,20 @@
 - **Cost:** a bare `pread` or `lseek` between 128 and 160 GiB of any file takes tens of microseconds.
 - **A bug of that fix,** found by a test from outside: under a timer those calls failed with `EINTR` on ordinary files. They are now [wound back](../../crates/runtime/src/interruptions.rs) if the code loads their number as a constant;
   [others can still fail](gated-calls-fail-with-eintr.md). The test is `no_timer_makes_a_bare_read_of_a_large_file_fail`, the finder's loop.
-- **What is left, and given up:** a reader without the runtime; a read by `io_uring`, `splice` or a stream from `freopen`; a bare instruction in a small forked child or [where the gate is blind](../system-calls-by-bare-instructions.md#what-is-left); and a bare `read` after the C library's `lseek`.
+- **Reads that the runtime cannot see** were next: by `io_uring`, `aio_read`, a stream from `freopen`, a bare `read` after the C library's `lseek`, and a bare `pread` in a small forked child. Each called all of 5,120 evicted pages untouched.
+  They cannot be served, so they now fail with `EBADF`. An `open` of `pagemap` gives [an unreadable descriptor](../../crates/runtime/src/mappings/proc_files/unreadable.rs), and the stand-ins read the real file for it, at every offset.
+  That also mends a read that began below far memory's entries and ran into them. The test is `a_read_of_pagemap_that_the_runtime_cannot_see_fails_or_is_right`; all five routes failed without the fix.
+
+  | The descriptor could be | Outcome |
+  |---|---|
+  | `pagemap` with `O_PATH` | It has no position |
+  | `pagemap` with access mode 3, which allows nothing | That needs the right to write, and the file's mode is 0400 |
+  | The real one, left at an odd position, where the kernel refuses to read | A read with an offset of its own still gets through |
+  | A write-only file from `memfd_create` | `fdopen` refuses it, and sandboxes forbid the call |
+  | **The same process's `oom_score_adj`, with access mode 3** | Chosen. It takes any position, and names the process after a `dup`, `fork` or `exec`, so the runtime keeps no table |
+
+  It costs each `open` a look at the end of its path. Once a process has opened `pagemap`, each of its reads and writes costs an `fstat`. The real file is opened for each read, which fails with `EACCES` once the process has given up that right.
+- **What is left, and given up:** a reader without the runtime; and an unseen read of a descriptor that was also opened unseen: by a bare instruction, by `io_uring`, through a link of another name, or by a process outside the job.
+  No filter can read a path. Making the job undumpable would refuse other users, but not root, and would take core dumps and debuggers away.
   Those get the kernel's own answer, so only a marker in the page table could mend them. That was tried on Linux 7.3, with `UFFD_FEATURE_WP_UNPOPULATED`. A marker does show as swapped. But neither `UFFDIO_MOVE` nor `MADV_DONTNEED`
   leaves one behind, even for a write-protected page, so each evicted page would still pass for untouched for a moment. And a move onto a marker fails with `EEXIST`, so every fetch would be a copy, and every evicted line would keep its page table.

@@ -1,6 +1,6 @@
 # Eviction hid writes from a collector that uses soft-dirty bits
 
-**Status:** mended for a program that clears the bits by `write` or a stream of `fopen`. Otherwise the job ends with status 78.
+**Status:** mended for the job's own collector. If the bits are cleared from outside, the job still ends with status 78.
 
 - **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** by reading. Boehm's collector uses those bits in its incremental mode. The test machine's kernel has none.
@@ -19,8 +19,12 @@
   `crates/cache/tests/before_write.rs` checks on any kernel that a drain is announced.
 - **Cost:** one read of `/proc/self/pagemap`, 0.7 µs, for each of those events, on kernels with those bits. With the reads forced on, on a kernel without them, 20 million tuned scattered stores took
   0.156 s against 0.159 s, and 32,000 untuned ones 0.772 s against 0.780 s (medians of five alternating runs on a busy machine; the worst were 0.174 against 0.184, and 1.06 against 0.83).
-- **What is left,** by reading: a job that begins tracking while it has lines in the shared cache can run on for 25 ms before it ends with status 78, and what it prints meanwhile
-  may be wrong. General code makes no call as it is entered or left, and a look at every store would cost more than the store. A collector that clears the bits as it starts is safe.
+- **The window of 25 ms.** A job whose bits were cleared unseen could run on for that long before it ended, and what it printed meanwhile might be wrong. A shorter wait cannot close that: no code of the job's runs
+  when an outsider clears the bits, and a look at every store would cost more than the store. But a wrong answer needs a *read* of the bits. Since the fourth fix, every read that the runtime serves calls all far pages with bytes dirty.
+  So only its unseen reads were misled, and [those now fail](pagemap-calls-evicted-pages-untouched.md).
+  That was run on Debian's 6.12.107 under qemu's emulation, with the bits cleared by `syscall` after the last eviction. At 902e5cdf `pread` called no far page clean, but a bare `read` did, with status 0. Now that `read` fails with `EBADF`.
+- **What is left:** a tracker outside the job, such as a checkpointing tool, reads the kernel's own bits. It can be misled until the job ends, at its next eviction or write to a lender, or within 25 ms if it has stores in the shared cache.
+  To that reader [evicted pages look untouched](pagemap-calls-evicted-pages-untouched.md) anyway.
 - **Attempts to break it:** a tester's notes: only read, as the kernel at hand has no such bits. A tool that clears them from outside, as for a checkpoint, would end the
   job too.
   A second reader, also by reading, found the window that the third fix closes, and no other.

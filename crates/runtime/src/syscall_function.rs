@@ -114,6 +114,10 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         if number == libc::SYS_mremap {
             return mremap_for(first, second, third, call.int(3), fifth, caller);
         }
-        transfers::serve(&call).unwrap_or_else(|| returned(make(&call, caller)))
+        // The runtime itself needs the kernel's `pagemap`.
+        if caller.is_runtime() {
+            return returned(make(&call, caller));
+        }
+        transfers::serve(&call).unwrap_or_else(|| transfers::amend(&call, returned(make(&call, caller))))
     }
 }

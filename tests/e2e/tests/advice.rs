@@ -78,6 +78,11 @@ fn the_files_in_proc_know_of_evicted_pages() {
 }
 
 #[test]
+fn a_read_of_pagemap_that_the_runtime_cannot_see_fails_or_is_right() {
+    check_everywhere("advice/unseen_reads.c", &[]);
+}
+
+#[test]
 fn the_kernel_may_never_merge_write_protected_far_pages() {
     let program = Program::compile("advice/merging.c", &[]);
     if program.stock_output(&["probe"]) == "unavailable\n" {

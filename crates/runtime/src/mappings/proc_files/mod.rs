@@ -2,9 +2,11 @@
 //!
 //! The kernel answers from its page tables, and never waits for a fault of ours there. So an evicted page would give `EIO` in `mem`,
 //! and pass for untouched in `pagemap`. An offset in either file stands for an address, so only calls with rare offsets need a look.
+//! Not every read can be seen, so whoever opens `pagemap` gets [an unreadable descriptor](unreadable) in its place.
 
 mod memory;
 mod page_map;
+mod unreadable;
 
 use std::ffi::c_int;
 use std::os::fd::BorrowedFd;
@@ -37,37 +39,39 @@ struct Transfer {
     offset: usize,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Kind {
+enum Kind {
     Memory,
-    PageMap,
-    /// That of another process that has the runtime.
-    OthersPageMap,
+    PageMap(page_map::PageMap),
+}
+
+/// Whether an offset concerns far memory in one of the two files.
+#[inline]
+pub(crate) fn is_far_offset(offset: usize) -> bool {
+    is_far(offset) || is_far(page_map::address_at(offset))
+}
+
+/// Whether [`transfer`] serves this descriptor at this offset.
+pub(crate) fn is_served(descriptor: c_int, offset: usize) -> bool {
+    Kind::of(descriptor, offset).is_some()
+}
+
+/// Makes a descriptor that has just been opened [`unreadable`], if it is for a `pagemap` that could mislead. The error is an `errno`.
+pub(crate) fn guard(descriptor: c_int) -> Result<(), c_int> {
+    page_map::PageMap::of(descriptor).map_or(Ok(()), |page_map| unreadable::substitute(descriptor, &page_map.folder))
 }
 
 impl Kind {
-    /// The file in which this offset concerns far memory.
-    #[inline]
-    pub(crate) fn of_offset(offset: usize) -> Option<Self> {
-        let is_entry = is_far(page_map::address_at(offset));
-        if is_far(offset) { Some(Self::Memory) } else { is_entry.then_some(Self::PageMap) }
-    }
-
-    pub(crate) fn of(descriptor: c_int, offset: usize) -> Option<Self> {
-        match Self::of_offset(offset)? {
-            Self::Memory => is_own_file(descriptor, "mem").then_some(Self::Memory),
-            _ => match folder_of(descriptor, "pagemap")? {
-                folder if is_own_folder(&folder) => Some(Self::PageMap),
-                folder => crate::limits::has_far_addresses(&folder).then_some(Self::OthersPageMap),
-            },
+    fn of(descriptor: c_int, offset: usize) -> Option<Self> {
+        if is_far(offset) {
+            return is_own_file(descriptor, "mem").then_some(Self::Memory);
         }
+        page_map::PageMap::of(descriptor).map(Self::PageMap)
     }
 
-    fn serve(self, transfer: Transfer) -> Result<usize, c_int> {
+    fn serve(&self, transfer: Transfer) -> Result<usize, c_int> {
         match self {
             Self::Memory => memory::serve(transfer),
-            Self::PageMap => page_map::serve(transfer, page_map::may_hold_bytes),
-            Self::OthersPageMap => page_map::serve(transfer, |_| true),
+            Self::PageMap(page_map) => page_map.serve(transfer),
         }
     }
 }
@@ -88,12 +92,16 @@ pub(crate) fn is_own_file(descriptor: c_int, name: &str) -> bool {
 
 /// The folder in `/proc` that a descriptor's file is in, if that has this name.
 pub(crate) fn folder_of(descriptor: c_int, name: &str) -> Option<PathBuf> {
+    let mut path = path_in_proc(descriptor)?;
+    (path.ends_with(name) && path.pop()).then_some(path)
+}
+
+fn path_in_proc(descriptor: c_int) -> Option<PathBuf> {
     const PROC_BLOCK_BYTES: i64 = 1024;
     // SAFETY: the kernel checks its number.
     let status = (descriptor >= 0).then(|| rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(descriptor) }).ok())?;
     status.filter(|it| it.st_size == 0 && it.st_blksize == PROC_BLOCK_BYTES)?;
-    let mut path = std::fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok()?;
-    (path.ends_with(name) && path.pop()).then_some(path)
+    std::fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok()
 }
 
 fn is_own_folder(folder: &Path) -> bool {
