@@ -9,4 +9,19 @@
 - **Test:** `children_do_not_get_what_is_withheld_from_them` and `nor_do_core_dumps` in `tests/e2e/tests/advice.rs`; seen to fail without the fix.
 - **Cost:** none.
 - **Rejected:** keeping them among the cache's attributes. Any attribute keeps buffers out of its line, and V8 gives `MADV_DONTFORK` to its whole heap.
-- **What is left,** by reading: a `fork` in one thread, in the moment in which another moves such a mapping, can give the child its pages.
+
+## While the memory moves
+
+This page used to say that a `fork` during another thread's `mremap` could give the child such pages. That [had been mended](child-loses-its-parents-advice.md) for a move within one heap. Trying every other way to move found four more, and each failed at 902e5cdf:
+
+| Move | What went wrong | Fix |
+|---|---|---|
+| `realloc` of a large block that has the advice throughout, which glibc moves by `mremap` | A copy had no advice at all. An object's bytes moved before their advice | The block is copied, to one that is given the advice first |
+| A local mapping, to a far address | It kept the kernel's advice, which every `fork` withdraws from the whole far range. Each child got the bytes | The advice is read from `smaps`, and listed |
+| A worker's inherited mapping, to its own far memory | The list kept the old address. Each child got the bytes | The advice moves too |
+| A file's mapping, out of far memory | The opposite: it took the runtime's own `MADV_DONTFORK` along, so no child got it | That is withdrawn |
+
+The first guess for `realloc` was a race with `fork`, and a lock against that changed nothing: the test's block was too small to be an object, and was always copied.
+
+- **Test:** `madv_dontfork_follows_memory_through_mremap_and_realloc` in `advice.rs`.
+- **Cost:** a move of a local mapping to a far address reads `smaps`, and so fails with `EFAULT` without `/proc`. Following the advice as it is given would stop every descendant's `MADV_DONTFORK` at the gate.

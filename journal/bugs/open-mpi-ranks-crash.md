@@ -9,4 +9,23 @@
   So the linker sends our calls to a second copy. `free` and `realloc` of a large far block call a hooked `munmap`, as glibc's would, so that a cache of registered memory forgets it.
 - **Test:** `hooks_on_mmap_and_its_kin…` in `advice.rs`, seen to fail without the fix; and Open MPI itself in `runtimes.rs`. Versions 4.1.4 and 5.0.11 give their plain result.
 - **Cost:** none.
-- **What is left,** by reading: a hook hears nothing of freed blocks of up to 32 KiB, or of a small step's, which are glibc's. No network card was at hand to try that.
+
+## Small blocks
+
+A hook heard nothing of freed blocks of up to 32 KiB, nor of a small step's, which are glibc's. Their pages can be replaced all the same, and a network card would then use the old ones.
+No card was at hand. So a test keeps such a cache of registered pages, and looks whether one has become zeros when `malloc` hands it out again. In a script's step, it found 660 such pages among blocks of 12 KiB, and 15 among blocks of 256 KiB.
+
+That test also found a worse bug. If a hook ends in a jump to `syscall`, its `munmap` returns into the runtime, and so passed for the runtime's own. The kernel then unmapped the block, and the job crashed or ended with status 78.
+
+- **Fix:** [the hook](../../crates/runtime/src/hooks.rs) is given an address one byte below a page. Its cache forgets the range, and its `munmap` fails, by whatever route.
+  Pages that the heap gives up are listed, and reported before the next block that comes from no thread's cache. For glibc's blocks, one with a mapping of its own is reported, and glibc is told not to trim its heap.
+- **Test:** `a_hook_on_munmap_hears_of_replaced_pages_before_malloc_reuses_them` in `advice.rs`, seen to fail without the fix.
+- **Cost:** none on a job's fast paths. Under a hook, the page below a range is forgotten too, and is registered again when it is next used.
+
+| Not taken | Why |
+|---|---|
+| Reporting every `free` | Each would cost a system call, and would make the library forget the neighbours' pages again and again |
+| Calling the hook as the pages are dropped | The heap holds its locks then, and a hook may allocate |
+| Never dropping an arena's pages under a hook | An MPI job would never give back the lenders' memory of its small blocks |
+
+- **What is left,** by reading: glibc unmaps a thread's second heap of 64 MiB whatever it is told. Only a process that stays local, or runs outside a job with the runtime linked in, has one.

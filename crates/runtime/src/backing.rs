@@ -186,6 +186,7 @@ impl Backing for FarMemory {
     }
 
     fn release(&self, range: Range<usize>) {
+        crate::hook_backlog::add(&range);
         crate::pool::reset(&range);
         if !range.is_empty() && !self.cache.restrictions.is_plain(&range) {
             crate::withheld::set_hole(range.clone(), false);
@@ -208,6 +209,9 @@ impl Backing for FarMemory {
     }
 
     fn zero(&self, range: Range<usize>) {
+        if range.len() >= farside_abi::PAGE_BYTES {
+            crate::hook_backlog::add(&range);
+        }
         if range.is_empty() || !is_far(range.start) {
             return self.zero_part(range);
         }

@@ -141,3 +141,14 @@ pub(crate) fn read_text(path: &std::ffi::CStr) -> String {
 }
 
 pub(crate) use farside_gate::addresses_of;
+
+/// Whether a block's pages are unmapped when it is freed.
+///
+/// # Safety
+/// `block` is a live one of the C library's, or null.
+pub(crate) unsafe fn has_own_mapping(block: *mut c_void) -> bool {
+    /// In the word before a block.
+    const IS_MMAPPED: usize = 2;
+    // SAFETY: passed on to the caller.
+    !block.is_null() && unsafe { block.cast::<usize>().sub(1).read() } & IS_MMAPPED != 0
+}

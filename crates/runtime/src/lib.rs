@@ -28,6 +28,7 @@ mod given_stacks;
 mod glibc;
 mod growth;
 mod halting;
+mod hook_backlog;
 mod hooks;
 mod ids;
 mod imitated;

@@ -9,13 +9,13 @@ use std::ptr;
 
 use farside_heap::{Exhausted, MIN_ALIGN_BYTES, PAGE_BYTES, Request};
 
+use crate::backing::is_far;
 use crate::caller::Caller;
 use crate::glibc::{self, next};
-use crate::hooks::warn_hook;
 use crate::job::local_ranges;
 use crate::mode::{HEAP, Mode, heap_of, is_own};
 use crate::thread::{Thread, profile};
-use crate::{job, local, local_heap, perturbation};
+use crate::{hooks, job, local, local_heap, mappings, perturbation, pool, withheld};
 
 type Block = *mut c_void;
 
@@ -121,7 +121,9 @@ unsafe fn noted(block: Block, bytes: usize) -> Block {
     block
 }
 
+/// Gives the program what the far heap has answered.
 fn block_or_null(bytes: usize, allocated: Result<usize, Exhausted>) -> Block {
+    hooks::report_backlog();
     ptr::with_exposed_provenance_mut(allocated.unwrap_or_else(|why| {
         job::report_refusal(bytes, &why);
         // Freeing it may wait for the local heap's lock, which changes `errno`.
@@ -141,7 +143,10 @@ pub(crate) unsafe extern "C" fn free(block: Block, _: Caller) {
     match Thread::current().quickly(to_cache) {
         Some(()) => {}
         // SAFETY: the caller's contract is passed on.
-        None if is_plain() => unsafe { glibc::free(block) },
+        None if is_plain() => unsafe {
+            hooks::report_glibc_block(block);
+            glibc::free(block);
+        },
         // SAFETY: likewise.
         None => unsafe { release(block) },
     }
@@ -151,7 +156,7 @@ pub(crate) unsafe extern "C" fn free(block: Block, _: Caller) {
 unsafe fn release(block: Block) {
     match (Mode::get(), heap_of(block.addr())) {
         (_, Some(heap)) if is_own(block.addr()) => {
-            warn_hook(block.addr(), || heap.usable_bytes(block.addr()));
+            hooks::report_block(block.addr(), || heap.usable_bytes(block.addr()));
             // SAFETY: the program has given the block up.
             unsafe { perturbation::fill_freed(block.addr(), heap.usable_bytes(block.addr())) };
             Thread::current().with_cache(|cache| heap.free(cache, block.addr()));
@@ -165,6 +170,7 @@ unsafe fn release(block: Block) {
             unsafe {
                 job::note_local_free(|| glibc::usable_bytes(block));
                 local_ranges::remove_block(block);
+                hooks::report_glibc_block(block);
                 glibc::free(block);
             }
         }
@@ -179,14 +185,20 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
     // SAFETY: the caller says that the block is live; each arm gives it only to its owner.
     unsafe {
         match (Mode::get(), heap_of(block.addr())) {
-            _ if is_plain() => glibc::realloc(block, bytes),
+            _ if is_plain() => realloc_by_glibc(block, bytes),
             _ if bytes == 0 => {
                 free(block, caller);
                 ptr::null_mut()
             }
+            (_, Some(_))
+                if (withheld::is_in_use() && is_far(block.addr()) || pool::may_be_changed(block.addr()))
+                    && let Some(moved) = move_with_advice(block, bytes, caller) =>
+            {
+                moved
+            }
             (_, Some(heap)) if is_own(block.addr()) => {
                 let tag = thread.tag.get();
-                warn_hook(block.addr(), || heap.usable_bytes(block.addr()));
+                hooks::report_block(block.addr(), || heap.usable_bytes(block.addr()));
                 block_or_null(bytes, thread.with_cache(|cache| heap.reallocate(cache, block.addr(), tag, bytes)))
             }
             // A forked child has inherited it.
@@ -197,7 +209,7 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
             (Mode::Profiling, None) if caller.is_program() => {
                 // Before the call, after which another thread may be given the address.
                 profile(|| farside_profiler::on_free(block.addr()));
-                let moved = noted(glibc::realloc(block, bytes), bytes);
+                let moved = noted(realloc_by_glibc(block, bytes), bytes);
                 if moved.is_null() {
                     noted(block, usable_bytes(block, caller));
                 }
@@ -209,15 +221,54 @@ pub(crate) unsafe extern "C" fn realloc(block: Block, bytes: usize, caller: Call
                     && !thread.is_inside()
                     && job::is_for_far_memory(bytes.saturating_sub(glibc::usable_bytes(block))) =>
             {
-                move_to(malloc(bytes, caller), block, bytes, caller)
+                let moved = glibc::has_own_mapping(block).then(|| move_with_advice(block, bytes, caller)).flatten();
+                moved.unwrap_or_else(|| move_to(malloc(bytes, caller), block, bytes, caller))
             }
             (_, None) => {
                 local_ranges::remove_block(block);
-                let moved = glibc::realloc(block, bytes);
+                let moved = realloc_by_glibc(block, bytes);
                 local_ranges::add_block(if moved.is_null() { block } else { moved });
                 moved
             }
         }
+    }
+}
+
+/// `realloc` of a large block that is withheld from children or core dumps. glibc would move it by `mremap`, which keeps that advice.
+/// So the new block gets it too, before it gets the bytes. `None` for any other block.
+#[cold]
+unsafe fn move_with_advice(block: Block, bytes: usize, caller: Caller) -> Option<Block> {
+    /// From this size on glibc maps a block by itself. The heap gives it whole pages, and withdraws their advice when it is freed.
+    const LARGE_BYTES: usize = 128 << 10;
+    // SAFETY: the caller says that the block is live.
+    unsafe {
+        let old = block.addr()..block.addr() + usable_bytes(block, caller);
+        if old.len() < LARGE_BYTES {
+            return None;
+        }
+        let all_advice = Thread::current().inside(|| mappings::withholding_advice(&old));
+        if all_advice.is_empty() {
+            return None;
+        }
+        let moved = malloc(bytes.max(LARGE_BYTES), caller);
+        if let Some(heap) = heap_of(moved.addr()) {
+            let new = moved.addr()..moved.addr() + heap.usable_bytes(moved.addr());
+            let withhold = || all_advice.iter().try_for_each(|&advice| mappings::withhold(&new, advice));
+            if Thread::current().inside(withhold).is_err() {
+                free(moved, caller);
+                glibc::set_errno(libc::ENOMEM);
+                return Some(ptr::null_mut());
+            }
+        }
+        Some(move_to(moved, block, bytes, caller))
+    }
+}
+
+unsafe fn realloc_by_glibc(block: Block, bytes: usize) -> Block {
+    // SAFETY: the caller says that the block is live, and glibc's.
+    unsafe {
+        hooks::report_glibc_block(block);
+        glibc::realloc(block, bytes)
     }
 }
 
@@ -252,7 +303,12 @@ extern "C" fn malloc_trim(keep_bytes: usize) -> c_int {
         });
     }
     // SAFETY: that is its signature.
-    glibc::undisturbed(|| unsafe { next!(c"malloc_trim" as unsafe extern "C" fn(usize) -> c_int)(keep_bytes) })
+    let trim = || unsafe { next!(c"malloc_trim" as unsafe extern "C" fn(usize) -> c_int)(keep_bytes) };
+    let has_trimmed = glibc::undisturbed(trim);
+    if has_trimmed != 0 {
+        hooks::report_all_pages();
+    }
+    has_trimmed
 }
 
 #[unsafe(no_mangle)]

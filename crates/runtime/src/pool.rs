@@ -38,6 +38,11 @@ pub(crate) fn note(call: &Call) {
     }
 }
 
+/// Whether a page of the pool around `address` may have been changed. False outside the pool.
+pub(crate) fn may_be_changed(address: usize) -> bool {
+    flags(&(address..address + 1)).iter().any(|flag| flag.load(SeqCst))
+}
+
 /// Makes whole pages that have been freed plain again, if they are in the pool.
 pub(crate) fn reset(range: &Range<usize>) {
     if flags(range).iter().any(|flag| flag.load(SeqCst)) {

@@ -30,6 +30,12 @@ static PAGES: Mutex<Pages> = Mutex::new([const { RangeSet::new() }; HOLES + 1]);
 /// Most programs give no such advice, and pay only for this test.
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
+/// False until the program has given any such advice.
+#[inline]
+pub(crate) fn is_in_use() -> bool {
+    IS_IN_USE.load(SeqCst)
+}
+
 /// Follows an `madvise` that has succeeded. Other kinds of advice are ignored.
 pub(crate) fn advise(range: Range<usize>, advice: c_int) {
     match KINDS.iter().position(|&(on, off)| advice == on || advice == off).filter(|_| !range.is_empty()) {
@@ -82,15 +88,23 @@ pub(crate) fn remap(
 ) -> Result<usize, c_int> {
     let (pieces, start) = (within(old), remap()?);
     let new = start..start + new_bytes.next_multiple_of(farside_abi::PAGE_BYTES);
+    let tell_kernel = |range: Range<usize>, advice: c_int| {
+        let arguments = [range.start, range.len(), advice.cast_unsigned() as usize];
+        // SAFETY: the advice changes no byte.
+        unsafe { bypass(&Call::new(libc::SYS_madvise, &arguments)) }
+    };
+    let is_far = farside_abi::FAR_RANGE.contains(&start);
+    if !is_far {
+        // A file's mapping has brought along the advice that the runtime gives to the whole far range. A device's may refuse.
+        let _ = tell_kernel(new.clone(), libc::MADV_DOFORK);
+    }
     for (piece, advice) in pieces {
         let end = if piece.end == old.end { new.end } else { new.end.min(start + (piece.end - old.start)) };
         let moved = start + (piece.start - old.start)..end;
-        if farside_abi::FAR_RANGE.contains(&start) {
+        if is_far {
             advise(moved, advice);
         } else {
-            let arguments = [moved.start, moved.len(), advice.cast_unsigned() as usize];
-            // SAFETY: the advice changes no byte.
-            unsafe { bypass(&Call::new(libc::SYS_madvise, &arguments)) }?;
+            tell_kernel(moved, advice)?;
         }
     }
     Ok(start)

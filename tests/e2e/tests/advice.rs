@@ -67,6 +67,16 @@ fn hooks_on_mmap_and_its_kin_hear_of_the_programs_memory_alone() {
 }
 
 #[test]
+fn a_hook_on_munmap_hears_of_replaced_pages_before_malloc_reuses_them() {
+    let (program, cluster) = (Program::compile("advice/registrations.c", &[]), Cluster::start(4, "256MiB"));
+    for arguments in [["64", "12288"], ["4", "12288"], ["4", "262144"]] {
+        for mut job in jobs(&cluster, &program, &arguments) {
+            assert_eq!(job.success(), "0 stale\n", "{arguments:?}");
+        }
+    }
+}
+
+#[test]
 fn a_heap_may_go_on_from_the_programs_data() {
     let program = Program::compile("advice/known_break.c", &["-no-pie"]);
     ["brk", "sbrk"].into_iter().for_each(|way| check_program(&program, &[way]));
@@ -164,6 +174,24 @@ fn small_reservations_take_no_more_than_their_size() {
 #[test]
 fn children_do_not_get_what_is_withheld_from_them() {
     check_everywhere("advice/withheld.c", &["forks"]);
+}
+
+#[test]
+fn madv_dontfork_follows_memory_through_mremap_and_realloc() {
+    let (program, cluster) = (Program::compile("advice/moved_secrets.c", &[]), Cluster::start(4, "512MiB"));
+    let ways = [
+        "small_into_large",
+        "inherited_file_into_own",
+        "file_out_of_large",
+        "realloc_of_each_size",
+        "realloc_beside_forks",
+    ];
+    for way in ways {
+        assert_eq!(program.stock_output(&[way]), "done\n");
+        for mut job in jobs(&cluster, &program, &[way]) {
+            assert_eq!(job.success(), "done\n", "{way}");
+        }
+    }
 }
 
 #[test]

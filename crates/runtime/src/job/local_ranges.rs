@@ -97,11 +97,9 @@ pub(crate) unsafe fn add_block(block: *mut c_void) {
 /// # Safety
 /// As for [`add_block`].
 pub(crate) unsafe fn remove_block(block: *mut c_void) {
-    /// In the word before a block.
-    const IS_MMAPPED: usize = 2;
     // SAFETY: passed on to the caller.
     unsafe {
-        if !block.is_null() && block.cast::<usize>().sub(1).read() & IS_MMAPPED != 0 {
+        if glibc::has_own_mapping(block) {
             Thread::current().inside(|| drop(remove(block.addr(), glibc::usable_bytes(block))));
         }
     }

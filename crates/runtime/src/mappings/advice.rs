@@ -62,6 +62,24 @@ fn advise_piece(range: Range<usize>, attributes: Attributes, advice: c_int) -> R
     Ok(())
 }
 
+/// Which of `MADV_DONTFORK` and `MADV_DONTDUMP` a whole block has. For a local one that is slow, and only its first page counts.
+pub(crate) fn withholding_advice(block: &Range<usize>) -> Vec<c_int> {
+    if !FAR_RANGE.contains(&block.start) {
+        return super::local::withholding_advice(block.start).unwrap_or_default();
+    }
+    crate::withheld::within(block).into_iter().filter(|(piece, _)| piece == block).map(|(_, advice)| advice).collect()
+}
+
+/// Gives one of those kinds of advice to the pages of a block, which is far or in the pool.
+pub(crate) fn withhold(block: &Range<usize>, advice: c_int) -> Result<(), c_int> {
+    if FAR_RANGE.contains(&block.start) {
+        crate::withheld::advise(block.clone(), advice);
+        return Ok(());
+    }
+    crate::pool::note(&Call::new(libc::SYS_madvise, &[block.start, block.len(), advice.cast_unsigned() as usize]));
+    in_kernel(block, advice)
+}
+
 fn in_kernel(range: &Range<usize>, advice: c_int) -> Result<(), c_int> {
     let call = Call::new(libc::SYS_madvise, &[range.start, range.len(), advice.cast_unsigned() as usize]);
     // SAFETY: the program has asked for it, and the cache has no page there.

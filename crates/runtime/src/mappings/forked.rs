@@ -14,7 +14,8 @@ use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_READ, PROT_WRITE
 use rangemap::RangeMap;
 
 use super::far::{change, pages};
-use super::growth::{copy_pages, protection_if_plain, protection_of};
+use super::growth::copy_pages;
+use super::local::{protection_if_plain, protection_of};
 use super::placement;
 use crate::backing::is_far;
 use crate::fork;

@@ -1,21 +1,16 @@
 //! A local mapping that `mremap` makes large moves to far memory, as it would have been there had it started so.
 
 use std::ffi::c_int;
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::ops::Range;
 
 use farside_cache::Change;
 use farside_gate::{Call, bypass};
 use farside_heap::{PAGE_BYTES, Tag};
-use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
+use libc::{PROT_READ, PROT_WRITE};
 
 use super::far::{change, heap};
+use super::local::protection_if_plain;
 use super::placement::map;
-use crate::glibc::addresses_of;
-
-/// The flags in `smaps` that far memory can honour, or that change no result.
-const PLAIN_FLAGS: [&str; 12] = ["rd", "wr", "ex", "mr", "mw", "me", "ac", "nr", "sd", "hg", "nh", "mg"];
 
 /// Does what `mremap` with `MREMAP_MAYMOVE` does. `None` unless the mapping is local, private, anonymous and plain.
 ///
@@ -54,39 +49,6 @@ pub(crate) unsafe fn grow_into_far_memory(
             heap().unmap(new.clone());
         })
     }))
-}
-
-/// The protection of a local range, if far memory could stand in for it.
-pub(super) fn protection_if_plain(range: &Range<usize>) -> Option<c_int> {
-    // The second list is slow, as the kernel counts pages for it. The first spares a growing file that.
-    farside_shelter::privately(|| {
-        plain_protection("/proc/thread-self/maps", range)
-            .and_then(|_| plain_protection("/proc/thread-self/smaps", range))
-    })
-}
-
-/// The protection of `range`, if the kernel's list shows it within one private anonymous mapping with nothing unusual.
-fn plain_protection(list: &str, range: &Range<usize>) -> Option<c_int> {
-    let lines = BufReader::new(File::open(list).ok()?).split(b'\n').map_while(Result::ok);
-    let mut lines = lines.map(|line| String::from_utf8_lossy(&line).into_owned());
-    let heading = lines.find(|line| addresses_of(line).is_some_and(|mapping| mapping.contains(&range.start)))?;
-    let [_, rights, _, _, "0", ref name @ ..] = heading.split_whitespace().collect::<Vec<_>>()[..] else { return None };
-    let is_unusual = |line: String| match line.split_once(':') {
-        Some(("VmFlags", flags)) => flags.split_whitespace().any(|flag| !PLAIN_FLAGS.contains(&flag)),
-        Some(("ProtectionKey", key)) => key.trim() != "0",
-        _ => false,
-    };
-    let is_plain = addresses_of(&heading)?.end >= range.end
-        && rights.ends_with('p')
-        && name.first().is_none_or(|name| name.starts_with("[anon:"))
-        && !lines.take_while(|line| addresses_of(line).is_none()).any(is_unusual);
-    is_plain.then(|| protection_of(rights))
-}
-
-/// Of rights as the kernel lists them, such as `rw-p`.
-pub(super) fn protection_of(rights: &str) -> c_int {
-    let all = [('r', PROT_READ), ('w', PROT_WRITE), ('x', PROT_EXEC)];
-    all.into_iter().filter(|(letter, _)| rights.contains(*letter)).map(|(_, bit)| bit).sum()
 }
 
 /// Copies the pages that are not all zeros.

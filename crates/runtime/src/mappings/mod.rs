@@ -14,6 +14,7 @@ mod forked;
 mod growth;
 mod hints;
 mod io_uring;
+mod local;
 pub(crate) mod pins;
 mod placement;
 pub(crate) mod proc_files;
@@ -27,6 +28,7 @@ use farside_gate::{Call, MADV_GUARD_INSTALL, MIN_FAR_BYTES, Verdict, bypass};
 use farside_heap::PAGE_BYTES;
 use libc::PROT_READ;
 
+pub(crate) use self::advice::{withhold, withholding_advice};
 use self::far::{change, holds, pages, refuse};
 pub(crate) use self::forked::private_mappings;
 pub(crate) use self::growth::grow_into_far_memory;
@@ -37,6 +39,10 @@ use crate::job::{self, local_ranges};
 use crate::mode::{Mode, is_own};
 
 pub(crate) fn serve(call: &Call) -> Verdict {
+    // The kernel refuses it. Such calls are frequent under a hook (see `hooks`), and name any range.
+    if call.number == libc::SYS_munmap && !call.arguments[0].is_multiple_of(PAGE_BYTES) {
+        return Verdict::Proceed;
+    }
     adoption::around(call, || decide_and_note(call))
 }
 
@@ -100,7 +106,7 @@ fn decide(call: &Call) -> Verdict {
         _ if Mode::get() == Mode::Forked => forked::serve(call),
         _ if let Some(is_mixed) = forked::concerns_inherited_memory(call) => match is_mixed {
             true if call.number == libc::SYS_mremap && forked::is_inherited(address) => {
-                Verdict::Return(placement::move_over(call))
+                Verdict::Return(placement::move_over_with_advice(call))
             }
             true if call.number == libc::SYS_mremap => placement::remap(call),
             true => done(Err(refuse(

@@ -162,7 +162,7 @@ pub(super) fn remap(call: &Call) -> Verdict {
     if !(is_fixed && is_far(target)) {
         return Verdict::Proceed;
     }
-    Verdict::Return(move_over(call))
+    Verdict::Return(move_over_with_advice(call))
 }
 
 /// See [`withheld::remap`]. No fork comes between the move of the bytes and that of their advice.
@@ -175,8 +175,29 @@ pub(super) fn remap_with_advice(
     if withheld::within(old).is_empty() { remap() } else { crate::fork::between_forks(remap) }
 }
 
+/// Like [`move_over`], for a local or an inherited mapping. In far memory the kernel cannot keep its advice.
+pub(super) fn move_over_with_advice(call: &Call) -> Result<usize, c_int> {
+    let [address, bytes, new_bytes, _, target, _] = call.arguments;
+    if is_far(address) {
+        let old = pages(address, bytes)?;
+        let start = remap_with_advice(&old, new_bytes, || move_over(call))?;
+        if call.int(3) & MREMAP_DONTUNMAP == 0 {
+            withheld::forget(&old);
+        }
+        return Ok(start);
+    }
+    let (new, all_advice) = (pages(target, new_bytes)?, super::local::withholding_advice(address)?);
+    crate::fork::between_forks(|| {
+        move_over(call)?;
+        for advice in all_advice {
+            withheld::advise(new.clone(), advice);
+        }
+        Ok(target)
+    })
+}
+
 /// Has the kernel move a mapping that the cache does not serve, to addresses that it does.
-pub(super) fn move_over(call: &Call) -> Result<usize, c_int> {
+fn move_over(call: &Call) -> Result<usize, c_int> {
     let [_, _, new_bytes, _, target, _] = call.arguments;
     // The mapping keeps its protection, which we do not know. No change to it must seem needless.
     const UNKNOWN_PROTECTION: c_int = -1;

@@ -1,0 +1,44 @@
+// registrations MIB BLOCK_BYTES: keeps a cache of registered pages as an MPI library does, which a hook on `munmap` invalidates.
+// Prints how many pages were still in that cache when `malloc` handed them out again, although they had been replaced by new ones.
+#define _GNU_SOURCE
+#include "positions.h"
+#include <dlfcn.h>
+#include <sys/syscall.h>
+
+enum { MAX_BLOCKS = 8192 };
+static char *blocks[MAX_BLOCKS];
+// A whole page of each block, until the hook hears of it.
+static char *volatile registered[MAX_BLOCKS];
+static long count, block_bytes;
+
+static long on_munmap(char *start, long bytes) {
+    for (long i = 0; i < count; i++)
+        if (registered[i] + PAGE > start && registered[i] < start + bytes) registered[i] = NULL;
+    return syscall(SYS_munmap, start, bytes);
+}
+
+static void hook(const char *name, void *target) {
+    unsigned char *entry = dlsym(RTLD_DEFAULT, name), jump[13] = {0x49, 0xbb, [10] = 0x41, 0xff, 0xe3};
+    memcpy(jump + 2, &target, 8);
+    CHECK(!mprotect((void *)((long)entry & -PAGE), (long)entry % PAGE + sizeof jump, PROT_READ | PROT_WRITE | PROT_EXEC));
+    memcpy(entry, jump, sizeof jump);
+}
+
+int main(int argument_count, char **arguments) {
+    block_bytes = atol(arguments[2]), count = atol(arguments[1]) * MIB / block_bytes;
+    CHECK(count <= MAX_BLOCKS);
+    hook("munmap", on_munmap);
+    long stale = 0;
+    for (int round = 0; round < 3; round++) {
+        for (long i = 0; i < count; i++) {
+            char *block = blocks[i] = malloc(block_bytes);
+            for (long other = 0; other < count; other++) {
+                volatile char *page = registered[other];
+                if (page >= block && page + PAGE <= block + block_bytes) stale += !page[PAGE / 2 + 100];
+            }
+        }
+        for (long i = 0; i < count; i++) registered[i] = (char *)((long)memset(blocks[i], 7, block_bytes) + PAGE & -PAGE);
+        for (long i = 0; i < count; i++) free(blocks[i]);
+    }
+    printf("%ld stale\n", stale);
+}
