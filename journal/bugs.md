@@ -103,6 +103,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A generated program had a data race, and the fuzzer blamed Farside](bugs/generated-program-has-a-data-race.md)
 - [`/proc/self/pagemap` shows evicted pages as never touched](bugs/pagemap-calls-evicted-pages-untouched.md)
 - [An unmapped far page still passes for mapped](bugs/unmapped-far-pages-keep-their-bytes.md)
+- [The kernel's merging of equal pages could make the cache drop a write](bugs/merged-far-pages-lose-their-protection.md)
+- [Before Linux 6.12.53, a call that the job had served could be made again](bugs/served-call-restarts-on-old-kernels.md)
 - [`MADV_DONTNEED` across an unmapped page discarded nothing](bugs/advice-across-a-hole-does-nothing.md)
 - [Each 256 KiB page of Node's heap took 2 MiB](bugs/small-reservations-take-whole-lines.md)
 - [A mutex that a tuned loop had locked named no owner](bugs/tuned-lock-leaves-a-mutex-without-its-owner.md)
