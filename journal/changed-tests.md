@@ -575,3 +575,11 @@ By reading alone. **What it calls eased has not been put back.**
 |---|---|
 | In stories with caretakers, a job is told the members if lenders crash at will, it reaches none, and 450 s have passed | The model was wrong: it lacked the [deputy](bugs/job-without-agent-cannot-find-its-moved-heap.md), which a real job asks every second. Five [seeds](bugs/rare-seeds-of-the-simulator-fail.md) demanded that a job free slabs on lenders that it had no way to find. No check or limit has changed, nor has any seed that ends sooner. A job must still find successors by itself wherever lenders restart in good order |
 | `forked-child-ends-a-job-that-wakes-without-etcd` is two tests in `suspension.rs` | The same lenders, heap, timeout and 12 s without etcd. The second forks after the waking. The control, in which the parent reads, is in `deputy.rs` |
+
+## Reproducers that checked nothing
+
+`tests/bugs/check` passed when a reproducer could not run, which hid the next one. It now fails, and prints that reproducer's output.
+
+| Test | Change |
+|---|---|
+| `runahead-fault-ends-job` | Its untuned control failed in 3 runs of 3. `mincore` showed none of the table local: the sync, which came after the table had been touched, had evicted it. With the sync first, the control passed, but so did the tuned job, 3 of 3: a table that fits is pinned, and no slice runs. The table now has an unused tail of 128 MiB, and the lenders room for that. The control passes and the bug shows, in 5 runs of 5. Its loop, budget and timeout are the same |
