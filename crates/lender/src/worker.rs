@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use farside_transport::tcp;
 use farside_wire::Class;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -28,11 +29,23 @@ use crate::scheduler::{Queue, Scheduler};
 use crate::service::Turn;
 use crate::state::State;
 use crate::tempo::Tempo;
+use crate::{KEEPALIVE_IDLE, KEEPALIVE_INTERVAL};
 
 /// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for, or on
 /// a crowded core, where each yield forfeits a time slice.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// A peer's machine that has sent nothing for this long has vanished. It is when keepalive gives up, after Linux's nine probes.
+///
+/// Keepalive covers only idle connections: one with unacknowledged data would last for `tcp_retries2`, some 15 minutes.
+/// `TCP_USER_TIMEOUT` would also end one whose window stays closed, as a stopped job's does. That job's kernel answers the
+/// probes of its window. See journal/bugs/dead-machines-connection-lingers.md.
+const MAX_SILENCE: Duration = KEEPALIVE_IDLE.saturating_add(KEEPALIVE_INTERVAL.saturating_mul(9));
+/// The longest pause between two such probes: `TCP_RTO_MAX`, and the eighth by which a timer may be late.
+const MAX_WINDOW_PROBE_PAUSE: Duration = Duration::from_secs(120 + 120 / 8);
+const _: () = assert!(MAX_SILENCE.as_secs() > MAX_WINDOW_PROBE_PAUSE.as_secs());
+/// Measuring a connection's silence is a system call, so each sweep does that for one connection in this many.
+const SWEEPS_PER_SILENCE_CHECK: usize = 16;
 /// A connection that has had nothing to do for this long is not moving.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// A connection that has been idle for this long may be closed when descriptors are short.
@@ -91,6 +104,7 @@ struct Worker {
     now: Instant,
     polling: Polling,
     sweep_at: Instant,
+    sweeps: usize,
     /// When it last logged a shortage of descriptors.
     warned_at: Option<Instant>,
 }
@@ -119,6 +133,7 @@ impl Worker {
             started_at: now,
             now,
             sweep_at: now,
+            sweeps: 0,
             warned_at: None,
         }
     }
@@ -477,8 +492,13 @@ impl Worker {
         self.sweep_at = self.now + SWEEP_PERIOD;
         self.scheduler.prune();
         self.accept();
-        let overstayers = self.connections.iter().filter(|(_, connection)| connection.has_overstayed(self.now));
-        for id in overstayers.map(|(_, connection)| connection.id).collect::<Vec<_>>() {
+        self.sweeps += 1;
+        let has_vanished = |connection: &Connection| {
+            (connection.id.slot + self.sweeps).is_multiple_of(SWEEPS_PER_SILENCE_CHECK)
+                && tcp::silence(&connection.socket).is_ok_and(|silence| silence >= MAX_SILENCE)
+        };
+        let expired = self.connections.iter().filter(|(_, it)| it.has_overstayed(self.now) || has_vanished(it));
+        for id in expired.map(|(_, connection)| connection.id).collect::<Vec<_>>() {
             self.close(id);
         }
     }

@@ -4,3 +4,4 @@ mod client;
 mod link;
 mod packed;
 mod strangers;
+mod vanished;
