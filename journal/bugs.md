@@ -507,6 +507,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 ## Suspected then, or found while mending the others
 
+- [A dead machine's connection outlasted keepalive](bugs/dead-machines-connection-lingers.md)
+- [`make-config` set flags that etcd is removing](bugs/etcds-experimental-flags-are-going.md)
 - [A count in a damaged profile overflowed the planner](bugs/damaged-profile-overflows-the-planner.md)
 - [A rehearsal compared unfinished files, and misjudged budgets](bugs/rehearsal-misjudges-scripts.md)
 - [Children took a full job over its budget](bugs/children-take-a-full-job-over-its-budget.md)

@@ -274,6 +274,22 @@ fn make_config_takes_ipv6_addresses_and_no_ports() {
 }
 
 #[test]
+fn make_config_asks_for_lease_checkpoints_as_each_version_of_etcd_spells_that() {
+    let folder = scratch();
+    let make_config = |version| {
+        let mut script = command(root().join("deploy/make-config"));
+        script.args(["--etcd-version", version, version, "etcd1"]).current_dir(&folder).finish()
+    };
+    for (version, has_gates) in [("3.4.23", false), ("3.5", false), ("3.6", true), ("3.7.1", true)] {
+        make_config(version).success();
+        let settings = std::fs::read_to_string(folder.path().join(version).join("etcd-etcd1/etcd.env")).unwrap();
+        assert_eq!(settings.contains("\nETCD_FEATURE_GATES=LeaseCheckpoint=true\n"), has_gates, "{version}");
+        assert_eq!(settings.contains("\nETCD_EXPERIMENTAL_ENABLE_LEASE_CHECKPOINT=true\n"), !has_gates, "{version}");
+    }
+    make_config("3.3").failure(2, &["from 3.4 on"]);
+}
+
+#[test]
 fn the_shipped_files_let_a_lender_with_a_last_copy_stay() {
     let read = |name| std::fs::read_to_string(root().join("deploy").join(name)).unwrap();
     assert!(read("farside-lender.service").contains("\nTimeoutStopSec=infinity\n"));
