@@ -127,7 +127,7 @@ def kill_until_repair(stage, lender, struck):
     deadline = time.monotonic() + 5
     while not struck and time.monotonic() < deadline:
         time.sleep(0.05)
-    if not struck and (status := stage.cluster.status()) and not status["under_replicated_bytes"] and not struck:
+    if not struck and (status := stage.cluster.status()) and status["under_replicated_bytes"] == 0 and not struck:
         stage.record.write("moment", name="a death that needed no repair")
         restarts += kill_until_repair(stage, stage.victim(), struck)
     return restarts
