@@ -583,3 +583,12 @@ By reading alone. **What it calls eased has not been put back.**
 | Test | Change |
 |---|---|
 | `runahead-fault-ends-job` | Its untuned control failed in 3 runs of 3. `mincore` showed none of the table local: the sync, which came after the table had been touched, had evicted it. With the sync first, the control passed, but so did the tuned job, 3 of 3: a table that fits is pinned, and no slice runs. The table now has an unused tail of 128 MiB, and the lenders room for that. The control passes and the bug shows, in 5 runs of 5. Its loop, budget and timeout are the same |
+
+## An idle orphan, and a failed renewal
+
+Neither change had been recorded.
+
+| Test | Change |
+|---|---|
+| `an_idle_orphan_needs_no_lease…` | **Eased** in ce3b56a9, from a grace of 1 s to 3 s, when it gained broken connections. In e7b1a234 it lost its sync and its repeated rival. The first form is **back** under that name. The later one is `an_idle_orphan_without_a_lease_reconnects…`, now with 1 s too |
+| `a_failed_renewal_changes_no_entry…` | **Eased** from its start (7a83c204), as any of five tries could pass; from e8b3fe42 on a try could also hang for a minute. It has **one try** now, and a hang fails it. That passed 180 runs of 180 on crowded cores, with no change to the system |

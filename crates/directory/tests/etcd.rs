@@ -180,21 +180,16 @@ fn a_failed_renewal_changes_no_entry_that_is_still_there() {
             Vec::from_iter(answer.kvs().iter().map(|pair| (pair.mod_revision(), pair.lease())))
         })
     };
-    // This etcd may lose its last writes, and on a busy machine a lease may lapse.
-    let stays = |_| {
-        let (before, settled_since) = (pairs(&etcd), registration.settled_since());
-        etcd.kill();
-        etcd.restart().unwrap();
-        let restarted_at = std::time::Instant::now();
-        while registration.settled_since() <= settled_since {
-            if restarted_at.elapsed() > Duration::from_secs(60) {
-                return false;
-            }
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        before.len() == 2 && pairs(&etcd) == before
-    };
-    assert!((0..5).any(stays));
+    let (before, settled_since) = (pairs(&etcd), registration.settled_since());
+    assert!(before.len() == 2 && settled_since.is_some());
+    etcd.kill();
+    etcd.restart().unwrap();
+    let restarted_at = std::time::Instant::now();
+    while registration.settled_since() <= settled_since {
+        assert!(restarted_at.elapsed() < Duration::from_secs(60), "it has not registered again");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(pairs(&etcd), before);
 }
 
 #[test]

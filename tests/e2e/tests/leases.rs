@@ -77,7 +77,24 @@ fn a_job_without_a_lease_keeps_its_memory_while_it_is_connected_and_loses_it_aft
 /// The agent's death stands for one that reaches no etcd, and that no lender can call.
 #[test]
 fn an_idle_orphan_needs_no_lease_to_keep_what_it_has_inherited() {
-    let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=3s"], true);
+    let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=1s"], false);
+    let mut job = cluster.run(&["--local-memory=64MiB", ONLY_ONE_AGENT], Program::compile("orphans.c", &[]).far);
+    let mut job = job.arg("exits-after-a-sync").start();
+    wait_until("the orphan's first check", || job.stdout() == "0 wrong\n");
+    signal(cluster.agents()[0], Signal::KILL);
+    wait_until_silent(&cluster);
+    let mut other = Ledger::start(&cluster, &[]);
+    for _ in 0..16 {
+        std::thread::sleep(Duration::from_millis(250));
+        assert_ne!(other.ask("allocate 224"), "ok");
+    }
+    job.send_line("check");
+    wait_until("its second", || job.stdout() == "0 wrong\n0 wrong\n");
+}
+
+#[test]
+fn an_idle_orphan_without_a_lease_reconnects_to_both_lenders_and_keeps_its_heap() {
+    let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=1s"], true);
     let mut job = cluster.run(&["--local-memory=64MiB", ONLY_ONE_AGENT], Program::compile("orphans.c", &[]).far);
     let mut job = job.arg("exits").start();
     wait_until("the orphan's first check", || job.stdout() == "0 wrong\n");
