@@ -9,4 +9,22 @@
 - **Test:** `workers.rs`, `the_kernel_fills_no_page_of_a_newborn_childs…`.
 - **Cost:** inherited memory gets no new huge pages until it is adopted.
 - **Not chosen:** forbidding huge pages in the parent during each fork. Another thread's next program would inherit that.
-- **What is left, by reading:** a collapse in the microseconds before that first act is missed without `/proc`, or if another thread had the line locked at the fork.
+
+## Lines that could not be checked
+
+- **How it showed:** a collapse before that first act was missed without `/proc`, which includes every job that is not dumpable, or if another thread had the line locked at the fork.
+  A test whose children collapse their own lines, beside four threads that fault, kept zeros in 15 of 15 children without `/proc`, and in 9 of 15 with it.
+- **Fix:** without `/proc` the child asks `mincore`, which does for pages that have only just been filled. A line that was locked, and is all there, is dropped if the snapshot has all of it.
+  If it was split, has dirty pages and is now a huge page with zeros wherever it lists none, its zeros cannot be told from the program's bytes. It is then premature, so the job ends with 78 if the child touches it.
+- **Options,** on paper:
+
+  | Option | Why not |
+  |---|---|
+  | Call every locked line premature | A thread that maps a page waits for the fork, with its line locked. So sound jobs would end all the time |
+  | Trust the locked line's list of pages | A page is listed just before it is mapped, and that is the very moment at which its thread waits |
+  | `MADV_NOHUGEPAGE` on each split line before the fork | Each is then a mapping of its own, and more lines are split during the fork |
+  | `PR_SET_THP_DISABLE` during the fork | The moves of pages take that switch for a sign that no pages have been joined |
+
+- **Test:** `crates/cache/tests/newborn_child.rs`, with the numbers above.
+- **What is left, by reading:** the collapse is still missed if the run that was on its way was the line's last missing one.
+  And a child without `/proc` takes a locked line for collapsed if that had all its pages, and was just about to drop clean ones that hold only zeros. That can end a sound job with 78.

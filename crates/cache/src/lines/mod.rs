@@ -200,6 +200,15 @@ impl Lines {
         Some(LineGuard { lines: self, id, record: self.record(id)?.try_lock()? })
     }
 
+    /// The pages that a split line had at the fork. They include all dirty ones, and any that were just about to be mapped.
+    ///
+    /// # Safety
+    /// This is a forked child, in which [`try_line`](Self::try_line) has failed.
+    pub(crate) unsafe fn mapped_at_fork(&self, id: LineId) -> Option<PageSet> {
+        // SAFETY: passed on to the caller. The pages are plain bits, which leave the record before they are freed.
+        unsafe { self.record(id)?.peek_after_fork(|record| Some(record.pages.as_ref()?.mapped)) }
+    }
+
     /// Locks the line that holds an address, if it is committed.
     pub(crate) fn line_at(&self, address: usize) -> Option<LineGuard<'_>> {
         self.line_if_ever_committed(LineId::of(address)?).filter(|line| line.state() != State::Vacant)

@@ -4,6 +4,7 @@
 //! Every other page is on the lenders, and a [snapshot](Forks::take_snapshot) lists where, so that another process can read it.
 //! Lines keep their [history](crate::lines::history) for that reader, until the snapshot is released.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use farside_critical::SpinWait;
 use farside_governor::paging::victims::Rank;
 use farside_store::{Store, StoredLine};
 
-use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
+use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
 use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::Lanes;
@@ -21,7 +22,7 @@ use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::State;
 use crate::sharing::Sharing;
-use crate::sys;
+use crate::sys::{self, PageMap};
 use crate::table::{Home, Table};
 
 /// A child cannot give up what it reads of a line that it has inherited in part. Such lines may be this fraction of the budget.
@@ -202,31 +203,84 @@ impl Forks {
 
     /// In the child: unmaps the pages that the kernel has filled with zeros before they could be fetched, because the child has touched them or
     /// to make a huge page. It reports those that the child may have used: all if it `has_run`, or else those of lines that are not whole.
-    /// Without `/proc` nothing is found.
+    /// It also reports a huge page whose zeros cannot be told from the program's bytes.
     pub fn unmap_premature_pages(&self, has_run: bool, mut report: impl FnMut(Range<usize>)) {
         self.unmap_premature_pages_in(&self.config.addresses, has_run, &mut report);
         self.visit_adopted_lines(|lines| self.unmap_premature_pages_in(&lines, has_run, &mut report));
     }
 
     fn unmap_premature_pages_in(&self, range: &Range<usize>, has_run: bool, report: &mut impl FnMut(Range<usize>)) {
-        let _ = sys::visit_present(range, |present| {
-            let lines =
-                lines_touched(&present).map(LineId::new).filter(|id| self.table.home(id.start()) != Home::Mapped);
-            for line in lines.filter_map(|id| self.lines.try_line(id)).filter(|line| line.state() != State::Vacant) {
-                let (start, end) = (line.id.start(), line.id.range().end);
+        let may_lack_pages = |id: &LineId| self.table.home(id.start()) != Home::Mapped;
+        let scanned = sys::visit_present(range, |present| {
+            for id in lines_touched(&present).map(LineId::new).filter(may_lack_pages) {
+                let (start, end) = (id.start(), id.range().end);
                 let pages =
                     (present.start.max(start) - start) / PAGE_BYTES..(present.end.min(end) - start) / PAGE_BYTES;
-                let is_collapsed = PageSet::from(pages.clone()) == PageSet::ALL;
-                for run in PageSet::from(pages).without(&line.pages().mapped).runs() {
-                    // SAFETY: these are not the program's bytes.
-                    unsafe { sys::drop_pages(&page_range(start, &run)) };
-                    if has_run || !is_collapsed {
-                        report(page_range(start, &run));
-                    }
-                }
+                self.unmap_premature_pages_of(id, pages.into(), has_run, report);
             }
         });
+        // The child has no `/proc`, or is not dumpable. What the kernel has only just filled is not in swap.
+        if scanned.is_err() {
+            for id in self.lines.recorded().filter(|id| range.contains(&id.start())).filter(may_lack_pages) {
+                self.unmap_premature_pages_of(id, resident_pages(id), has_run, report);
+            }
+        }
     }
+
+    fn unmap_premature_pages_of(
+        &self,
+        id: LineId,
+        present: PageSet,
+        has_run: bool,
+        report: &mut impl FnMut(Range<usize>),
+    ) {
+        let is_whole = present == PageSet::ALL;
+        let (premature, may_be_lost) = match self.lines.try_line(id) {
+            Some(line) if line.state() == State::Vacant => return,
+            Some(line) => (present.without(&line.pages().mapped), has_run || !is_whole),
+            // Another thread was changing the line.
+            None if !is_whole || self.lines.restrictions.is_ceded(id) => return,
+            None if self.table.home(id.start()) != Home::Unsettled => (PageSet::ALL, false),
+            None => {
+                // SAFETY: this is the child, and the line is locked.
+                let Some(mapped) = (unsafe { self.lines.mapped_at_fork(id) }) else { return };
+                let unlisted = PageSet::ALL.without(&mapped);
+                // A collapse has also filled the pages that were listed but not there yet, and nobody knows which those are.
+                if self.seems_collapsed(id, unlisted) { (PageSet::ALL, true) } else { (unlisted, false) }
+            }
+        };
+        for pages in premature.runs().map(|run| page_range(id.start(), &run)) {
+            // SAFETY: these are not the program's bytes, or the snapshot has them, or they are reported.
+            unsafe { sys::drop_pages(&pages) };
+            if may_be_lost {
+                report(pages);
+            }
+        }
+    }
+
+    /// In the child: whether a collapse may have filled the `unlisted` pages of a line that is all there. Otherwise they are clean ones
+    /// that were about to be dropped.
+    fn seems_collapsed(&self, id: LineId, unlisted: PageSet) -> bool {
+        let is_zero = |run: Range<usize>| {
+            let pages = page_range(id.start(), &run);
+            // SAFETY: the pages are there, and nothing protects or changes them.
+            unsafe { std::slice::from_raw_parts(pages.start as *const u8, pages.len()) }.iter().all(|&byte| byte == 0)
+        };
+        // The cache's own map is its parent's.
+        let may_be_huge = || File::open("/proc/self/pagemap").map_or(true, |file| PageMap(file).is_huge(&id.range()));
+        let may_be_zeros = || !self.lines.restrictions.is_plain(&id.range()) || unlisted.runs().all(is_zero);
+        !unlisted.is_empty() && may_be_zeros() && may_be_huge()
+    }
+}
+
+/// The pages of a line that are in memory. None if it is not all mapped, which rules out a huge page.
+fn resident_pages(id: LineId) -> PageSet {
+    let (mut flags, mut pages) = ([0_u8; LINE_PAGES], PageSet::default());
+    // SAFETY: the kernel writes a byte for each page.
+    if unsafe { libc::syscall(libc::SYS_mincore, id.start(), LINE_BYTES, flags.as_mut_ptr()) } == 0 {
+        (0..LINE_PAGES).filter(|&page| flags[page] & 1 == 1).for_each(|page| pages.insert(page..page + 1));
+    }
+    pages
 }
 
 /// Says whether the children of `fork` get the far range. One that nobody prepares for must not: it would read zeros

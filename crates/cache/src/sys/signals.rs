@@ -121,6 +121,16 @@ impl<T> Lock<T> {
         let mask = SignalMask::block();
         Some(Guard { value: self.0.try_lock().ok()?, _mask: mask })
     }
+
+    /// Shows the value as the lock's holder had left it when this process was forked.
+    ///
+    /// # Safety
+    /// That holder is not in this process, and `look` allows for a change that is half made.
+    pub unsafe fn peek_after_fork<R>(&self, look: impl FnOnce(&T) -> R) -> R {
+        // SAFETY: nobody changes the value any more, and the copy is never dropped.
+        let mut copy = std::mem::ManuallyDrop::new(unsafe { std::ptr::read(&raw const self.0) });
+        look(copy.get_mut().unwrap_or_else(PoisonError::into_inner))
+    }
 }
 
 impl<T> Deref for Guard<'_, T> {
