@@ -24,4 +24,16 @@
 - **Fix:** where no code can be changed, a table of symbols still can. As the second library is mapped, its `__libc_early_init` is [made to name ours](../../crates/runtime/src/fork/copies.rs), which registers our handlers with that library. Its `_Fork` names ours too.
 - **Not chosen:** standing in for its whole `fork`. The heap would be frozen while that library's other handlers ran.
 - **Test:** `the_child_of_a_second_c_library_is_served_where_no_code_can_be_changed` in `forks.rs`; its program failed before.
-- **What is left, by reading:** glibc before 2.32 has no such function, and an auditing library's copy is loaded before the runtime starts.
+
+## A copy that cannot be served is refused
+
+- **How it showed:** reading had named two cases: glibc before 2.32, which has no `__libc_early_init`, and an auditing library's copy, which is loaded before the runtime starts, where no code can be changed.
+  Writing the fix found two likelier ones. With the program of the tests, 96 of 100 children went wrong if it set `PR_SET_MDWE` before its `dlmopen`, and 94 if a small forked child made that call.
+- **Cause:** a diversion that failed was ignored. And a small child's calls are not the job's, so nobody saw it map the copy.
+- **Fix:** one [check](../../crates/runtime/src/fork/copies.rs) follows every way of loading. A copy is known by the first bytes of its `fork`. If neither its code nor its symbols were changed, the `mmap` of its code fails, so `dlmopen` does, with a message.
+  One that was there at the start ends the job with 78. A small child's `mmap` of a copy is [handed back](small-childs-bare-calls-go-unseen.md#handing-back-by-ptrace), and so diverted as any other.
+- **Not chosen:** changing the symbols whenever the code cannot be. A child must then know which library has forked it, to judge what it may have touched unserved.
+- **A wrong guess:** that a seccomp filter, set by the program just before, would stop the diversion. A filter belongs to its thread, and the gate's threads make that call.
+- **Tests:** three in `workers.rs`, with `c_library` in their names. Each one's program was seen to go wrong, or not to be refused, before. No glibc before 2.32 was at hand.
+- **Cost:** a program is refused that loads such a copy and never forks through it. The gatekeeper reads one file of `/proc` at the start of each program.
+- **What is left:** a small child that cannot be traced loads a copy unseen. That copy's child crashes at its first use of the heap, or can read zeros if another thread is forking just then.

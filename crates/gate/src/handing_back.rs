@@ -43,6 +43,8 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
     let is_far = FAR_RANGE.contains(&call.arguments[0]);
     let (is_needed, maps_heap) = match call.number {
         libc::SYS_mmap if call.int(3) & (libc::MAP_ANONYMOUS | libc::MAP_FIXED) == libc::MAP_ANONYMOUS => (false, true),
+        // The dynamic linker may be loading another copy of the C library, whose forks the runtime must see.
+        libc::SYS_mmap if call.int(3) & libc::MAP_DENYWRITE != 0 && call.int(2) & libc::PROT_EXEC != 0 => (true, false),
         libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
         libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
         libc::SYS_io_uring_setup => (true, false),

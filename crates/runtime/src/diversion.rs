@@ -55,6 +55,13 @@ pub(crate) fn is_in_a_copy(address: usize) -> bool {
     COPIES.lock().unwrap_or_else(PoisonError::into_inner).iter().any(|start| address.wrapping_sub(*start) < bytes)
 }
 
+/// Whether the [wrapped](wrap) function has been diverted in the copy that lies at this `distance` from the program's own.
+pub(crate) fn is_wrapped_in_copy(distance: usize) -> bool {
+    WRAPPED
+        .get()
+        .is_some_and(|(entry, original)| first_bytes(entry.wrapping_add(distance)).is_some_and(|now| now != *original))
+}
+
 fn first_bytes(address: usize) -> Option<[u8; JUMP_BYTES]> {
     let mut bytes = [0; JUMP_BYTES];
     (read_memory(address, &mut bytes)? == JUMP_BYTES).then_some(bytes)

@@ -124,6 +124,7 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     start_heap(settings, (feed, guardian), commons, || {
         signals::stand_in_for_core_dumps();
         signals::divert_glibc();
+        fork::refuse_unserved_copies();
         children::prepare();
         crate::small_children::prepare();
         signals::let_default_actions_through();

@@ -30,7 +30,6 @@ static BEFORE_EXIT: OnceLock<fn(c_int)> = OnceLock::new();
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
     retreat::make_way_for(call);
-    crate::fork::expect_copy(call);
     match call.number {
         libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(call),
         libc::SYS_exit_group => {
@@ -43,10 +42,12 @@ fn serve(call: &Call) -> Verdict {
         libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {
             sandboxes::serve(call)
         }
-        _ => usual_addresses::serve(call, crate::signals::refuse_placed_code)
-            .or_else(|| diversion::serve(call))
-            .or_else(|| references::serve(call))
-            .unwrap_or_else(|| mappings::serve(call)),
+        _ => crate::fork::map_code(call, || {
+            usual_addresses::serve(call, crate::signals::refuse_placed_code)
+                .or_else(|| diversion::serve(call))
+                .or_else(|| references::serve(call))
+                .unwrap_or_else(|| mappings::serve(call))
+        }),
     }
 }
 

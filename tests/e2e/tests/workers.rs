@@ -113,6 +113,41 @@ fn the_kernel_fills_no_page_of_a_newborn_childs_to_make_a_huge_one() {
 }
 
 #[test]
+fn the_child_of_a_second_c_library_that_a_small_child_has_loaded_is_served() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]));
+    assert_eq!(cluster.run(&["--local-memory=96MiB"], program.stock).arg("child").success(), "0 wrong\n");
+}
+
+#[test]
+fn a_second_c_library_whose_forks_would_go_unseen_is_not_loaded() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]));
+    let outcome = cluster.run(&["--local-memory=48MiB"], program.stock).arg("fixed").finish();
+    assert!(outcome.stderr.contains("refused a second copy of the C library"), "{outcome:#?}");
+    assert_eq!(outcome.success(), "not loaded\n");
+}
+
+#[test]
+fn an_auditors_c_library_is_refused_only_where_no_code_can_be_changed() {
+    let (cluster, folder) = (Cluster::start(3, "64MiB"), tempfile::tempdir().unwrap());
+    let (source, auditor) =
+        (farside_e2e::root().join("tests/programs/workers/auditor.c"), folder.path().join("auditor.so"));
+    farside_e2e::command("cc").args(["-shared", "-fPIC", "-o"]).arg(&auditor).arg(source).success();
+    let run_under = |launcher: &std::path::Path| {
+        let mut job = cluster.command(launcher);
+        job.args([
+            "farside",
+            "run",
+            "--local-memory=48MiB",
+            "env",
+            "GLIBC_TUNABLES=glibc.rtld.optional_static_tls=65536",
+        ]);
+        job.arg(format!("LD_AUDIT={}", auditor.display())).arg("true").finish()
+    };
+    run_under("env".as_ref()).success();
+    run_under(&Program::compile("workers/fixed_code.c", &[]).stock).failure(78, &["second copy of the C library"]);
+}
+
+#[test]
 fn a_child_that_loses_its_runtime_or_cannot_have_one_goes_on_and_forks() {
     let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("workers/setbacks.c", &[]));
     for how in ["retreats", "undumpable"] {

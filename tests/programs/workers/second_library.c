@@ -1,14 +1,16 @@
 // Two threads fork again and again, one of them by a second copy of the C library. Each child checks a table.
+// With `child`, a small forked child loads that copy and does all this. With `fixed`, no code can be changed from just before the loading on.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { FORKS = 100, TABLE = 96 << 20 };
+enum { FORKS = 100, TABLE = 96 << 20, SET_MDWE = 65 };
 static char *volatile table;
 
 static void *count_wrong(void *way) {
@@ -21,8 +23,14 @@ static void *count_wrong(void *way) {
   return (void *)wrong;
 }
 
-int main(void) {
-  void *second_fork = dlsym(dlmopen(LM_ID_NEWLM, "libc.so.6", RTLD_NOW), "fork"), *others;
+int main(int count, char **arguments) {
+  const char *how = count > 1 ? arguments[1] : "";
+  int status;
+  if (!strcmp(how, "child") && fork()) return wait(&status) < 0 || status;
+  if (!strcmp(how, "fixed") && prctl(SET_MDWE, 1L, 0L, 0L, 0L)) return 2;
+  void *library = dlmopen(LM_ID_NEWLM, "libc.so.6", RTLD_NOW);
+  if (!library) return puts("not loaded") < 0;
+  void *second_fork = dlsym(library, "fork"), *others;
   table = memset(malloc(TABLE), 7, TABLE);
   pthread_t thread;
   pthread_create(&thread, NULL, count_wrong, fork);

@@ -41,7 +41,7 @@ use crate::withheld::Withheld;
 use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
-pub(crate) use copies::expect_copy;
+pub(crate) use copies::{map_code, refuse_unserved_copies};
 pub(crate) use filters::{do_without_ptracer, expect_filter};
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
@@ -98,6 +98,7 @@ pub(crate) fn watch() -> io::Result<()> {
         handlers::watch_allocations();
         watch_copies();
     }
+    copies::locate_original();
     register(before, after, after_in_child)
 }
 
