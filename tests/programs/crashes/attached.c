@@ -23,7 +23,7 @@ __attribute__((noinline)) static void overwrite(long *into, const int *order, co
 }
 
 int main(int count, char **arguments) {
-    rows = atol(arguments[1]), overwritten = count > 2 ? 4096 : rows / 64;
+    rows = atol(arguments[1]), overwritten = rows / 64;
     int *order = malloc((overwritten + 1) * sizeof *order), *divisors = malloc((overwritten + 1) * sizeof *divisors);
     for (long i = 0; i <= overwritten; i++) order[i] = i * 1000003 % rows, divisors[i] = i < overwritten;
     table = malloc(rows * sizeof *table);

@@ -1,14 +1,16 @@
-// overwrites HOW: a forked child writes over far more inherited memory than a small budget holds, and says when it has become small again.
+// overwrites HOW [silent]: a forked child writes over far more inherited memory than a small budget holds, and says when it has become small again.
 //
-//   plain      it makes no call meanwhile, and allocates a byte now and then afterwards
-//   silent     it never allocates
+//   plain      it makes no call meanwhile
+//   alternate  the same, with a stack for signals
 //   threads    four threads add to every page, again and again
 //   break      it fills what it adds to its parent's break
 //   reserved   it opens and fills its parent's reservation
 //
+// Unless it is `silent`, it allocates a byte now and then while it waits to become small.
 // It then changes parts by each kind of call, and it and a child of its own check every word. So does the parent, of its own.
 #define _GNU_SOURCE
 #include <pthread.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -98,7 +100,9 @@ static int waited(void) {
 
 int main(int count, char **arguments) {
   const char *how = arguments[1];
-  is_silent = !strcmp(how, "silent");
+  is_silent = count > 2;
+  static char alternate[1 << 16];
+  if (!strcmp(how, "alternate")) sigaltstack(&(stack_t){alternate, 0, sizeof alternate}, NULL);
   int is_break = !strcmp(how, "break"), is_reserved = !strcmp(how, "reserved");
   pages = is_break ? sbrk(PAGE) : mmap(NULL, BYTES, is_reserved ? PROT_NONE : OPEN, PRIVATE, -1, 0);
   if (!is_break && !is_reserved) fill();
