@@ -1,5 +1,7 @@
 //! A pool of forked workers neither starves nor leaves its job's budget in silence.
 
+use std::time::{Duration, Instant};
+
 use farside_e2e::{Cluster, Program, Run, Running, wait_until};
 
 fn pool(cluster: &Cluster, budget: &str, arguments: [&str; 3]) -> Running {
@@ -99,20 +101,35 @@ fn what_a_worker_discards_is_zeros_although_its_lines_could_not_be_adopted() {
     let mut job = cluster.command(&program).args(["farside", "run", "--local-memory=96MiB"]).arg(&program).start();
     job.wait_for_output("written\n");
     // Each line gets its room before it is tried.
-    wait_until("many lines to be tried", || cluster.status().used_bytes() >= 2 * (240 << 20));
+    wait_until("most lines to be tried", || cluster.status().used_bytes() >= 2 * (290 << 20));
     job.send_line("");
     assert_eq!(job.finish().success(), "written\n0 wrong\n0 wrong\n");
 }
 
-fn without_mbind(source: &str, arguments: &[&str]) -> String {
-    let (cluster, confine) = (Cluster::start(4, "512MiB"), Program::compile("workers/discards.c", &[]).stock);
+fn start_without_mbind(cluster: &Cluster, source: &str, arguments: &[&str]) -> Running {
+    let confine = Program::compile("workers/discards.c", &[]).stock;
     let program = Program::compile(source, &["-pthread"]).stock;
-    cluster.command(confine).args(["farside", "run", "--local-memory=96MiB"]).arg(program).args(arguments).success()
+    cluster.command(confine).args(["farside", "run", "--local-memory=96MiB"]).arg(program).args(arguments).start()
+}
+
+fn without_mbind(source: &str, arguments: &[&str]) -> String {
+    let cluster = Cluster::start(4, "512MiB");
+    start_without_mbind(&cluster, source, arguments).finish().success()
 }
 
 #[test]
 fn a_worker_adopts_its_lines_where_mbind_is_forbidden() {
     let output = without_mbind("workers/overwrites.c", &["threads"]);
+    assert_eq!(output, "small\nsmall\ngrandchild: 0 wrong\nchild: 0 wrong\ngrandchild: 0 wrong\nparent: 0 wrong\n");
+}
+
+#[test]
+fn a_worker_without_threads_becomes_small_within_30_seconds_where_mbind_is_forbidden() {
+    let cluster = Cluster::start(4, "512MiB");
+    let (job, start) = (start_without_mbind(&cluster, "workers/overwrites.c", &["plain"]), Instant::now());
+    job.wait_for_output("small\n");
+    assert!(start.elapsed() <= Duration::from_secs(30), "{:?}", start.elapsed());
+    let output = job.finish().success();
     assert_eq!(output, "small\nsmall\ngrandchild: 0 wrong\nchild: 0 wrong\ngrandchild: 0 wrong\nparent: 0 wrong\n");
 }
 
