@@ -8,3 +8,8 @@
 - **Fix:** none. An exact one must make glibc's comparisons at glibc's addresses, and could only fetch ahead of them.
 - **Test:** `tests/bugs/qsort-of-wide-rows-crawls`.
 - **Cost:** none.
+
+## The five large tests
+
+They keep their loads, and are the expected failure `large-qsorts-time-out`. At 902e5cdf, on 16 cores with a load of 50 to 90, each of their commands was still sorting after 600 s,
+and three had fetched 27, 56 and 107 GB. Only input that rises or falls was sorted, in 10 and 5 s, and rightly. They have not been timed on idle cores.

@@ -109,14 +109,14 @@ fn input_may_be_in_order_or_mostly_one_key() {
 }
 
 #[test]
-#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
-fn so_may_that_of_qsort() {
+#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
+fn crawling_qsort_takes_input_in_order_or_mostly_of_one_key() {
     check_shapes("qsort64");
 }
 
 #[test]
-#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
-fn qsort_compares_the_pairs_that_glibcs_does_in_a_stock_program() {
+#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
+fn crawling_qsort_compares_the_pairs_that_glibcs_does_in_a_stock_program() {
     let (program, arguments) =
         (cxx().0, ["qsort_by_no_order,qsort_throwing,qsort_huge,qsort8", &MIB.to_string(), "2", KEYS]);
     check(&cluster(), &program, &program.stock, &arguments);
@@ -134,14 +134,14 @@ fn keys_may_lie_behind_pointers() {
 }
 
 #[test]
-#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
-fn so_may_those_of_qsort() {
+#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
+fn crawling_qsort_takes_keys_behind_pointers() {
     check_keys_behind_pointers(&Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]), "qsort_indices");
 }
 
 #[test]
-#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
-fn so_does_it_in_a_tuned_program() {
+#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
+fn crawling_qsort_compares_the_pairs_that_glibcs_does_in_a_tuned_program() {
     let (program, tuned) = cxx();
     check(&cluster(), &program, &tuned, &["qsort_by_no_order", &MIB.to_string(), "2", KEYS]);
 }
@@ -162,8 +162,8 @@ fn a_lender_may_be_killed_during_a_sort() {
 }
 
 #[test]
-#[ignore = "takes minutes: glibc sorts wide rows through pointers, with a page fault for most comparisons"]
-fn or_during_a_qsort_of_wide_rows() {
+#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
+fn crawling_qsort_outlives_a_lender() {
     kill_a_lender_during(cxx(), "qsort64");
 }
 
