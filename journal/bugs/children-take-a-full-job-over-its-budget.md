@@ -10,3 +10,14 @@
 - **Cost:** a full job gives up 24 MiB for each child that is under a second old. On crowded cores, starting `true` beside a full parent took 90 to 99 ms, against 71 to 73 at ee383114.
 
 **A wrong guess:** that the wait made `workers.c` fail. Its processes were being killed by a stray guardian on the same machine, and [its test's cluster was too small](../changed-tests.md#room-for-three-generations).
+
+## A step gave up after a second
+
+On crowded cores a parent can take longer than that to evict, so the test ran alone and took the best of three tries. With the lenders paused for 2 s, a step started beside a parent of 182.5 MiB, where 176 are allowed, in 3 runs of 3.
+
+- **The wait now goes by the parent's clock.** It ends when the parent has measured itself 200 times with no eviction under way, which means that it cannot evict. A stopped parent, or one whose fixed memory exceeds its share, is not waited for. 30 s bound the rest, such as absent lenders. The same runs give 174.2 MiB.
+- **The agent no longer sleeps meanwhile,** as it must go on retiring processes and serving syncs. Children wait in a list.
+- **It also reads the parent's size from the kernel,** since a parent that is kept from the cores has not measured itself lately.
+- **A wrong guess:** that every measure could count, as evictions would block the measuring thread. They do not, so that version also gave up after a second.
+- **A first test passed without the fix:** a parent that has been paging has enough clean lines to drop. `a_step_waits_for_room_that_takes_seconds_to_make` has one whose lines are all dirty.
+- **What is left:** a child waits only 5 s for its first share, and then takes the least budget.

@@ -43,6 +43,8 @@ pub struct Config {
 pub struct Standing {
     /// What the budget bounds.
     pub local_bytes: usize,
+    /// The part of that which is mapped from files, as code is.
+    pub file_bytes: usize,
     /// The part of its bound that is not for lines and buffers.
     pub fixed_bytes: usize,
     /// What those are charged.
@@ -51,6 +53,8 @@ pub struct Standing {
     pub heap_bytes: usize,
     /// Most of its recent faults were on pages that it had only just evicted.
     pub is_starved: bool,
+    /// Some lines are on their way to the lenders.
+    pub is_evicting: bool,
 }
 
 /// See [`Config::forks`].

@@ -77,6 +77,10 @@ pub struct Seat {
     pub reserved_bytes: AtomicU64,
     /// Its measured size: what the budget bounds.
     pub local_bytes: AtomicU64,
+    /// The part of that which is mapped from files, as code is.
+    pub file_bytes: AtomicU64,
+    /// How often it has measured itself with no eviction under way. If it is over its share, it then begins all that it can.
+    pub idle_measures: AtomicU64,
     /// What a forked process shares with its parent and its siblings. The other sizes leave that out.
     pub inherited_bytes: AtomicU64,
     /// The part of its share that it needs with an empty cache.
@@ -225,6 +229,8 @@ impl Seat {
             is_starved,
             reserved_bytes,
             local_bytes,
+            file_bytes,
+            idle_measures,
             inherited_bytes,
             fixed_bytes,
             cached_bytes,
@@ -232,9 +238,19 @@ impl Seat {
             activity,
         } = self;
         [is_far, is_leaving, is_seceding, is_starved].iter().for_each(|flag| flag.store(false, SeqCst));
-        [share_bytes, reserved_bytes, local_bytes, inherited_bytes, fixed_bytes, cached_bytes, heap_bytes, activity]
-            .iter()
-            .for_each(|it| it.store(0, SeqCst));
+        let sizes = [
+            share_bytes,
+            reserved_bytes,
+            local_bytes,
+            file_bytes,
+            inherited_bytes,
+            fixed_bytes,
+            cached_bytes,
+            heap_bytes,
+        ];
+        for figure in sizes.into_iter().chain([idle_measures, activity]) {
+            figure.store(0, SeqCst);
+        }
         heap.store(0, SeqCst);
         pid.store(next_pid, SeqCst);
     }

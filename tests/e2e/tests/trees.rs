@@ -87,16 +87,34 @@ fn steps_side_by_side_share_the_budget_and_outlive_a_lender() {
 #[test]
 fn a_step_starts_only_once_its_parent_has_made_room() {
     let (night, program) = (Night::new(), Program::compile("workers/beside_a_full_parent.c", &[]).stock);
-    let parents_bytes = || {
-        night.await_empty_cluster();
-        night.script(&[], "exec $0").arg(&program).success().trim().parse::<u64>().unwrap() << 10
-    };
-    // A step gives up waiting if its parent is kept from the cores for a second.
-    assert!((0..3).any(|_| parents_bytes() <= 176 * MIB));
+    let parents_kib: u64 = night.script(&[], "exec $0").arg(&program).success().trim().parse().unwrap();
+    assert!(parents_kib << 10 <= 176 * MIB, "{parents_kib} KiB");
+}
+
+#[test]
+fn a_step_waits_for_room_that_takes_seconds_to_make() {
+    let (night, program) = (Night::new(), Program::compile("workers/beside_a_full_parent.c", &[]).stock);
+    let mut job = night.script(&[], "exec $0 --wait").arg(&program).start();
+    job.wait_for_output("full\n");
+    (0..4).for_each(|lender| night.cluster.process(lender).signal(Signal::STOP));
+    job.send_line("");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..4).for_each(|lender| night.cluster.process(lender).signal(Signal::CONT));
+    let parents_kib: u64 = job.finish().success().lines().last().unwrap().parse().unwrap();
+    assert!(parents_kib << 10 <= 176 * MIB, "{parents_kib} KiB");
 }
 
 #[test]
 fn tiny_children_push_out_no_heap_that_fits() {
+    let night = Night::new();
+    let script =
+        r#"exec /usr/bin/python3 -c 'import os; kept = b"x" * (100 << 20); os.system("sleep 2" + " | cat" * 5)'"#;
+    night.script(&[], script).success();
+    assert_eq!(night.stats().written_bytes, 0);
+}
+
+#[test]
+fn fifteen_tiny_children_push_out_no_heap_that_fits() {
     let night = Night::new();
     let script = "import os; kept = b'x' * (280 << 20); os.system('sleep 2' + ' | cat' * 14)";
     let mut job = night.cluster.run(&["--local-memory=560MiB", "--stats=stats.json"], "/usr/bin/python3");

@@ -233,10 +233,12 @@ impl Budget {
         let fixed_bytes = || self.footprint.record(limits(), measure, other_bytes, socket_bytes);
         let standing = Standing {
             local_bytes: measure.local_bytes(),
+            file_bytes: measure.size.file_bytes,
             fixed_bytes: fixed_bytes(),
             cached_bytes: measure.charged_bytes,
             heap_bytes: self.committed_bytes(),
             is_starved: self.hunger.is_starved(),
+            is_evicting: self.bytes_in(&[Rank::Writing]) > 0,
         };
         (self.config.share)(standing).into_iter().for_each(|bytes| self.set_total_bytes(bytes));
         self.set_capacity(self.total_bytes().saturating_sub(fixed_bytes()));

@@ -133,18 +133,20 @@ pub(super) fn exchange(standing: Standing) -> Option<usize> {
     if older.is_some() && !has_far_children {
         return None;
     }
-    let Standing { local_bytes, fixed_bytes, cached_bytes, heap_bytes, is_starved } = standing;
+    let Standing { local_bytes, file_bytes, fixed_bytes, cached_bytes, heap_bytes, is_starved, is_evicting } = standing;
     seat.is_starved.store(is_starved, SeqCst);
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
     seat.activity.store(activity, SeqCst);
     for (figure, bytes) in [
         (&seat.local_bytes, local_bytes.saturating_sub(*inherited_bytes)),
+        (&seat.file_bytes, file_bytes),
         (&seat.fixed_bytes, fixed_bytes.saturating_sub(*inherited_bytes)),
         (&seat.cached_bytes, cached_bytes),
         (&seat.heap_bytes, heap_bytes),
     ] {
         figure.store(bytes as u64, SeqCst);
     }
+    seat.idle_measures.fetch_add(u64::from(!is_evicting), SeqCst);
     usize::try_from(seat.share_bytes.load(SeqCst))
         .ok()
         .filter(|&bytes| bytes > 0)

@@ -29,6 +29,7 @@ use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::watch::Watch;
 pub use audience::Audience;
 use census::Census;
+use dividing::RoomWait;
 use ending::Ender;
 pub use locals::Locals;
 use proxy::Proxy;
@@ -36,6 +37,8 @@ use proxy::Proxy;
 /// How often the budget is divided while there are several processes, and how often a lone one is looked at.
 const DIVIDING_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
+/// How often it is divided while a child waits for room.
+const WAITING_PERIOD: Duration = Duration::from_millis(2);
 const FIRST_SEAT: usize = 0;
 
 /// What one process is running.
@@ -61,6 +64,13 @@ impl Program {
     }
 }
 
+/// A child that has asked to join the job, and waits for room.
+struct Joiner {
+    pid: u32,
+    process: Arc<OwnedFd>,
+    link: Link,
+}
+
 /// Stands in for a link that has closed with its agent. It never hangs up, so the program keeps its seat until it ends or calls again.
 fn silent_socket() -> Option<OwnedFd> {
     let (ours, theirs) = UnixStream::pair().ok()?;
@@ -77,13 +87,14 @@ pub struct Tree {
     /// `None` if no child can join.
     door: Option<Door>,
     callers: Vec<UnixStream>,
+    joiners: Vec<Joiner>,
     /// By seat.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
     /// A far process has outlived the first.
     lasts: bool,
-    /// The last wait for room was in vain.
-    lacks_room: bool,
+    /// `None` if all were within their shares at the last look.
+    room_wait: Option<RoomWait>,
     notebook: Notebook,
     audience: Audience,
     locals: Arc<Locals>,
@@ -120,10 +131,11 @@ impl Tree {
             commons_file,
             door,
             callers,
+            joiners: Vec::new(),
             programs,
             heaps,
             lasts: false,
-            lacks_room: false,
+            room_wait: None,
             notebook,
             audience,
             locals,
@@ -217,6 +229,7 @@ impl Tree {
         }
         // Those that call from now on are local.
         (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
+        self.joiners.clear();
         self.programs.keys().for_each(|&seat| self.watch.end(seat));
         self.ender.finish().and_then(|status| status.try_into().ok()).or(self.commons.exit_status())
     }
@@ -228,7 +241,8 @@ impl Tree {
         events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
         events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
         let is_alone = self.programs.keys().eq(&[FIRST_SEAT]) && self.locals.bytes() == 0;
-        await_any(&mut events, Some(if is_alone { IDLE_PERIOD } else { DIVIDING_PERIOD }));
+        let period = if is_alone { IDLE_PERIOD } else { DIVIDING_PERIOD };
+        await_any(&mut events, Some(if self.is_room_awaited() { WAITING_PERIOD } else { period }));
 
         let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&seat, _)| seat).collect();
         ended.into_iter().for_each(|seat| self.retire(seat));
@@ -240,7 +254,9 @@ impl Tree {
         if !self.freer.is_busy() && !self.guardian.is_busy() {
             self.follow_far_programs();
         }
-        self.divide_budget();
+        if self.divide_budget() {
+            self.admit_joiners();
+        }
     }
 
     /// One that is hung up on runs locally.
@@ -257,11 +273,18 @@ impl Tree {
             if let Some((&seat, _)) = self.programs.iter().find(|(_, program)| program.pid == pid) {
                 self.retire(seat);
             }
+            if let Ok(process) = handle_of(pid) {
+                self.joiners.push(Joiner { pid, process: Arc::new(process), link });
+            }
+        }
+    }
+
+    fn admit_joiners(&mut self) {
+        for Joiner { pid, process, link } in std::mem::take(&mut self.joiners) {
             let free = (FIRST_SEAT + 1..self.commons.seats.len()).find(|seat| !self.programs.contains_key(seat));
             // Half of the numbers are left for the first process, which cannot be local.
-            if let (Some(seat), Ok(process), true) = (free, handle_of(pid), self.heaps < JobId::HEAPS / 2) {
-                self.make_room_for_a_start();
-                self.welcome(seat, pid, Arc::new(process), link);
+            if let Some(seat) = free.filter(|_| self.heaps < JobId::HEAPS / 2) {
+                self.welcome(seat, pid, process, link);
             }
         }
     }
