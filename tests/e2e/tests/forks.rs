@@ -74,7 +74,7 @@ as_on_local_memory! {
 fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
     for (case, words) in [
         ("no_room_for_synced_bytes", "no room to keep the old bytes"),
-        ("workers_that_cannot_be_served", "`mremap`"),
+        ("workers_that_cannot_be_served", "cannot fork"),
         ("worker_that_cannot_fork", "cannot fork"),
         ("fork_under_a_filter_against_its_needs", "forbids `socketpair`"),
     ] {

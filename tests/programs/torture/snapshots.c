@@ -290,29 +290,27 @@ static void overwrite_beside_children(int first_syncs) {
 CASE(no_room_for_old_bytes) { overwrite_beside_children(0); }
 CASE(no_room_for_synced_bytes) { overwrite_beside_children(1); }
 
-// A bare MREMAP_DONTUNMAP moves an evicted page and leaves zeros, in the children of both kinds of fork.
+// A bare MREMAP_DONTUNMAP moves an evicted page and leaves zeros, in the children of both kinds of fork. The last three block every signal.
 CASE(children_move_a_page_by_a_bare_call) {
     uint8_t *data = evicted(1), expected[PAGE], zeros[PAGE] = {0};
     fill(expected, PAGE, 1);
-    pid_t workers[6];
-    for (int worker = 0; worker < 6; worker++)
+    pid_t workers[9];
+    for (int worker = 0; worker < 9; worker++)
         if (!(workers[worker] = worker < 3 ? fork() : _Fork())) {
+            if (worker >= 6) bare_syscall(SYS_rt_sigprocmask, SIG_SETMASK, (long)&(long){-1}, 0, 8);
             long moved = bare_syscall(SYS_mremap, (long)data, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP);
             CHECK(moved > 0 && !memcmp((void *)moved, expected, PAGE) && !memcmp(data, zeros, PAGE));
             _exit(0);
         }
-    for (int worker = 0; worker < 6; worker++) await(workers[worker]);
+    for (int worker = 0; worker < 9; worker++) await(workers[worker]);
     CHECK(!memcmp(data, expected, PAGE));
 }
 
-// The job cannot follow this in a child that has blocked every signal, and must not go on without its workers.
+// Several fail at once, and the job must not go on without them.
 CASE(workers_that_cannot_be_served) {
-    uint8_t *data = evicted(1);
+    evicted(1);
     for (int worker = 0; worker < 3; worker++)
-        if (!_Fork()) {
-            bare_syscall(SYS_rt_sigprocmask, SIG_SETMASK, (long)&(long){-1}, 0, 8);
-            bare_syscall(SYS_mremap, (long)data, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP), sleep(600), _exit(0);
-        }
+        if (!fork()) bare_syscall(SYS_close_range, 3, ~0u, 0, 0), fork(), sleep(600), _exit(0);
     while (wait(NULL) > 0) {}
 }
 
