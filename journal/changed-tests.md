@@ -592,3 +592,19 @@ Neither change had been recorded.
 |---|---|
 | `an_idle_orphan_needs_no_lease…` | **Eased** in ce3b56a9, from a grace of 1 s to 3 s, when it gained broken connections. In e7b1a234 it lost its sync and its repeated rival. The first form is **back** under that name. The later one is `an_idle_orphan_without_a_lease_reconnects…`, now with 1 s too |
 | `a_failed_renewal_changes_no_entry…` | **Eased** from its start (7a83c204), as any of five tries could pass; from e8b3fe42 on a try could also hang for a minute. It has **one try** now, and a hang fails it. That passed 180 runs of 180 on crowded cores, with no change to the system |
+
+## Steps, workers and sorts get their first forms back
+
+The first three had been eased without a record.
+
+| Test | Had become | Now |
+|---|---|---|
+| `tiny_children_push_out…` | 280 MiB in 560, as 100 in 200 failed (ee18f8b6) | 100 in 200, since [that was mended](bugs/short-commands-halve-a-jobs-budget.md#common-code-was-still-charged-to-each). The other load is a test of its own |
+| `a_step_starts_only_once…` | The best of three tries, and run alone (e8b3fe42) | One try, in the pool, since [a step waits longer](bugs/children-take-a-full-job-over-its-budget.md#a-step-gave-up-after-a-second) |
+| `what_a_worker_discards…` | It waited for 240 MiB, not 290 (8066ed38) | 290. Nothing had to be mended: six runs of six reached 324 |
+| `a_worker_adopts_its_lines…` | No bound of 30 s, and no load `plain` | `a_worker_without_threads_becomes_small_within_30_seconds…` has both. It took 2 s on crowded cores |
+| `attached.c` | 4,096 stores | 196,608, for the test and the reproducer. The test took 112 s on crowded cores, so it starts late, with the others that wait for many round trips |
+| `overwrites.c` | Its child allocates now and then | So it still does in the ordinary tests. The expected failure `child-that-never-allocates-stays-local` has all five first loads, and checks their words |
+| The bare `MREMAP_DONTUNMAP` | Made only with every signal blocked | `children_move_a_page_by_a_bare_call` makes it after `fork`, after `_Fork`, and with every signal blocked. It must give the stock result, where it had to end the job |
+| `workers_that_cannot_be_served` | | **Replaced,** with no second reader yet. That `mremap` works since 6d858516, so its workers slept for ten minutes. The three now fail at a `fork`; the status and the single message are checked as before |
+| Five cases of `qsort` | Moved to the soak | **Still not in `make test`.** They keep their loads, and [all time out](bugs/qsort-of-wide-rows-crawls.md#the-five-large-tests) on crowded cores. They are the expected failure `large-qsorts-time-out`, which accepts no other failure |
