@@ -185,6 +185,11 @@ fn a_repair_that_is_refused_again_and_again_lets_the_lenders_clone_finish() {
 }
 
 #[test]
+fn writes_go_on_after_a_repair_that_was_refused_at_first() {
+    run_each(0..50, |seed| World::new(seed).run_with_a_relenting_target());
+}
+
+#[test]
 fn a_crash_is_repaired_while_the_job_is_suspended_and_the_lenders_are_apart() {
     let tally = run_each(0..100, |seed| World::new(seed).run_suspended_and_apart(true));
     assert!(tally.contains_key("crash in the job's absence"), "{tally:#?}");
@@ -382,6 +387,7 @@ const STORIES: &[Story] = &[
     ("data: suspended", |seed| World::new(seed).run_suspended()),
     ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
     ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),
+    ("data: refused repair", |seed| World::new(seed).run_with_a_relenting_target()),
     ("data: suspended after frees", |seed| World::new(seed).run_suspended_after_frees()),
     ("data: suspended and full", |seed| World::new(seed).run_suspended_and_full()),
     ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),

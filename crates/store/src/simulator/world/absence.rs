@@ -23,6 +23,11 @@ const FILLING_TIME: Duration = Duration::from_secs(4);
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// Lenders of this size are added so that every copy can have a standby. A restart does not make them small.
 const LARGE_UNITS: u64 = 100;
+/// The lenders in the stories of a repair that is refused.
+const LOST: usize = 0;
+const SOURCE: usize = 1;
+const REFUSING: usize = 2;
+const HIDDEN: usize = 3;
 
 pub struct Absence {
     /// By lender.
@@ -187,13 +192,41 @@ impl World {
         self.recover()
     }
 
-    /// The job reaches its last copy, and one lender whose free memory is promised to a rival. It asks that one again at every
-    /// review. Meanwhile the caretakers clone the copy to a lender beyond its reach, which takes longer than several reviews.
+    /// The job asks a lender that refuses its repair again at every review. The caretakers' clone takes longer than several reviews.
     pub fn run_with_a_refusing_target(mut self) -> Tally {
-        const LOST: usize = 0;
-        const SOURCE: usize = 1;
-        const REFUSING: usize = 2;
-        const HIDDEN: usize = 3;
+        self.lose_a_lender_beside_a_refusing_one();
+        self.wait_until("a repair", Self::seems_repaired);
+        let until = self.network.now + RESTLESS_TIME;
+        while self.network.now < until {
+            self.step(true);
+            assert!(self.seems_repaired(), "the job has outdated the clone");
+        }
+        self.let_job_reach(|_| true);
+        self.recover()
+    }
+
+    /// The lender that refused has room at last, at any stage of the caretakers' clone. Writes must go on after that repair.
+    pub fn run_with_a_relenting_target(mut self) -> Tally {
+        self.lose_a_lender_beside_a_refusing_one();
+        let has_faults = self.network.rng.bool();
+        while !self.network.one_in(2000) {
+            if has_faults && self.network.one_in(4 * self.calm_steps) {
+                self.fault();
+            }
+            self.step(true);
+        }
+        self.lenders[REFUSING].ledger.reclaim(RIVAL);
+        self.lenders[REFUSING].pull_time = Duration::from_millis(self.network.rng.choice([0, 600]).unwrap());
+        self.work_for(FILLING_TIME);
+        if !has_faults {
+            self.wait_until("the writes to complete", |world| world.submitted.is_empty());
+        }
+        self.let_job_reach(|_| true);
+        self.recover()
+    }
+
+    /// The job is left with its last copy, and one lender whose free memory is promised to a rival. Another is beyond its reach.
+    fn lose_a_lender_beside_a_refusing_one(&mut self) {
         self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
         self.lenders.clear();
         self.network.outages.clear();
@@ -216,15 +249,6 @@ impl World {
         self.lenders[HIDDEN].pull_time = Duration::from_secs(10);
         (self.lenders[LOST].is_alive, self.absence().awaits_repair) = (false, true);
         self.announce();
-        self.wait_until("a repair", Self::seems_repaired);
-
-        let until = self.network.now + RESTLESS_TIME;
-        while self.network.now < until {
-            self.step(true);
-            assert!(self.seems_repaired(), "the job has outdated the clone");
-        }
-        self.let_job_reach(|_| true);
-        self.recover()
     }
 
     /// The job frees its slabs while a lender is paused, and is suspended before that returns.
