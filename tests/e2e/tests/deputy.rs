@@ -1,6 +1,6 @@
 //! What does not depend on a job's agent, nor on who can reach etcd just then.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Run, Signal, signal, wait_until};
 
@@ -89,8 +89,8 @@ fn an_ended_steps_heap_comes_back_although_the_agent_is_dead_or_stopped() {
 #[test]
 fn the_script_gets_that_room_and_only_its_end_continues_a_stopped_agent() {
     const STEP: &str = "import os; kept = b'x' * (250 << 20); print('ready', flush=True); input(); os._exit(0)";
-    const SCRIPT: &str =
-        "import subprocess, sys; subprocess.run([sys.executable, '-c', sys.argv[1]], check=True); input()
+    const SCRIPT: &str = "import subprocess, sys, time; subprocess.run([sys.executable, '-c', sys.argv[1]], check=True)
+time.sleep(10); print('asking', flush=True); input()
 print('granted', len(b'x' * (250 << 20)) >> 20, flush=True); input()";
     for for_the_agent in [Signal::KILL, Signal::STOP] {
         let cluster = Cluster::start(4, "256MiB");
@@ -99,13 +99,16 @@ print('granted', len(b'x' * (250 << 20)) >> 20, flush=True); input()";
         let agent = cluster.agents()[0];
         signal(agent, for_the_agent);
         job.send_line("");
-        wait_until("the step's memory to come back", || cluster.status().used_bytes() < 48 << 20);
+        job.wait_for_output("asking");
+        let asked_at = Instant::now();
+        assert!(cluster.status().used_bytes() < 48 << 20, "the step's memory is not back after 10 s");
         job.send_line("");
         job.wait_for_output("granted 250");
         let state = std::fs::read_to_string(format!("/proc/{agent}/stat")).unwrap_or_default();
         assert_eq!(state.contains(") T "), for_the_agent == Signal::STOP);
         job.send_line("");
         job.finish().success();
+        assert!(asked_at.elapsed() < Duration::from_secs(30), "it took {:?}", asked_at.elapsed());
         wait_until("the agent's end", || cluster.agents().is_empty());
         assert_eq!(farside_e2e::wait_for("the history", || cluster.directory().history().ok()?.pop()).status, Some(0));
     }

@@ -178,7 +178,7 @@ fn and_before_a_drain_or_a_departure() {
 fn the_next_step_knows_the_lenders_that_have_come_while_the_job_was_cut_off_from_etcd() {
     let mut cluster = Cluster::start(2, "384MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();
-    let options = [&through_proxy, "--unreachable-timeout=15s"];
+    let options = [&through_proxy, "--unreachable-timeout=5s"];
     let (mut child, mut ledger) = (script(&cluster, &options), Ledger::filled(&cluster, &options));
     proxy.set_cut(true);
     for old in 0..2 {

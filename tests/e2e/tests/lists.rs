@@ -1,6 +1,6 @@
 //! Nothing is decided on lists that etcd has lost, cannot take, or has wrong.
 
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -263,22 +263,18 @@ fn the_agents_of_such_jobs_are_called_together() {
     model.wait_for_output("started");
     let record = directory.jobs().unwrap().leased.remove(0);
     drop(model);
-    let is_met = |round: u64| {
-        let ports = [(); 2].map(|()| TcpListener::bind((cluster.address(0).ip(), 0)).unwrap());
-        let ids = [1, 2].map(|number| farside_wire::JobId(2 * round + number));
-        let _entries = [0, 1].map(|at| {
-            let agent_address = ports[at].local_addr().ok();
-            directory.register_job(&JobRecord { id: ids[at], agent_address, ..record.clone() }).unwrap()
-        });
-        let job = cluster.run(ALICES, "true").start();
-        let [mut first, second] = ports.map(|port| port.accept().unwrap().0);
-        first.set_nonblocking(true).unwrap();
-        let is_still_open = first.read_to_end(&mut Vec::new()).is_err();
-        ids.into_iter().for_each(|id| directory.announce_exit(id).unwrap());
-        drop((first, second, job));
-        is_still_open
-    };
-    assert!((0..5).any(is_met));
+    let ports = [(); 3].map(|()| TcpListener::bind((cluster.address(0).ip(), 0)).unwrap());
+    let _entries = Vec::from_iter(ports.iter().zip(1..).map(|(port, id)| {
+        let (id, agent_address) = (farside_wire::JobId(id), port.local_addr().ok());
+        directory.register_job(&JobRecord { id, agent_address, ..record.clone() }).unwrap()
+    }));
+    let _job = cluster.run(ALICES, "true").start();
+    // Nobody answers, so a caller that takes them in turn hangs up on each before it calls the next.
+    let calls = ports.map(|port| port.accept().unwrap().0);
+    for mut call in calls {
+        call.set_nonblocking(true).unwrap();
+        assert_eq!(call.read_to_end(&mut Vec::new()).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+    }
 }
 
 #[test]
