@@ -103,6 +103,22 @@ fn a_budget_that_is_too_small_or_beyond_the_machine_is_refused() {
     run("15TiB").failure(78, &["this machine or its cgroup allows only"]);
 }
 
+/// The job is told that its machine has 256 MiB. Nothing enforces that, so its peak can be read.
+#[test]
+fn a_budget_of_all_that_the_machine_has_is_lowered_to_leave_room_for_the_helpers_and_the_kernel() {
+    if farside_e2e::command("unshare").args(["--mount", "true"]).finish().status != 0 {
+        return farside_e2e::skip("this machine forbids `unshare --mount`");
+    }
+    let (cluster, meminfo) = (Cluster::start(2, "384MiB"), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&meminfo, "MemTotal: 262144 kB\nMemAvailable: 262144 kB\n").unwrap();
+    let script =
+        r#"mount --bind "$0" /proc/meminfo && exec farside run --local-memory=256MiB /usr/bin/python3 -c "$1""#;
+    let mut job = cluster.command("unshare");
+    let outcome = job.args(["--mount", "sh", "-c", script]).arg(meminfo.path()).arg("b'x' * (280 << 20)").finish();
+    assert!(outcome.stderr.contains("keeps to 128.0 MiB"), "{outcome:?}");
+    outcome.success_within(128);
+}
+
 #[test]
 fn memory_that_was_never_written_is_neither_fetched_nor_written() {
     let stats = run("never_written", 256, 48, "256MiB");

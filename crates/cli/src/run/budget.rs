@@ -35,12 +35,27 @@ impl Budget {
             show_size(bytes),
             show_size(limit_bytes)
         );
-        Ok(bytes)
+        // A cgroup is also charged for Farside's other processes, and for the kernel's memory. Half of a small one is enough for those.
+        let most_bytes = jobs_part(limit_bytes).max(limit_bytes / 2).max(farside_cache::MIN_BUDGET_BYTES as u64);
+        if bytes > most_bytes {
+            eprintln!(
+                "farside: the job keeps to {} of its --local-memory, so that its helper processes and the kernel have room \
+                 within the {} that this machine or its cgroup allows",
+                show_size(most_bytes),
+                show_size(limit_bytes)
+            );
+        }
+        Ok(bytes.min(most_bytes))
     }
 }
 
+/// What the job's own processes may have of so much memory.
+fn jobs_part(bytes: u64) -> u64 {
+    (bytes - bytes / KERNELS_DIVISOR).saturating_sub(OTHERS_BYTES)
+}
+
 fn within(spare_bytes: u64) -> Result<u64> {
-    let bytes = (spare_bytes - spare_bytes / KERNELS_DIVISOR).saturating_sub(OTHERS_BYTES);
+    let bytes = jobs_part(spare_bytes);
     ensure!(
         bytes >= farside_cache::MIN_BUDGET_BYTES as u64,
         "--local-memory is auto, but this machine or its cgroup has only {} to spare. Raise its limit",
