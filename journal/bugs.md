@@ -51,6 +51,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A new agent forgot a cancellation, and a background script](bugs/new-agent-forgets-a-cancellation.md)
 - [Jobs started unlisted while etcd was full](bugs/full-etcd-starts-unlisted-jobs.md)
 - [A job was admitted before a restored etcd had caught up](bugs/job-admitted-before-etcd-has-caught-up.md)
+- [A replaced job published after its rerun](bugs/replaced-job-publishes-before-it-hears.md) \*
+- [A stopped agent's queue of calls could fill up](bugs/stopped-agents-queue-fills-up.md)
+- [A budget could take all of its cgroup's limit](bugs/budget-leaves-no-room-in-its-cgroup.md)
 - [A restored etcd revived a replaced job](bugs/restored-etcd-revives-a-replaced-job.md)
 - [`cancel` missed a step with a `farside run` of its own](bugs/cancel-misses-a-nested-run.md)
 - [A cancelled pipeline published a partial result](bugs/cancel-publishes-partial-results.md)

@@ -608,3 +608,22 @@ The first three had been eased without a record.
 | The bare `MREMAP_DONTUNMAP` | Made only with every signal blocked | `children_move_a_page_by_a_bare_call` makes it after `fork`, after `_Fork`, and with every signal blocked. It must give the stock result, where it had to end the job |
 | `workers_that_cannot_be_served` | | **Replaced,** with no second reader yet. That `mremap` works since 6d858516, so its workers slept for ten minutes. The three now fail at a `fork`; the status and the single message are checked as before |
 | Five cases of `qsort` | Moved to the soak | **Still not in `make test`.** They keep their loads, and [all time out](bugs/qsort-of-wide-rows-crawls.md#the-five-large-tests) on crowded cores. They are the expected failure `large-qsorts-time-out`, which accepts no other failure |
+
+## A rerun waits for a suspended job
+
+Four tests demanded that a rerun start beside a suspended job, which is [the bug](bugs/replaced-job-publishes-before-it-hears.md).
+
+| Test | Change |
+|---|---|
+| `a_suspended_script_stays_listed…` | It demands that the rerun has not started before the old job wakes. The rest is as it was |
+| `a_rerun_takes_the_memory_and_the_place_of_a_silent_job…` | Likewise. A second form kills the job with its agent, so that the rerun still has to take the memory itself. Both run with one agent only |
+| `a_replaced_job_ends_when_it_wakes_although_etcd…` | The old job is also put out of reach, so that its rerun starts. The rest is as it was |
+| The checker's `replaced-jobs` | A frozen job is continued once its rerun says that it waits. It is an error if that has started |
+
+## Three tests of agents, put back
+
+| Test | It had been eased to | Now |
+|---|---|---|
+| `the_script_gets_that_room…` | 600 s for the memory, and for the job's end | 10 s and 30 s again |
+| `the_next_step_knows_the_lenders…` | A timeout of 15 s, in d44149c1. **That was not recorded** | 5 s again |
+| `the_agents_of_such_jobs_are_called_together` | Five tries, and a look at one call of two. It passed without its fix | One try, and all of three calls must be open at once |

@@ -11,7 +11,7 @@ use farside_directory::{Cancellation, Directory, Error, JobRecord, LEASE_TIME, p
 use farside_wire::Secret;
 
 use crate::cluster::{self, ClusterOptions};
-use crate::roll_call::{self, Presence};
+use crate::roll_call::{Caller, Presence};
 use crate::{host, jobs, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -55,7 +55,7 @@ pub fn run(options: &Options) -> Result<()> {
     };
     if options.forget {
         ensure!(silent.contains(&job.id), "{wanted} is alive, as it holds its lease. Cancel it without --forget");
-        let look = || presence(job, &directory, &secret).map_err(cluster::with_cure);
+        let look = || jobs::presence(job, &mut Caller::default(), &directory, &secret).map_err(cluster::with_cure);
         // One that has just been killed may still be closing its connections.
         if look()? == Some(Presence::Running) {
             std::thread::sleep(KILLING_TIME);
@@ -95,6 +95,7 @@ pub fn run(options: &Options) -> Result<()> {
 /// Waits until the job has ended.
 fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<bool, Error> {
     let mut killed_at = None::<Instant>;
+    let mut caller = Caller::default();
     loop {
         if directory.has_exited(job.id)? {
             return Ok(true);
@@ -104,7 +105,7 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
             killed_at.into_iter().chain(confirmed.map(|order| Instant::now() + order.grace + KILLING_TIME)).min();
         if killed_at.is_some_and(|at| Instant::now() >= at)
             && directory.jobs()?.leased.iter().all(|it| it.id != job.id)
-            && presence(job, directory, secret)? == Some(Presence::Unknown)
+            && jobs::presence(job, &mut caller, directory, secret)? == Some(Presence::Unknown)
         {
             return directory.announce_exit(job.id).map(|()| true);
         } else if Instant::now() >= deadline {
@@ -112,20 +113,4 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-}
-
-/// What the lenders and its agent's port show of a job that has no lease. `None` if there are lenders, and nobody answers.
-fn presence(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<Option<Presence>, Error> {
-    // The lenders' leases may have lapsed with the job's.
-    let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
-    let (reports, agent) = (|| answers.iter().flatten(), roll_call::call(job));
-    Ok(if agent != Presence::Unknown {
-        Some(agent)
-    } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {
-        Some(Presence::Running)
-    } else if reports().any(|report| report.connected.contains(&job.id)) {
-        Some(Presence::Stopped)
-    } else {
-        (answers.is_empty() || reports().next().is_some()).then_some(Presence::Unknown)
-    })
 }

@@ -1,7 +1,7 @@
 //! Which jobs a cluster has.
 //!
 //! A lease shows that a job lives, but its lapse shows nothing: the job may be suspended, or cut off from etcd. So a job
-//! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found stopped.
+//! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found at its port.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use farside_wire::control::Abandoned;
 use farside_wire::{JobId, Member, Secret};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
-use crate::roll_call::{self, Presence};
+use crate::roll_call::{self, Caller, Presence};
 
 /// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
 pub const RELISTING_TIME: Duration = Duration::from_secs(15);
@@ -28,12 +28,33 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
     let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
-    let gone = cluster::ask_all(unknown, |job| (roll_call::call(job) != Presence::Stopped).then_some(job.id));
+    let gone = cluster::ask_all(unknown, |job| (roll_call::call(job) == Presence::Unknown).then_some(job.id));
     for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);
     }
     Ok(jobs)
+}
+
+/// What the lenders and its agent's port show of a job. `None` if there are lenders, and nobody answers.
+pub fn presence(
+    job: &JobRecord,
+    caller: &mut Caller,
+    directory: &Directory,
+    secret: &Secret,
+) -> Result<Option<Presence>, Error> {
+    // The lenders' leases may have lapsed with the job's.
+    let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
+    let (reports, agent) = (|| answers.iter().flatten(), caller.call(job));
+    Ok(if agent != Presence::Unknown {
+        Some(agent)
+    } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {
+        Some(Presence::Running)
+    } else if reports().any(|report| report.connected.contains(&job.id)) {
+        Some(Presence::Stopped)
+    } else {
+        (answers.is_empty() || reports().next().is_some()).then_some(Presence::Unknown)
+    })
 }
 
 /// Whether etcd has yet to hear again of one of the jobs that lenders are `keeping`, as after it has lost its data or been restored.

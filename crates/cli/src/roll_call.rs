@@ -18,7 +18,8 @@ use crate::bridge::{self, QUESTION};
 /// The longest time between calls, and the longest that a running agent may take to hang up.
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 /// A call that is left waiting ends when its machine has been silent for nine times this long, and as long before.
-const KEEPALIVE: Duration = Duration::from_secs(10);
+const KEEPALIVE_TIME: Duration = Duration::from_secs(10);
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME);
 
 /// Opens an agent's port, on the address from which this machine reaches `lender`.
 pub fn listen(lender: SocketAddr) -> io::Result<TcpListener> {
@@ -26,7 +27,8 @@ pub fn listen(lender: SocketAddr) -> io::Result<TcpListener> {
     let route = UdpSocket::from(Socket::new(Domain::for_address(lender), Type::DGRAM, None)?);
     route.connect(lender)?;
     let listener = TcpListener::bind((route.local_addr()?.ip(), 0))?;
-    // Every lender's calls stay in the queue until the agent runs again.
+    // Calls stay in the queue until the agent runs again, even if their callers hang up. The kernel caps it at `somaxconn`, 4,096
+    // by default. So whoever would call again and again holds on to one call instead.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     Ok(listener)
 }
@@ -42,18 +44,40 @@ pub enum Presence {
 
 /// Calls a job's agent, and waits for the outcome.
 pub fn call(job: &JobRecord) -> Presence {
-    let Some(address) = job.agent_address else { return Presence::Unknown };
-    let answer = TcpStream::connect_timeout(&address, crate::cluster::QUERY_TIMEOUT).map(|mut stream| {
-        stream.set_read_timeout(Some(crate::cluster::QUERY_TIMEOUT))?;
-        stream.write_all(QUESTION)?;
-        hear(&stream, job.id)
-    });
-    match answer {
-        Err(_) | Ok(Ok(Some(false))) => Presence::Unknown,
-        Ok(Err(error)) if error.kind() == ErrorKind::WouldBlock => Presence::Stopped,
-        // An agent that has too many callers hangs up.
-        Ok(_) => Presence::Running,
+    Caller::default().call(job)
+}
+
+/// For calls to one agent, again and again. It holds on to one that is left waiting, as each new one would stay in the agent's queue.
+#[derive(Default)]
+pub struct Caller {
+    waiting: Option<TcpStream>,
+}
+
+impl Caller {
+    pub fn call(&mut self, job: &JobRecord) -> Presence {
+        let Some(stream) = self.waiting.take().or_else(|| dial(job.agent_address?).ok()) else {
+            return Presence::Unknown;
+        };
+        match hear(&stream, job.id) {
+            Ok(Some(false)) => Presence::Unknown,
+            Err(error) if error.kind() == ErrorKind::TimedOut => Presence::Unknown,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.waiting = Some(stream);
+                Presence::Stopped
+            }
+            // An agent that has too many callers hangs up.
+            _ => Presence::Running,
+        }
     }
+}
+
+fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let mut stream = TcpStream::connect_timeout(&address, crate::cluster::QUERY_TIMEOUT)?;
+    socket2::SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    stream.set_read_timeout(Some(crate::cluster::QUERY_TIMEOUT))?;
+    // If the agent has hung up already, the answer shows that.
+    let _ = stream.write_all(QUESTION);
+    Ok(stream)
 }
 
 /// Whether the answer is that of this job's agent. `None` if the call was hung up on.
@@ -74,7 +98,7 @@ impl Call {
     fn begin(address: SocketAddr, now: Instant) -> Self {
         let dial = || {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-            socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+            socket.set_tcp_keepalive(&KEEPALIVE)?;
             // A failure shows when it is next looked at.
             let _ = socket.connect(&address.into());
             io::Result::Ok(socket)
@@ -105,6 +129,11 @@ impl Calls {
     /// There is time for several calls within the `grace`.
     pub fn new(grace: Duration) -> Self {
         Self { period: LONGEST_PERIOD.min(grace / 4), calls: BTreeMap::new() }
+    }
+
+    /// Whether the latest call to a job's agent has been accepted, and not answered.
+    pub fn is_left_waiting(&self, job: JobId) -> bool {
+        self.calls.get(&job).is_some_and(|call| call.socket.is_some() && call.accepted_at.is_some())
     }
 
     /// Goes on calling just these jobs' agents, and returns the jobs that have just been found running or suspended.

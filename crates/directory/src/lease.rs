@@ -32,6 +32,7 @@ pub struct Registration<R> {
     task: JoinHandle<()>,
     record: watch::Sender<R>,
     settles_at: watch::Receiver<Option<Instant>>,
+    renewed_at: watch::Receiver<Option<Instant>>,
     written: watch::Receiver<Written<R>>,
 }
 
@@ -41,8 +42,9 @@ impl<R: Clone + PartialEq + Send + Sync + 'static> Registration<R> {
         let (sender, record) = watch::channel(record);
         let mut holder = Holder::new(connection, record, entries, Some(Instant::now()));
         let (settles_at, written) = (holder.settles_at.subscribe(), holder.written.subscribe());
+        let renewed_at = holder.renewed_at.subscribe();
         let lease = holder.register(&mut None).await?;
-        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at, written })
+        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at, renewed_at, written })
     }
 
     /// The same for a record that another process has held until now. It does not wait for etcd.
@@ -50,12 +52,13 @@ impl<R: Clone + PartialEq + Send + Sync + 'static> Registration<R> {
         let (sender, record) = watch::channel(record);
         let mut holder = Holder::new(connection, record, entries, None);
         let (settles_at, written) = (holder.settles_at.subscribe(), holder.written.subscribe());
+        let renewed_at = holder.renewed_at.subscribe();
         let task = runtime.spawn(async move {
             let lease = holder.await_lease(None).await;
             holder.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
             holder.hold(lease).await;
         });
-        Self { task, record: sender, settles_at, written }
+        Self { task, record: sender, settles_at, renewed_at, written }
     }
 
     /// The record as it is now.
@@ -86,6 +89,11 @@ impl<R> Registration<R> {
         self.settles_at.borrow().filter(|&at| Instant::now() >= at).map(Instant::into_std)
     }
 
+    /// When the latest renewal that has succeeded was asked for. The lease lasts for at least [`LEASE_TIME`] from then.
+    pub fn renewed_at(&self) -> Option<std::time::Instant> {
+        self.renewed_at.borrow().map(Instant::into_std)
+    }
+
     /// Writes the entries again, as somebody has deleted or replaced them. This does not wait.
     pub fn restore(&self) {
         self.record.send_modify(|_| {});
@@ -108,6 +116,7 @@ struct Holder<R> {
     record: watch::Receiver<R>,
     entries: fn(&R) -> Vec<Entry>,
     settles_at: watch::Sender<Option<Instant>>,
+    renewed_at: watch::Sender<Option<Instant>>,
     written: watch::Sender<Written<R>>,
     /// The record of the last write, and any one other that has been tried since. Such a try may still land, until a write fences it off.
     tried: Vec<R>,
@@ -125,6 +134,7 @@ impl<R: Clone + PartialEq> Holder<R> {
             record,
             entries,
             settles_at: watch::Sender::new(settles_at),
+            renewed_at: watch::Sender::new(None),
             written: watch::Sender::new(None),
             tried: Vec::new(),
         }
@@ -132,12 +142,14 @@ impl<R: Clone + PartialEq> Holder<R> {
 
     /// Has the entries stand under the `latest` lease, which is replaced if it has lapsed.
     async fn register(&mut self, latest: &mut Option<i64>) -> Result<i64, Error> {
+        let asked_at = Instant::now();
         let (mut client, lease) = match *latest {
             Some(lease) if self.renew_once(lease).await? => (self.connection.client().await?, lease),
             _ => self.connection.grant(LEASE_TIME).await?,
         };
         *latest = Some(lease);
         self.write(&mut client, lease).await?;
+        self.renewed_at.send_replace(Some(asked_at));
         Ok(lease)
     }
 
@@ -234,10 +246,12 @@ impl<R: Clone + PartialEq> Holder<R> {
                     outcome => outcome?,
                 }
             }
+            let asked_at = Instant::now();
             self.connection.bounded(keeper.keep_alive()).await?;
             if self.connection.bounded(answers.message()).await?.is_none_or(|answer| answer.ttl() <= 0) {
                 return Err(self.connection.give_up("the lease has lapsed".to_owned()).await);
             }
+            self.renewed_at.send_replace(Some(asked_at));
         }
     }
 }

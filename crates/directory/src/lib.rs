@@ -160,6 +160,11 @@ impl Directory {
         self.put(&records::cancel_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
     }
 
+    /// The order to end a job, if there is one.
+    pub fn cancellation(&self, job: JobId) -> Result<Option<Cancellation>, Error> {
+        self.read_order(&records::cancel_key(job))
+    }
+
     /// The agent's answer: it will have killed the job when the order's grace is over.
     pub fn confirm_cancellation(&self, job: JobId, order: &Cancellation) -> Result<(), Error> {
         self.put(&records::obeyed_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
@@ -167,8 +172,11 @@ impl Directory {
 
     /// The order that the job's agent has confirmed last.
     pub fn confirmed_cancellation(&self, job: JobId) -> Result<Option<Cancellation>, Error> {
-        let key = records::obeyed_key(job);
-        Ok(records::decode(&records::entries(&self.connection.secret, &self.get(&key)?), &key))
+        self.read_order(&records::obeyed_key(job))
+    }
+
+    fn read_order(&self, key: &str) -> Result<Option<Cancellation>, Error> {
+        Ok(records::decode(&records::entries(&self.connection.secret, &self.get(key)?), key))
     }
 
     /// Lists a lender, in place of any earlier one at its address, for as long as the result lives.

@@ -10,12 +10,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use farside_wire::handshake::Role;
-use farside_wire::{LenderId, Member, Orders, control};
+use farside_wire::{JobId, LenderId, Member, Orders, Secret, control};
 use serde::{Deserialize, Serialize};
 
 use crate::caretaker::{Errand, PATIENCE, Stock};
 use crate::dial::dial;
 use crate::report::receive;
+use crate::reruns::Fate;
 use crate::state::{Absentee, State};
 
 /// The rest between a lender's calls, for each lender that there is and for at least ten.
@@ -32,8 +33,27 @@ pub(crate) enum Word {
     Orders(Orders),
     /// Some of the lenders, and whether they are the last.
     Lenders(Vec<Member>, bool),
-    /// This alone is answered otherwise: in kind.
+    /// This is answered in kind.
     Probe(control::Padding),
+    /// From a job's agent or from its rerun. This is answered with a [`Fate`].
+    Fate {
+        job: JobId,
+        replaced_by: Option<String>,
+    },
+}
+
+/// Asks a lender what it knows of a job's fate. A rerun gives its own name as `replaced_by`, and that is the answer from then on.
+pub fn exchange_fate(
+    lender: &Member,
+    secret: &Secret,
+    job: JobId,
+    replaced_by: Option<&str>,
+    timeout: Duration,
+) -> io::Result<Fate> {
+    let mut stream = dial(None, lender.id, lender.address, secret, Role::Caretaker, timeout)?;
+    stream.write_all(&control::encode(&Word::Fate { job, replaced_by: replaced_by.map(str::to_owned) }))?;
+    stream.flush()?;
+    receive(&mut stream, &mut Vec::new())
 }
 
 /// The thread ends soon after the lender.

@@ -18,6 +18,7 @@ use crate::mailbox::Mailbox;
 use crate::memory::{Pool, Region};
 use crate::pull_queue::PullQueues;
 use crate::report::{CopyReport, Counters, Report};
+use crate::reruns::ReplacedJobs;
 use crate::slowest::Slowest;
 use crate::throttle::Throttle;
 use crate::ways::Ways;
@@ -75,6 +76,7 @@ pub(crate) struct State {
     pub absentees: Mutex<BTreeMap<LenderId, Absentee>>,
     pub hearsay: Mutex<Vec<Member>>,
     pub heard_orders: Mutex<Option<Orders>>,
+    pub replaced: Mutex<ReplacedJobs>,
     pub ways: Ways,
     /// How many connections each job has open.
     pub connected: Mutex<FxHashMap<JobId, usize>>,
@@ -168,6 +170,7 @@ impl State {
             absentees: Mutex::default(),
             hearsay: Mutex::default(),
             heard_orders: Mutex::default(),
+            replaced: Mutex::default(),
             ways: Ways::default(),
             config,
         })

@@ -70,11 +70,16 @@ def replaced_jobs(stage: Stage) -> None:
                     os.kill(pid, signal.SIGSTOP)
                 stage.fault("frozen job replaced" if frozen else "busy job replaced", old.name)
                 stage.launch(nightly, Shape())
-                stage.jobs[-1].fill()
+                rerun = stage.jobs[-1]
+                if frozen:
+                    wait_until(lambda it=rerun: it.pid or "suspended" in it.errors.read_text(), "replaces", rerun.last_errors)
+                    if rerun.pid:
+                        raise Broken("replaces", "the rerun has started beside a frozen job")
             finally:
                 for pid in frozen:
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(pid, signal.SIGCONT)
+            rerun.fill()
             wait_until(old.process.poll, "replaces", lambda: "the old job has not failed")
             old.ask([])
             old.record_exit(True, ())

@@ -1,9 +1,13 @@
 //! A job that has been replaced, cancelled or forgotten does not run on, and one that lives stays listed.
 
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
-use farside_e2e::{Cluster, Run, Running, Signal, listening, signal, wait_until};
+use farside_directory::JobRecord;
+use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Run, Running, Signal, listening, signal, wait_for, wait_until};
 
+/// By then a rerun has presumed a job dead that shows no life.
+const PRESUMING_TIME: Duration = Duration::from_secs(20);
 const NIGHTLY: [&str; 3] = ["--local-memory=48MiB", "--name=nightly", "--replaces=nightly"];
 
 /// It has no far memory.
@@ -21,6 +25,37 @@ fn suspend(cluster: &Cluster, job: &Running) -> impl FnOnce() + use<> {
     move || processes.into_iter().for_each(|pid| signal(pid, Signal::CONT))
 }
 
+/// Starts a rerun, and returns once it waits for a suspended job.
+#[track_caller]
+fn waiting_rerun(cluster: &Cluster) -> Running {
+    let rerun = cluster.run(&NIGHTLY, "sh").args(["-c", "echo ready; read _; echo published"]).start();
+    wait_until("the rerun's verdict", || rerun.stderr().contains("suspended") || !rerun.stdout().is_empty());
+    assert_eq!(rerun.stdout(), "", "it has started beside the old job");
+    rerun
+}
+
+/// Puts the port of the only job's agent out of everybody's reach, as a firewall would. That agent must not reach etcd.
+fn hide_port(cluster: &Cluster) {
+    let directory = cluster.directory();
+    let job = wait_for("its lease to lapse", || directory.jobs().ok()?.lapsed.pop());
+    drop(directory.register_job(&JobRecord { agent_address: None, ..job }).unwrap());
+    wait_until("that lease to lapse too", || directory.jobs().is_ok_and(|jobs| jobs.leased.is_empty()));
+}
+
+/// Cuts just these processes off from both lenders.
+fn turn_away(cluster: &Cluster, processes: &[u32]) {
+    for lender in 0..2 {
+        cluster.proxy(lender).refuse(processes);
+        cluster.proxy(lender).hang_up();
+    }
+}
+
+/// How many calls wait to be accepted at that port.
+fn queued_calls(port: SocketAddr) -> usize {
+    let line = farside_e2e::command("ss").args(["-ltnH", "src", &port.to_string()]).success();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
 #[track_caller]
 fn assert_ends(job: Running, words: &str) {
     wait_until("the old job's end", || !job.is_running());
@@ -36,11 +71,109 @@ fn a_suspended_script_stays_listed_even_beyond_its_lenders_and_its_rerun_ends_it
     let before = cluster.status().jobs.len();
     (0..2).for_each(|lender| cluster.restart(lender));
     let after = cluster.status().jobs.len();
-    let rerun = script(&cluster, &NIGHTLY);
+    let rerun = waiting_rerun(&cluster);
     resume();
     assert_eq!((before, after), (1, 1));
     assert_ends(old, "has cancelled this job");
     rerun.finish().success();
+}
+
+#[test]
+fn a_rerun_waits_for_a_suspended_job_although_etcd_and_all_lenders_lose_their_data() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let old = script(&cluster, &NIGHTLY);
+    let (port, resume) =
+        (cluster.directory().jobs().unwrap().leased[0].agent_address.unwrap(), suspend(&cluster, &old));
+    let rerun = waiting_rerun(&cluster);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    cluster.wipe_etcd();
+    (0..2).for_each(|lender| cluster.restart(lender));
+    let calls_before = queued_calls(port);
+    std::thread::sleep(PRESUMING_TIME);
+    let (output, calls) = (rerun.stdout(), queued_calls(port));
+    resume();
+    assert_eq!(output, "", "{}", rerun.stderr());
+    // A new lender may call once. The rerun holds on to its call.
+    assert!(calls <= calls_before + 2, "{calls_before} calls have become {calls}");
+    assert_ends(old, "has cancelled this job");
+    rerun.finish().success();
+}
+
+#[test]
+fn a_rerun_waits_for_a_suspended_job_that_only_its_connections_show_until_that_is_forgotten() {
+    let cluster = Cluster::start(2, "128MiB");
+    let old = Ledger::filled(&cluster, &NIGHTLY[1..]);
+    let (id, resume) = (cluster.status().jobs.remove(0).id, suspend(&cluster, &old.process));
+    hide_port(&cluster);
+    let rerun = waiting_rerun(&cluster);
+    cluster.farside(&["cancel", "--forget", &id]).success();
+    rerun.wait_for_output("ready");
+    resume();
+    assert_ends(old.process, "this job");
+    rerun.finish().success();
+}
+
+/// A lender searches for a bridge to one that it cannot call. The queue of a stopped agent would fill up, and its job pass for dead.
+#[test]
+fn lenders_leave_no_more_calls_at_a_stopped_agent_while_another_lender_is_dead() {
+    let cluster = Cluster::start(3, "192MiB");
+    let job = Ledger::filled(&cluster, &[]);
+    let (port, resume) =
+        (cluster.directory().jobs().unwrap().leased[0].agent_address.unwrap(), suspend(&cluster, &job.process));
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.kill(0);
+    std::thread::sleep(Duration::from_secs(10));
+    let calls = queued_calls(port);
+    resume();
+    assert!(calls <= 3, "three lenders have left {calls} calls");
+}
+
+#[test]
+fn the_rerun_of_a_dead_job_starts_and_says_that_it_presumes_that() {
+    let cluster = Cluster::start(2, "64MiB");
+    let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], ONLY_ONE_AGENT]);
+    signal(cluster.agents()[0], Signal::KILL);
+    drop(old);
+    let outcome = script(&cluster, &NIGHTLY).finish();
+    assert!(outcome.stderr.contains("is presumed dead"), "{outcome:?}");
+    outcome.success();
+}
+
+#[test]
+fn a_job_without_etcd_runs_on_until_the_lenders_tell_it_of_its_rerun() {
+    let cluster = Cluster::start(2, "64MiB");
+    let ((proxy, through_proxy), directory) = (cluster.etcd_proxy(), cluster.directory());
+    let mut old = cluster.run(&[NIGHTLY[0], NIGHTLY[1], &through_proxy], "cat").start();
+    old.send_line("ready");
+    old.wait_for_output("ready");
+    proxy.set_cut(true);
+    wait_until("its lease to lapse", || directory.jobs().is_ok_and(|jobs| jobs.leased.is_empty()));
+    std::thread::sleep(Duration::from_secs(3));
+    old.send_line("still running");
+    old.wait_for_output("still running");
+    let rerun = script(&cluster, &NIGHTLY);
+    assert!(!old.is_running());
+    assert_ends(old, "has cancelled this job");
+    rerun.finish().success();
+}
+
+/// It ignores `SIGTERM`, so it would publish if that continued it.
+#[test]
+fn a_job_that_was_replaced_while_it_was_cut_off_never_runs_again() {
+    let cluster = Cluster::proxied(2, "64MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let mut old = cluster.run(&[NIGHTLY[0], NIGHTLY[1], &through_proxy], "sh");
+    let mut old = old.args(["-c", "trap '' TERM; echo ready; read _; echo published"]).start();
+    old.wait_for_output("ready");
+    proxy.set_cut(true);
+    turn_away(&cluster, &[old.pid(), cluster.agents()[0]]);
+    hide_port(&cluster);
+    let rerun = script(&cluster, &NIGHTLY).finish();
+    assert!(rerun.stderr.contains("is presumed dead"), "{rerun:?}");
+    old.send_line("");
+    std::thread::sleep(Duration::from_secs(1));
+    turn_away(&cluster, &[]);
+    assert_ends(old, "has cancelled this job");
 }
 
 #[test]
@@ -80,7 +213,7 @@ fn a_job_that_its_rerun_could_not_find_ends_although_that_is_over() {
     // A new agent is in doubt too.
     wait_until("the others to be listed", || cluster.status().jobs.len() == 2 && cluster.agents().len() == 2);
     cluster.agents().into_iter().for_each(|agent| signal(agent, Signal::KILL));
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     [other, later].into_iter().for_each(|job| _ = job.finish().success());
 }
 
@@ -159,18 +292,21 @@ fn a_step_with_a_farside_run_of_its_own_is_cancelled_too() {
 
 /// First the lenders remember it, and then only the rerun does.
 #[test]
-#[ignore = "it takes about a minute"]
+#[ignore = "it takes two minutes"]
 fn a_replaced_job_ends_when_it_wakes_although_etcd_has_lost_its_data_meanwhile() {
     for is_rerun_over in [true, false] {
-        let mut cluster = Cluster::start(2, "64MiB");
+        let mut cluster = Cluster::proxied(2, "64MiB");
         let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], "--reserve=8MiB"]);
         let resume = suspend(&cluster, &old);
+        // The rerun would wait for a job that shows any life.
+        hide_port(&cluster);
+        turn_away(&cluster, &[]);
         // Otherwise the order would wait in the agent's socket.
         cluster.etcd.kill();
         cluster.etcd.restart().unwrap();
         let mut rerun = Some(script(&cluster, &NIGHTLY));
         // Nothing shows when the lenders' watches are back.
-        std::thread::sleep(std::time::Duration::from_secs(10));
+        std::thread::sleep(Duration::from_secs(10));
         match rerun.take_if(|_| is_rerun_over) {
             Some(rerun) => _ = rerun.finish().success(),
             None => (0..2).for_each(|lender| cluster.restart(lender)),

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use farside_e2e::{
-    Cluster, Ledger, Program, Run, Running, Signal, command, root, scratch, signal, skip, tools, wait_until,
+    Cluster, Ledger, ONLY_ONE_AGENT, Program, Run, Running, Signal, command, root, scratch, signal, skip, tools,
+    wait_until,
 };
 
 fn states(cluster: &Cluster) -> String {
@@ -150,27 +151,43 @@ fn a_quota_bounds_its_owner_and_holds_up_nobody_else() {
 
 const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
 
-#[test]
-fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wakes() {
+/// Stops a job with its agent, and replaces it while another waits in the queue. `end` gets the old job, its agent and the rerun.
+fn replace_a_silent_job(end: impl FnOnce(&Running, u32, &Running)) {
     let cluster = Cluster::start(2, "160MiB");
-    let options = ["--name=nightly", "--replaces=nightly", "--reserve=100MiB"];
+    let options = ["--name=nightly", "--replaces=nightly", "--reserve=100MiB", ONLY_ONE_AGENT];
     let old = Ledger::filled(&cluster, &options);
-    let (processes, id) = ([cluster.agents()[0], old.process.pid()], cluster.status().jobs.remove(0).id);
-    processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    let (agent, id) = (cluster.agents()[0], cluster.status().jobs.remove(0).id);
+    [agent, old.process.pid()].into_iter().for_each(|pid| signal(pid, Signal::STOP));
     let _later = queued(&cluster, &["--name=later", "--reserve=100MiB"], "Silent jobs hold some of the room: nightly");
     let mut stranger = Ledger::start(&cluster, &["--owner=stranger", "--replaces=nightly"]);
     assert_ne!(stranger.ask("allocate 96"), "ok");
     stranger.process.wait_for_output(&id);
     stranger.finish().success();
 
-    let mut rerun = Ledger::filled(&cluster, &options);
+    let mut rerun = queued(&cluster, &options, "suspended");
+    end(&old.process, agent, &rerun.process);
+    rerun.run(&["allocate 96", "write"]);
+    assert!(!old.process.is_running());
     wait_until("the others to leave", || states(&cluster) == "nightly running, later waiting");
-    processes.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
-    old.process.wait_for_output("replace");
-    wait_until("the old job's end", || !old.process.is_running());
     rerun.begin("churn");
     rerun.run(&["check", "write", "check"]);
     rerun.finish().success();
+}
+
+#[test]
+fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_ends_when_it_wakes() {
+    replace_a_silent_job(|old, agent, _| {
+        [old.pid(), agent].into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        old.wait_for_output("replace");
+    });
+}
+
+#[test]
+fn a_rerun_takes_the_memory_and_the_place_of_a_silent_job_which_dies_with_its_agent() {
+    replace_a_silent_job(|old, agent, rerun| {
+        [agent, old.pid()].into_iter().for_each(|pid| signal(pid, Signal::KILL));
+        rerun.wait_for_output("is presumed dead");
+    });
 }
 
 #[test]

@@ -361,10 +361,11 @@ fn serve(
             Some((*job, listed.or(known)?))
         };
         agents = states.keys().filter_map(agent).collect();
-        lender.set_agents(agents.values().copied().collect());
-        let absent = states.iter().filter(|&(&job, &state)| state == JobState::Lapsed && !lender.is_connected(job));
-        let living =
-            calls.living(absent.filter_map(|(&job, _)| Some((job, watch.agent_address(job)?))), Instant::now());
+        let unleased = agents.iter().filter(|(job, _)| matches!(states[job], JobState::Lapsed | JobState::Unknown));
+        let living = calls.living(unleased.map(|(&job, &address)| (job, address)), Instant::now());
+        // Each further call would stay in a stopped agent's queue, and a full queue looks like a dead job's port.
+        let running = agents.iter().filter(|&(&job, _)| !calls.is_left_waiting(job));
+        lender.set_agents(running.map(|(_, &address)| address).collect());
         let holders = lender.holders();
         let jobs = states.into_iter().map(|(job, state)| {
             // Such a job would hold its lease, if it could.

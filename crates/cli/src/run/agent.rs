@@ -4,7 +4,7 @@
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](super::succession).
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Shutdown, SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,11 +28,13 @@ use super::listing::Listing;
 use super::mark::Mark;
 use super::monitoring::Port;
 use super::notebook::{Key, Notebook, Pages};
+use super::permit::Permit;
 use super::processes::{await_any, handle_of, has_ended, resume_on_news};
 use super::replacing::Vigil;
+use super::standstill::Standstill;
 use super::tree::{Audience, Locals, Tree};
 use super::watch::Watch;
-use super::{cancellation, reach, replacing};
+use super::{cancellation, fencing, reach, replacing};
 use crate::bridge::Bridge;
 use crate::transient::{is_transient, transient};
 use crate::values::show_size;
@@ -153,8 +155,11 @@ struct Agent {
     watch: Watch,
     audience: Audience,
     freer: Freer,
+    permit: Arc<Permit>,
     has_begun: Arc<AtomicBool>,
     metrics: Option<Port>,
+    /// Where the job shows that it lives.
+    port: Option<TcpListener>,
     /// What each lender has agreed to hold, if this agent has asked them.
     held: BTreeMap<LenderId, u64>,
     /// The end of `--reserve-timeout`.
@@ -180,8 +185,10 @@ impl Agent {
         Ok(Self {
             directory: Arc::new(Directory::new(request.cluster.clone(), secret.clone())?),
             freer: Freer::new(secret.clone(), notebook.clone()),
+            permit: Permit::new(request.record.id, secret.clone(), audience.clone()),
             has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
             metrics: None,
+            port: None,
             held: BTreeMap::new(),
             deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout.saturating_sub(waited)),
             is_listed: false,
@@ -204,14 +211,14 @@ impl Agent {
         let JobRecord { id, pid, .. } = self.request.record;
         self.audience.add_process(pid, Arc::clone(process));
         let locals = Locals::new(self.audience.clone(), Mark::of(id), pages, self.notebook.clone());
-        let listing = if is_successor {
+        let (listing, replaced) = if is_successor {
             // The gatekeeper keeps no copy of that, lest a reader wait for its end while the gatekeeper is stopped.
             self.audience.set_standard_error(
                 pidfd_getfd(process, 2, PidfdGetfdFlags::empty())
                     .ok()
                     .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
             );
-            self.take_over(pages)
+            (self.take_over(pages), Vec::new())
         } else {
             let standard_error = passing::receive(link)?;
             self.notebook.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
@@ -220,20 +227,36 @@ impl Agent {
             self.directory.set_deadline(self.deadline);
             self.admit(link, process).inspect_err(|_| self.withdraw())?
         };
-        if self.request.record.is_waiting {
-            self.directory.set_deadline(self.deadline);
-            self.notebook.write(Key::Admission, &self.request, &[]);
-            self.notebook.write(Key::Serving, &(), &[]);
-        }
-        let Request { record, earlier_reruns, .. } = &self.request;
-        let mut vigil = Vigil::new(listing.clone(), Arc::clone(&self.directory), earlier_reruns.clone(), is_successor);
-        let cancelled =
-            cancellation::obey(Arc::clone(&self.directory), record, self.audience.clone(), Arc::clone(&locals));
-        let tree = self.await_reservation(&listing, link, process, &mut vigil, &cancelled).and_then(|()| {
+        let (Request { record, earlier_reruns, .. }, directory, permit) =
+            (&self.request, &self.directory, &self.permit);
+        let mut vigil = Vigil::new(
+            listing.clone(),
+            Arc::clone(directory),
+            Arc::clone(permit),
+            earlier_reruns.clone(),
+            is_successor,
+        );
+        let cancelled = cancellation::obey(
+            Arc::clone(directory),
+            record,
+            self.audience.clone(),
+            Arc::clone(&locals),
+            Arc::clone(permit),
+        );
+        let has_replaced =
+            if is_successor { Ok(()) } else { self.replace(&replaced, &listing, link, process, &mut vigil) };
+        let tree = has_replaced.and_then(|()| {
+            self.await_reservation(&listing, link, process, &mut vigil, &cancelled)?;
             let settings = self.request.settings.clone();
             let door =
                 door.zip(settings.invitation.clone()).map(|(it, invitation)| Door { listener: it.into(), invitation });
-            let parts = (self.audience.clone(), locals, self.watch.clone(), self.freer.clone(), self.notebook.clone());
+            let parts = (
+                self.audience.clone(),
+                Arc::clone(&locals),
+                self.watch.clone(),
+                self.freer.clone(),
+                self.notebook.clone(),
+            );
             Tree::new(settings, (pid, Arc::clone(process)), commons, door, parts)
         });
         let mut tree = tree.inspect_err(|_| {
@@ -243,6 +266,19 @@ impl Agent {
         self.directory.set_deadline(None);
         tree.take_over(pages);
         vigil.keep(tree.commons());
+        Arc::clone(&self.permit).renew_at_lenders();
+        let standstill = Standstill {
+            permit: Arc::clone(&self.permit),
+            commons: tree.commons(),
+            first_pid: pid,
+            unreachable_timeout: self.request.settings.unreachable_timeout,
+            cancelled,
+            locals,
+            audience: self.audience.clone(),
+            watch: self.watch.clone(),
+            notebook: self.notebook.clone(),
+        };
+        standstill.enforce(pages.read(Key::Standstill));
         if is_successor {
             self.audience.say("this job's agent has ended, and another has taken its place".to_owned());
         }
@@ -253,12 +289,21 @@ impl Agent {
 
     /// Tries briefly to take a refused job off the lists, so that a retry does not find it there.
     fn withdraw(&mut self) {
-        self.metrics = None;
+        self.close_ports();
         self.directory.set_deadline(Some(Instant::now()));
         self.is_listed = self.is_listed && self.directory.announce_exit(self.request.record.id).is_err();
     }
 
-    /// Does the rest of that, once nobody waits for it.
+    /// The next job may want the one for metrics, and a rerun waits for the other to close, while this agent still waits for etcd.
+    fn close_ports(&mut self) {
+        self.metrics = None;
+        if let Some(port) = self.port.take() {
+            // This also reaches the copies that the bridge and the gatekeeper have.
+            let _ = socket2::SockRef::from(&port).shutdown(Shutdown::Read);
+        }
+    }
+
+    /// Does the rest of a withdrawal, once nobody waits for it.
     fn finish_withdrawal(&self) {
         self.audience.set_standard_error(None);
         self.directory.set_deadline(None);
@@ -267,15 +312,14 @@ impl Agent {
         }
     }
 
-    /// Checks the cluster, takes out the job's lease, and ends the jobs that it replaces.
-    fn admit(&mut self, link: &Link, process: &OwnedFd) -> Result<Listing> {
+    /// Checks the cluster, and takes out the job's lease. Also returns the jobs that it is to replace.
+    fn admit(&mut self, link: &Link, process: &OwnedFd) -> Result<(Listing, Vec<JobRecord>)> {
         self.open_metrics(self.request.record.replaces.is_some())?;
         let members = self.directory.members().map_err(cluster::with_cure)?;
         reach::check(&members, &self.request.settings.secret)?;
         self.audience.set_members(members.clone());
         self.listen(&members, None);
-        let (Request { record, settings, earlier_reruns, is_budget_pending, .. }, directory) =
-            (&mut self.request, &*self.directory);
+        let (Request { record, settings, earlier_reruns, .. }, directory) = (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));
@@ -287,12 +331,34 @@ impl Agent {
         self.is_listed = true;
         *earlier_reruns = replacing::earlier_reruns(record, directory).map_err(cluster::with_cure)?;
         replacing::add_rivals(&mut replaced, record, directory).map_err(cluster::with_cure)?;
+        Ok((listing, replaced))
+    }
+
+    /// Ends the `replaced` jobs, and takes what they had. It comes after the admission, or the next in the queue would get their memory.
+    fn replace(
+        &mut self,
+        replaced: &[JobRecord],
+        listing: &Listing,
+        link: &Link,
+        process: &OwnedFd,
+        vigil: &mut Vigil,
+    ) -> Result<()> {
         // A rerun that has been given up must not end its own retry.
         ensure!(!has_ended(process, Some(Duration::ZERO)), replacing::GONE);
-        // Only now, or the next in the queue would get the memory.
-        replacing::fence(&replaced, record, directory).map_err(cluster::with_cure)?;
-        for old in &replaced {
-            self.freer.free_heap(old.id, &members);
+        let (Request { record, settings, is_budget_pending, .. }, deadline) = (&mut self.request, self.deadline);
+        let say = |line| _ = link.send(&Verdict::Waiting(line));
+        let pause = |time| {
+            ensure!(!has_ended(process, Some(time)), replacing::GONE);
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline + fencing::ENDING_TIME) {
+                return Err(transient(
+                    "--reserve-timeout has passed in a wait for the job that this one replaces".to_owned(),
+                ));
+            }
+            vigil.check()
+        };
+        replacing::fence(replaced, record, (&self.directory, &settings.secret), pause, say)?;
+        for old in replaced {
+            self.freer.free_heap(old.id, &self.audience.members());
         }
         self.freer.wait();
         if *is_budget_pending {
@@ -303,7 +369,7 @@ impl Agent {
         if self.metrics.as_ref().is_some_and(|port| port.is_awaited) {
             say("the port of --metrics was in use. This job takes it as soon as it is free".to_owned());
         }
-        Ok(listing)
+        Ok(())
     }
 
     /// A successor's part in place of that. It waits for nobody, as the job may be running.
@@ -336,6 +402,7 @@ impl Agent {
         let open = || members.iter().find_map(|it| roll_call::listen(it.address).ok());
         let Some(port) = inherited.map(TcpListener::from).or_else(open) else { return };
         self.notebook.write(Key::Port, &(), &[port.as_fd()]);
+        self.port = port.try_clone().ok();
         self.request.record.agent_address = port.local_addr().ok().filter(|_| bridge.serve(port).is_ok());
     }
 
@@ -347,6 +414,11 @@ impl Agent {
         vigil: &mut Vigil,
         cancelled: &cancellation::Reason,
     ) -> Result<()> {
+        if self.request.record.is_waiting {
+            self.directory.set_deadline(self.deadline);
+            self.notebook.write(Key::Admission, &self.request, &[]);
+            self.notebook.write(Key::Serving, &(), &[]);
+        }
         let (size, mut last_reason) = (show_size(self.request.record.reserved_bytes), None);
         let mut waiter = Waiter::new(self.request.settings.unreachable_timeout);
         while self.request.record.is_waiting {
@@ -429,8 +501,8 @@ impl Agent {
             .load(Ordering::Relaxed)
             .then(|| self.watch.outcome().of(&self.request.record, status, host::unix_seconds()));
         self.notebook.write(Key::Ended, &entry, &[]);
-        // The next job may want the port, while this agent still waits for etcd.
-        self.metrics = None;
+        self.permit.surrender();
+        self.close_ports();
         listing.lock().end();
         self.report_end(entry);
         let _ = (mending.join(), printing.map(|printing| printing.recv()));

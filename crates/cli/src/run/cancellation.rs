@@ -14,19 +14,27 @@ use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::mark::Mark;
+use super::permit::Permit;
 use super::tree::{Audience, Locals};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const KILLING_INTERVAL: Duration = Duration::from_secs(1);
 /// For the job to say why it ends, before the signal comes.
 const NOTICE_TIME: Duration = Duration::from_millis(200);
 /// The longest that a slow etcd delays the signal.
 const CONFIRMING_TIME: Duration = Duration::from_secs(2);
 
-/// Why the job is to end, once it has been sent SIGTERM.
+/// Why the job is to end, once it has been told.
 pub type Reason = Arc<OnceLock<String>>;
 
-/// Starts a thread that ends the job, when an operator asks for that.
-pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, locals: Arc<Locals>) -> Reason {
+/// Starts a thread that ends the job, when an operator or a rerun asks for that.
+pub fn obey(
+    directory: Arc<Directory>,
+    record: &JobRecord,
+    audience: Audience,
+    locals: Arc<Locals>,
+    permit: Arc<Permit>,
+) -> Reason {
     let JobRecord { id: job, pid, .. } = *record;
     let (mut watch, reason) = (directory.watch_cancellation(job), Reason::default());
     let shared_reason = Arc::clone(&reason);
@@ -35,7 +43,8 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
         let (mut obeyed, mut kill_at) = audience.cancellation().unzip();
         while kill_at.is_none_or(|at| now() < at) {
             watch.wait(POLL_INTERVAL);
-            let Some(order) = watch.cancellation(job).filter(|order| obeyed.as_ref() != Some(order)) else { continue };
+            let order = permit.revocation().cloned().or_else(|| watch.cancellation(job));
+            let Some(order) = order.filter(|order| obeyed.as_ref() != Some(order)) else { continue };
             audience.note_cancellation(order.clone(), kill_at.unwrap_or(now().saturating_add(order.grace)));
             confirm(&directory, job, &order);
             if kill_at.is_none() {
@@ -47,7 +56,10 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
                     audience.say(line.clone());
                     thread::sleep(NOTICE_TIME);
                 }
-                signal(Signal::TERM);
+                // That would continue a job which stands still, and its rerun may have started.
+                if permit.is_valid() || !order.grace.is_zero() {
+                    signal(Signal::TERM);
+                }
                 let _ = reason.set(line);
             }
             // A later order may be more urgent.
@@ -59,7 +71,7 @@ pub fn obey(directory: Arc<Directory>, record: &JobRecord, audience: Audience, l
         loop {
             signal(Signal::KILL);
             audience.tell_all(&Event::Kill);
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(KILLING_INTERVAL);
             obeyed.iter().for_each(|order| pass_on(&directory, job, pid, order));
         }
     });

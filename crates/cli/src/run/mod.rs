@@ -10,6 +10,7 @@ mod cancellation;
 mod cores;
 mod deputy;
 mod detached;
+mod fencing;
 mod freeing;
 pub mod gate;
 pub mod guardian;
@@ -18,10 +19,12 @@ mod listing;
 pub mod mark;
 mod monitoring;
 mod notebook;
+mod permit;
 pub mod processes;
 pub mod program;
 mod reach;
 mod replacing;
+mod standstill;
 pub mod stats_file;
 mod succession;
 mod tree;
@@ -90,7 +93,7 @@ pub struct Options {
     /// What `farside status` and `farside cancel` call the job [default: the program's name]
     #[arg(long, value_parser = whole_name)]
     name: Option<String>,
-    /// End your job of this name or id, dead or alive, and take its memory and its place in the queue. There need be none
+    /// End your job of this name or id, dead or alive, and take its memory and its place in the queue. There need be none. This job waits while that one shows life
     #[arg(long, value_name = "NAME", value_parser = whole_name)]
     replaces: Option<String>,
     /// Whose job it is, and so whose quota it counts towards [default: the user]

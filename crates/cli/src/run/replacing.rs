@@ -1,6 +1,7 @@
 //! `farside run --replaces`: a rerun ends the job that it stands for, and takes its memory and its place in the queue.
 //!
-//! Only the caller can know that a job is dead, since a lease outlasts its machine. So a job that lives is ended all the same.
+//! Only the caller can know that a job is dead, since a lease outlasts its machine. So a job that lives is ended all the same,
+//! and the rerun [waits for that](super::fencing).
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -11,16 +12,18 @@ use farside_directory::{Cancellation, Directory, Error, JobRecord, Jobs, LEASE_T
 use farside_launch::Commons;
 use farside_wire::{JobId, Member, Secret};
 
+use super::fencing::Fence;
 use super::listing::Listing;
+use super::permit::Permit;
 use super::processes::has_ended;
 use super::reach;
 use crate::{cluster, jobs};
 
-/// How long a rerun waits for a job that may be alive to end, before it takes its memory.
-const ENDING_TIME: Duration = Duration::from_secs(2);
 const VIGIL_PERIOD: Duration = Duration::from_millis(250);
 /// The longest that a silent lender delays a rerun.
 const WITNESS_TIME: Duration = Duration::from_secs(1);
+/// The longest that a silent lender delays a permit from etcd. A job that has just woken then need not be stopped.
+const SECOND_OPINION_TIME: Duration = Duration::from_millis(500);
 /// The pause between two looks for an unlisted job doubles, up to this.
 const LONGEST_PAUSE: Duration = VIGIL_PERIOD.saturating_mul(8);
 
@@ -28,7 +31,7 @@ pub const GONE: &str = "the job ended while it waited";
 
 /// Waits for etcd to list the jobs that lenders know, since any of those may be the one to replace. `process` is the rerun's.
 ///
-/// One that is connected may be running, and is awaited without a limit. Any other is dead or cut off, and ends by its [`Vigil`].
+/// One that is connected may be running, and is awaited without a limit. Any other is dead, or cut off and standing still.
 pub fn await_entries(
     members: &[Member],
     directory: &Directory,
@@ -107,16 +110,18 @@ fn canceller(new: &JobRecord) -> String {
     format!("`farside run --replaces` on {}", new.host)
 }
 
-/// Has their agents end the `old` jobs, now or whenever they run again, and then has the lenders refuse them.
-pub fn fence(old: &[JobRecord], new: &JobRecord, directory: &Directory) -> Result<(), Error> {
+/// Ends the `old` jobs, and [waits](Fence::wait) until none of them can run any more.
+pub fn fence(
+    old: &[JobRecord],
+    new: &JobRecord,
+    (directory, secret): (&Directory, &Secret),
+    mut pause: impl FnMut(Duration) -> anyhow::Result<()>,
+    say: impl Fn(String),
+) -> anyhow::Result<()> {
     let order = Cancellation { by: canceller(new), grace: Duration::ZERO };
-    old.iter().try_for_each(|job| directory.cancel_job(job.id, &order))?;
-    let deadline = Instant::now() + ENDING_TIME;
-    for job in old {
-        while Instant::now() < deadline && directory.jobs()?.leased.iter().any(|it| it.id == job.id) {
-            std::thread::sleep(ENDING_TIME / 20);
-        }
-        directory.announce_exit(job.id)?;
+    let fences = old.iter().map(|job| Fence::raise(job, &order, directory, secret));
+    for fence in fences.collect::<Result<Vec<_>, _>>().map_err(cluster::with_cure)? {
+        fence.wait(&mut pause, &say)?;
     }
     Ok(())
 }
@@ -127,10 +132,11 @@ pub fn earlier_reruns(job: &JobRecord, directory: &Directory) -> Result<Vec<JobI
 }
 
 /// A job that has been suspended or cut off may have been missing from the list, or have slept through an order. So it finds out
-/// for itself what has become of it.
+/// for itself what has become of it, and renews its [`Permit`] while that is nothing.
 pub struct Vigil {
     listing: Listing,
     directory: Arc<Directory>,
+    permit: Arc<Permit>,
     earlier_reruns: Vec<JobId>,
     checked_at: Instant,
     is_in_doubt: bool,
@@ -147,8 +153,16 @@ const FORGOTTEN: &str =
     "this job was given up for dead while it was silent, and the lenders have taken its memory back";
 
 impl Vigil {
-    pub fn new(listing: Listing, directory: Arc<Directory>, earlier_reruns: Vec<JobId>, is_in_doubt: bool) -> Self {
-        Self { listing, directory, earlier_reruns, checked_at: Instant::now(), is_in_doubt }
+    pub fn new(
+        listing: Listing,
+        directory: Arc<Directory>,
+        permit: Arc<Permit>,
+        earlier_reruns: Vec<JobId>,
+        is_in_doubt: bool,
+    ) -> Self {
+        let vigil = Self { listing, directory, permit, earlier_reruns, checked_at: Instant::now(), is_in_doubt };
+        vigil.renew_by_lease();
+        vigil
     }
 
     /// Whether the job has been out of touch, and etcd has not answered since.
@@ -156,7 +170,7 @@ impl Vigil {
         self.is_in_doubt
     }
 
-    /// For a job in the queue: fails if it is not to start.
+    /// For a job that waits: fails if it is not to start.
     pub fn check(&mut self) -> anyhow::Result<()> {
         match self.look() {
             Some(Fate::Replaced(by)) => anyhow::bail!("{by} has cancelled this job"),
@@ -167,15 +181,12 @@ impl Vigil {
 
     /// For a job that runs: starts a thread that ends it, if it is not to go on.
     pub fn keep(mut self, commons: &'static Commons) {
-        let job = self.listing.record().id;
         std::thread::spawn(move || {
-            loop {
-                // A job that has ended posts the notice of its exit itself.
-                match self.look().filter(|_| !commons.is_closed()) {
-                    Some(Fate::Replaced(by)) => {
-                        let order = Cancellation { by, grace: Duration::ZERO };
-                        self.is_in_doubt = self.directory.cancel_job(job, &order).is_err();
-                    }
+            while !self.permit.is_surrendered() {
+                match self.look() {
+                    Some(Fate::Replaced(by)) => return self.permit.revoke(by),
+                    // A job that has ended posts the notice of its exit itself.
+                    Some(Fate::Forgotten) if commons.is_closed() => {}
                     Some(Fate::Forgotten) => _ = commons.ending.decide(EXIT_UNREACHABLE, FORGOTTEN),
                     None => {}
                 }
@@ -187,9 +198,28 @@ impl Vigil {
     fn look(&mut self) -> Option<Fate> {
         let has_slept = std::mem::replace(&mut self.checked_at, Instant::now()).elapsed() >= LEASE_TIME / 2;
         self.is_in_doubt |= has_slept || !self.listing.lock().is_settled();
-        let fate = self.is_in_doubt.then(|| self.fate())?;
-        self.is_in_doubt = fate.is_err();
-        fate.ok()?
+        if !self.is_in_doubt {
+            self.renew_by_lease();
+            return None;
+        }
+        if let Some(fate) = self.fate().ok()? {
+            return Some(fate);
+        }
+        // A rerun may have come and gone meanwhile, and etcd may have lost its data since.
+        if !self.permit.is_valid() {
+            self.permit.ask_lenders(SECOND_OPINION_TIME);
+        }
+        self.permit.renew(self.checked_at);
+        self.is_in_doubt = false;
+        self.permit.revocation().map(|order| Fate::Replaced(order.by.clone()))
+    }
+
+    /// No rerun starts while the job holds its lease. But one may have, before a new lease or a new agent.
+    fn renew_by_lease(&self) {
+        let listing = self.listing.lock();
+        if let Some(renewed_at) = listing.renewed_at().filter(|_| listing.is_settled() && !self.is_in_doubt) {
+            self.permit.renew(renewed_at);
+        }
     }
 
     fn fate(&self) -> Result<Option<Fate>, Error> {
@@ -204,6 +234,10 @@ impl Vigil {
         {
             // A full etcd must not keep the job from its fate.
             let _ = self.directory.note_rerun(&own);
+        }
+        // A rival that started at the same time has left no note that counts.
+        if let Some(order) = self.directory.cancellation(own.id)?.filter(|order| order.grace.is_zero()) {
+            return Ok(Some(Fate::Replaced(order.by)));
         }
         let reruns = [self.directory.reruns(&own.name)?, self.directory.reruns(&own.id.to_string())?].concat();
         // An etcd that is restored from a backup brings old reruns back. Only the clocks tell those.

@@ -169,7 +169,7 @@ impl Audience {
     }
 
     /// Does nothing if that process has ended.
-    pub(super) fn signal(&self, pid: u32, signal: Signal) {
+    pub fn signal(&self, pid: u32, signal: Signal) {
         self.state().processes.get(&pid).map(|process| pidfd_send_signal(process, signal));
     }
 }

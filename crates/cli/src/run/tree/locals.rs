@@ -135,6 +135,11 @@ impl Locals {
         }
     }
 
+    /// All the job's processes that a signal of ours could end.
+    pub fn living(&self) -> Vec<u32> {
+        self.all().into_iter().filter(|&pid| can_be_ended(pid)).collect()
+    }
+
     /// Whether any is left that a signal of ours could end.
     pub(super) fn are_left(&self) -> bool {
         self.find_with_orphans().into_iter().any(can_be_ended)

@@ -11,7 +11,7 @@ mod stacks;
 pub mod stopping;
 mod thrashing;
 mod threads;
-mod tracing;
+pub mod tracing;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use farside_launch::{Event, Findings, Hold, LineStats, Link, Report, Stats};
+use farside_launch::{Cost, Event, Findings, Hold, LineStats, Link, Report, Stats};
 use farside_wire::Outlook;
 
 use super::notebook::{Key, Notebook, Pages};
@@ -34,6 +34,8 @@ const NOTING_PERIOD: Duration = Duration::from_secs(1);
 const STOP_PERIOD: Duration = Duration::from_millis(200);
 /// How long a scrape waits for the job's figures.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stall counts once it has lasted this long, and is over when no report has shown it for as long.
+const STALL_TIME: Duration = REPORT_PERIOD.saturating_mul(4);
 const MOST_WAITING_SCRAPES: usize = 8;
 const GIVING_UP: &str =
     "this job has thrashed for longer than --max-thrashing, and ends here. Try it with more --local-memory";
@@ -66,6 +68,8 @@ struct State {
     findings: Findings,
     /// Thrashing has been counted up to here.
     thrashed_until: Option<Instant>,
+    /// The first and the last of the latest run of reports in which a program has waited for far memory and moved none.
+    stall: Option<(Instant, Instant)>,
 }
 
 impl State {
@@ -74,6 +78,11 @@ impl State {
         if self.watched.get(&0).is_some_and(|first| std::ptr::eq(&*first.link, link)) {
             self.findings.lines.clone_from(&findings.lines);
         }
+    }
+
+    fn note_stall(&mut self) {
+        let current = self.stall.filter(|(_, last)| last.elapsed() < STALL_TIME);
+        self.stall = Some((current.map_or_else(Instant::now, |(first, _)| first), Instant::now()));
     }
 
     /// Notes that a program has thrashed for the last `seconds`. Time in which several have counts once.
@@ -127,6 +136,12 @@ impl Watch {
     pub fn outcome(&self) -> Outcome {
         let state = self.state();
         state.outcome.with_peaks(&state.children.sum())
+    }
+
+    /// Since when a program has been waiting for lenders that are away, if one is.
+    pub fn stalled_since(&self) -> Option<Instant> {
+        let (first, last) = self.state().stall?;
+        (last.elapsed() < STALL_TIME && last - first >= STALL_TIME).then_some(first)
     }
 
     /// Notes what all the job's processes have together.
@@ -216,6 +231,9 @@ fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message
                 }
                 let was_final = analyst.findings.are_final;
                 let thrashed = analyst.study(&report).inspect(|&seconds| watch.state().count_thrashing(seconds));
+                if analyst.is_stalled {
+                    watch.state().note_stall();
+                }
                 let thrashing_seconds = watch.state().outcome.thrashing_seconds;
                 analyst.findings.thrashing_seconds = thrashing_seconds;
                 if let Some(notice) = analyst.detector.notice().filter(|_| report.exit_status.is_none()) {
@@ -258,16 +276,26 @@ struct Analyst {
     elapsed_seconds: f64,
     /// What it has fetched and written.
     moved_bytes: u64,
+    /// Since the report before the last it has mostly waited for far memory, and moved none.
+    is_stalled: bool,
 }
 
 impl Analyst {
     fn new(pid: u32, keeps_lines: bool) -> Self {
-        let (detector, findings, elapsed_seconds, moved_bytes) = Default::default();
         let mut program = Program::new(pid);
         if keeps_lines {
             program.expect_changes();
         }
-        Self { program, threads: Threads::new(pid), detector, findings, keeps_lines, elapsed_seconds, moved_bytes }
+        Self {
+            program,
+            threads: Threads::new(pid),
+            detector: Detector::default(),
+            findings: Findings::default(),
+            keeps_lines,
+            elapsed_seconds: 0.0,
+            moved_bytes: 0,
+            is_stalled: false,
+        }
     }
 
     /// Adds its findings to a child's own figures. Thrashing is counted for the whole job.
@@ -299,6 +327,8 @@ impl Analyst {
             }
         }
         let wall_seconds = period.wall_seconds;
+        let waited_ns = [Cost::FaultTime, Cost::MissTime, Cost::WaitTime].map(|cost| period.costs[cost]).iter().sum();
+        self.is_stalled = !has_moved_data && seconds(waited_ns) > wall_seconds / 2.0;
         self.findings.program_seconds += period.program_seconds;
         self.findings.are_final |= exit_status.is_some();
         // One that waits and moves nothing waits for lenders that are away, and more local memory would not help it.

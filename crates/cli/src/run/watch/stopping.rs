@@ -77,6 +77,7 @@ fn complete(pid: u32) {
     }
 }
 
-fn state(pid: u32, id: c_int) -> Option<u8> {
+/// A thread's state, as `ps` shows it.
+pub fn state(pid: u32, id: c_int) -> Option<u8> {
     thread_file(pid, id, "stat").rsplit(|&byte| byte == b')').next()?.get(1).copied()
 }

@@ -1,0 +1,39 @@
+//! A lender tells a job which cannot read the directory whether a rerun has replaced it. The rerun tells the lender.
+
+use std::collections::VecDeque;
+
+use farside_wire::JobId;
+use serde::{Deserialize, Serialize};
+
+/// More than a large cluster replaces while one job is cut off. A job that is forgotten here has no account either.
+const MAX_REPLACED_JOBS: usize = 1024;
+
+/// What a lender knows of a job's fate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// The text names the rerun.
+    Replaced(String),
+    /// The job has an account here. So it has stayed listed, and a rerun would have found it.
+    Kept,
+    /// The lender has no account of the job, and has heard of no rerun.
+    Unknown,
+}
+
+/// The latest jobs that were replaced, each with the name of its rerun.
+#[derive(Default)]
+pub(crate) struct ReplacedJobs(VecDeque<(JobId, String)>);
+
+impl ReplacedJobs {
+    pub fn insert(&mut self, job: JobId, by: String) {
+        self.0.truncate(MAX_REPLACED_JOBS - 1);
+        self.0.push_front((job, by));
+    }
+
+    pub fn fate(&self, job: JobId, has_account: bool) -> Fate {
+        match self.0.iter().find(|(replaced, _)| *replaced == job) {
+            Some((_, by)) => Fate::Replaced(by.clone()),
+            None if has_account => Fate::Kept,
+            None => Fate::Unknown,
+        }
+    }
+}
