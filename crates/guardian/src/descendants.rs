@@ -108,7 +108,8 @@ impl Guardian {
                 }
                 Ok(_) if one.is_served => {}
                 Ok((Message::DeviceWanted, _)) => {
-                    answer(socket, &Message::Done, self.device.as_ref().map(AsFd::as_fd))?
+                    let device = self.device.as_ref().filter(|_| !one.is_estranged);
+                    answer(socket, &Message::Done, device.map(AsFd::as_fd))?;
                 }
                 Ok((Message::Userfault, file)) => one.userfault = Some(Userfault(keep(file)?)),
                 Ok((Message::Window, file)) if is_first => one.snapshot.borrow_mut().window = keep(file).ok(),
@@ -123,7 +124,7 @@ impl Guardian {
                     let lifeline = Some(self.lifeline.1.as_fd());
                     if may_park {
                         answer(socket, &Message::Done, lifeline)?;
-                        // This is never read. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
+                        // This waits there unread. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
                         userfault.0.with(|userfault| answer(socket, &Message::Userfault, Some(userfault)))??;
                         let alarm = process_id.and_then(|id| self.alarm.for_child(id));
                         alarm.into_iter().for_each(|alarm| _ = answer(socket, &Message::Done, Some(alarm.as_fd())));

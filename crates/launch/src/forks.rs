@@ -79,7 +79,7 @@ pub enum Message {
     Ready(Option<Pid>),
     /// The child cannot be served, because of this `errno`.
     Failed(c_int),
-    /// The child has become another user. Whatever it or its descendants do from now on ends only themselves.
+    /// The child has become another user. Whatever it or its descendants do from now on ends only themselves, and they get no loan.
     Estranged,
     /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been, or `Failed` why not.
     Sync,

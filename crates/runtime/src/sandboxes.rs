@@ -71,7 +71,7 @@ const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
 type DoWithout = fn();
 
 /// The calls that filters often forbid, with arguments that do nothing but look like ours, and how the runtime does without each.
-const DISPENSABLE: [(c_long, &[c_int], DoWithout); 11] = [
+const DISPENSABLE: [(c_long, &[c_int], DoWithout); 12] = [
     (libc::SYS_process_vm_readv, &[], farside_shelter::stop_peeking),
     (libc::SYS_mbind, &[], farside_cache::do_without_mbind),
     (libc::SYS_kill, &[c_int::MAX, SIGSETXID], crate::halting::do_without_kill),
@@ -79,6 +79,7 @@ const DISPENSABLE: [(c_long, &[c_int], DoWithout); 11] = [
     (libc::SYS_rt_sigaction, &[SIGSETXID, 1], || {
         _ = (crate::halting::do_without_sigaction(), crate::ids::stop_following())
     }),
+    (libc::SYS_io_setup, &[], crate::fork::do_without_aio),
     (libc::SYS_capget, &[], crate::ids::stop_following),
     (libc::SYS_capset, &[], crate::ids::stop_following),
     (libc::SYS_prctl, &[], crate::ids::stop_following),

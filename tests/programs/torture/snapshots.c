@@ -1,5 +1,6 @@
 // A forked child keeps its snapshot, whatever it and its parent do afterwards.
 #include "torture.h"
+#include "../nobody.h"
 #include "../slow_exit.h"
 
 #include <alloca.h>
@@ -22,7 +23,6 @@
 #define BYTES (8 * MIB)
 // More than the budget of these cases.
 #define LARGE (64 * MIB)
-#define NOBODY 65534
 
 // A child that waits to be told to go on.
 typedef struct {
@@ -330,7 +330,7 @@ CASE(child_has_no_thread_or_file_of_ours) {
     uint8_t *data = evicted(1);
     pid_t child = fork();
     if (!child) {
-        CHECK(getuid() || (!setgroups(0, NULL) && !setgid(NOBODY) && !setuid(NOBODY) && !prctl(PR_SET_DUMPABLE, 1)));
+        CHECK(getuid() || (!setgroups(0, NULL) && !setgid(NOBODY) && !become_nobody_who_may_fork() && !prctl(PR_SET_DUMPABLE, 1)));
         for (int generation = 0; generation < 2; generation++) {
             CHECK(count_entries("/proc/self/task") == 1 && is_filled(data, BYTES, 1));
             DIR *files = opendir("/proc/self/fd");

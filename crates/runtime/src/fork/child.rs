@@ -20,6 +20,7 @@ use linux_raw_sys::general::{UFFD_FEATURE_EVENT_REMAP, UFFD_FEATURE_EVENT_REMOVE
 use rustix::fs::MemfdFlags;
 use rustix::process::Resource;
 
+use super::estrangement;
 use super::filters::{FORBIDS_USERFAULTFD, FORBIDS_WINDOW};
 
 pub(crate) const WINDOW_NAME: &CStr = c"farside-window";
@@ -28,21 +29,24 @@ pub(crate) const WINDOW_NAME: &CStr = c"farside-window";
 const MOST_PIECES: usize = 16 << 10;
 
 /// Returns once the guardian serves this process. A later descendant has inherited its window, and the guardian knows where that is.
-pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) -> io::Result<()> {
+/// Says whether the guardian parks a copy of the userfaultfd in the socket.
+pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) -> io::Result<bool> {
     if is_jobs_child {
         describe_memory(cache, socket)?;
     }
     let borrow_device = || Message::DeviceWanted.send(socket, None).ok().and(Message::receive(socket).ok())?.1;
+    let device = || if estrangement::is_estranged() { Userfault::device() } else { borrow_device() };
     let events = UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_UNMAP;
-    let userfault = Userfault::open_with(events, !FORBIDS_USERFAULTFD.load(Relaxed), borrow_device)?;
+    let userfault = Userfault::open_with(events, !FORBIDS_USERFAULTFD.load(Relaxed), device)?;
     Message::Userfault.send(socket, Some(userfault.as_fd()))?;
     Message::Ready(None).send(socket, None)?;
     let (answer, lifeline) = Message::receive(socket)?;
     farside_gate::entrust_child(userfault.as_fd(), lifeline.ok_or(rustix::io::Errno::MFILE)?.as_fd())?;
-    if matches!(answer, Message::KeepUserfault) {
+    let is_parked = !matches!(answer, Message::KeepUserfault);
+    if !is_parked {
         std::mem::forget(userfault);
     }
-    Ok(())
+    Ok(is_parked)
 }
 
 /// Only a userfaultfd keeps the kernel from filling missing pages with zeros to make a huge one, and a new child has none yet. Its own children inherit the advice.

@@ -1,7 +1,7 @@
 //! A forked process's connections to the job's guardian: one for each ancestor whose heap it has inherited.
 
 use std::os::fd::{BorrowedFd, FromRawFd, IntoRawFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use super::spares;
 use crate::job::{JOB, Job, MOST_GENERATIONS};
@@ -17,6 +17,8 @@ pub(super) struct Connection {
     owner: AtomicU32,
     /// During a fork: the child's end of its own.
     childs: AtomicI32,
+    /// The next message on the socket has a copy of this process's userfaultfd.
+    pub has_parked_userfault: AtomicBool,
 }
 
 /// The processes whose heaps this one has, the youngest first.
@@ -36,6 +38,7 @@ impl Connection {
             inode: AtomicU64::new(0),
             owner: AtomicU32::new(0),
             childs: AtomicI32::new(-1),
+            has_parked_userfault: AtomicBool::new(false),
         }
     }
 

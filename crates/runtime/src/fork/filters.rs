@@ -28,6 +28,7 @@ pub(super) static FORBIDS_WINDOW: AtomicBool = AtomicBool::new(false);
 /// The device can make a userfaultfd too.
 pub(super) static FORBIDS_USERFAULTFD: AtomicBool = AtomicBool::new(false);
 pub(super) static FORBIDS_PTRACER: AtomicBool = AtomicBool::new(false);
+static FORBIDS_AIO: AtomicBool = AtomicBool::new(false);
 static FORBIDDEN_NEED: OnceLock<&str> = OnceLock::new();
 
 /// Call it before this process sets a filter.
@@ -38,12 +39,23 @@ pub(crate) fn expect_filter(kills_with: impl Fn(c_long, &[c_int]) -> bool) {
     FORBIDS_WINDOW.fetch_or(FOR_WINDOW.into_iter().any(&kills), Relaxed);
     FORBIDS_USERFAULTFD.fetch_or(kills(libc::SYS_userfaultfd), Relaxed);
     FORBIDS_PTRACER.fetch_or(kills_with(libc::SYS_prctl, &[libc::PR_SET_PTRACER]), Relaxed);
+    FORBIDS_AIO.fetch_or(kills(libc::SYS_io_setup) || kills(libc::SYS_io_submit), Relaxed);
     NEEDED.into_iter().find(|&(_, number)| kills(number)).map(|(name, _)| FORBIDDEN_NEED.set(name));
 }
 
 /// For a process whose seccomp filter forbids `PR_SET_PTRACER`.
 pub(crate) fn do_without_ptracer() {
     FORBIDS_PTRACER.store(true, Relaxed);
+}
+
+/// For a process whose seccomp filter forbids asynchronous I/O.
+pub(crate) fn do_without_aio() {
+    FORBIDS_AIO.store(true, Relaxed);
+}
+
+/// Whether this process may receive a file from the guardian, and begin asynchronous I/O on it.
+pub(super) fn may_use_aio() -> bool {
+    check().is_ok() && !FORBIDS_SYNC.load(Relaxed) && !FORBIDS_AIO.load(Relaxed)
 }
 
 /// Fails if a child could not be served.

@@ -9,6 +9,7 @@
 mod child;
 mod connection;
 mod copies;
+mod estrangement;
 mod filters;
 mod guardian;
 mod handlers;
@@ -42,7 +43,7 @@ use crate::{descriptors, diversion};
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use copies::{map_code, refuse_unserved_copies};
-pub(crate) use filters::{do_without_ptracer, expect_filter};
+pub(crate) use filters::{do_without_aio, do_without_ptracer, expect_filter};
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;
@@ -59,6 +60,8 @@ static TURN: Mutex<()> = Mutex::new(());
 
 /// A fork that the kernel has not finished.
 struct Forking {
+    /// This process is [estranged](estrangement), and its child could not be served.
+    is_refused: bool,
     /// Why the child has no connection for this process's own heap.
     failure: Option<io::Error>,
     /// If the connection needed it.
@@ -122,9 +125,14 @@ fn watch_copies() {
 extern "C" fn fork_and_serve() -> pid_t {
     // SAFETY: that is the function that was called.
     let fork = || unsafe { diversion::wrapped() };
-    let Some(prepared) = FORKING.take() else { return around(0, fork) };
+    let Some(prepared) = FORKING.take() else { return around(0, refuse, fork) };
     FORKING.set(Some(prepared));
-    complete(0, fork)
+    complete(0, refuse, fork)
+}
+
+fn refuse() -> pid_t {
+    glibc::set_errno(libc::EPERM);
+    -1
 }
 
 /// Keeps signals waiting during the forks of a profiling run. `fork` holds all of the allocator's locks, and the profiler
@@ -178,15 +186,15 @@ fn socket_to_guardian() -> Option<BorrowedFd<'static>> {
     guardian::get().map(|it| it.socket.as_fd()).or_else(|| connection::servers().find_map(|(_, it)| it.socket()))
 }
 
-/// Call it in a forked child that has just become another user. It gives up all that lets it change or end the job.
+/// Call it in a forked child that has just become another user.
 pub(crate) fn estrange() {
     // The child of a `vfork` would do that to its parent.
-    if FORKED.load(Relaxed) == std::process::id() {
-        farside_shelter::unshare_ending();
-        connection::lineage().for_each(|job| _ = job.place.commons.let_go());
-        connection::servers()
-            .filter_map(|(_, it)| it.socket())
-            .for_each(|socket| _ = Message::Estranged.send(socket, None));
+    if FORKED.load(Relaxed) != std::process::id() {
+        return;
+    }
+    match filters::may_use_aio() {
+        true => between_forks(|| with_spare_descriptors(estrangement::begin)),
+        false => estrangement::begin(),
     }
 }
 
@@ -303,11 +311,7 @@ fn prepare() {
         let stack = [here - PAGE_BYTES, here, here + PAGE_BYTES].map(keep_writable);
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let mut room = None;
-        for (ancestor, connection) in connection::servers() {
-            let announced = new_connection(&mut room).and_then(|pair| announce_grandchild(pair, connection));
-            connection.keep_childs(announced.unwrap_or_else(|_| raise_alarm(ancestor)));
-            farside_cache::set_inherited(true);
-        }
+        let is_refused = !announce_to_guardian(&mut room);
         if Mode::get() == Mode::Far {
             lighten(job);
             job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
@@ -318,6 +322,7 @@ fn prepare() {
         }
         let (_ranges, withheld) = (local_ranges::hold(), Withheld::hold());
         FORKING.set(Some(ManuallyDrop::new(Forking {
+            is_refused,
             failure: None,
             room,
             stack,
@@ -327,6 +332,24 @@ fn prepare() {
             _signals: signals,
         })));
     });
+}
+
+/// Gives the coming child a connection for each heap that is served to this process. If that fails the job ends, but an
+/// [estranged](estrangement) process has no power over the job. Its fork has to fail, and this returns false.
+fn announce_to_guardian(room: &mut Option<Room>) -> bool {
+    for (ancestor, connection) in connection::servers() {
+        match new_connection(room).and_then(|pair| announce_grandchild(pair, connection)) {
+            Ok(socket) => connection.keep_childs(socket),
+            Err(_) if estrangement::is_estranged() => return false,
+            Err(_) => raise_alarm(ancestor),
+        }
+        farside_cache::set_inherited(true);
+    }
+    if estrangement::is_estranged() && is_served() {
+        room.get_or_insert_with(Room::make);
+        return estrangement::has_own_right();
+    }
+    true
 }
 
 /// What a child inherits stays local for as long as any of its siblings holds it. So a heap that has so far fitted begins to
@@ -351,6 +374,11 @@ fn lighten(job: &Job) {
 fn hand_over() {
     Thread::current().inside(|| {
         let Some(mut forking) = FORKING.take() else { return };
+        // Only a handler of the C library's comes here then, and that cannot make the fork fail.
+        if let Some((ancestor, _)) = connection::servers().next().filter(|_| forking.is_refused) {
+            say(estrangement::REFUSAL);
+            raise_alarm(ancestor);
+        }
         if let (Mode::Far, Some(job)) = (Mode::get(), JOB.get())
             && job.cache.forks.freeze()
         {
@@ -391,6 +419,15 @@ fn announce_grandchild((childs_end, guardians_end): (OwnedFd, OwnedFd), own: &Co
     Ok(childs_end)
 }
 
+fn is_refused() -> bool {
+    Thread::current().inside(|| {
+        let forking = FORKING.take();
+        let is_refused = forking.as_ref().is_some_and(|forking| forking.is_refused);
+        FORKING.set(forking);
+        is_refused
+    })
+}
+
 fn take_forking() -> Option<Forking> {
     FORKING.take().map(ManuallyDrop::into_inner)
 }
@@ -422,7 +459,7 @@ fn in_parent() {
 fn in_child() {
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
-        let (Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack }), Some(job)) =
+        let (Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack, .. }), Some(job)) =
             (take_forking(), JOB.get())
         else {
             return;
@@ -459,9 +496,9 @@ fn in_child() {
 
 fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
     let socket = if farside_shelter::holds(socket.as_raw_fd()) { socket } else { farside_shelter::shelter(socket) };
-    let connected =
-        child::connect(job.cache, socket.as_fd(), is_jobs_child).and_then(|()| Ok(rustix::fs::fstat(&socket)?));
-    let status = connected.unwrap_or_else(|error| {
+    let connected = child::connect(job.cache, socket.as_fd(), is_jobs_child)
+        .and_then(|is_parked| Ok((is_parked, rustix::fs::fstat(&socket)?)));
+    let (is_parked, status) = connected.unwrap_or_else(|error| {
         // If this fails, the guardian has gone.
         let _ = Message::Failed(error.raw_os_error().unwrap_or(libc::EINVAL)).send(&socket, None);
         // The job must not see this child end.
@@ -470,16 +507,22 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
     });
     farside_cache::set_inherited(false);
     Connection::to(job).set(socket, status.st_ino);
+    Connection::to(job).has_parked_userfault.store(is_parked, Relaxed);
 }
 
 /// Makes a fork that the C library does not announce to its handlers. `fork` returns `in_the_child` there.
-fn around<T: PartialEq>(in_the_child: T, fork: impl FnOnce() -> T) -> T {
+fn around<T: PartialEq>(in_the_child: T, refuse: fn() -> T, fork: impl FnOnce() -> T) -> T {
     prepare();
-    complete(in_the_child, fork)
+    complete(in_the_child, refuse, fork)
 }
 
-/// Makes a fork that has been prepared.
-fn complete<T: PartialEq>(in_the_child: T, fork: impl FnOnce() -> T) -> T {
+/// Makes a fork that has been prepared, or else has `refuse` say that it has failed with `EPERM`.
+fn complete<T: PartialEq>(in_the_child: T, refuse: fn() -> T, fork: impl FnOnce() -> T) -> T {
+    if is_refused() {
+        in_parent();
+        Thread::current().inside(|| say(estrangement::REFUSAL));
+        return refuse();
+    }
     hand_over();
     let result = fork();
     if result == in_the_child {
@@ -496,7 +539,7 @@ unsafe extern "C" fn _Fork() -> pid_t {
     let fork = unsafe { glibc::next!(c"_Fork" as unsafe extern "C" fn() -> pid_t) };
     // SAFETY: the caller's contract is passed on.
     let fork = || unsafe { fork() };
-    if IS_DIVERTED.load(Relaxed) { fork() } else { around(0, fork) }
+    if IS_DIVERTED.load(Relaxed) { fork() } else { around(0, refuse, fork) }
 }
 
 /// The last three arguments are optional, and are not looked at unless `flags` say so.
@@ -550,7 +593,7 @@ pub(crate) fn by_system_call(
         return Err(libc::EINVAL);
     }
     let wires = Thread::current().inside(|| words.map(keep_writable));
-    let child = around(Ok(0), fork);
+    let child = around(Ok(0), || Err(libc::EPERM), fork);
     if child == Ok(0) {
         std::mem::forget(wires)
     } else {
