@@ -9,11 +9,10 @@
 - **Test:** `a_forked_child_that_has_become_another_user…` in `tests/e2e/tests/confined.rs`; seen to fail without the fix.
 - **Cost:** the job goes on after such a child's end, as after its crash. No design gives both: whoever can have the job end for its sake can end it.
 - **What is left:**
-  - Such a child can borrow `/dev/userfaultfd` by announcing a fork (`tests/bugs/another-users-child-borrows-userfaultfd`). Only a process itself can make its userfaultfd, so refusing would break every fork after `setuid`.
   - A step, or a forked child that has grown or started a thread, stays one of the job's processes when it changes its user. It needs its seat, and the loss of its data must end the job. So it can also feign that.
   - A change of user by a bare system call is not seen.
 
-## Why the device is still lent
+## Why the device was lent at first
 
 Weighed again with [the guardian](../fork-guardian.md), on paper. A userfaultfd belongs to the process that makes the call, so no other process can make one for a grandchild.
 Refusing the loan would end every worker that forks after `setuid`. An unprivileged userfaultfd cannot serve the kernel's accesses, so that worker's `exec` would fail.
@@ -30,3 +29,33 @@ Room beyond the quota could be bounded: the agent could compare the lenders' fig
 
 An agent that polls the lenders, and ends a job that such a child keeps over its quota, passed its test. A copied key escaped its count, it had no full run of the tests, and it is not merged.
 Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or read zeros.
+
+## The device is no longer lent
+
+- **Fix:** the guardian lends nothing to such a child's descendants. They use their user's own right, and without one the [`fork` fails](../../crates/runtime/src/fork/estrangement.rs) with `EPERM` and a message.
+  `vfork`, `posix_spawn`, `system` and `popen` need no userfaultfd, and work as before.
+- **The child's own userfaultfd** was as good as the device, since it too can hold up the kernel's accesses. A copy waits in the child's socket, so that the child reads no zeros if the guardian and the gatekeeper are both killed.
+  At the change of user, that copy is now given to an asynchronous poll that never completes. The kernel holds the file until the child's memory goes, and no call gives it back.
+- **Options,** on paper:
+
+  | Option | Why not |
+  |---|---|
+  | Close that copy | It trades a leak for zeros, if the guardian's alarm is blocked or late |
+  | Register it with an `io_uring` | Containers forbid those |
+  | Make the grandchild's userfaultfd in it by `ptrace` | Its own seccomp filter could feign the `close` of the device, and a sibling could take that by `pidfd_getfd` |
+  | Fetch the whole heap before such a fork | It is many times the budget |
+
+- **Killed alone.** A sound program could come to that by a fork that could not be announced, or by a bare `mremap`. Both now fail with an `errno` instead. Lost data always ended the whole job.
+  What remains is what a child can feign, such as a newborn's word that it has no descriptor left. That must not end the job, so the child is killed with a message, and its parent sees `SIGKILL`.
+- **Tests:** three in `confined.rs`, on such a child. Before the fix it received both the device and its own userfaultfd. With a filter that feigns the poll, the third reads zeros.
+- **Cost:** such a child's `fork` used to work. Its exit waits for the kernel to free the poll's context. Neither was timed.
+- **What is left:** where `_Fork` cannot be diverted, no handler can fail a fork, so the child that forks is killed. Without asynchronous I/O the copy stays in the socket.
+
+## The quota
+
+- **Fix:** the agent of a job with a quota [asks the lenders](../../crates/cli/src/run/tree/quota.rs) every 10 s, and ends the job with 78 if three looks in a row find over one and a half times its limit.
+  It counts by the job's id and not by its living heaps, so a key that was copied out of a process that has ended counts too.
+- **Why so much slack:** to end a sound job is worse than the leak. Lenders answer at different moments, and one that returns has copies of slabs that were freed. Both are bounded guesses, not measurements.
+- **Not chosen:** a limit at each lender. Slabs lie unevenly, so each would have to allow the whole limit, and a job could take that from every one of them.
+- **Test:** `a_job_ends_if_its_keys_are_used_far_beyond_its_quota`.
+- **What is left:** the slack; the 30 s; and room that is only promised, or in copies that are never completed, which the lenders do not report by size.

@@ -11,3 +11,10 @@
 - **Test:** `tests/e2e/tests/confined.rs`, seen to fail without the fix; `a_heaps_key_opens_that_heap_and_nothing_else` in `crates/wire`.
 - **Cost:** the protocol changes. A heap's number is never used twice, so after eight million child processes a job's further ones are local.
 - **Keys that TLS renews** [go to that shard too](../transport-tls.md#renewed-keys).
+
+## The first process
+
+- **How it showed,** by reading: the first process kept the cluster's key when it changed its user, and was sent it anew at each `exec`.
+- **Fix:** it never gets it. It calls the lenders in no other role than a child does, so it too has only its heap's key.
+- **Not chosen:** swapping the key at `setuid`. That misses a bare system call, Landlock and the next `exec`, and changes a key under handshakes that are under way.
+- **Test:** `no_process_of_a_job_has_the_clusters_key` in `confined.rs`. Its earlier form asserted that the first process had the key.

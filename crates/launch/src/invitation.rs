@@ -1,7 +1,7 @@
 //! How a program that a job starts comes to be one of its processes.
 //!
 //! Many programs close a child's descriptors, so the agent has a socket with a name. The child's environment brings it that name, and a
-//! token. The agent answers with the cluster's secret, so each end also requires the other to be the same user.
+//! token. The agent answers with a heap's key, so each end also requires the other to be the same user.
 
 use std::ffi::{CStr, CString};
 use std::io::{self, Write};

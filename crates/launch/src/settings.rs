@@ -17,7 +17,7 @@ pub struct Settings {
     pub has_far_children: bool,
     /// `None` if no child can join.
     pub invitation: Option<crate::Invitation>,
-    /// The cluster's secret.
+    /// The cluster's secret; in a program of the job, only its heap's key.
     pub secret: Secret,
     /// The bound on the peak resident size of the job's processes together.
     pub local_memory_bytes: u64,

@@ -8,6 +8,7 @@ mod dividing;
 mod ending;
 mod locals;
 mod proxy;
+mod quota;
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
@@ -122,6 +123,7 @@ impl Tree {
         if settings.has_far_children {
             Arc::clone(&census).watch(Arc::clone(&locals), audience.clone(), settings.local_memory_bytes);
         }
+        quota::watch(&settings, audience.clone(), &commons.ending);
         let ender = Ender::start(&commons.ending, first.clone(), Arc::clone(&locals));
         let (callers, programs, heaps) = Default::default();
         Ok(Self {
@@ -313,9 +315,9 @@ impl Tree {
         else {
             return;
         };
-        let (heap, secret) = (self.settings.job.heap(self.heaps), &self.settings.secret);
-        // A child may give up its rights.
-        let secret = if index == FIRST_SEAT { secret.clone() } else { secret.for_heap(heap) };
+        let heap = self.settings.job.heap(self.heaps);
+        // Any process may give up its rights later.
+        let secret = self.settings.secret.for_heap(heap);
         let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
         self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd()]);
         seat.pid.store(pid, SeqCst);
