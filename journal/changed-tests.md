@@ -627,3 +627,13 @@ Four tests demanded that a rerun start beside a suspended job, which is [the bug
 | `the_script_gets_that_room…` | 600 s for the memory, and for the job's end | 10 s and 30 s again |
 | `the_next_step_knows_the_lenders…` | A timeout of 15 s, in d44149c1. **That was not recorded** | 5 s again |
 | `the_agents_of_such_jobs_are_called_together` | Five tries, and a look at one call of two. It passed without its fix | One try, and all of three calls must be open at once |
+
+## A child of another user, and the first process's key
+
+None has had a second reader yet.
+
+| Test | Change |
+|---|---|
+| `child_has_no_thread_or_file_of_ours`; `fork complain` in `a_forked_child_that_has_become_another_user_cannot_end_the_job` | Their child forks after `setuid`, which [now takes a right of its own](bugs/another-users-child-ends-the-job.md#the-device-is-no-longer-lent). So it keeps `CAP_SYS_PTRACE` and `CAP_DAC_OVERRIDE`. The assertions are the same. A new test demands `EPERM` without them |
+| `no_child_has_the_clusters_key` | Now `no_process_of_a_job_has…`, and stricter. Its control was that the first process had the key. That must lack it too, and the control reads the key from a file |
+| `another-users-child-borrows-userfaultfd` | An ordinary test, `…gets_no_userfaultfd_of_the_jobs`. It makes the same requests, also looks in its own socket, and has a control |
