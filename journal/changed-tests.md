@@ -637,3 +637,14 @@ None has had a second reader yet.
 | `child_has_no_thread_or_file_of_ours`; `fork complain` in `a_forked_child_that_has_become_another_user_cannot_end_the_job` | Their child forks after `setuid`, which [now takes a right of its own](bugs/another-users-child-ends-the-job.md#the-device-is-no-longer-lent). So it keeps `CAP_SYS_PTRACE` and `CAP_DAC_OVERRIDE`. The assertions are the same. A new test demands `EPERM` without them |
 | `no_child_has_the_clusters_key` | Now `no_process_of_a_job_has…`, and stricter. Its control was that the first process had the key. That must lack it too, and the control reads the key from a file |
 | `another-users-child-borrows-userfaultfd` | An ordinary test, `…gets_no_userfaultfd_of_the_jobs`. It makes the same requests, also looks in its own socket, and has a control |
+
+## Readiness, a timeout and resizes, put back
+
+[The second reading](#a-second-reading-at-bbda626a) called these eased. Each has its first form again, and passed five runs of five on crowded cores with no change to the system.
+
+| Test | Now |
+|---|---|
+| The lone lender | `however_long_they_stay_away…` watches for 30 s. `a_restarted_lender_in_an_emptied_etcd…` is the first case, with its connected job |
+| Silent lenders | `a_reserve_timeout_of_one_second…` has the bound of 8 s, and so is an exception to the rule against asserting a speed. The job took 6.03 to 6.04 s at a load of 123, nearly all in timers |
+| The resize beside a suspended job | Four tests, one of them with drains. Each reserves 240 MiB, stops all the job's processes, lets the rival in after 20 s, and demands 216 MiB |
+| Resizes at once | Three trials |

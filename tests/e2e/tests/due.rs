@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, signal, wait_for, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, processes_with, signal, wait_for, wait_until};
 
 fn held(cluster: &Cluster) -> Vec<u64> {
     cluster.status().lenders.iter().filter(|it| it.up).map(|it| it.held_bytes).collect()
@@ -74,39 +74,57 @@ fn hoard(ledger: &mut Ledger) {
     while ledger.ask("allocate 8") == "ok" {}
 }
 
+/// Gives the `order` to the first `lenders` of five while a job is suspended, and insists that a rival gets none of its reservation.
+fn check_suspended_jobs_reservation(lenders: usize, order: fn(&Cluster, usize) -> Running) {
+    let cluster = Cluster::start(5, "256MiB");
+    let mut rival = Ledger::start(&cluster, &[]);
+    let mark = format!("{}.suspended", cluster.secret_file().display());
+    let mut ledger = Ledger::from(Ledger::command(&cluster, &["--reserve=240MiB"]).env("MARK", &mark).start());
+    rival.run(&["check"]);
+    ledger.run(&["check"]);
+    let processes = processes_with(&mark);
+    assert!(processes.len() >= 2, "the job and its agent");
+    processes.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let orders = Vec::from_iter((0..lenders).map(|lender| order(&cluster, lender).finish()));
+    std::thread::sleep(Duration::from_secs(20));
+    hoard(&mut rival);
+    processes.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    assert!(orders.iter().all(|order| order.status == 0), "{orders:#?}");
+    ledger.run(&["allocate 8"; 27]);
+}
+
 #[test]
 fn what_a_resized_lender_held_is_held_by_the_others_even_for_a_suspended_job() {
-    for (resizes, size) in [(1, "16MiB"), (2, "16MiB"), (2, "0")] {
-        let cluster = Cluster::start(5, "256MiB");
-        let mut ledger = Ledger::start(&cluster, &["--reserve=200MiB"]);
-        ledger.run(&["check"]);
-        let processes = [ledger.process.pid(), cluster.agents()[0]];
-        let mut rival = Ledger::start(&cluster, &[]);
-        rival.run(&["check"]);
-        processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
-        (0..resizes).for_each(|lender| _ = resize(&cluster, lender, size).finish().success());
-        // Each of the five began with 130 MiB.
-        wait_until("larger holds", || {
-            cluster
-                .status()
-                .lenders
-                .iter()
-                .all(|it| it.up && (it.capacity_bytes < 256 << 20 || it.held_bytes > 150 << 20))
-        });
-        hoard(&mut rival);
-        processes.into_iter().for_each(|pid| signal(pid, Signal::CONT));
-        ledger.run(&["allocate 8"; 23]);
-    }
+    check_suspended_jobs_reservation(1, |cluster, lender| resize(cluster, lender, "16MiB"));
+}
+
+#[test]
+fn what_two_resized_lenders_held_is_held_by_the_others_even_for_a_suspended_job() {
+    check_suspended_jobs_reservation(2, |cluster, lender| resize(cluster, lender, "16MiB"));
+}
+
+#[test]
+fn what_two_lenders_resized_to_nothing_held_is_held_by_the_others_even_for_a_suspended_job() {
+    check_suspended_jobs_reservation(2, |cluster, lender| resize(cluster, lender, "0"));
+}
+
+#[test]
+fn what_two_drained_lenders_held_is_held_by_the_others_even_for_a_suspended_job() {
+    check_suspended_jobs_reservation(2, |cluster, lender| {
+        cluster.farside(&["drain", &cluster.address(lender).to_string()]).start()
+    });
 }
 
 #[test]
 fn resizes_that_begin_together_do_not_count_on_each_other() {
-    let cluster = Cluster::start(5, "256MiB");
-    let mut ledger = Ledger::start(&cluster, &["--reserve=400MiB"]);
-    ledger.run(&["check"]);
-    let orders = Vec::from_iter((0..5).map(|lender| resize(&cluster, lender, "128MiB")));
-    assert_eq!(orders.into_iter().map(Running::finish).filter(|it| it.status == 0).count(), 1);
-    ledger.run(&["allocate 384"]);
+    for _trial in 0..3 {
+        let cluster = Cluster::start(5, "256MiB");
+        let mut ledger = Ledger::start(&cluster, &["--reserve=400MiB"]);
+        ledger.run(&["check"]);
+        let orders = Vec::from_iter((0..5).map(|lender| resize(&cluster, lender, "128MiB")));
+        assert_eq!(orders.into_iter().map(Running::finish).filter(|it| it.status == 0).count(), 1);
+        ledger.run(&["allocate 384"]);
+    }
 }
 
 /// Neither share is larger than a resized lender, but both together are.

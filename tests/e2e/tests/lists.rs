@@ -79,6 +79,18 @@ fn the_first_lender_in_an_emptied_etcd_waits_for_the_others() {
 }
 
 #[test]
+fn a_restarted_lender_in_an_emptied_etcd_is_not_ready_while_a_paused_one_has_a_running_jobs_last_copies() {
+    let mut cluster = Cluster::with_options(2, &["--capacity=160MiB", "--metrics=127.0.0.1:0"], false);
+    let _job = Ledger::filled(&cluster, &[]);
+    cluster.pause(1);
+    cluster.kill(0);
+    cluster.wipe_etcd();
+    cluster.restart(0);
+    std::thread::sleep(Duration::from_secs(30));
+    assert!(!is_ready(&cluster, 0));
+}
+
+#[test]
 fn however_long_they_stay_away_and_although_no_job_shows_that_there_are_any() {
     let mut cluster = Cluster::start(2, "128MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();
@@ -88,7 +100,7 @@ fn however_long_they_stay_away_and_although_no_job_shows_that_there_are_any() {
     cluster.kill(0);
     cluster.wipe_etcd();
     let new = cluster.add_lender_with(PROBED);
-    std::thread::sleep(Duration::from_secs(15));
+    std::thread::sleep(Duration::from_secs(30));
     assert!(!is_ready(&cluster, new));
     proxy.set_cut(false);
     cluster.resume(1);
@@ -368,6 +380,18 @@ fn and_while_the_lenders_or_the_jobs_agent_are_paused() {
     assert!(third.status == 75 && !third.stderr.contains("lenders answers"), "{third:?}");
     second.finish().failure(75, &["--reserve-timeout has passed"]);
     wait_until("both to leave the queue", || cluster.directory().jobs().unwrap().leased.len() == 1);
+}
+
+/// Waiting for each of its calls to fail would take longer than the bound.
+#[test]
+fn a_reserve_timeout_of_one_second_ends_a_job_within_eight_although_all_lenders_are_paused() {
+    let cluster = Cluster::start(3, "64MiB");
+    for lender in 0..3 {
+        cluster.pause(lender);
+    }
+    let began = std::time::Instant::now();
+    let job = cluster.run(&["--local-memory=64MiB", "--reserve=8MiB", "--reserve-timeout=1s"], "true").finish();
+    assert!(job.status == 75 && began.elapsed() <= Duration::from_secs(8), "{:?}: {job:?}", began.elapsed());
 }
 
 #[test]
