@@ -575,6 +575,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
 - [Two hosts needed more memory than the rule of sizing says](bugs/two-hosts-need-more-memory.md)
 - [Some full clusters never regained their room for repair](bugs/room-for-repair-does-not-return.md) \*
+- [In rare seeds, a full cluster lost its room for repair](bugs/full-clusters-lose-their-room-for-repair.md)
 - [Beside a used-up reservation, the room for repair does not return](bugs/room-for-repair-does-not-return-beside-a-reservation.md) (open)
 - [A job that started while a small lender was away was refused early](bugs/absent-third-lender-refuses-early.md)
 - [A small allocation was refused while a lender restarted](bugs/allocation-refused-during-a-restart.md)

@@ -200,11 +200,12 @@ impl Coordinator {
                 let longest_pause = (now - reservation.began).clamp(SLOW_PERIOD, LONGEST_BACKOFF);
                 self.rearranging.survey_at = now + longest_pause.mul_f64(self.rng.f64());
             }
-            reservation.awaits_recount = false;
+            (reservation.awaits_recount, reservation.was_recounted) = (false, true);
         }
     }
 
-    fn appealing_lenders(&self) -> Vec<Peer> {
+    /// The lenders that bring another job's appeal. A lost lender's last word stays on record, and must not count.
+    pub(super) fn appealing_lenders(&self) -> Vec<Peer> {
         self.peers.iter().filter(|(_, it)| it.is_up() && it.room.appeal.is_some()).map(|(peer, _)| peer).collect()
     }
 
@@ -399,10 +400,7 @@ impl Coordinator {
             }
             None => (self.rule(), survey.might_fit(survey.heap_bytes(peers), peers)),
         };
-        let may_regain = could_fit
-            && rule == Rule::Standbys
-            && survey.heap_bytes(peers) <= Shortfall::present_bytes(peers)
-            && self.is_cluster_whole(survey);
+        let may_regain = could_fit && rule == Rule::Standbys && self.is_cluster_whole(survey);
         let regaining = self.rearranging.regaining.take().filter(|_| may_regain);
         let was_regaining = regaining.is_some();
         if regaining.is_some_and(|effort| self.go_on_regaining(effort, survey)) {

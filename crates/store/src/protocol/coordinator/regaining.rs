@@ -35,8 +35,8 @@ impl Coordinator {
     /// Takes one for another job's. Helpers that all moved at once would overshoot, so each does that only by chance.
     pub(super) fn help_to_regain(&mut self, survey: &Survey) {
         let (mut others, mut rounds) = (Wanted::new(), None);
-        for (peer, lender) in self.peers.iter() {
-            if let Some(Help::MakeWay { bytes, fruitless_rounds }) = lender.room.appeal {
+        for peer in self.appealing_lenders() {
+            if let Some(Help::MakeWay { bytes, fruitless_rounds }) = self.peers[peer].room.appeal {
                 others.extend((bytes > 0).then_some((peer, bytes)));
                 rounds = rounds.max(fruitless_rounds);
             }

@@ -66,6 +66,7 @@ pub(super) struct Reservation {
     pub most_heap_bytes: Option<u64>,
     /// It has all that it asked for, and needs only that.
     pub awaits_recount: bool,
+    pub was_recounted: bool,
 }
 
 impl Reservation {
@@ -92,6 +93,7 @@ impl Reservation {
             planned: None,
             most_heap_bytes: None,
             awaits_recount: false,
+            was_recounted: false,
         }
     }
 
@@ -188,15 +190,19 @@ impl Reservation {
         let is_granted =
             |part: &Part| !part.standbys.is_asking() && part.holders.iter().all(|&(_, has_granted)| has_granted);
         // The heaps were judged by hints, which may be a heartbeat old. So the last room is granted only after a survey.
-        let is_crowded =
-            |&(peer, _): &(Peer, bool)| is_crowded(peers[peer].room.bytes, peers[peer].member.capacity_bytes);
+        let is_crowded = |peer: Peer| is_crowded(peers[peer].room.bytes, peers[peer].member.capacity_bytes);
         let is_doubtful = || {
             let mut holders = self.parts.iter().flat_map(|part| &part.holders);
-            holders.any(is_crowded) || !Shortfall::is_repairable(peers.heap_bytes(), peers)
+            holders.any(|&(peer, _)| is_crowded(peer)) || !Shortfall::is_repairable(peers.heap_bytes(), peers)
         };
         let is_complete = progress.is_none() && self.parts.iter().all(is_granted);
         let progress =
             if is_complete && self.planned.is_none() && is_doubtful() { Some(Progress::NoRoom) } else { progress };
+        // Where one host or one large lender bounds the heaps, only the standbys may show that the bound is near.
+        if is_complete && self.planned.is_none() && !self.was_recounted {
+            let has_crowded_standby = self.parts.iter().any(|part| part.standbys.involves(is_crowded));
+            self.most_heap_bytes = has_crowded_standby.then(|| Shortfall::present_bytes(peers));
+        }
         self.awaits_recount = is_complete && self.most_heap_bytes.is_some();
         match progress {
             Some(Progress::NoRoom) => {

@@ -103,12 +103,9 @@ impl Shortfall {
             }
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
-            let present_bytes = self.repairable_bytes(peers, Lender::takes_copies);
-            // The margin may take more than a tiny fourth lender brings. That is no loss.
-            let is_no_loss =
-                present_bytes >= self.whole_bytes || self.whole.iter().all(|&peer| peers[peer].takes_copies());
-            if is_no_loss && self.have_served_together(peers) {
-                (self.whole_bytes, self.whole) = (present_bytes, those(peers, Lender::takes_copies));
+            if !self.falls_short(peers, Lender::takes_copies, self.whole_bytes) && self.have_served_together(peers) {
+                self.whole_bytes = self.repairable_bytes(peers, Lender::takes_copies);
+                self.whole = those(peers, Lender::takes_copies);
             }
             self.supposed_bytes = 0;
             if self.whole_bytes == 0 {
@@ -241,7 +238,15 @@ impl Shortfall {
     pub fn applies(&self, peers: &Peers) -> bool {
         let is_there =
             |lender: &Lender| lender.takes_copies() || lender.lingers() || has_just_fallen_silent(lender, peers);
-        self.lost(peers).is_some() && self.repairable_bytes(peers, is_there) < self.whole_bytes()
+        self.lost(peers).is_some() && self.falls_short(peers, is_there, self.whole_bytes())
+    }
+
+    /// Whether the lenders which count are given less than `whole_bytes` because they can hold less than the whole cluster.
+    /// The margin alone may take more than a tiny fourth lender brings, which is no loss.
+    fn falls_short(&self, peers: &Peers, counts: impl Fn(&Lender) -> bool, whole_bytes: u64) -> bool {
+        let present = self.sizes(&those(peers, counts), peers);
+        repairable(&present, grantable_bytes) < whole_bytes
+            && repairable(&present, most_heap_bytes) < most_heap_bytes(&self.sizes(&self.whole, peers))
     }
 
     /// Whether it does so now.
@@ -261,11 +266,19 @@ impl Shortfall {
 
     /// The most heap that the lenders which count could hold, with room for repair.
     fn repairable_bytes(&self, peers: &Peers, counts: impl Fn(&Lender) -> bool) -> u64 {
-        let bytes = |peer| self.offers.get(&peer).map_or(0, |offer| offer.last_bytes);
-        let counted = peers.iter().filter(|(_, lender)| counts(lender));
-        let lenders: Vec<_> = counted.map(|(peer, lender)| (lender.member.host.as_str(), bytes(peer))).collect();
-        if can_repair_any_loss(lenders.iter().map(|&(host, _)| host)) { grantable_bytes(&lenders) } else { 0 }
+        repairable(&self.sizes(&those(peers, counts), peers), grantable_bytes)
     }
+
+    /// Each lender's host, and what it has last lent.
+    fn sizes<'a>(&self, lenders: &[Peer], peers: &'a Peers) -> Vec<(&'a str, u64)> {
+        let bytes = |peer| self.offers.get(peer).map_or(0, |offer| offer.last_bytes);
+        lenders.iter().map(|peer| (peers[*peer].member.host.as_str(), bytes(peer))).collect()
+    }
+}
+
+/// A `bound` on these lenders' heaps, or 0 if some loss would leave them a single host.
+fn repairable(lenders: &[(&str, u64)], bound: fn(&[(&str, u64)]) -> u64) -> u64 {
+    if can_repair_any_loss(lenders.iter().map(|&(host, _)| host)) { bound(lenders) } else { 0 }
 }
 
 fn those(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> Vec<Peer> {
@@ -298,5 +311,18 @@ mod tests {
         peers.join(2, false);
         shortfall.observe(&peers);
         assert!(shortfall.whole_bytes() < before_bytes);
+    }
+
+    #[test]
+    fn a_tiny_lender_that_joins_beside_a_long_dead_one_is_no_cause_to_waive_standbys() {
+        let (mut peers, mut shortfall) = (Peers::with_lenders(&[500; 4]), Shortfall::default());
+        peers.handle_loss(Peer(0), crate::protocol::Loss::Refused);
+        shortfall.observe(&peers);
+        peers.join(2, false);
+        // The others have yet to answer again, so the newcomer is not part of the whole.
+        peers[Peer(1)].answered_at = Duration::ZERO;
+        shortfall.observe(&peers);
+        assert!(shortfall.lost(&peers).is_some() && Shortfall::present_bytes(&peers) < shortfall.whole_bytes());
+        assert!(!shortfall.applies(&peers));
     }
 }

@@ -6,6 +6,7 @@
 mod bounds;
 mod hosts;
 mod losses;
+mod regaining;
 mod restarts;
 mod shrinking;
 mod sizing;

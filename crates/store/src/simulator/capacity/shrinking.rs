@@ -7,7 +7,7 @@ use super::sizing::Sizing;
 
 impl Cluster {
     /// Moves each lender towards its target and lists it, as `farside lend` does. A lender drains until it fits.
-    fn shrink(&mut self, target_units: &[u64]) {
+    pub(super) fn shrink(&mut self, target_units: &[u64]) {
         let mut has_changed = false;
         for (lender, units) in self.lenders.iter_mut().zip(target_units) {
             let Some(ledger) = &mut lender.ledger else { continue };
