@@ -659,6 +659,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`farside status` said that data had one copy while a lender was drained in good order](bugs/status-sees-one-copy-during-an-orderly-restart.md)
 - [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md)
 - [A drain of a full cluster stood still at its last slab](bugs/drain-stands-still-at-its-last-slab.md)
+- [In rare seeds, the drain of a full cluster stood still](bugs/full-clusters-drain-stands-still.md)
 - [A job gave up its standbys for memory that no loss had taken from it](bugs/second-host-counts-as-a-loss.md)
 - [A job crashed if a draining lender appeared while it was making room](bugs/lender-that-drains-during-a-survey-crashes-job.md)
 - [A first sync took 20 s to fail, whatever its timeout](bugs/first-sync-outwaits-its-timeout.md)

@@ -506,19 +506,19 @@ impl Coordinator {
         for peer in self.pace.as_mut().map(|pace| pace.review(&mut self.peers)).unwrap_or_default() {
             self.events.handle_slow(peer, &self.peers);
         }
-        let (mut risks, mut are_slabs_waiting) = (Risks::default(), false);
+        let are_slabs_waiting = self.slabs.iter().flatten().any(|it| it.needs_room(&self.peers) && !it.is_busy());
+        self.rearranging.handle_review(are_slabs_waiting, self.peers.now);
+        let mut risks = Risks::default();
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.count_risks(&mut risks, &self.peers);
             if self.reviews.is_multiple_of(REVIEWS_PER_RETRY) {
                 replicas.standbys.forget_declines();
             }
-            are_slabs_waiting |= replicas.needs_room(&self.peers) && !replicas.is_busy();
-            if replicas.review(&self.peers) {
+            if replicas.review(self.rearranging.are_slabs_waiting, &self.peers) {
                 self.unsettled.insert(Slab::of(replicas.id));
             }
         }
         self.tell_releases();
-        self.rearranging.handle_review(are_slabs_waiting, self.peers.now);
         if self.peers.now >= self.members_at + LENDERS_LAG {
             let up: Vec<Peer> = self.peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
             self.rng.choice(up).into_iter().for_each(|peer| self.peers.send(peer, Command::ListMembers));

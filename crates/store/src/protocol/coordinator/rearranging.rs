@@ -58,9 +58,14 @@ struct Effort {
     ticket: Option<u64>,
     least_trouble_bytes: u64,
     fruitless_rounds: u32,
+    has_asked_for_spares: bool,
 }
 
 impl Effort {
+    fn new(ticket: Option<u64>) -> Self {
+        Self { ticket, least_trouble_bytes: u64::MAX, fruitless_rounds: 0, has_asked_for_spares: false }
+    }
+
     fn count_round(&mut self, trouble_bytes: u64) {
         self.fruitless_rounds = if trouble_bytes < self.least_trouble_bytes { 0 } else { self.fruitless_rounds + 1 };
         self.least_trouble_bytes = self.least_trouble_bytes.min(trouble_bytes);
@@ -92,7 +97,7 @@ pub(super) struct Rearranging {
     /// All heaps, when a request was last about to be refused.
     seen_heap_bytes: u64,
     /// The latest review found slabs that need room, and their effort has not ended since.
-    are_slabs_waiting: bool,
+    pub are_slabs_waiting: bool,
     /// That effort has failed, and this one has followed it.
     regaining: Option<Effort>,
     failures_for_slabs: u32,
@@ -273,7 +278,10 @@ impl Coordinator {
             if self.is_cluster_whole(survey) && self.move_into_holds(survey) {
                 // The books have yet to show that.
             } else if matches!(help, Help::MakeWay { .. }) {
-                self.help_to_regain(survey);
+                // The appeal may be older than a loss or a drain, which need the promises that it would cost.
+                if self.is_cluster_whole(survey) {
+                    self.help_to_regain(survey);
+                }
             } else if help != Help::DropSpares && !has_dropped && !Shortfall::is_impending(&self.peers) {
                 let rule = match self.rule() {
                     // The appeal may be for a repair, and slack that nobody is owed must not be in its way.
@@ -411,8 +419,7 @@ impl Coordinator {
         let further = self.prospect(0, survey).filter(|_| looks_further).map(|it| survey.with_prospect(it));
         let has_failed = was_regaining || !self.strive(None, further.as_ref().unwrap_or(survey), rule, &[], could_fit);
         if has_failed && may_regain && !was_regaining {
-            self.rearranging.regaining =
-                Some(Effort { ticket: None, least_trouble_bytes: u64::MAX, fruitless_rounds: 0 });
+            self.rearranging.regaining = Some(Effort::new(None));
             self.ask_for_way(survey, &BTreeMap::new(), None);
         } else if has_failed && !(least_bytes.is_some() && self.forfeit_for_copies(survey)) {
             let this = &mut self.rearranging;
@@ -517,15 +524,18 @@ impl Coordinator {
         if self.drop_extra_copies() {
             return true;
         }
+        let effort = self.rearranging.effort.take().filter(|effort| effort.ticket == ticket);
+        let mut effort = effort.unwrap_or(Effort::new(ticket));
         if !may_help {
-            let is_news = self.rearranging.appealed_at.is_none_or(|at| now >= at + MEMORY);
+            // A round may outlast the memory of its own appeal, and must not be followed by another.
+            let is_news =
+                !effort.has_asked_for_spares && self.rearranging.appealed_at.is_none_or(|at| now >= at + MEMORY);
             if is_news {
                 self.appeal(|_| Help::DropSpares, survey);
+                self.rearranging.effort = Some(Effort { has_asked_for_spares: true, ..effort });
             }
             return is_news;
         }
-        let fresh = Effort { ticket, least_trouble_bytes: u64::MAX, fruitless_rounds: 0 };
-        let mut effort = self.rearranging.effort.take().filter(|effort| effort.ticket == ticket).unwrap_or(fresh);
         if effort.fruitless_rounds >= FRUITLESS_ROUNDS {
             return false;
         }

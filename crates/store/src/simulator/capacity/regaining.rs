@@ -1,9 +1,9 @@
-//! Full clusters in which the room for repair was once given away, or did not return.
+//! Full clusters in which the room for repair was once given away, or did not return, or in which a drain stood still.
 
 use farside_wire::control::{Command, Help};
-use farside_wire::{JobId, SLAB_UNIT_BYTES};
+use farside_wire::{JobId, SLAB_UNIT_BYTES, SlabId};
 
-use super::Cluster;
+use super::{Cluster, MAX_STEPS};
 use crate::simulator::run_in_clusters;
 
 impl Cluster {
@@ -13,14 +13,22 @@ impl Cluster {
     }
 
     /// For longer than a heartbeat, the lender tells the jobs that another wants it to make way for a copy.
-    fn appeal_through(&mut self, index: usize) {
-        let (stranger, help) = (JobId(u64::MAX), Help::MakeWay { bytes: SLAB_UNIT_BYTES, fruitless_rounds: None });
+    fn appeal_through(&mut self, index: usize, check: impl Fn(&Self)) {
         for _ in 0..150 {
-            let ledger = self.lenders[index].ledger.as_mut().unwrap();
-            ledger.open_session(stranger, 1);
-            ledger.handle_command(stranger, 1, Command::Appeal(help), |_| None);
+            self.send_as_stranger(
+                index,
+                Command::Appeal(Help::MakeWay { bytes: SLAB_UNIT_BYTES, fruitless_rounds: None }),
+            );
             self.step();
+            check(self);
         }
+    }
+
+    /// A job that has no coordinator here gives the lender a command.
+    fn send_as_stranger(&mut self, index: usize, command: Command) {
+        let (stranger, ledger) = (JobId(u64::MAX), self.lenders[index].ledger.as_mut().unwrap());
+        ledger.open_session(stranger, 1);
+        ledger.handle_command(stranger, 1, command, |_| Some(()));
     }
 }
 
@@ -75,8 +83,71 @@ fn jobs_still_move_copies_for_each_other_after_a_lender_has_died_in_an_appeal() 
             while cluster.take_array(rng.usize(..4), units) {}
         }
         for index in 0..3 {
-            cluster.appeal_through(index);
+            cluster.appeal_through(index, |_| ());
             cluster.replace(index);
+        }
+    });
+}
+
+/// The first drain is taken back while a copy is moving within its host, so that slab has three copies when the second begins.
+#[test]
+fn a_drain_ends_although_a_slabs_other_copy_was_moving_when_it_began() {
+    run_in_clusters(0..100, |seed| {
+        let mut cluster = Cluster::new(seed, &[(0, 128), (1, 64)].repeat(5), 1, 1);
+        while cluster.granted_units() < 240 {
+            assert!(cluster.take(0, &[4]));
+        }
+        cluster.lenders[0].member.draining = true;
+        cluster.announce();
+        let moving = |it: &Cluster| it.slabs().into_iter().find(|slab| slab.holders.len() == 3);
+        cluster.run_until("moving", |it| moving(it).is_some());
+        cluster.lenders[0].member.draining = false;
+        cluster.drain(moving(&cluster).unwrap().holders.into_iter().find(|holder| holder % 2 == 1).unwrap());
+    });
+}
+
+/// Only the newcomer has free memory, all of it promised. It refuses so many pulls that some are always under way.
+#[test]
+fn a_drain_ends_although_its_refused_pulls_never_cease() {
+    run_in_clusters(0..20, |seed| {
+        let mut cluster = Cluster::new(seed, &Vec::from_iter((0..6).map(|host| (host, 128))), 1, 1);
+        while cluster.granted_units() < 304 {
+            assert!(cluster.take(0, &[1; 4]));
+        }
+        cluster.replace(0);
+        cluster.drain(1);
+    });
+}
+
+/// Three lenders cannot repair this heap, so the job must give up on a standby elsewhere. Each of its rounds lasts for 13 s.
+#[test]
+fn a_drain_ends_beside_a_living_job_that_never_answers_appeals() {
+    run_in_clusters(0..20, |seed| {
+        let mut cluster = Cluster::new(seed, &[(0, 32), (1, 32), (2, 32), (3, 32)], 1, 1);
+        cluster.send_as_stranger(0, Command::Reserve { slab: SlabId(0), bytes: SLAB_UNIT_BYTES, replaces: None });
+        assert!(cluster.take(0, &[1; 36]));
+        cluster.lenders[1].member.draining = true;
+        cluster.announce();
+        // Time for an effort's eight rounds, and for those that lead to giving up.
+        let has_ended = (0..3 * MAX_STEPS).any(|_| {
+            cluster.send_as_stranger(0, Command::Ping);
+            cluster.step();
+            cluster.lenders[1].ledger.as_ref().unwrap().needed_bytes() == 0
+        });
+        assert!(has_ended, "never drained: {:?}", cluster.books());
+    });
+}
+
+#[test]
+fn no_promise_is_given_back_for_an_appeal_that_is_older_than_a_drain() {
+    run_in_clusters(0..10, |seed| {
+        let mut cluster = Cluster::new(seed, &[(0, 32), (1, 32), (2, 32), (3, 32)], 1, 1);
+        assert!(cluster.take(0, &[1; 46]));
+        cluster.lenders[1].member.draining = true;
+        cluster.announce();
+        for index in [0, 2] {
+            cluster
+                .appeal_through(index, |it| assert!(it.has_room_for_any_loss(), "a promise is gone: {:?}", it.books()));
         }
     });
 }

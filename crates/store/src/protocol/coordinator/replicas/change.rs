@@ -104,6 +104,10 @@ impl Replicas {
     /// The session with a lender has ended, so what it was asked will not be answered.
     pub fn handle_loss(&mut self, peer: Peer, peers: &mut Peers) {
         self.standbys.handle_loss(peer, peers);
+        if self.copies.contains(&peer) {
+            // A repair may take room that was refused to a drain.
+            self.refusals.clear();
+        }
         self.entrusted.retain(|it| *it != peer);
         let involves = |new: NewCopy| [new.source, new.target].contains(&peer);
         let takes_part = |change: &Change| change.kept.contains(&peer) || change.new.is_some_and(involves);

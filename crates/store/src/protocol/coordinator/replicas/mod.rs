@@ -104,7 +104,7 @@ pub(super) struct Replicas {
     is_queued: bool,
     /// The copies that have been left to the caretakers in this epoch.
     entrusted: Copies,
-    /// The lenders that have had no room for it since the last review.
+    /// The lenders that have had no room for it, until a [review](Self::review) forgets that.
     refusals: Vec<Peer>,
     failed_pulls: u32,
     rests_until: Duration,
@@ -297,8 +297,14 @@ impl Replicas {
     }
 
     /// Forgets who had no room. True if that may let it be made safer or faster.
-    pub fn review(&mut self, peers: &Peers) -> bool {
-        self.refusals.clear();
+    ///
+    /// A mere drain remembers while it waits for its turn, or for the room that is being made. Otherwise a large one would ask in
+    /// vain without a pause, and no room is made for slabs that are busy.
+    pub fn review(&mut self, is_room_being_made: bool, peers: &Peers) -> bool {
+        let is_pressing = self.lacks_a_copy(peers) || self.copies.iter().any(|&peer| peers[peer].is_abandoned());
+        if is_pressing || !(self.is_queued || is_room_being_made) {
+            self.refusals.clear();
+        }
         let is_plain = !self.is_rearranging && self.wanted == 2;
         if is_plain {
             self.leaving = self.copies.iter().copied().filter(|&peer| peers[peer].is_slow).collect();
@@ -335,7 +341,9 @@ impl Replicas {
         let (reachable, staying) = (self.reachable(peers), self.staying(peers));
         let abandoned = reachable.iter().copied().find(|&peer| peers[peer].is_abandoned());
         let kept = if staying.len() >= 2 { &staying } else { &reachable };
-        let counted = peers.one_per_host(kept.clone());
+        let mut best_first = kept.clone();
+        best_first.sort_by_key(|peer| (!staying.contains(peer), peers[*peer].is_abandoned()));
+        let counted = peers.one_per_host(best_first);
         self.standbys.planned.take_if(|_| counted.len() < 2);
         let may_drop_copies = match counted[..] {
             [] => return,
@@ -380,6 +388,9 @@ impl Replicas {
             self.start(kept.clone(), Some(new), peers);
         } else if may_drop_copies && staying.len() >= self.wanted && self.copies.len() > self.wanted {
             self.start(staying.into_iter().take(self.wanted).collect(), None, peers);
+        } else if may_drop_copies && self.lacks_room && self.copies.len() > 2 {
+            // A drain has overtaken an earlier move. Room is made only for a slab that has a spot, and so just two copies.
+            self.start(counted.into_iter().take(2).collect(), None, peers);
         } else if counted.len() >= 2 && (self.needs_fence || reachable != self.copies) {
             // Two copies are enough to let writes go on meanwhile.
             self.start(reachable, None, peers);
