@@ -692,5 +692,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A forked child ended a job that woke without etcd](bugs/forked-child-ends-a-job-that-wakes-without-etcd.md)
 - [A refused repair outdated the lenders' clones, for ever](bugs/refused-repair-outdates-the-lenders-clones.md)
 - [An orphan's sync fails beside one unreachable lender](bugs/orphans-sync-fails-beside-one-unreachable-lender.md) (open)
-- [Rare seeds of the simulator fail](bugs/rare-seeds-of-the-simulator-fail.md) (open)
+- [Rare seeds of the simulator failed](bugs/rare-seeds-of-the-simulator-fail.md)
 - [A command that was suspended in a handshake failed](bugs/suspended-command-fails-in-a-handshake.md)

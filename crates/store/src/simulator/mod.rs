@@ -404,14 +404,20 @@ const STORIES: &[Story] = &[
     ("capacity: shrinking", |seed| untallied(seed, capacity::run_shrinking)),
 ];
 
-/// They failed the first long sweep, and play other stories since the protocol changed. Scripted tests hold their bugs.
+/// Each failed one story of a long sweep, and may play it otherwise since the protocol changed. Scripted tests hold their bugs.
 #[test]
-fn rare_seeds_that_once_failed_pass() {
-    World::new(33209).run_partly_cut_off();
-    World::new(22695).run_beside_slow_lenders(22695, 1, 1000);
-    for seed in [14028, 38492, 52764, 62216, 70240] {
-        World::new(seed).run_suspended();
+fn rare_seeds_that_once_failed_pass_every_story() {
+    const SEEDS: [u64; 18] = [
+        14028, 22695, 33209, 37110, 38492, 41342, 42956, 44230, 46052, 48988, 52764, 54638, 60096, 62216, 70240, 77552,
+        82087, 87943,
+    ];
+    let mut failures = Vec::new();
+    for (name, play) in STORIES {
+        let (_, failed) =
+            sweep(0..SEEDS.len() as u64, usize::MAX, |index| play(SEEDS[usize::try_from(index).unwrap()]));
+        failures.extend(failed.into_iter().map(|index| (name, SEEDS[usize::try_from(index).unwrap()])));
     }
+    assert!(failures.is_empty(), "these seeds failed: {failures:?}");
 }
 
 /// Plays every seed of every chosen story, whatever fails, and then lists all failures.
