@@ -25,3 +25,4 @@ The first guess for `realloc` was a race with `fork`, and a lock against that ch
 
 - **Test:** `madv_dontfork_follows_memory_through_mremap_and_realloc` in `advice.rs`.
 - **Cost:** a move of a local mapping to a far address reads `smaps`, and so fails with `EFAULT` without `/proc`. Following the advice as it is given would stop every descendant's `MADV_DONTFORK` at the gate.
+- **What is left,** by reading: a small forked child that gives an inherited block the advice, and then reallocates it, gets a block of glibc's without it.
