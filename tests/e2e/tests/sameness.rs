@@ -46,6 +46,17 @@ fn the_greater_of_two_zeros_is_the_stock_builds() {
 }
 
 #[test]
+fn all_versions_of_a_loop_choose_alike_between_two_nans() {
+    for (flags, rows) in [("-DNUMBER=double", "2000003"), ("-DNUMBER=float -march=native", "4000003")] {
+        let program = Program::compile("same/nans.c", &Vec::from_iter(flags.split(' ')));
+        let tuned = program.tune(&["2000000"]);
+        assert_eq!(command(&tuned).arg(rows).success(), program.stock_output(&[rows]), "{flags}, with one kind of NaN");
+        let [local, planned, general] = outputs(&tuned, &[rows, "both"]);
+        assert_eq!([&planned, &general], [&local; 2], "{flags}");
+    }
+}
+
+#[test]
 fn comparisons_return_the_stock_builds_values() {
     let other = root().join("tests/programs/same/differences_other.c");
     for flag in ["-O0", "-O2", "-Os", "-flto=thin"] {

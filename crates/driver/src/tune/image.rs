@@ -301,7 +301,7 @@ impl<'a> Image<'a> {
         }
         let finish = |module: Module, part: usize| {
             if stage == Stage::Rewritten {
-                module.optimise()?;
+                module.optimise_versions()?;
                 self.snapshot(unit, &format!("3-rewritten-optimised-{part}"), &module)?;
             }
             let passes = self.last_passes(unit).filter(|_| stage == Stage::Rewritten);

@@ -106,6 +106,24 @@ impl Builder {
         Value(call)
     }
 
+    /// Runs assembly in AT&T's syntax. If it has no `result`, it is taken to have other effects.
+    pub fn assembly(&self, text: &str, constraints: &str, result: Type, operands: &[Value]) -> Value {
+        let signature = result.function(&operands.iter().map(|operand| operand.ty()).collect::<Vec<_>>());
+        let assembly = ffi!(LLVMGetInlineAsm(
+            signature.0,
+            text.as_ptr().cast(),
+            text.len(),
+            constraints.as_ptr().cast(),
+            constraints.len(),
+            result.is_void().into(),
+            0,
+            llvm_sys::LLVMInlineAsmDialect::LLVMInlineAsmDialectATT,
+            0
+        ));
+        let mut raw: Vec<_> = operands.iter().map(|operand| operand.0).collect();
+        Value(ffi!(LLVMBuildCall2(self.0, signature.0, assembly, raw.as_mut_ptr(), count(raw.len()), UNNAMED)))
+    }
+
     /// Reserves stack space.
     pub fn alloca(&self, ty: Type) -> Value {
         Value(ffi!(LLVMBuildAlloca(self.0, ty.0, UNNAMED)))
@@ -198,6 +216,16 @@ impl Builder {
     /// The vector with one lane replaced.
     pub fn with_lane(&self, vector: Value, lane: u32, value: Value) -> Value {
         Value(ffi!(LLVMBuildInsertElement(self.0, vector.0, value.0, self.unit().i32(lane).0, UNNAMED)))
+    }
+
+    /// A vector of the chosen `lanes`, which count on from those of `first` to those of `second`. One that is not chosen is undefined.
+    pub fn shuffle(&self, first: Value, second: Value, lanes: &[Option<u32>]) -> Value {
+        let unit = self.unit();
+        let index =
+            |lane: &Option<u32>| lane.map_or_else(|| ffi!(LLVMGetPoison(unit.int(32).0)), |lane| unit.i32(lane).0);
+        let mut indices: Vec<_> = lanes.iter().map(index).collect();
+        let mask = ffi!(LLVMConstVector(indices.as_mut_ptr(), count(indices.len())));
+        Value(ffi!(LLVMBuildShuffleVector(self.0, first.0, second.0, mask, UNNAMED)))
     }
 
     /// A phi with no edges yet.

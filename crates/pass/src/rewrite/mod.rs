@@ -130,6 +130,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
         || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)));
     if has_changed {
         function.forget_promises();
+        function.set_string_attribute(crate::settle::HAS_VERSIONS, "true");
     }
     let tags_a_call = plan.calls.values().any(|call| call.site.is_some() || call.temporary);
     match plain_copy {

@@ -53,6 +53,11 @@ fn prefers_second(call: Value) -> bool {
         || is_seen_as_number(call.operand(1), call, if has("optnone") { 1 } else { MAX_DEPTH })
 }
 
+/// Whether an operand of the `user` may be a NaN, for all that the code generator can see.
+pub fn may_be_nan(operand: Value, user: Value) -> bool {
+    !is_seen_as_number(operand, user, MAX_DEPTH)
+}
+
 /// The code generator sees only the block of the `call`.
 fn is_seen_as_number(value: Value, call: Value, depth: u32) -> bool {
     if value.is_constant() {

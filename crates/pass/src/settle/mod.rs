@@ -10,6 +10,7 @@ mod comparisons;
 mod extremes;
 mod folded;
 mod licence;
+mod operand_order;
 mod private;
 mod threads;
 
@@ -17,6 +18,7 @@ use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
 pub use folded::{folded_by_link, has_open_calls, replay, with_folded_calls};
+pub use operand_order::HAS_VERSIONS;
 pub use private::{has_floats, make_copies_private};
 pub use threads::asks_for_thread;
 

@@ -1,0 +1,193 @@
+//! Makes all versions of a loop choose alike between two NaNs.
+//!
+//! An x86 instruction that is given two NaNs returns the first. LLVM swaps the operands of sums and products as it likes, and not
+//! alike in each version, nor in a vector loop and its tail. Which of those runs depends on timing. So while a rewritten function is
+//! optimised, such an operation is a call that LLVM can move and vectorise but knows nothing else about. Then it becomes assembly.
+
+use std::collections::{BTreeSet, HashSet};
+
+use super::extremes::may_be_nan;
+use crate::ir::{Builder, Function, Opcode, Type, Unit, Value};
+use crate::module::{LlvmError, Module};
+
+/// Marks a function that has several versions of its code.
+pub const HAS_VERSIONS: &str = "farside-has-versions";
+
+/// How the name of such a call starts. LLVM takes it for an intrinsic, and so counts it as one instruction when it inlines or unrolls.
+const PLACEHOLDER: &str = "llvm.farside.";
+/// A function that calls every vector form, so that no pass drops their declarations before the vectoriser needs them.
+const ANCHOR: &str = "farside.vector_forms";
+const LANES: [u32; 4] = [2, 4, 8, 16];
+
+/// How the names start of processors that have AVX and FMA. rustc does not list the features that a named one implies.
+const WITH_FMA: &[&str] =
+    &["x86-64-v3", "x86-64-v4", "haswell", "broadwell", "skylake", "cascadelake", "icelake", "sapphirerapids", "znver"];
+
+impl Module {
+    /// [Optimises](Self::optimise) a rewritten module, without changing which of two NaNs any version yields.
+    pub fn optimise_versions(&self) -> Result<(), LlvmError> {
+        hide_operations(self.unit());
+        self.optimise()?;
+        spell_out_operations(self.unit());
+        Ok(())
+    }
+}
+
+fn hide_operations(unit: Unit) {
+    let mut vector_forms = Vec::new();
+    for operation in in_versions(unit).into_iter().flat_map(Function::instructions) {
+        let Some((mnemonic, operands)) = instruction_for(operation) else { continue };
+        let function = placeholder(unit, mnemonic, operation.ty(), operands.len());
+        let call = Builder::before(operation).call(function, &operands);
+        if operation.ty().lanes().is_none() {
+            let forms = LANES.map(|lanes| placeholder(unit, mnemonic, operation.ty().vector(lanes), operands.len()));
+            let (name, kinds) = (function.name(), "v".repeat(operands.len()));
+            let names = LANES
+                .iter()
+                .zip(forms)
+                .map(|(lanes, form)| format!("_ZGV_LLVM_N{lanes}{kinds}_{name}({})", form.name()));
+            call.set_call_note("vector-function-abi-variant", &names.collect::<Vec<_>>().join(","));
+            vector_forms.extend(forms.map(Function::name));
+        }
+        operation.replace_uses_with(call);
+        operation.erase();
+    }
+
+    let anchor = unit.add_function(ANCHOR, unit.void().function(&[]));
+    ["noinline", "optnone"].into_iter().for_each(|name| anchor.add_attribute(name));
+    let builder = Builder::at_end(anchor.add_block(""));
+    for form in BTreeSet::from_iter(vector_forms).iter().filter_map(|name| unit.function(name)) {
+        builder.call(form, &form.parameters().into_iter().map(|it| it.ty().zero()).collect::<Vec<_>>());
+    }
+    builder.ret(None);
+}
+
+/// The functions with versions, and those that may yet be inlined into some of their versions and not into others.
+fn in_versions(unit: Unit) -> Vec<Function> {
+    let mut pending = unit.definitions();
+    pending.retain(|function| !function.string_attribute(HAS_VERSIONS).is_empty());
+    let mut found: HashSet<_> = pending.iter().copied().collect();
+    while let Some(caller) = pending.pop() {
+        let callees = caller.instructions().into_iter().filter_map(Value::callee);
+        pending.extend(callees.filter(|&callee| callee.attribute("noinline").is_none() && found.insert(callee)));
+    }
+    unit.definitions().into_iter().filter(|function| found.contains(function)).collect()
+}
+
+/// The stem of the instruction for an operation whose first two operands may both be NaNs and may be swapped; and all its operands.
+fn instruction_for(operation: Value) -> Option<(&'static str, Vec<Value>)> {
+    if !operation.ty().element().unwrap_or(operation.ty()).is_float() {
+        return None;
+    }
+    let target = Target::of(operation.block()?.function());
+    let (mnemonic, operands) = match operation.opcode()? {
+        Opcode::LLVMFAdd => ("add", operation.operands()),
+        Opcode::LLVMFMul => ("mul", operation.operands()),
+        Opcode::LLVMCall if target.has_fma && operation.callee()?.name().starts_with("llvm.fma.") => fused(operation),
+        _ => return None,
+    };
+    let is_open = operands[0] != operands[1] && operands[..2].iter().all(|&operand| may_be_nan(operand, operation));
+    (is_open && target.has_sse).then_some((mnemonic, operands))
+}
+
+/// The code generator makes negations part of a fused instruction, where they leave the sign of a NaN alone.
+fn fused(call: Value) -> (&'static str, Vec<Value>) {
+    let is_negated = |at| call.operand(at).opcode() == Some(Opcode::LLVMFNeg);
+    let mnemonic = match (is_negated(0) != is_negated(1), is_negated(2)) {
+        (false, false) => "fmadd231",
+        (false, true) => "fmsub231",
+        (true, false) => "fnmadd231",
+        (true, true) => "fnmsub231",
+    };
+    (mnemonic, (0..3).map(|at| if is_negated(at) { call.operand(at).operand(0) } else { call.operand(at) }).collect())
+}
+
+fn placeholder(unit: Unit, mnemonic: &str, ty: Type, operands: usize) -> Function {
+    let lanes = ty.lanes().map_or_else(String::new, |lanes| format!("{lanes}x"));
+    let name = format!("{PLACEHOLDER}{mnemonic}.{lanes}{}", ty.element().unwrap_or(ty).text());
+    let function = unit.declare(&name, ty.function(&vec![ty; operands]));
+    for attribute in ["memory", "nocallback", "nofree", "nosync", "speculatable", "willreturn"] {
+        function.add_attribute(attribute);
+    }
+    function
+}
+
+fn spell_out_operations(unit: Unit) {
+    unit.function(ANCHOR).into_iter().for_each(Function::erase);
+    for function in unit.functions() {
+        let name = function.name();
+        let Some((mnemonic, _)) = name.strip_prefix(PLACEHOLDER).and_then(|rest| rest.split_once('.')) else {
+            continue;
+        };
+        for call in function.as_value().users() {
+            call.replace_uses_with(spell_out(call, mnemonic));
+            call.erase();
+        }
+        function.erase();
+    }
+}
+
+/// Assembly takes only what fills a register, so a vector is cut or padded to that.
+fn spell_out(call: Value, mnemonic: &str) -> Value {
+    let (builder, operands) = (Builder::before(call), call.arguments());
+    let target = Target::of(builder.block().function());
+    let (Some(lanes), Some(number)) = (call.ty().lanes(), call.ty().element()) else {
+        return assemble(&builder, &target, mnemonic, &operands);
+    };
+    let number_bits = if number.text() == "float" { 32 } else { 64 };
+    let width = (lanes.next_power_of_two() * number_bits).clamp(128, target.register_bits) / number_bits;
+    let mut result = call.ty().zero();
+    for start in (0..lanes).step_by(width as usize) {
+        let taken: Vec<_> = (start..start + width).map(|lane| (lane < lanes).then_some(lane)).collect();
+        let parts: Vec<_> = operands.iter().map(|&operand| builder.shuffle(operand, operand, &taken)).collect();
+        let part = assemble(&builder, &target, mnemonic, &parts);
+        let placed: Vec<_> = (0..lanes).map(|lane| lane.checked_sub(start).filter(|&lane| lane < width)).collect();
+        let merged: Vec<_> = (0..lanes).map(|lane| Some(if lane < start { lane } else { lanes + lane })).collect();
+        result = builder.shuffle(result, builder.shuffle(part, part, &placed), &merged);
+    }
+    result
+}
+
+fn assemble(builder: &Builder, target: &Target, mnemonic: &str, operands: &[Value]) -> Value {
+    let ty = operands[0].ty();
+    let shape = if ty.lanes().is_some() { 'p' } else { 's' };
+    let size = if ty.element().unwrap_or(ty).text() == "float" { 's' } else { 'd' };
+    let (text, constraints) = match operands.len() {
+        3 => (format!("v{mnemonic}{shape}{size} $2, $1, $0"), "=x,x,x,0"),
+        _ if target.has_avx => (format!("v{mnemonic}{shape}{size} $2, $1, $0"), "=x,x,x"),
+        _ => (format!("{mnemonic}{shape}{size} $2, $0"), "=x,0,x"),
+    };
+    let result = builder.assembly(&text, constraints, ty, operands);
+    ["memory", "nounwind", "willreturn"].into_iter().for_each(|name| result.add_call_attribute(name));
+    result
+}
+
+/// The instructions that a function may use.
+struct Target {
+    has_sse: bool,
+    has_avx: bool,
+    has_fma: bool,
+    register_bits: u32,
+}
+
+impl Target {
+    fn of(function: Function) -> Self {
+        let [processor, features] = function.target();
+        let lists = |wanted: &str| features.split(',').any(|feature| feature == wanted);
+        let is_implied = WITH_FMA.iter().any(|name| processor.starts_with(name)) && !lists("-avx");
+        let has_avx = lists("+avx") || is_implied;
+        // Where code has no wider vectors of its own, LLVM may leave the widest registers out.
+        let is_narrow = function.string_attribute("min-legal-vector-width").parse().is_ok_and(|bits: u32| bits <= 256);
+        let register_bits = match (has_avx, lists("+avx512f") && !is_narrow) {
+            (false, _) => 128,
+            (true, false) => 256,
+            (true, true) => 512,
+        };
+        Self {
+            has_sse: !["-sse", "-sse2", "+soft-float"].into_iter().any(lists),
+            has_avx,
+            has_fma: lists("+fma") || is_implied && !lists("-fma"),
+            register_bits,
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# A tuned job printed `nan` for `-nan`, and differently in each run
+
+**Status:** mended in part. Runs repeat. The difference from the stock build is open: `tests/bugs/tuned-nan-has-another-sign`.
+
+- **Found by:** a test from outside.
+- **How it showed:** in `out[i] = a[i] + b[i]`, with `NAN` in one column and `0.0 / 0.0` in the other, about 2,100 of 4,000,000 rows differed from the stock build's. The count changed from run to run.
+- **Cause:** of two NaNs, x86 returns the first. LLVM swaps the operands of sums and products, in its passes and in its register allocator, and not alike in each version of a loop. The governor chooses versions by the clock.
+- **No exact cure:** at `-O2` the stock build's own vector loop gives the second NaN, and its tail the first. Only its machine code has its choices, so no sum of two unknown numbers could be tuned.
+- **Fix:** in a rewritten function, and whatever may be inlined into it, [the first operand wins](../../crates/pass/src/settle/operand_order.rs). An operation with one operand that cannot be a NaN is left alone.
+
+  | Option | Outcome |
+  |---|---|
+  | Assembly from the start | Not built: no loop would be vectorised or unrolled |
+  | Assembly only after optimising | Not built: the passes have swapped some operands by then |
+  | Test each result for a NaN, and choose | Not built: a comparison and a blend in every sum |
+  | Give all NaNs one sign when they are stored | Not built: it changes results where only one kind of NaN occurs |
+  | A call that LLVM knows only the vector forms of, which becomes assembly afterwards | **Chosen.** Its name makes it count as one instruction |
+
+- **Test:** `all_versions_of_a_loop_choose_alike_between_two_nans` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** where two kinds of NaN meet, **more rows can differ from the stock build than before**, even in a local run: 2,133,333 in that case, as the stock vector loop takes the second. With one kind, all bits are the stock build's.
+  A load is no longer part of the instruction. User seconds for 400 million local steps, three runs each on a crowded machine ([the jobs](../tuned-frames-on-fibers.md#numbers) showed no change):
+
+  | Loop | Before | After |
+  |---|---|---|
+  | `o[i] = a[i] + b[i]` | 0.17, 0.16, 0.19 | 0.15, 0.15, 0.14 |
+  | `s += a[i] * b[i]` | 0.38, 0.38, 0.38 | 0.38, 0.38, 0.38 |
+  | `s += a[x[i]]` | 0.38, 0.40, 0.42 | 0.46, 0.42, 0.39 |
+  | `o[i] += k * a[x[i]]` | 0.51, 0.91, 0.94 | 0.95, 0.96, 0.86 |
+
+- **What is left:** by reading, the order is not fixed in atomic sums, under `-frounding-math`, or for `_Float16` and `__float128`. x87 chooses by value, so `long double` needs nothing.
