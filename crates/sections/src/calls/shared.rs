@@ -180,7 +180,11 @@ unsafe extern "C" fn farside_find(start: usize, byte: c_int, bytes: usize) -> us
 /// It loads no sector beyond the first that differs.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) -> c_int {
-    let (mut both, mut done) = ([[0; SECTOR_BYTES]; 2], 0);
+    /// The size of glibc's result can depend on where its arguments lie in their pages, and our stack moves from run to run.
+    #[repr(align(64))]
+    struct Copies([[u8; SECTOR_BYTES]; 2]);
+    let mut copies = Copies([[0; SECTOR_BYTES]; 2]);
+    let (both, mut done) = (&mut copies.0, 0);
     while done < bytes {
         let length = first_bytes(right + done, first_bytes(left + done, bytes - done));
         let [left, right] = [(left, 0), (right, 1)].map(|(start, side)| {
