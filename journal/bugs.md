@@ -689,6 +689,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Pools of forked workers crawled, and could pass their budget in silence](bugs/far-workers-thrash-in-a-small-budget.md)
 - [Under `--as-needed`, libraries loaded in another order](bugs/as-needed-libraries-load-in-another-order.md)
 - [The bitcode of an earlier release's objects was trusted](bugs/old-objects-are-trusted.md)
+- [Tuned frames overran a nearly full fiber](tuned-frames-on-fibers.md) \*
+- [A tuned job printed `nan` for `-nan`, and differently in each run](bugs/tuned-nan-has-another-sign.md) \*
 - [A forked child ended a job that woke without etcd](bugs/forked-child-ends-a-job-that-wakes-without-etcd.md)
 - [A refused repair outdated the lenders' clones, for ever](bugs/refused-repair-outdates-the-lenders-clones.md)
 - [An orphan's sync fails beside one unreachable lender](bugs/orphans-sync-fails-beside-one-unreachable-lender.md) (open)

@@ -648,3 +648,12 @@ None has had a second reader yet.
 | Silent lenders | `a_reserve_timeout_of_one_second…` has the bound of 8 s, and so is an exception to the rule against asserting a speed. The job took 6.03 to 6.04 s at a load of 123, nearly all in timers |
 | The resize beside a suspended job | Four tests, one of them with drains. Each reserves 240 MiB, stops all the job's processes, lets the rival in after 20 s, and demands 216 MiB |
 | Resizes at once | Three trials |
+
+## Fibers run untuned, and `memcmp` depends on addresses
+
+| Test | Change |
+|---|---|
+| `nearly-full-stack-is-too-small-once-tuned` | It is `a_tuned_recursion_needs_no_more_of_a_fibers_stack`, with the same program and bound |
+| Six ways of `exits.rs` that run on a fiber or a stack for signals | Each runs twice. With [`FARSIDE_TUNED_FIBERS=true`](tuned-frames-on-fibers.md) it is as it was. Without, it must give the stock output, and need have no buffer |
+| `a_paused_episode_survives…`, the generated programs, and the last case of `tuned-job-ends-at-unusual-handlers` | They set that variable, so that their fibers still run rewritten loops |
+| `comparisons_return_the_stock_builds_values` | It was wrong on a processor without AVX-512, where even the stock binary failed it in a job. glibc's `memcmp` there returns -1 for -7 if its two addresses, or-ed, lie in a page's last 32 bytes. The keys now avoid such places, so half as many differ, over the same memory and with the same number of comparisons. Switching AVX2 off was tried: glibc then gave only the sign, and the test would prove nothing |

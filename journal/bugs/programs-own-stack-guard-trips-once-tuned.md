@@ -1,6 +1,6 @@
 # A program's own guard on its stack tripped earlier once tuned
 
-**Status:** mended for a guard that tuning can see. A constant excess is open for fibers, and for other guards.
+**Status:** mended for a guard that tuning can see, and [for fibers](../tuned-frames-on-fibers.md). A constant excess is open for other guards.
 
 - **Found by:** a test from outside.
 - **How it showed:** "stack depth limit exceeded" at 56,000 levels, where the stock build reaches 196,600.
@@ -12,9 +12,9 @@
 - **A second fix:** a program that came within some tens of KiB of its guard still failed. Tuning now [finds comparisons of a place on the stack](../../crates/pass/src/frames/guards.rs), and leaves alone every function that can lead to one, with a warning.
   The test is `a_guard_on_the_depth_trips_no_earlier…`, whose first case is the former reproducer. `a_recursion_stays_within_a_guard_that_cannot_be_seen` keeps the first fix tested.
   In an interpreter with such a guard, only the functions that call nothing through a pointer are now tuned.
-- **Open:** a guard whose comparison is in a library, or whose address passes through memory; and a fiber within a few KiB of its end: `tests/bugs/nearly-full-stack-is-too-small-once-tuned`.
-  Any tuned frame that is larger than the stock one overruns some stack, and LLVM has no way to keep spilled registers off it. Two cures are left, and neither was tried:
+- **Open:** a guard whose comparison is in a library, or whose address passes through memory. So was a fiber within a few KiB of its end.
+  Any tuned frame that is larger than the stock one overruns some stack, and LLVM has no way to keep spilled registers off it. Two cures were left:
   - To run only plain copies on a stack that cannot grow. Every tuned function would need one, and a program of fibers would go by page faults.
   - To run tuned frames on a stack of ours. But fibers may be copied or resumed on another thread, and collectors scan them.
-- **A probe of the first cure:** with a preloaded `farside_begin_frame` that refuses every frame, the reproducer's fiber used 80 bytes, against 376 tuned and 128 stock. So the cure may work, and is still to be built.
-  It would not help a hidden guard on the main stack, and the tests of `exits.rs` demand buffers on fibers.
+- **A probe of the first cure:** with a preloaded `farside_begin_frame` that refuses every frame, the reproducer's fiber used 80 bytes, against 376 tuned and 128 stock. That cure [has since been built](../tuned-frames-on-fibers.md).
+  It does not help a hidden guard on the main stack.

@@ -56,6 +56,9 @@
 //! |---|---|
 //! | `farside_begin_frame() -> ticket` | Says whether the stack has room for its tuned frame: [`FRAME_IS_REFUSED`], [`FRAME_IS_FREE`], or a ticket. |
 //! | `farside_end_frame(ticket)` | The frame that had that ticket has returned. |
+//!
+//! A function that may be called on a stack of the program's own making first reads the runtime's variable `farside_own_stack`. That is the
+//! offset from the thread pointer of two words: the start and the end of the addresses at which the thread may have tuned frames.
 
 mod buffers;
 mod frame;
@@ -73,6 +76,11 @@ pub use self::nest::*;
 pub const FRAME_IS_REFUSED: usize = 0;
 /// It may run its tuned body, and need not say when that ends.
 pub const FRAME_IS_FREE: usize = 1;
+
+/// If this variable is `true`, tuned code also runs on the stacks that a program provides itself, such as those of fibers.
+// It spares their loops the page faults. Off by default because tuned frames are larger, and would overwrite what lies below a nearly
+// full stack. Turn it on if every such stack has a guard page, or some KiB to spare. See journal/tuned-frames-on-fibers.md.
+pub const TUNED_FIBERS_VARIABLE: &str = "FARSIDE_TUNED_FIBERS";
 
 /// The file name and soname of the library that every program built with Farside's compilers depends on.
 pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";

@@ -40,6 +40,7 @@ const KNOWN: &[&str] = &[
     LOG,
     GOVERNOR,
     farside_launch::CHILDREN_VARIABLE,
+    farside_abi::TUNED_FIBERS_VARIABLE,
 ];
 
 /// Says on standard error which `FARSIDE_` variables are set to no effect.

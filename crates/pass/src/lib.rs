@@ -18,7 +18,7 @@ mod shield;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::cycles::{Calls, Cycles};
-pub use frames::{expect_inlining_by_link, frozen::thaw, keep_frames, plain::add_choices};
+pub use frames::{expect_inlining_by_link, frozen::thaw, plain::add_choices};
 pub use growth::rusts::GrowthPaths;
 pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};

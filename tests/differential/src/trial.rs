@@ -74,6 +74,8 @@ impl Bench {
         command.args(["--kill-after=5", PATIENCE_SECONDS, "sh", "-c", line]).current_dir(folder).env("PATH", path);
         // A rewrite that does not verify must fail the tuning, and not merely leave its function as it was.
         command.env("STRICT_FARSIDE_REWRITES", "1");
+        // The programs' fibers have room to spare, and are there to leave rewritten loops.
+        command.env("FARSIDE_TUNED_FIBERS", "true");
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         let is_expected = |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start));

@@ -14,13 +14,15 @@ struct Exits {
     program: Program,
     tuned: PathBuf,
     cluster: Cluster,
+    /// Tuned code also runs on the stacks that the program provides.
+    tunes_fibers: bool,
 }
 
 impl Exits {
     fn new() -> Self {
         // The dynamic linker's lazy binding would need more than the small stacks have, in the stock build too.
         let program = Program::compile("exits/exits.cpp", &["-std=c++20", "-Wl,-z,now"]);
-        Self { tuned: program.tune(&[]), program, cluster: Cluster::start(4, "256MiB") }
+        Self { tuned: program.tune(&[]), program, cluster: Cluster::start(4, "256MiB"), tunes_fibers: false }
     }
 
     /// Returns what the stock build prints, how the tuned one ends, and whether the loop's stores went through its buffer.
@@ -28,7 +30,8 @@ impl Exits {
         let (folder, arguments) = (scratch(), [way, &pattern.to_string()].map(str::to_owned));
         let stats = folder.path().join("stats.json");
         let options = ["--local-memory", "48MiB", "--stats", stats.to_str().unwrap()];
-        let outcome = self.cluster.run(&options, &self.tuned).args(&arguments).finish();
+        let mut job = self.cluster.run(&options, &self.tuned);
+        let outcome = job.args(&arguments).env("FARSIDE_TUNED_FIBERS", self.tunes_fibers.to_string()).finish();
         let stats = std::fs::read(stats).ok().and_then(|text| serde_json::from_slice::<Stats>(&text).ok());
         let mut sections = stats.iter().flat_map(|stats| &stats.sections);
         let was_buffered = sections.any(|section| section.kind == BUFFERS[pattern] && section.written_bytes > 0);
@@ -47,6 +50,13 @@ impl Exits {
 
 fn work_with_buffers(ways: &[&str]) {
     Exits::new().work(ways, true);
+}
+
+/// By default such loops run as plain copies, which have no buffers.
+fn work_on_provided_stacks(ways: &[&str], is_buffered: bool) {
+    let exits = Exits::new();
+    exits.work(ways, false);
+    Exits { tunes_fibers: true, ..exits }.work(ways, is_buffered);
 }
 
 #[test]
@@ -88,7 +98,7 @@ fn signals_that_find_the_thread_in_the_runtime_come_whole_and_in_order() {
 
 #[test]
 fn a_fiber_may_be_preempted_and_resumed_on_another_thread() {
-    work_with_buffers(&["callee-switches", "handler-swapcontext", "handler-switches-by-hand"]);
+    work_on_provided_stacks(&["callee-switches", "handler-swapcontext", "handler-switches-by-hand"], true);
 }
 
 #[test]
@@ -98,8 +108,9 @@ fn a_thread_is_cancelled_only_where_the_program_allows_it() {
 
 #[test]
 fn a_loop_runs_on_any_stack() {
-    work_with_buffers(&["stack-least-thread", "stack-small-fiber", "handler-on-least-stack"]);
-    Exits::new().work(&["stack-far-fiber"], false);
+    work_with_buffers(&["stack-least-thread", "stack-c11-thread"]);
+    work_on_provided_stacks(&["stack-small-fiber", "handler-on-least-stack"], true);
+    work_on_provided_stacks(&["stack-far-fiber"], false);
 }
 
 #[test]

@@ -308,7 +308,7 @@ fn a_recursion_between_two_files_keeps_its_frames() {
     assert!(untuned <= stock && tuned <= stock, "{untuned} and {tuned} for {stock}");
 }
 
-/// The programs print the bytes that a level of each of their recursions takes.
+/// The programs print the bytes of stack that each of their loops, or a level of each of their recursions, takes.
 fn assert_levels_are_no_larger(stock: &Path, tuned: &Path) {
     let level_bytes = |program: &Path| {
         Vec::from_iter(command(program).arg("2000").success().lines().map(|line| line.parse::<u64>().unwrap()))
@@ -334,6 +334,21 @@ fn so_do_recursions_in_rust() {
     let (source, folder) = (root().join("tests/programs/same/fiber.rs"), scratch());
     command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success();
     assert_levels_are_no_larger(&folder.path().join("stock"), &folder.path().join("job.tuned"));
+}
+
+#[test]
+fn a_tuned_recursion_needs_no_more_of_a_fibers_stack() {
+    let program = Program::compile("same/fiber_depth.c", &["-g"]);
+    assert_levels_are_no_larger(&program.stock, &program.tune(&[]));
+}
+
+#[test]
+fn tuned_loops_need_no_more_of_any_stack_that_the_program_provides() {
+    for flag in ["-O0", "-O2", "-fstack-protector-all"] {
+        // Lazy binding takes its own stack, at whichever call of a function comes first.
+        let program = Program::compile("same/provided_stacks.c", &[flag, "-Wl,-z,now"]);
+        assert_levels_are_no_larger(&program.stock, &program.tune(&[]));
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <threads.h>
 #include <ucontext.h>
 
 #include <atomic>
@@ -409,6 +410,12 @@ static const std::map<std::string, void (*)()> WAYS = {
     {"sigsegv-redirects", [] { protect_input(PROT_NONE), handle(SIGSEGV, redirect_to_finish), loop->run(); }},
 
     {"stack-least-thread", [] { join(start(run_briefly, PTHREAD_STACK_MIN)); }},
+    {"stack-c11-thread", [] {
+         thrd_t thread;
+         int result = 0;
+         REQUIRE(thrd_create(&thread, [](void *) { return run_briefly(), 7; }, nullptr) == thrd_success);
+         REQUIRE(thrd_join(thread, &result) == thrd_success && result == 7);
+     }},
     {"stack-small-fiber", [] {
          with_unguarded_stack(SMALL_STACK, [](char *stack, size_t bytes) {
              ucontext_t fiber;

@@ -222,8 +222,7 @@ impl<'a> Image<'a> {
         let Some(scope) = scope else { return Ok(Vec::new()) };
         let compile = |part| {
             let module = Module::parse(&unit.contents)?;
-            farside_pass::keep_frames(&module);
-            cycles.keep_guarded(&module);
+            cycles.keep_frames(&module);
             if !self.cut(unit, scope, &module, part, |_, size| size <= ORDINARY_IMPORT_INSTRUCTIONS)? {
                 return Ok(None);
             }
@@ -294,8 +293,11 @@ impl<'a> Image<'a> {
     fn generate(&self, unit: &Unit, stage: Stage, module: Module) -> Result<Vec<Vec<u8>>> {
         let (shares, suffix) = (self.pieces(unit), format!(".llvm.0{}", unit.number()));
         match stage {
-            // Its outline has all the lines that a profile needs.
-            Stage::Instrumented => module.strip_debug_information(),
+            Stage::Instrumented => {
+                // Its outline has all the lines that a profile needs, and nothing calls its plain copies.
+                module.strip_debug_information();
+                module.run_passes("globaldce")?;
+            }
             Stage::Rewritten if shares > 1 => module.run_passes(INLINE)?,
             Stage::Rewritten => {}
         }

@@ -1,10 +1,11 @@
-//! Finds the functions of a whole program that may be in a cycle of calls.
+//! Finds the functions of a whole program that may be in a cycle of calls, and those that may run on any stack.
 
 use std::collections::HashSet;
 
 use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap, visit::Dfs, visit::Reversed, visit::Walker};
 
-use super::{IN_CYCLE, guards::guards, limit_frames, may_call_back, may_recurse, plain};
+use super::entries::ON_ANY_STACK;
+use super::{IN_CYCLE, guards::guards, keep_frames, limit_frames, may_call_back, may_recurse, plain};
 use crate::module::Module;
 
 /// Stands for every call through a pointer, and for all code without bitcode. It may call whatever it can name or be handed.
@@ -51,6 +52,8 @@ pub struct Cycles {
     members: HashSet<String>,
     /// Those whose calls may lead to a guard, other than through a library.
     guarded: HashSet<String>,
+    /// Those that a call from [`OUTSIDE`] may lead to, as the start of a fiber is.
+    on_any_stack: HashSet<String>,
 }
 
 impl Cycles {
@@ -64,8 +67,10 @@ impl Cycles {
         let guarded = Dfs::new(Reversed(&graph), guard).iter(Reversed(&graph)).map(str::to_owned);
         let guarded = guarded.filter(|name| name != GUARD && name != OUTSIDE).collect();
         graph.extend(unseen.map(|name| (&**name, OUTSIDE)).chain(exposed.iter().map(|name| (OUTSIDE, &**name))));
+        let outside = graph.add_node(OUTSIDE);
+        let on_any_stack = Dfs::new(&graph, outside).iter(&graph).map(str::to_owned).collect();
         let groups = kosaraju_scc(&graph).into_iter().filter(|group| group.len() > 1);
-        Self { members: groups.flatten().map(str::to_owned).collect(), guarded }
+        Self { members: groups.flatten().map(str::to_owned).collect(), guarded, on_any_stack }
     }
 
     /// How many functions may be on the stack when the program measures its depth.
@@ -74,13 +79,27 @@ impl Cycles {
     }
 
     /// Leaves those as the stock build has them.
-    pub fn keep_guarded(&self, module: &Module) {
+    fn keep_guarded(&self, module: &Module) {
         let functions = module.unit().definitions().into_iter();
         functions.filter(|function| self.guarded.contains(&function.name())).for_each(plain::keep_plain);
     }
 
+    fn mark_those_on_any_stack(&self, module: &Module) {
+        for function in module.unit().definitions().into_iter().filter(|it| self.on_any_stack.contains(&it.name())) {
+            function.set_string_attribute(ON_ANY_STACK, "true");
+        }
+    }
+
+    /// Keeps the stock build's frames in a module that is only compiled again.
+    pub fn keep_frames(&self, module: &Module) {
+        self.mark_those_on_any_stack(module);
+        keep_frames(module);
+        self.keep_guarded(module);
+    }
+
     /// Does what [`limit_frames`] does, and knows the cycles that leave the module too.
     pub fn limit_frames(&self, module: &Module) {
+        self.mark_those_on_any_stack(module);
         limit_frames(module);
         for function in module.unit().definitions() {
             if may_recurse(function) && self.members.contains(&function.name()) {

@@ -3,9 +3,10 @@
 //! An inlined callee's variables, and all that rewritten code works on, stay on the stack for all of a call. A recursion
 //! multiplies them by its depth, of which a small profiling run says nothing. So a function that may recurse has a limit on its
 //! variables, in proportion to those that the stock build gave it. The runtime's larger stacks make room for that much.
-//! Where there is no such room, the function runs as a [plain copy](plain).
+//! Where there is no such room, the function runs as a [plain copy](plain). So does [all code](entries) on a stack that the program provides.
 
 pub mod cycles;
+mod entries;
 pub mod frozen;
 mod guards;
 pub mod kept_calls;
@@ -47,11 +48,11 @@ pub fn limit_frames(module: &Module) {
     }
 }
 
-/// The same for code that is only compiled again, and so has no plain copies. Its functions that may recurse are [frozen], unless
-/// the stock build has yet to inline into them.
-pub fn keep_frames(module: &Module) {
+/// The same for code that is only compiled again, and so has no plain copies. Its functions that may recurse, or run on any stack, are
+/// [frozen], unless the stock build has yet to inline into them.
+fn keep_frames(module: &Module) {
     limit_frames(module);
-    let is_kept = |&function: &Function| may_recurse(function) && is_stock_inlined(function);
+    let is_kept = |&one: &Function| (may_recurse(one) || entries::may_run_on_any_stack(one)) && is_stock_inlined(one);
     module.unit().definitions().into_iter().filter(is_kept).for_each(frozen::freeze);
 }
 

@@ -16,7 +16,7 @@ use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::{DfsEvent, depth_first_search};
 
 use super::frozen::{freeze, is_frozen};
-use super::{is_in_cycle, is_stock_inlined, may_recurse, stop_inlining};
+use super::{entries, is_in_cycle, is_stock_inlined, may_recurse, stop_inlining};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Unit, Value};
 use crate::module::Module;
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
@@ -32,6 +32,8 @@ const STOCK_IMPORT_INSTRUCTIONS: usize = 100;
 const UNKNOWN: &str = "farside.unknown";
 /// These would find the function that chooses, where that calls.
 const ASK_FOR_CALLER: &[&str] = &["llvm.returnaddress", "llvm.addressofreturnaddress"];
+/// Under another name, LLVM would turn the body of one of these into a call of itself.
+const KNOWN_BY_NAME: &[&str] = &["calloc", "memcpy", "memmove", "memset", "strlen", "wcslen"];
 
 /// Whether a function can have a plain copy.
 ///
@@ -42,14 +44,19 @@ pub fn can_have_copy(function: Function) -> bool {
 
 fn can_be_copied(function: Function) -> bool {
     let asks_for_caller = |callee: Function| ASK_FOR_CALLER.iter().any(|name| callee.name().starts_with(name));
-    let is_fit = |one: Value| match one.opcode() {
-        Some(Opcode::LLVMIndirectBr | Opcode::LLVMCallBr) => false,
-        _ => {
-            !one.is_call() || one.call_attribute("noduplicate").is_none() && !one.callee().is_some_and(asks_for_caller)
-        }
-    };
     !function.is_variadic()
         && !function.takes_a_record()
+        && can_be_duplicated(function)
+        && !callees(function).any(asks_for_caller)
+}
+
+/// Whether a function can have a copy that is called directly, or that assembly jumps to.
+fn can_be_duplicated(function: Function) -> bool {
+    let is_fit = |one: Value| match one.opcode() {
+        Some(Opcode::LLVMIndirectBr | Opcode::LLVMCallBr) => false,
+        _ => !one.is_call() || one.call_attribute("noduplicate").is_none(),
+    };
+    !KNOWN_BY_NAME.contains(&&*function.name())
         && ["naked", "presplitcoroutine"].iter().all(|name| function.attribute(name).is_none())
         && function.blocks().into_iter().all(|block| block.address().is_none())
         && function.instructions().into_iter().all(is_fit)
@@ -77,14 +84,16 @@ pub fn pair(function: Function, copy: Function) {
     copy.set_string_attribute(IS_COPY, &copy.name());
 }
 
-/// Copies the [gates] of all cycles as the stock compiler left them, and the local functions that those call. Copies call
-/// copies, so the others are inlined as if there were none. Nothing is inlined into a function of a cycle that cannot be copied.
+/// Copies the [gates] of all cycles and all [entries] as the stock compiler left them, and the local functions that those call.
+/// Copies call copies, so the others are inlined as if there were none. Nothing is inlined into a function of a cycle that cannot be copied.
 pub fn copy_early(unit: Unit) {
     let gates = gates(unit);
-    let (mut copies, mut pending) = (HashMap::new(), gates.clone());
+    let mut entries = unit.definitions();
+    entries.retain(|&function| entries::is_entry(function) && can_be_duplicated(function));
+    let (mut copies, mut pending) = (HashMap::new(), [&entries[..], &gates].concat());
     while let Some(function) = pending.pop() {
         copies.entry(function).or_insert_with(|| {
-            pending.extend(callees(function).filter(|&callee| callee.is_local() && can_have_copy(callee)));
+            pending.extend(callees(function).filter(|&callee| callee.is_local() && can_be_duplicated(callee)));
             pending.extend(inlined_by_link(function));
             function.copy("plain")
         });
@@ -99,7 +108,7 @@ pub fn copy_early(unit: Unit) {
         keep_plain(copy);
     }
     unit.definitions().into_iter().filter(|&one| stays_alone(one) && is_stock_inlined(one)).for_each(stop_inlining);
-    if gates.is_empty() {
+    if copies.is_empty() {
         return;
     }
     let (mut pins, unknown) = (Vec::new(), unit.add_opaque_variable(UNKNOWN, unit.i32(0)));
@@ -107,6 +116,10 @@ pub fn copy_early(unit: Unit) {
         pair(function, copy);
         pretend_to_call(function, copy, unknown);
         pins.extend([function.as_value(), copy.as_value()]);
+    }
+    for (entry, copy) in entries.into_iter().map(|entry| (entry, copies[&entry])) {
+        entries::pair(entry, copy);
+        pins.push(copy.as_value());
     }
     // LLVM inlines a local function of any size at its only call.
     let shared = unit.definitions().into_iter().filter(|&function| !function.is_local() && !has_copy(function));
@@ -208,9 +221,14 @@ pub fn unpin(unit: Unit) {
 pub fn add_choices(module: &Module) {
     let functions = module.unit().definitions();
     let copies: HashMap<_, _> = functions.iter().map(|&copy| (copy.string_attribute(IS_COPY), copy)).collect();
-    for function in functions.into_iter().filter(|&function| has_copy(function)) {
+    for &function in functions.iter().filter(|&&function| has_copy(function)) {
         add_choice(function, copies[&function.string_attribute(HAS_COPY)]);
     }
+    // A function that has no copy runs on any stack as it is.
+    let mut on_any_stack = module.unit().definitions();
+    on_any_stack.retain(|&one| is_copy(one) || entries::may_run_on_any_stack(one) && !can_be_duplicated(one));
+    let on_any_stack = HashSet::<_>::from_iter(on_any_stack);
+    entries::add_choices(&functions, &copies, |caller| !on_any_stack.contains(&caller));
 }
 
 fn add_choice(function: Function, plain: Function) {

@@ -243,6 +243,11 @@ impl Builder {
         Value(ffi!(LLVMBuildCondBr(self.0, condition.0, yes.0, no.0)))
     }
 
+    /// Ends a block whose end is never reached.
+    pub fn unreachable(&self) {
+        ffi!(LLVMBuildUnreachable(self.0));
+    }
+
     /// Ends the block with a return.
     pub fn ret(&self, value: Option<Value>) -> Value {
         Value(value.map_or_else(|| ffi!(LLVMBuildRetVoid(self.0)), |value| ffi!(LLVMBuildRet(self.0, value.0))))

@@ -67,6 +67,26 @@ impl Function {
         ffi!(LLVMRemoveStringAttributeAtIndex(self.0, FUNCTION, key.as_ptr().cast(), count(key.len())));
     }
 
+    /// Whether it has an attribute that is a string, with or without a value.
+    pub fn has_string_attribute(self, key: &str) -> bool {
+        !ffi!(LLVMGetStringAttributeAtIndex(self.0, FUNCTION, key.as_ptr().cast(), count(key.len()))).is_null()
+    }
+
+    /// Removes all that LLVM is told about it, but for its result and its parameters. The pass's own marks stay.
+    pub fn remove_function_attributes(self) {
+        for attribute in self.attributes(FUNCTION) {
+            if ffi!(LLVMIsStringAttribute(attribute)) != 0 {
+                let mut length = 0;
+                let key = ffi!(LLVMGetStringAttributeKind(attribute, &mut length));
+                if !super::text(key, length as usize).starts_with("farside-") {
+                    ffi!(LLVMRemoveStringAttributeAtIndex(self.0, FUNCTION, key, length));
+                }
+            } else {
+                ffi!(LLVMRemoveEnumAttributeAtIndex(self.0, FUNCTION, LLVMGetEnumAttributeKind(attribute)));
+            }
+        }
+    }
+
     /// Whether its caller puts a copy of some record on the stack for it.
     pub fn takes_a_record(self) -> bool {
         self.signature_has("byval")

@@ -3,8 +3,9 @@
 //! A tuned function's frame also holds what its planned and general versions need. So a recursion that fits its stack in
 //! the stock build could overflow it once tuned. Addresses are free, and only the pages that are touched take memory, so a
 //! process that has loaded tuned code gets stacks [`GROWTH`] times the size that it asked for. What is added leaves [`room`]
-//! for tuned frames.
+//! for tuned frames. A stack that the program provides cannot grow, and lies outside the [`bounds`] of tuned code.
 
+mod bounds;
 mod limits;
 mod room;
 
@@ -77,6 +78,9 @@ extern "C" fn farside_load_3() {
             None => top,
         };
         room::prepare(start..top);
+        let limit = Limits::get().stack_bytes.and_then(|bytes| usize::try_from(bytes).ok());
+        let unextended = top.saturating_sub(limit.unwrap_or(UNLIMITED_ROOM_BYTES));
+        bounds::prepare(EXTENSION.get().cloned().flatten().map_or(unextended, |extension| extension.start)..top);
     }
     // A profiled program has no plain copies, and needs all that is added.
     if !matches!(Mode::get(), Mode::Far | Mode::Profiling) {
@@ -128,7 +132,8 @@ fn top_of_main_stack() -> Option<usize> {
     Some((name + name_bytes + 1).next_multiple_of(PAGE_BYTES))
 }
 
-/// Calls `create` with attributes for a larger stack, unless the program brings a stack of its own.
+/// Calls `create_with` so that the thread learns the bounds of its stack, which is larger if tuned code has been loaded. Neither
+/// happens if the program brings a stack of its own.
 ///
 /// # Safety
 /// `attributes` is null or initialised.
@@ -139,9 +144,6 @@ pub(crate) unsafe fn create_thread(
     create_with: impl Fn(*const pthread_attr_t, Routine, *mut c_void) -> c_int,
 ) -> c_int {
     let create = |attributes| create_with(attributes, routine, argument);
-    if !IS_TUNED.load(Relaxed) {
-        return create(attributes);
-    }
     // SAFETY: the caller's. A copy shares what the original has allocated, and so is not destroyed.
     unsafe {
         let mut larger = attributes.as_ref().copied().unwrap_or(std::mem::zeroed());
@@ -153,9 +155,10 @@ pub(crate) unsafe fn create_thread(
         // glibc keeps a stack's top, which is null until the program sets one.
         let is_given = low.addr().wrapping_add(bytes) != 0;
         libc::pthread_attr_getstacksize(&raw const larger, &raw mut bytes);
-        let results = larger_sizes(bytes).filter(|_| !is_given).map(|larger_bytes| {
+        let larger_sizes = (IS_TUNED.load(Relaxed) && !is_given).then(|| larger_sizes(bytes));
+        let results = larger_sizes.into_iter().flatten().map(|larger_bytes| {
             libc::pthread_attr_setstacksize(&raw mut larger, larger_bytes);
-            room::start_thread(larger_bytes - bytes, routine, argument, |routine, argument| {
+            room::start_thread(larger_bytes, larger_bytes - bytes, routine, argument, |routine, argument| {
                 create_with(&raw const larger, routine, argument)
             })
         });
@@ -163,7 +166,28 @@ pub(crate) unsafe fn create_thread(
         if attributes.is_null() {
             libc::pthread_attr_destroy(&raw mut larger);
         }
-        result.unwrap_or_else(|| create(attributes))
+        match result {
+            Some(error) => error,
+            None if is_given => create(attributes),
+            None => room::start_thread(bytes, 0, routine, argument, |routine, argument| {
+                create_with(attributes, routine, argument)
+            }),
+        }
+    }
+}
+
+/// C's own threads do not pass through `pthread_create`. Their stacks have the default size.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn thrd_create(thread: *mut pthread_t, routine: Routine, argument: *mut c_void) -> c_int {
+    type Create = unsafe extern "C" fn(*mut pthread_t, Routine, *mut c_void) -> c_int;
+    // SAFETY: the attributes are ours, and the caller's contract is passed on. Only a jump leads to `routine`, so its result is its own.
+    unsafe {
+        let (mut attributes, mut bytes) = (std::mem::zeroed(), 0);
+        libc::pthread_attr_init(&raw mut attributes);
+        libc::pthread_attr_getstacksize(&raw const attributes, &raw mut bytes);
+        room::start_thread(bytes, 0, routine, argument, |routine, argument| {
+            next!(c"thrd_create" as Create)(thread, routine, argument)
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Tells a function that may recurse whether its stack has room for its tuned frame. If not, it runs its plain copy.
 //!
 //! A stack that we have enlarged has room at its top, for at most as much as we have added. Below that, the program still has all that it
-//! asked for. Of any other stack we know nothing, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks,
+//! asked for. Any other stack has only what the program asked for, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks,
 //! and a recursion there runs plain copies from its second level on.
 //!
 //! A program may also measure its own depth against a limit that we cannot know. So even in that room, tuned frames lie only in the first
@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
 
+use super::bounds;
 use super::limits::{Limits, is_filtered};
 use crate::glibc::next;
 
@@ -55,6 +56,7 @@ thread_local! {
 /// What a new thread is told. It is not on the heap, as a thread that frees anything makes glibc reserve an arena.
 struct Start {
     /// Zero while it is free.
+    stack_bytes: AtomicUsize,
     room_bytes: AtomicUsize,
     routine: AtomicUsize,
     argument: AtomicPtr<c_void>,
@@ -67,6 +69,7 @@ pub(crate) struct ThreadCall(pub usize, pub *mut c_void);
 impl Start {
     const fn new() -> Self {
         Self {
+            stack_bytes: AtomicUsize::new(0),
             room_bytes: AtomicUsize::new(0),
             routine: AtomicUsize::new(0),
             argument: AtomicPtr::new(std::ptr::null_mut()),
@@ -170,27 +173,30 @@ extern "C" fn farside_end_frame(ticket: usize) {
     COUNTED.with(|counted| counted.iter().filter(|entry| entry.get().0 == ticket).for_each(|entry| entry.set((0, 0))));
 }
 
-/// Calls `create` with what makes a thread note its room, and then run `routine`. Both return an `errno`.
+/// Calls `create` with what makes a thread note its stack and the room in it, and then run `routine`. Both return zero or an error.
 pub(super) fn start_thread(
+    stack_bytes: usize,
     room_bytes: usize,
     routine: Routine,
     argument: *mut c_void,
     create: impl FnOnce(Routine, *mut c_void) -> c_int,
 ) -> c_int {
-    let take = |start: &&Start| start.room_bytes.compare_exchange(0, room_bytes, Acquire, Relaxed).is_ok();
+    let take = |start: &&Start| start.stack_bytes.compare_exchange(0, stack_bytes, Acquire, Relaxed).is_ok();
     let Some(start) = STARTS.iter().find(take) else { return create(routine, argument) };
+    start.room_bytes.store(room_bytes, Relaxed);
     start.routine.store(routine as usize, Relaxed);
     start.argument.store(argument, Relaxed);
     let error = create(run_thread, std::ptr::from_ref(start).cast_mut().cast());
     if error != 0 {
-        start.room_bytes.store(0, Release);
+        start.stack_bytes.store(0, Release);
     }
     error
 }
 
 extern "C" fn note_room(start: &Start) -> ThreadCall {
     let (call, top) = (ThreadCall(start.routine.load(Relaxed), start.argument.load(Relaxed)), stack_pointer());
-    ROOM.set(Some([top - start.room_bytes.swap(0, Release), top]));
+    ROOM.set(Some([top - start.room_bytes.load(Relaxed), top]));
+    bounds::note_new_thread(start.stack_bytes.swap(0, Release));
     call
 }
 
@@ -219,6 +225,7 @@ before_routine!(run_thread, note_room);
 /// A stack that the program provides may be one of its local variables. The room then ends below that.
 fn avoid(stack: &libc::stack_t) {
     let (room, low) = (room(), stack.ss_sp.addr());
+    bounds::exclude(low);
     if room.contains(&low) || FLOOR.get() != 0 && (FLOOR.get()..room.start).contains(&low) {
         ROOM.set(Some([room.start.min(low), low]));
     }

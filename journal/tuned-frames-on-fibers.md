@@ -1,0 +1,62 @@
+# Tuned frames on stacks that the program provides
+
+## The problem
+
+A tuned function's frame is larger than the stock one. Farside enlarges the stacks that the kernel and the C library make, but not a fiber's, a stack for signals, or one that is given to a thread.
+A nearly full one without a guard page was overrun in silence: a recursion took 376 bytes for 128. [Earlier fixes](bugs/programs-own-stack-guard-trips-once-tuned.md) had bounded the excess, and only for recursions.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Run tuned frames on a stack of ours | Not built. Fibers are copied, moved between threads and scanned by collectors |
+| Admit a tuned frame where much room is left | Not built. What its callees need is unknown, and so are the bounds of a fiber that is switched by hand |
+| Keep tuned frames on fibers that have a guard page | Not built. It needs a system call in each `makecontext`, and a table whose entries go stale. An overrun would still end a job that the stock build finishes |
+| Refuse such stacks in `farside_begin_frame` | A probe gave 80 bytes. But only functions that may recurse ask, and the question itself takes more stack than a leaf function has |
+| Do so only in programs that import `makecontext` or its like | Not built. It misses every switch that is written in assembly |
+| **Choose at each entry, in assembly** | Chosen |
+
+## The design
+
+A stack that the program provides starts with a function whose address was taken or exported. So only what [the call graph](../crates/pass/src/frames/cycles.rs) reaches from there can run on one.
+Each such function that can be called indirectly or from another module is an [*entry*](../crates/pass/src/frames/entries.rs), with a plain copy that is made before any inlining. Copies call copies.
+The entry's symbol is eight instructions that compare the stack pointer with [the thread's bounds](../crates/runtime/src/stacks/bounds.rs), and jump. They take no stack, and pass on records and variable arguments untouched.
+Tuned code calls tuned bodies directly within a module, and an entry is inlined as before, so canonical loops do not change. The cold part of a large program keeps the stock frames of such functions.
+
+Every thread now starts in a routine of ours that notes its bounds, also before tuned code is loaded, and also from `thrd_create`. Otherwise those threads would have lost their tuning.
+
+`FARSIDE_TUNED_FIBERS=true` widens the bounds to all addresses. Without it a program of fibers could never be fast again. `exits.rs` runs its fibers both ways, and demands buffers with it.
+
+## Numbers
+
+Bytes that a leaf loop, a call with a record and two direct calls take, on each of six kinds of stack (`same/provided_stacks.c`):
+
+| Flags | Stock | Tuned |
+|---|---|---|
+| `-O2` | 0, 120, 40 | 0, 120, 40 |
+| `-O0` | 24, 160, 72 | 16, 128, 56 |
+| `-fstack-protector-all` | 8, 128, 64 | 8, 128, 64 |
+
+User seconds with 512 MB and two threads, three alternate runs each on a crowded machine, which has no counter of instructions. They include [the order of operands](bugs/tuned-nan-has-another-sign.md).
+
+| Job | Local, before | After | In 96 MiB, before | After |
+|---|---|---|---|---|
+| `join` | 3.72, 4.47, 3.98 | 3.63, 3.74, 3.49 | 4.11, 4.07, 3.99 | 3.68, 4.24, 3.95 |
+| `rollup` | 2.27, 2.07, 1.95 | 1.97, 1.78, 2.22 | 1.67, 1.46, 1.38 | 1.57, 1.38, 1.42 |
+| `pagerank` | 2.44, 3.48, 4.08 | 2.70, 3.95, 3.48 | 3.65, 3.41, 3.79 | 3.57, 3.31, 4.00 |
+
+No difference stands out of that noise. A `qsort` whose comparison is an entry took 0.26, 0.30 and 0.33 s for 0.26, 0.26 and 0.29.
+Tuning costs more, as more is compiled twice: `join` took 90 user seconds for 71 (109 before the profiled image dropped its unused copies; one run each), and its file grew from 18.4 to 21.5 MB.
+
+## Wrong turns
+
+- The entry lost all its attributes, among them our mark on a library's function that is weak only during tuning. The check of the second link refused the library.
+- At `-O0` one tuned case took 1,696 bytes for 160. The frames were right: tuning had removed an earlier call of `memset`, so the loader bound it on the fiber.
+
+## What is left
+
+- That lazy binding. Linking with `-z now` would cure it, but would stop a program that has a function which nobody defines or calls.
+- A function that cannot be copied stays tuned: one with a computed `goto` or a label in its assembly, or a C++ coroutine. If it may recurse, it is not tuned anyway.
+- In Rust and under `-flto`, a copy is inlined like the stock build's function, and not the same.
+- A fiber that is switched by hand, and whose stack is a local variable, passes for the thread's own stack.
+- A guard on the depth that tuning cannot see still trips earlier on the thread's own stack.
