@@ -657,3 +657,7 @@ None has had a second reader yet.
 | Six ways of `exits.rs` that run on a fiber or a stack for signals | Each runs twice. With [`FARSIDE_TUNED_FIBERS=true`](tuned-frames-on-fibers.md) it is as it was. Without, it must give the stock output, and need have no buffer |
 | `a_paused_episode_survives…`, the generated programs, and the last case of `tuned-job-ends-at-unusual-handlers` | They set that variable, so that their fibers still run rewritten loops |
 | `comparisons_return_the_stock_builds_values` | It was wrong on a processor without AVX-512, where even the stock binary failed it in a job. glibc's `memcmp` there returns -1 for -7 if its two addresses, or-ed, lie in a page's last 32 bytes. The keys now avoid such places, so half as many differ, over the same memory and with the same number of comparisons. Switching AVX2 off was tried: glibc then gave only the sign, and the test would prove nothing |
+
+## A background subshell
+
+`background-subshell-leaves-its-job` is now `every_step_of_a_background_subshell…`, with the same sizes and both forms. Its second step waits for its input in place of 10 s, and it also demands that the job is still listed.

@@ -1,10 +1,31 @@
-# A background subshell leaves its job
+# A background step outlived its job
 
-**Status:** open.
+**Status:** mended.
 
-- **Found by:** a test from outside.
-- **How it showed:** a launcher ran `( step; step ) &` and exited. The second step was local and unlisted, and ran on beside the rerun.
-- **Cause:** a job ends with the last process that has a seat, and a forked subshell has none.
-- **Fix:** none has been tried. The agent could wait for all that wear the mark, but the last far step also ends the job itself, in `Place::end_job`, in case the agent is dead.
-- **Test:** `tests/bugs/background-subshell-leaves-its-job`.
-- **Cost:** none.
+- **Found by:** two tests from outside.
+- **How it showed:** a launcher ran `( step; step ) &` and exited. The second step was local and unlisted, and ran on beside the rerun. Under a hard `ulimit -x`, a rerun missed even an orphan of a job that still ran.
+- **Cause:** a job ended with the last process that had a seat, and a forked subshell has none. Orphans were known only by the limit on file locks, and the failure to set that was ignored.
+- **Fix:** a job lasts as long as any process wears its [mark](../../crates/cli/src/run/mark.rs). The mark is on two limits, file locks and real time, so either may be in use. If both have hard limits, the job is refused.
+  An exiting process ends the job itself only if it has looked and found no other. An outer job's mark stays on the second limit, so it also finds an inner job's orphans.
+- **Tests:** `background_steps.rs`. Each was seen to fail without the fix.
+- **Cost:** a daemon that a script leaves behind now keeps the job listed, and its reservation held. [That was the reason](../a-tree-of-processes.md) for the old rule; a wrong answer weighs more.
+  The exit of a job that has had children reads the limits of all the machine's processes twice. If that takes over 50 ms, it halts the program's other threads.
+  A job that leaves a helper behind no longer says goodbye to the lenders. If its agent is killed at that moment, its memory stays, as after `docker kill`.
+
+## Options, all by reasoning
+
+| Option | Why not |
+|---|---|
+| End the job when the filter's listener hangs up | That is exact, but it names no process to kill, an inner job has no listener, and an exiting process cannot ask whether it is the last. From memory, kernels before 6.11 also count zombies, so a container that reaps none would never see its job end |
+| Under a hard limit, choose a mark below it | Under `ulimit -x 1000`, one pair of jobs in a thousand would kill each other's processes |
+| Kill what is left when the first process ends | Launchers and daemons would lose their work without a word |
+| Leave every end to the agent | In a container, or under Slurm, that dies with the job, which would then keep its memory |
+
+## In a container
+
+The child of a container's first process still says goodbye whatever it leaves, since the container mostly ends next. If it does not, later steps are local. They do stay in the job:
+lenders now [announce an exit](../../crates/cli/src/lend/goodbyes.rs) only if the agent does not answer at its port.
+
+## What is left
+
+An orphan is missed if it has lost both marks and then starts no dynamically linked program, or if it is another user's and the job is not root's, as after `sudo`. So is any under another namespace's `/proc`.

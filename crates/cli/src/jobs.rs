@@ -45,7 +45,7 @@ pub fn presence(
 ) -> Result<Option<Presence>, Error> {
     // The lenders' leases may have lapsed with the job's.
     let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
-    let (reports, agent) = (|| answers.iter().flatten(), caller.call(job));
+    let (reports, agent) = (|| answers.iter().flatten(), caller.call(job.id, job.agent_address));
     Ok(if agent != Presence::Unknown {
         Some(agent)
     } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {

@@ -44,7 +44,7 @@ pub enum Presence {
 
 /// Calls a job's agent, and waits for the outcome.
 pub fn call(job: &JobRecord) -> Presence {
-    Caller::default().call(job)
+    Caller::default().call(job.id, job.agent_address)
 }
 
 /// For calls to one agent, again and again. It holds on to one that is left waiting, as each new one would stay in the agent's queue.
@@ -54,11 +54,11 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn call(&mut self, job: &JobRecord) -> Presence {
-        let Some(stream) = self.waiting.take().or_else(|| dial(job.agent_address?).ok()) else {
+    pub fn call(&mut self, job: JobId, agent: Option<SocketAddr>) -> Presence {
+        let Some(stream) = self.waiting.take().or_else(|| dial(agent?).ok()) else {
             return Presence::Unknown;
         };
-        match hear(&stream, job.id) {
+        match hear(&stream, job) {
             Ok(Some(false)) => Presence::Unknown,
             Err(error) if error.kind() == ErrorKind::TimedOut => Presence::Unknown,
             Err(error) if error.kind() == ErrorKind::WouldBlock => {

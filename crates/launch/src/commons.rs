@@ -255,6 +255,11 @@ impl Seat {
         pid.store(next_pid, SeqCst);
     }
 
+    /// Whether its process uses the lenders, and has not been waited for.
+    pub fn is_far_and_alive(&self) -> bool {
+        self.is_far.load(SeqCst) && self.is_alive()
+    }
+
     fn is_alive(&self) -> bool {
         let pid = self.pid.load(SeqCst);
         // SAFETY: signal 0 is not sent. Unlike `kill`, this call is one that a job's filters must allow.

@@ -41,7 +41,7 @@ pub struct Ending {
     steps: AtomicU32,
     status: AtomicI32,
     pub(crate) first_pid: AtomicU32,
-    /// The soft limit on file locks that all of the job's processes have.
+    /// The [limit](crate::MARKED_LIMITS) that all of the job's processes have.
     pub(crate) mark: AtomicU64,
     text_bytes: AtomicUsize,
     text: [AtomicU8; TEXT_BYTES],
@@ -60,7 +60,7 @@ impl Ending {
         }
     }
 
-    /// Says how the job's processes are known: the first by its id, and all by their soft limit on file locks.
+    /// Says how the job's processes are known: the first by its id, and all by their mark.
     pub fn describe_job(&self, first_pid: u32, mark: u64) {
         self.first_pid.store(first_pid, SeqCst);
         self.mark.store(mark, SeqCst);

@@ -31,6 +31,7 @@ pub use last_acts::{
     yield_to_ending,
 };
 pub use notices::{keep_standard_error, say};
+pub use others::{MARKED_LIMITS, is_last_process, is_mark, marked_limits};
 pub use peeking::{peek, stop_peeking};
 pub use per_process::{Latest, PerProcess, begin_anew, note_fork, process_mark};
 pub use posting::{post, start_posting};

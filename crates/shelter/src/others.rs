@@ -1,12 +1,47 @@
-//! Signalling a job's other processes when no agent is left to do it. Nothing here locks or allocates.
+//! Finding a job's other processes by their mark, from inside one of them. Nothing here locks or allocates.
 
+use std::ffi::CStr;
+use std::io::Write;
 use std::mem::MaybeUninit;
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::{CWD, Mode, OFlags, RawDir};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Signal, kill_process};
 
 use crate::Ending;
+
+/// The soft limits that carry marks, with their lines in `/proc/PID/limits`. Linux ignores the first, and no thread could reach a
+/// mark's value of the second. Either is enough, as a site or a script may need the other.
+pub const MARKED_LIMITS: [(Resource, &str); 2] =
+    [(Resource::Locks, "Max file locks"), (Resource::Rttime, "Max realtime timeout")];
+
+/// The values of a process's [`MARKED_LIMITS`], with `u64::MAX` for no limit. `prlimit` would not tell of another user's.
+pub fn marked_limits(pid: u32) -> Option<[u64; 2]> {
+    let (mut path, mut text) = ([0; 32], [0; 1536]);
+    write!(&mut path[..], "/proc/{pid}/limits").ok()?;
+    let file = rustix::fs::open(CStr::from_bytes_until_nul(&path).ok()?, OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let bytes = rustix::io::read(file, &mut text).ok()?;
+    let text = str::from_utf8(&text[..bytes]).ok()?;
+    let [first, second] = MARKED_LIMITS.map(|(_, name)| {
+        let soft = text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?;
+        Some(soft.parse().unwrap_or(u64::MAX))
+    });
+    Some([first?, second?])
+}
+
+/// Whether a limit is some job's mark. No site sets one so vast.
+pub fn is_mark(limit: u64) -> bool {
+    limit >> 62 == 1
+}
+
+/// Whether the caller is certainly the last of its job's processes. It gives up as soon as `may_go_on` is false.
+pub fn is_last_process(ending: &Ending, mut may_go_on: impl FnMut() -> bool) -> bool {
+    let mut look =
+        |_, is_marked| if is_marked || !may_go_on() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    // A process that hands over to a child just as the list is read can be missed once.
+    (0..2).all(|_| visit_others(ending, &mut look).is_some())
+}
 
 /// Signals all that have the job's mark, but for this process and the first. It goes round until no more have come.
 pub(crate) fn signal(ending: &Ending, signal: Signal) {
@@ -17,29 +52,37 @@ pub(crate) fn signal(ending: &Ending, signal: Signal) {
 }
 
 fn signal_once(ending: &Ending, signal: Signal) -> Option<usize> {
-    let (own, mut buffer) = (std::process::id(), [MaybeUninit::uninit(); 1024]);
-    // Any of the job's processes could have written it, so it must be no limit that strangers have.
-    let mark = Some(ending.mark.load(SeqCst)).filter(|&mark| mark_of(own) == Some(mark) && mark >> 62 == 1)?;
+    let mut count = 0;
+    visit_others(ending, |pid, is_marked| {
+        let is_meant = is_marked && pid.as_raw_pid().cast_unsigned() != ending.first_pid.load(SeqCst);
+        count += usize::from(is_meant && kill_process(pid, signal).is_ok());
+        ControlFlow::Continue(())
+    })?;
+    Some(count)
+}
+
+/// Gives `visit` each of the machine's other processes, and whether that has the job's mark. `None` unless it has had all.
+fn visit_others(ending: &Ending, mut visit: impl FnMut(Pid, bool) -> ControlFlow<()>) -> Option<()> {
+    let (own, mark, mut buffer) = (std::process::id(), ending.mark.load(SeqCst), [MaybeUninit::uninit(); 1024]);
     // Another namespace's /proc would name strangers.
     let (name, _) = rustix::fs::readlinkat_raw(CWD, c"/proc/self", &mut buffer).ok()?;
     number(name).filter(|&pid| pid == own)?;
     let folder = rustix::fs::open(c"/proc", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let (mut entries, mut count) = (RawDir::new(folder, &mut buffer), 0);
-    while let Some(Ok(entry)) = entries.next() {
-        let is_meant = |&pid: &u32| pid != own && pid != ending.first_pid.load(SeqCst) && mark_of(pid) == Some(mark);
-        let pid = number(entry.file_name().to_bytes()).filter(is_meant).and_then(|it| Pid::from_raw(it.cast_signed()));
-        count += usize::from(pid.is_some_and(|pid| kill_process(pid, signal).is_ok()));
+    // Any of the job's processes could have written the mark, so it must be no limit that strangers have.
+    let is_marked = |pid| is_mark(mark) && marked_limits(pid).is_some_and(|limits| limits.contains(&mark));
+    // This also shows that a descriptor is left for those files.
+    if !is_marked(own) {
+        return None;
     }
-    Some(count)
+    let mut entries = RawDir::new(folder, &mut buffer);
+    while let Some(entry) = entries.next() {
+        if let Some(pid) = number(entry.ok()?.file_name().to_bytes()).filter(|&pid| pid != own) {
+            visit(Pid::from_raw(pid.cast_signed())?, is_marked(pid)).continue_value()?;
+        }
+    }
+    Some(())
 }
 
 fn number(name: &[u8]) -> Option<u32> {
     str::from_utf8(name).ok()?.parse().ok()
-}
-
-fn mark_of(pid: u32) -> Option<u64> {
-    let mut limits = [0_u64; 2];
-    // SAFETY: the kernel only fills those in.
-    (unsafe { libc::syscall(libc::SYS_prlimit64, pid, libc::RLIMIT_LOCKS, 0_usize, &raw mut limits) } == 0)
-        .then_some(limits[0])
 }

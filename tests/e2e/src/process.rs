@@ -102,6 +102,11 @@ impl Running {
         assert!(sent.is_ok(), "{} takes no input:\n{}", self.name, self.stderr());
     }
 
+    /// Closes its input, which its descendants may still be reading.
+    pub fn close_input(&mut self) {
+        drop(self.child.stdin.take());
+    }
+
     /// Its standard output so far.
     pub fn stdout(&self) -> String {
         contents(&self.stdout)

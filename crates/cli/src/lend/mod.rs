@@ -1,5 +1,6 @@
 //! `farside lend`: a lender, listed in the directory, that takes back the memory of jobs that have gone.
 
+mod goodbyes;
 mod presence;
 mod pressure;
 mod readiness;
@@ -31,6 +32,7 @@ use crate::metrics::{self, LenderMetrics};
 use crate::roll_call::Calls;
 use crate::values::{self, show_size};
 use crate::{health, host, placement, variables};
+use goodbyes::Goodbyes;
 use presence::{Occupant, Presence};
 use readiness::Readiness;
 use reclaim::{Reason, Reclaimer, Signs, Sweep};
@@ -38,9 +40,6 @@ use sizing::{Limits, Sizing, Stage, Warnings};
 
 /// The longest time between two looks at the jobs, the signals and the machine's memory.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
-
-/// A job's agent may die with it, and not announce its exit. Then the lenders do, one after another, each after this long.
-const ANNOUNCING_TURN: Duration = Duration::from_secs(1);
 
 /// Unless told otherwise, a lender leaves its machine one part in this many.
 const KEEP_FREE_DIVISOR: u64 = 32;
@@ -342,7 +341,7 @@ fn serve(
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
     let mut calls = Calls::new(options.job_grace);
     let mut agents = BTreeMap::<JobId, SocketAddr>::new();
-    let (mut turn, mut goodbyes) = (0, Vec::new());
+    let (mut turn, mut goodbyes) = (0, Goodbyes::default());
     let (mut last_listed, mut absentees, mut is_staying) = (Vec::new(), Vec::new(), false);
     loop {
         for signal in signals.pending() {
@@ -378,13 +377,12 @@ fn serve(
         for (job, reason) in gone {
             let bytes = if reason == Reason::HoldsNothing { lender.reclaim(job) } else { lender.end(job) };
             tracing::info!(%job, bytes, ?reason, "took a job's memory back");
-            goodbyes.extend((reason == Reason::SaidGoodbye).then(|| (job, Instant::now())));
-        }
-        let due = goodbyes.extract_if(.., |(_, at)| at.elapsed() >= ANNOUNCING_TURN.mul_f64((turn + 1) as f64));
-        for (job, state) in watch.states(due.map(|(job, _)| job)) {
-            if state != JobState::Exited {
-                directory.announce_exit_later(job);
+            if reason == Reason::SaidGoodbye {
+                goodbyes.add(job, agents.get(&job).copied());
             }
+        }
+        for job in goodbyes.unannounced(turn, &watch) {
+            directory.announce_exit_later(job);
         }
         watch.keep_listed(&lender.jobs().into_iter().collect());
         let news = members.news().map(<[_]>::to_vec);

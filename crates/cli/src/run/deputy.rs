@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -37,11 +37,21 @@ pub struct Deputy {
     pid: u32,
     commons: &'static Commons,
     agent: Mutex<Option<(u32, OwnedFd)>>,
+    /// No further agent will be started.
+    is_alone: AtomicBool,
 }
 
 impl Deputy {
     pub fn new(cluster: Cluster, secret: Secret, job: &JobRecord, commons: &'static Commons) -> Self {
-        Self { cluster, secret, job: job.id, pid: job.pid, commons, agent: Mutex::default() }
+        Self {
+            cluster,
+            secret,
+            job: job.id,
+            pid: job.pid,
+            commons,
+            agent: Mutex::default(),
+            is_alone: AtomicBool::new(false),
+        }
     }
 
     /// The thread ends with the job.
@@ -52,6 +62,13 @@ impl Deputy {
     /// `agent` is a child of this process.
     pub fn stand_in_for(&self, agent: u32) {
         *self.agent.lock().unwrap_or_else(PoisonError::into_inner) = handle_of(agent).ok().map(|it| (agent, it));
+    }
+
+    /// Call it when the last agent has ended. It returns with the job's end. `duties` is from [`Self::start`].
+    pub fn go_on_alone(&self, duties: JoinHandle<()>) {
+        self.is_alone.store(true, SeqCst);
+        duties.thread().unpark();
+        let _ = duties.join();
     }
 
     fn lenders(&self) -> Option<Vec<Member>> {
@@ -76,7 +93,9 @@ fn serve(deputy: &Deputy, commons: &Commons) {
     loop {
         first.take_if(|first| has_ended(first, Some(Duration::ZERO)));
         let (living, ended) = heaps(deputy.job, commons);
-        let is_over = commons.is_closed() || first.is_none() && living.is_empty() && commons.estates.is_empty();
+        // While there is an agent, a script without a seat may start further steps.
+        let is_idle = first.is_none() && living.is_empty() && commons.estates.is_empty();
+        let is_over = commons.is_closed() || is_idle && deputy.is_alone.load(SeqCst);
         deputy.rouse_agent(&mut was_stuck);
         if is_over {
             return;
@@ -99,7 +118,12 @@ fn serve(deputy: &Deputy, commons: &Commons) {
             }
         }
         let mut ends = Vec::from_iter(living.iter().chain(&first).map(|process| PollFd::new(process, PollFlags::IN)));
-        await_any(&mut ends, Some(PERIOD));
+        if ends.is_empty() {
+            // The last agent's end cuts this short.
+            thread::park_timeout(PERIOD);
+        } else {
+            await_any(&mut ends, Some(PERIOD));
+        }
     }
 }
 

@@ -1,16 +1,14 @@
 //! How an agent knows its job's processes once their parents have gone, whatever programs they run.
 //!
-//! Every descendant inherits the soft limit on file locks, which Linux has ignored since 2.4.25. So each job sets that to a vast
-//! number of its own.
+//! Every descendant inherits [two soft limits](MARKED_LIMITS) that have no effect. So each job sets those to a vast number of its own.
 
 use std::str::FromStr;
 
+use farside_shelter::{MARKED_LIMITS, is_mark, marked_limits};
 use farside_wire::JobId;
 use rustix::process::{
-    Pid, Resource, Rlimit, Signal, WaitOptions, geteuid, getrlimit, kill_process, prlimit, setrlimit, waitpid,
+    Pid, Rlimit, Signal, WaitOptions, geteuid, getrlimit, kill_process, prlimit, setrlimit, waitpid,
 };
-
-const LIMIT: &str = "Max file locks";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Mark(u64);
@@ -20,23 +18,39 @@ impl Mark {
         Self(1 << 62 | job.0 >> 2)
     }
 
-    /// Marks this process. Under a hard limit, descendants are known by their parents alone.
-    pub fn wear(self) {
-        let _ = setrlimit(Resource::Locks, Rlimit { current: Some(self.0), ..getrlimit(Resource::Locks) });
+    /// Marks this process. False if hard limits forbid that. If there is room, an outer job's mark stays on beneath this one.
+    pub fn wear(self) -> bool {
+        let mut is_worn = false;
+        for (resource, _) in MARKED_LIMITS {
+            let limit = getrlimit(resource);
+            if !(is_worn && limit.current.is_some_and(is_mark)) {
+                is_worn |= setrlimit(resource, Rlimit { current: Some(self.0), ..limit }).is_ok();
+            }
+        }
+        is_worn
     }
 
-    /// Marks a descendant again whose limit has been lifted, as `su` does. If it is another user's, only root can.
+    /// Marks a descendant again whose limits have been lifted, as `su` does. If it is another user's, only root can.
     pub fn renew_on(self, thread: i32) {
-        let (mut limit, Some(pid)) = (libc::rlimit { rlim_cur: 0, rlim_max: 0 }, Pid::from_raw(thread)) else { return };
-        let renew = || _ = prlimit(Some(pid), Resource::Locks, Rlimit { current: Some(self.0), maximum: None });
-        // SAFETY: the kernel only fills that in.
-        let is_refused = unsafe { libc::prlimit(thread, libc::RLIMIT_LOCKS, std::ptr::null(), &raw mut limit) } != 0;
-        if limit.rlim_cur == libc::RLIM_INFINITY {
+        let Some(pid) = Pid::from_raw(thread) else { return };
+        let (mut own, mut is_refused) = ([0; MARKED_LIMITS.len()], false);
+        for ((resource, _), soft) in MARKED_LIMITS.into_iter().zip(&mut own) {
+            let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+            // SAFETY: the kernel only fills that in.
+            is_refused |= unsafe { libc::prlimit(thread, resource as _, std::ptr::null(), &raw mut limit) } != 0;
+            *soft = limit.rlim_cur;
+        }
+        let folder = || farside_gate::file_of(thread, "").filter(|_| geteuid().is_root());
+        let limits = if is_refused { folder().and_then(|_| marked_limits(thread.cast_unsigned())) } else { Some(own) };
+        let Some(limits) = limits.filter(|limits| !limits.iter().copied().any(is_mark)) else { return };
+        let renew = || {
+            for ((resource, _), _) in MARKED_LIMITS.into_iter().zip(limits).filter(|it| it.1 == libc::RLIM_INFINITY) {
+                let _ = prlimit(Some(pid), resource, Rlimit { current: Some(self.0), maximum: None });
+            }
+        };
+        if !is_refused {
             renew();
-        } else if is_refused
-            && geteuid().is_root()
-            && let Some(folder) = farside_gate::file_of(thread, "")
-            && field(&format!("{folder}limits"), LIMIT).is_some_and(|limit: String| limit == "unlimited")
+        } else if let Some(folder) = folder()
             && let [Some(user), Some(group)] = ["Uid:", "Gid:"].map(|key| field(&format!("{folder}status"), key))
         {
             with_real_ids(user, group, renew);
@@ -45,8 +59,10 @@ impl Mark {
 
     /// For a process that serves a job, and is no part of any.
     pub fn shed() {
-        let maximum = getrlimit(Resource::Locks).maximum;
-        let _ = setrlimit(Resource::Locks, Rlimit { current: maximum, maximum });
+        for (resource, _) in MARKED_LIMITS {
+            let maximum = getrlimit(resource).maximum;
+            let _ = setrlimit(resource, Rlimit { current: maximum, maximum });
+        }
     }
 
     /// The limit.
@@ -54,9 +70,14 @@ impl Mark {
         self.0
     }
 
-    /// That which a process wears. `prlimit` would not tell of another user's.
+    /// Those that a process wears, with its innermost job's first.
+    pub fn all_on(pid: u32) -> impl Iterator<Item = Self> {
+        marked_limits(pid).into_iter().flatten().filter(|&limit| is_mark(limit)).map(Self)
+    }
+
+    /// That of a process's innermost job.
     pub fn on(pid: u32) -> Option<Self> {
-        field(&format!("/proc/{pid}/limits"), LIMIT).filter(|limit: &u64| limit >> 62 == 1).map(Self)
+        Self::all_on(pid).next()
     }
 
     pub fn is_on(self, pid: u32) -> bool {

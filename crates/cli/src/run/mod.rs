@@ -40,7 +40,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use farside_directory::{JobRecord, whole_name};
 use farside_launch::{Commons, Door, Governing, Handover, Link, PRELOAD_VARIABLE, Settings, Stats, Without};
 
@@ -242,10 +242,14 @@ pub fn run(options: Options) -> Result<Infallible> {
         replaces: options.replaces.clone(),
     };
     host::raise_descriptor_limit();
-    mark::Mark::of(record.id).wear();
 
     let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
     let keeper = gate::Keeper::start(&runtime_path)?;
+    ensure!(
+        mark::Mark::of(record.id).wear(),
+        "a job's processes are known by their soft limit on file locks or on real time, and both have hard limits here. \
+         Lift `ulimit -Hx` or `ulimit -HR`"
+    );
     let door = Some(Door::open(&runtime_path, &keeper.runtime)).filter(|it| it.is_ok() || settings.has_far_children);
     let door = door.transpose().context("cannot open a socket for the job's children. Try --children local")?;
     settings.invitation = door.as_ref().map(|door| door.invitation.clone());

@@ -47,8 +47,6 @@ pub enum Key {
     Cancellation,
     /// The processes that are stopped until the job has a permit again.
     Standstill,
-    /// A far process has outlived the first, so the job lasts as long as any with a seat.
-    Lasts,
     /// The job has ended, so nobody may call any more. With its entry for the history.
     Ended,
     /// All is done.

@@ -37,7 +37,9 @@ pub fn start(request: Request, pages: Pages) -> Result<JoinHandle<()>> {
         let deputy = Arc::new(Deputy::new(cluster, settings.secret, &record, commons));
         let duties = Arc::clone(&deputy).start();
         keep_an_agent(pages, &deputy, is_agent_replaced);
-        let _ = duties.map(JoinHandle::join);
+        if let Ok(duties) = duties {
+            deputy.go_on_alone(duties);
+        }
     })?;
     if is_unshared.recv()? {
         // SAFETY: their owner is in another table now, and nobody owns them in this one.

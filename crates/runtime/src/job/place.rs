@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
 use farside_launch::{Commons, Invitation, Member, Seat};
+use farside_shelter::Step;
 use farside_store::Whole;
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
@@ -15,6 +16,8 @@ use crate::glibc::say;
 
 /// The longest that a child waits for its first share. Its agent may have been killed.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An exit that takes longer halts the program's other threads.
+const PROMPT_TIME: Duration = Duration::from_millis(50);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
 
 pub(crate) struct Place {
@@ -83,16 +86,36 @@ impl Place {
     }
 
     /// Call it as the process exits. Says whether that is the end of the job, as it is whenever a container's first process exits.
-    pub(super) fn end_job(&self) -> bool {
+    /// If it is not sure, it leaves that to the agent.
+    pub(super) fn end_job(&self, may_wait: fn() -> bool) -> bool {
+        let has_far_others =
+            || self.commons.seats.iter().any(|it| !std::ptr::eq(it, self.seat) && it.is_far_and_alive());
+        let close = |matters: fn(&Seat) -> bool| {
+            !has_far_others() && self.leaves_no_step(may_wait) && self.commons.close(matters)
+        };
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let is_last = match self.is_first() {
             true if self.has_far_children && self.commons.has_young() => {
-                rustix::process::waitid(WaitId::All, only_look).is_err() && self.commons.close(|_| true)
+                rustix::process::waitid(WaitId::All, only_look).is_err() && close(|_| true)
             }
-            true => self.commons.close(|seat| seat.is_far.load(SeqCst)),
-            false => self.is_far() && !self.commons.has_young() && self.commons.close(|_| true),
+            true => close(|seat| seat.is_far.load(SeqCst)),
+            false => self.is_far() && !self.commons.has_young() && close(|_| true),
         };
         is_last || std::process::id() == 1 || self.is_first() && self.commons.is_closed()
+    }
+
+    /// Whether no other process is left that could come to need far memory.
+    fn leaves_no_step(&self, may_wait: fn() -> bool) -> bool {
+        let ending = &self.commons.ending;
+        // Without an agent, new steps are local. If the container ends, nobody is left to tell the lenders.
+        let is_forced = ending.status().is_some() || ending.has(Step::AgentIsGone) || self.may_end_its_container();
+        if is_forced || !self.commons.has_spawned() {
+            return true;
+        }
+        let mut deadline = Some(Instant::now() + PROMPT_TIME);
+        let may_go_on = || deadline.take_if(|deadline| Instant::now() >= *deadline).is_none() || may_wait();
+        // The program's own seccomp filter might kill it for looking.
+        !super::are_workers_forbidden() && farside_shelter::is_last_process(ending, may_go_on)
     }
 }
 

@@ -159,7 +159,7 @@ pub(crate) fn abandon(status: i32) {
 
 /// A process's last act, if it is the job's last. Its agent may die with it, as in a container, and then nobody else would tell the lenders.
 pub(crate) fn say_goodbye(may_wait: fn() -> bool) {
-    if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.end_job()) {
+    if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.end_job(may_wait)) {
         job.store.say_goodbye(may_wait);
     }
 }

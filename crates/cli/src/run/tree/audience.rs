@@ -144,10 +144,6 @@ impl Audience {
         self.state().cancellation.clone()
     }
 
-    pub(super) fn is_cancelled(&self) -> bool {
-        self.state().cancellation.is_some()
-    }
-
     pub fn tell_all(&self, event: &Event) {
         self.state().listeners.values().for_each(|listener| _ = listener.send(event.clone()));
     }

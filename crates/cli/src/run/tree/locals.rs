@@ -140,9 +140,13 @@ impl Locals {
         self.all().into_iter().filter(|&pid| can_be_ended(pid)).collect()
     }
 
-    /// Whether any is left that a signal of ours could end.
-    pub(super) fn are_left(&self) -> bool {
-        self.find_with_orphans().into_iter().any(can_be_ended)
+    /// One that is left, and that a signal of ours could end.
+    pub(super) fn any_left(&self) -> Option<OwnedFd> {
+        let find = || {
+            self.find_with_orphans().into_iter().filter(|&pid| can_be_ended(pid)).find_map(|pid| handle_of(pid).ok())
+        };
+        // A process that hands over to a child just as the list is read can be missed once.
+        find().or_else(find)
     }
 
     /// With those that have seats, and those of inner jobs.
@@ -159,7 +163,7 @@ impl Locals {
                 .filter(|it| it.2 == Outsider::InnerJob)
                 .filter_map(|(pid, process, _)| Mark::on(*pid).filter(|_| !has_ended(process, Some(Duration::ZERO)))),
         );
-        self.find(family::all().filter(|&pid| Mark::on(pid).is_some_and(|it| marks.contains(&it))), true)
+        self.find(family::all().filter(|&pid| Mark::all_on(pid).any(|it| marks.contains(&it))), true)
     }
 
     /// Those of `known` that belong here, and all that descend from them or from a process with a seat.

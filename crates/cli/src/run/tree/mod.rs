@@ -1,6 +1,6 @@
 //! A job's processes, as its agent keeps them: it gives each program a seat and a heap, moves the budget among them, and frees what they leave.
 //!
-//! The job ends with its first process, unless a child has far memory then, or has just been started and soon gets some. In that case it ends with the last that has a seat.
+//! The job ends with the last of its processes, whether or not that has a seat.
 
 mod audience;
 mod census;
@@ -92,8 +92,6 @@ pub struct Tree {
     /// By seat.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
-    /// A far process has outlived the first.
-    lasts: bool,
     /// `None` if all were within their shares at the last look.
     room_wait: Option<RoomWait>,
     notebook: Notebook,
@@ -136,7 +134,6 @@ impl Tree {
             joiners: Vec::new(),
             programs,
             heaps,
-            lasts: false,
             room_wait: None,
             notebook,
             audience,
@@ -156,7 +153,7 @@ impl Tree {
 
     /// Goes on where an earlier agent has left off, if there was one.
     pub fn take_over(&mut self, pages: &mut Pages) {
-        (self.heaps, self.lasts) = (pages.read(Key::Heaps).unwrap_or(0), pages.has(Key::Lasts));
+        self.heaps = pages.read(Key::Heaps).unwrap_or(0);
         for key in pages.keys() {
             if let Key::Unfreed(heap) = key {
                 self.guardian.bequeath(heap);
@@ -210,21 +207,20 @@ impl Tree {
         printing
     }
 
-    /// Then serves those that it has left, until the job has ended. A cancellation keeps even small and local ones in it.
+    /// Then serves those that it has left, until the last has ended.
     /// Returns the status with which Farside has ended the job, or else that of the first process's exit.
     pub fn serve_the_rest(&mut self) -> Option<u8> {
-        let first = self.first.0;
-        let is_far = |seat: &Seat| seat.is_far.load(SeqCst) && seat.pid.load(SeqCst) != first;
+        // One process without a seat is enough to hold the job, so the machine's are searched only when that has ended.
+        let mut leftover = None;
         loop {
             let has_others = self.programs.values().any(|program| !program.has_ended());
-            if !self.lasts && self.programs.values().any(|program| is_far(program.seat) && !program.has_ended()) {
-                self.lasts = true;
-                self.notebook.write(Key::Lasts, &(), &[]);
+            leftover.take_if(|process| has_ended(process, Some(Duration::ZERO)));
+            if !has_others && leftover.is_none() && self.commons.has_spawned() {
+                leftover = self.locals.any_left();
             }
-            let lasts = self.lasts || self.audience.is_cancelled();
             let expects_more = self.settings.has_far_children && self.commons.has_young() && !self.commons.is_closed();
-            let is_held = lasts && has_others || expects_more || self.audience.is_cancelled() && self.locals.are_left();
-            if !is_held && self.commons.close(|seat| has_others && is_far(seat)) {
+            let is_held = has_others || leftover.is_some() || expects_more;
+            if !is_held && self.commons.close(|_| false) {
                 break;
             }
             self.turn(Vec::new());

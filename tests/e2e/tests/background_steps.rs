@@ -1,0 +1,98 @@
+//! A job lasts as long as any of its processes, so no background step outlives it.
+
+use std::time::Duration;
+
+use farside_e2e::{Cluster, Run, Running, command, scratch, skip, wait_until};
+
+const NIGHTLY: &str = "farside run --local-memory=96MiB --name=nightly --";
+
+/// Starts `farside run ... bash -c SCRIPT` from a shell that runs `prelude` first.
+fn launch(cluster: &Cluster, prelude: &str, script: &str) -> Running {
+    cluster.command("bash").args(["-c", &format!(r#"{prelude} exec {NIGHTLY} bash -c "$0""#), script]).start()
+}
+
+/// Insists that the job is still listed, and that nothing of it publishes after its rerun. It does so once its input ends.
+#[track_caller]
+fn assert_rerun_ends_it(cluster: &Cluster, mut job: Running) {
+    // A job that had ended would have left the list by now.
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(cluster.status().jobs.iter().any(|job| job.name == "nightly"), "it has left the list");
+    cluster.run(&["--local-memory=48MiB", "--replaces=nightly"], "true").success();
+    job.close_input();
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(!job.stdout().contains("published"), "{}", job.stderr());
+}
+
+#[test]
+fn every_step_of_a_background_subshell_is_far_and_a_rerun_ends_it() {
+    const STEP: &str = "import re, sys, time; kept = b'x' * (200 << 20)
+print(sys.argv[1], 'has', int(re.search(r'VmRSS:(.*)kB', open('/proc/self/status').read())[1]) >> 10, flush=True)
+open('begun', 'w').close()
+time.sleep(4) if sys.argv[1] == 'first' else sys.stdin.read()";
+    let steps = r#"/usr/bin/python3 -c "$STEP" first; /usr/bin/python3 -c "$STEP" second; echo published"#;
+    for form in [format!("( {steps} )"), format!("bash -c '{steps}'")] {
+        let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
+        let script = format!("exec 3<&0; {form} <&3 & until [ -e begun ]; do sleep .1; done");
+        let mut job = cluster.run(&["--local-memory=96MiB", "--name=nightly"], "bash");
+        let job = job.args(["-c", &script]).env("STEP", STEP).current_dir(&folder).start();
+        let local_mib: u64 = farside_e2e::wait_for("the second step", || {
+            job.stdout().split_once("second has ")?.1.strip_suffix('\n')?.parse().ok()
+        });
+        assert!(local_mib <= 96, "the second step has {local_mib} MiB of local memory");
+        assert_rerun_ends_it(&cluster, job);
+    }
+}
+
+#[test]
+fn a_small_orphan_keeps_its_job_whatever_limit_on_file_locks_the_site_or_the_script_sets() {
+    let cluster = Cluster::start(2, "64MiB");
+    for (site, script) in [("", ""), ("ulimit -x 1000;", ""), ("", "ulimit -x 1000;")] {
+        let job = launch(&cluster, site, &format!("exec 3<&0; ( {script} read _ <&3; echo published ) &"));
+        wait_until("the script's end", || !job.is_running());
+        assert_rerun_ends_it(&cluster, job);
+    }
+}
+
+#[test]
+fn an_inner_jobs_orphan_keeps_the_outer_job_too() {
+    let cluster = Cluster::start(2, "64MiB");
+    let script = "farside run --local-memory=48MiB bash -c 'exec 3<&0; ( read _ <&3; echo published ) &'; true";
+    let job = launch(&cluster, "", script);
+    wait_until("the script's end", || !job.is_running());
+    assert_rerun_ends_it(&cluster, job);
+}
+
+#[test]
+fn a_job_ends_with_its_last_background_step() {
+    let cluster = Cluster::start(2, "64MiB");
+    let job = launch(&cluster, "", "exec 3<&0; ( read _ <&3; sleep 1 & ) &");
+    wait_until("the script's end", || !job.is_running());
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(cluster.status().jobs.len(), 1);
+    job.finish().success();
+    wait_until("the job's end", || cluster.status().jobs.is_empty() && cluster.agents().is_empty());
+}
+
+/// The script says goodbye to the lenders, as it expects the container to end with it.
+#[test]
+fn a_background_step_keeps_its_job_in_a_container_that_outlives_the_script() {
+    const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
+    if command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
+        return skip("this machine forbids `unshare --pid`");
+    }
+    let cluster = Cluster::start(2, "64MiB");
+    let script = format!(
+        "{NIGHTLY} bash -c 'exec 3<&0; ( read _ <&3; echo published ) & sleep 2; read -t 2 _'; echo done; sleep 900"
+    );
+    let job = cluster.command("unshare").args(CONTAINER).args(["sh", "-c", &script]).start();
+    job.wait_for_output("done");
+    assert_rerun_ends_it(&cluster, job);
+}
+
+#[test]
+fn a_job_whose_processes_cannot_be_marked_is_refused() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.command("prlimit");
+    job.args(["--locks=1000", "--rttime=1000000", "farside", "run", "--local-memory=48MiB", "true"]);
+    job.finish().failure(78, &["ulimit -Hx"]);
+}
