@@ -15,3 +15,5 @@
 - **The slow lender's partner** (the simulator's seed 22695): a relayed write counts against both of its lenders. Such periods neither convict nor acquit, but their figures stayed in the running means, which only halve in each period.
   When the slow lender died, its partner was awaited for 754 ms, less than most others, and was convicted on the 3 s that it had shared. The first guess, that the dead one's wait was cut short, explains only one of the two further lags that this takes.
   Now a doubted lender's figures are forgotten after each period with a shared wait. The test is `the_partner_of_a_slow_lender_is_not_convicted…` in `pace.rs`.
+- **That fix first delayed a true conviction** (seed 2001655, one of 2,000 fresh ones). The forgotten means began again from zero, so a lender's first period of its own counted for half, and acquitted one that was awaited all the time.
+  It was found slow after 27 s, too late for the story. That period now counts in full: `a_doubted_lender_that_is_awaited_all_the_time…` in `pace.rs`.

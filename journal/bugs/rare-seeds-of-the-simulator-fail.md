@@ -35,3 +35,4 @@ At one failure in 84,000 seeds of a story, a sweep of a few thousand cannot tell
 | `partly cut off` | 2,000 from 1,000,000 | 0 | 0 |
 | `slow lender`, and the six stories named `suspended` | 2,000 each, from 1,000,000 | not run | 0 |
 | `refused repair`, which is new | 3,000 from 0 | not run | 0 |
+| All 17 stories with data | 2,000 each, from 2,000,000 | not run | 1 in `slow lender`, [caused by its fix](healthy-lender-is-called-slow.md). With that mended, that story's 2,000 pass |

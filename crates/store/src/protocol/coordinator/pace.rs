@@ -67,9 +67,13 @@ impl Pace {
     pub fn review(&mut self, peers: &mut Peers) -> Vec<Peer> {
         let waits = std::mem::take(&mut self.waits);
         for (peer, wait) in &waits {
+            // If a doubted lender's figures were forgotten, this period stands for the earlier ones too.
+            let is_afresh = peers[*peer].lags >= LAGS_TO_DOUBT && !self.recent.contains_key(peer);
+            let weight = if is_afresh { 2.0 } else { 1.0 };
             let sum = self.recent.entry(*peer).or_default();
-            sum.seconds += wait.time.as_secs_f64();
-            (sum.bytes, sum.trips) = (sum.bytes + wait.bytes as f64, sum.trips + f64::from(wait.trips));
+            sum.seconds += weight * wait.time.as_secs_f64();
+            sum.bytes += weight * wait.bytes as f64;
+            sum.trips += weight * f64::from(wait.trips);
         }
         self.recent.retain(|&peer, sum| {
             let [seconds, bytes, trips] = [sum.seconds, sum.bytes, sum.trips].map(|figure| figure / 2.0);
@@ -195,6 +199,23 @@ mod tests {
             assert_eq!(pace.review(&mut peers), []);
         }
         assert!(!peers[Peer(1)].is_doubted);
+    }
+
+    #[test]
+    fn a_doubted_lender_that_is_awaited_all_the_time_is_convicted_by_its_first_two_periods_without_relays() {
+        let (mut peers, mut pace) = (Peers::with_lenders(&[1; 8]), Pace::default());
+        let usual = Wait { time: Duration::from_millis(250), bytes: 10 << 20, trips: 10, is_shared: false };
+        let mut review = |is_shared| {
+            pace.handle_wait(Peer(0), Wait { time: REVIEW_PERIOD, bytes: 1 << 20, trips: 1, is_shared });
+            for peer in 1..8 {
+                pace.handle_wait(Peer(peer), usual);
+            }
+            pace.review(&mut peers)
+        };
+        for _ in 0..6 {
+            assert_eq!(review(true), []);
+        }
+        assert_eq!([review(false), review(false)], [vec![], vec![Peer(0)]]);
     }
 
     #[test]
