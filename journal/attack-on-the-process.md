@@ -23,11 +23,11 @@ Nearly all findings are of one kind: the mends had listed the calls that concern
 | The program | What happened | What happens now | Case |
 |---|---|---|---|
 | Closes or replaces descriptors by `syscall()` or by an instruction, as `close_range` usually is | The runtime's went too: a panic, or status 71. With the userfaultfd closed, the kernel fills far memory with zeros, and a program that read at once got **a wrong value** in 4 of 5 runs | Those routes pass the gate, and skip the runtime's descriptors. For routes that it cannot see, a copy of the userfaultfd waits in the gatekeeper's socket | `closing_*`, `replacing_*` |
-| Installs a seccomp filter that forbids `socket` and `connect`, or kills a thread that calls `ioctl` | **A hang**, until our limit of 30 s. Forbidding `sendmsg` ended it with status 69, blaming healthy lenders | The filter is [run](../crates/gate/src/trial.rs) on [the calls that the runtime needs](../crates/runtime/src/sandboxes.rs). If it would stop one, it is refused with `EPERM`, and a message names them | `filter_*` |
+| Installs a seccomp filter that forbids `socket` and `connect`, or kills a thread that calls `ioctl` | **A hang**, until our limit of 30 s. Forbidding `sendmsg` ended it with status 69, blaming healthy lenders | The filter is [run](../crates/gate/src/trial.rs) on [the calls that the runtime needs](../crates/runtime/src/system_calls/sandboxes.rs). If it would stop one, it is refused with `EPERM`, and a message names them | `filter_*` |
 | Sets `RLIMIT_NOFILE` to 0 | `poll` then fails, so every lender seemed dead: status 69 | A limit below the number of the runtime's descriptors is refused likewise | `forbidding_new_files` |
 | Limits `RLIMIT_AS` or `RLIMIT_DATA` to 4 GiB | The far range counts, so every later `mmap` and `pthread_create` failed, unexplained | Refused likewise | `limiting_*` |
 | Gives a thread its own table of descriptors | Nothing in our run. But that thread would not see sockets opened later, and could send heap data to whatever had their number | Refused likewise | `leaving_the_file_table` |
-| Is a subreaper, or the first process of a container, and waits for all of its children | **A hang:** it had adopted the agent and the gatekeeper, which end only after it | A go-between that `wait` ignores [stays as their parent](../crates/cli/src/run/detached.rs) | `waiting_for_all_children` |
+| Is a subreaper, or the first process of a container, and waits for all of its children | **A hang:** it had adopted the agent and the gatekeeper, which end only after it | A go-between that `wait` ignores [stays as their parent](../crates/supervisor/src/os/detached.rs) | `waiting_for_all_children` |
 | Calls `setuid`, and later `fork` and `exec` | The child ended with status 78, for it could open no userfaultfd | The job keeps `/dev/userfaultfd` open from its start | `changing_user` |
 | Sets a handler in the child of a `vfork` | **The parent ran the child's handler,** as they share our table of handlers | That child's handlers are its own, and its `_exit` no longer runs the job's last checks | `handler_set_after_vfork` |
 | Calls `MADV_DONTNEED` on a read-only page, within 2 MiB of a robust mutex that it holds | **`SIGSEGV` in the runtime.** The line could not be made whole, so the runtime fell back to writing zeros | The pages are replaced in the split line | `changing_pages_next_to_a_held_mutex` |

@@ -10,13 +10,13 @@ appends, one that scatters and one that updates. Before the changes below, 77 of
 ## The design
 
 1. **A stay in a nest, and every call into the runtime, is a [critical section](../crates/critical/src/section.rs).** That is a counter
-   in the thread. Our [stand-in](../crates/runtime/src/signals.rs) for each handler finds it set, blocks signals, and sends its own again.
+   in the thread. Our [stand-in](../crates/runtime/src/signalling/signals.rs) for each handler finds it set, blocks signals, and sends its own again.
 2. **Nests [poll](../crates/pass/src/rewrite/polls.rs).** If a signal is waiting, the loop leaves its frame between two iterations, just as it does
    around a call. The kernel then delivers the signal to a thread that holds no lock of ours and has no store in a buffer. The stand-in jumps to the
    handler. What that does is no concern of ours, so `longjmp`, `swapcontext` and the unwinder have nothing to drain. Resuming looks the frame up
    again, which is why a fiber may come back on another thread.
 3. **The runtime works on [its own stack](../crates/critical/src/stack.rs),** one for each thread. The fiber above now uses 256 bytes.
-4. **The runtime's `read`, `poll` and the like are [plain system calls](../crates/runtime/src/uncancellable.rs),** so none is a cancellation point.
+4. **The runtime's `read`, `poll` and the like are [plain system calls](../crates/runtime/src/c_library/uncancellable.rs),** so none is a cancellation point.
    An asynchronous cancellation is a signal, and gets the stand-in too.
 
 | Option that lost | Why |

@@ -24,7 +24,7 @@ One socket to the agent crosses each `exec` ([`handover.rs`](../crates/launch/sr
 stream over it, because the old one may end in half a message. The agent then takes a new job id and announces the exit of the
 old one, so the lenders free the old heap and need to know nothing of `exec`. It tells the lenders itself, so [no `exec` waits for etcd](bugs/exec-without-etcd-ends-job.md).
 
-The runtime [stands in for the `exec` family](../crates/runtime/src/exec.rs), and checks the next program as `farside run` checks
+The runtime [stands in for the `exec` family](../crates/runtime/src/spawning/exec.rs), and checks the next program as `farside run` checks
 the first. The gate refuses an `exec` by a bare system call, which would carry no handover.
 
 Preloading also satisfies a built program's need for the runtime by name, so it starts wherever Farside is installed.

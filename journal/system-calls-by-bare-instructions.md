@@ -75,7 +75,7 @@ bash's `ulimit -s 8192` sets the hard limit too, and the legacy layout ignores t
 | Run as if untuned | Sound, but hard limits are common, and every tuned job under one would go by page faults |
 | Let root raise the hard limit | It helps only a job with `CAP_SYS_RESOURCE`, which neither Slurm's users nor containers have. Not built |
 | An auditing library that takes the usual addresses before the dynamic linker maps anything | On paper: it needs no limit. But it is a second library without a C library, and puts every job's dynamic linker in auditing mode |
-| **Search the libraries that the program starts with, and reserve the rest of their range** | [Chosen](../crates/runtime/src/usual_addresses.rs). The kernel then puts all later code where the filter sees it |
+| **Search the libraries that the program starts with, and reserve the rest of their range** | [Chosen](../crates/runtime/src/c_library/usual_addresses.rs). The kernel then puts all later code where the filter sees it |
 
 The second attempt rejected a search because generated code can change after it, and constructors run before it. Neither holds for the
 libraries at the start, as the runtime's constructor runs first. Its false alarms remain: a job whose library has the two bytes at glibc's offset runs as if
@@ -109,7 +109,7 @@ those that set a handler, fork or `exec`. The others cannot name far memory. The
 | Stop every exit that is not at glibc's offset | On paper: a static descendant's exit could fail with `EINTR`, and then crash |
 | Have the gate stop an exit at the executable's own instructions, and let a descendant's proceed | On paper: a descendant that runs the same file is stopped too, so a signal could make its exit return with `EINTR`. And the gate is older than the knowledge of libraries' addresses, or of a program that a script starts by `exec` |
 | A second filter that traps `exit_group` at each address where the instruction's bytes are | Built second (05cc6fc2), and deleted. The runtime turned the `SIGSYS` into `_exit`. But descendants inherit a filter and not the runtime: a child that started the same executable anew ended with status 159, or ran on past its exit if it handled the signal |
-| **Refuse that `fork` if the code holds any instruction for a system call** | [Chosen](../crates/runtime/src/usual_addresses.rs). It leaves nothing to descendants, and needs no number |
+| **Refuse that `fork` if the code holds any instruction for a system call** | [Chosen](../crates/runtime/src/c_library/usual_addresses.rs). It leaves nothing to descendants, and needs no number |
 
 The price is a loud refusal of some programs that would have been right: Go's whose C code forks, and under a hard limit those that link libgomp.
 The two bytes alone would also refuse nearly every large executable, such as Debian's Python, which is not PIE. So [a decoder](../crates/gate/src/instructions.rs) judges each

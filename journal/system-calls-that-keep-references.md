@@ -95,7 +95,7 @@ arrive by ever more routes, some of which cannot be seen or refused. So we looke
 | **`mbind` with `MPOL_LOCAL` and `MPOL_MF_MOVE`** | Chosen. That policy names no node, so the kernel migrates every page, even to the node that it is on. It fails with `EIO` if one is referred to. It keeps the bytes and the huge page, and needs no privilege. |
 
 Only the last and `MADV_COLLAPSE` were run; the others were rejected on paper. A test takes 445 µs for a huge page and 356 µs for 16 small ones. Four threads that scan 512 MiB
-four times in 48 MiB take 1.37 s with it and 0.93 s without (medians of five). [`direct_io.rs`](../crates/runtime/src/direct_io.rs) turns it on whenever the kernel has a file system that is not known to pin.
+four times in 48 MiB take 1.37 s with it and 0.93 s without (medians of five). [`direct_io.rs`](../crates/runtime/src/job/direct_io.rs) turns it on whenever the kernel has a file system that is not known to pin.
 Watching for the descriptors instead [missed routes](bugs/direct-io-by-unseen-routes.md). A referenced line is then stuck, like a pinned one. The
 cache asks *after* each move, so a module that is loaded or a FUSE mount that appears later is never noticed too late.
 

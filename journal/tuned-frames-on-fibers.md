@@ -20,7 +20,7 @@ A nearly full one without a guard page was overrun in silence: a recursion took 
 
 A stack that the program provides starts with a function whose address was taken or exported. So only what [the call graph](../crates/pass/src/frames/cycles.rs) reaches from there can run on one.
 Each such function that can be called indirectly or from another module is an [*entry*](../crates/pass/src/frames/entries.rs), with a plain copy that is made before any inlining. Copies call copies.
-The entry's symbol is eight instructions that compare the stack pointer with [the thread's bounds](../crates/runtime/src/stacks/bounds.rs), and jump. They take no stack, and pass on records and variable arguments untouched.
+The entry's symbol is eight instructions that compare the stack pointer with [the thread's bounds](../crates/runtime/src/threads/stacks/bounds.rs), and jump. They take no stack, and pass on records and variable arguments untouched.
 Tuned code calls tuned bodies directly within a module, and an entry is inlined as before, so canonical loops do not change. The cold part of a large program keeps the stock frames of such functions.
 
 Every thread now starts in a routine of ours that notes its bounds, also before tuned code is loaded, and also from `thrd_create`. Otherwise those threads would have lost their tuning.

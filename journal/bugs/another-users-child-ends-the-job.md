@@ -53,7 +53,7 @@ Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or r
 
 ## The quota
 
-- **Fix:** the agent of a job with a quota [asks the lenders](../../crates/cli/src/run/tree/quota.rs) every 10 s, and ends the job with 78 if three looks in a row find over one and a half times its limit.
+- **Fix:** the agent of a job with a quota [asks the lenders](../../crates/supervisor/src/agent/tree/quota.rs) every 10 s, and ends the job with 78 if three looks in a row find over one and a half times its limit.
   It counts by the job's id and not by its living heaps, so a key that was copied out of a process that has ended counts too.
 - **Why so much slack:** to end a sound job is worse than the leak. Lenders answer at different moments, and one that returns has copies of slabs that were freed. Both are bounded guesses, not measurements.
 - **Not chosen:** a limit at each lender. Slabs lie unevenly, so each would have to allow the whole limit, and a job could take that from every one of them.

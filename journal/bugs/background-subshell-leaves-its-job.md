@@ -5,7 +5,7 @@
 - **Found by:** two tests from outside.
 - **How it showed:** a launcher ran `( step; step ) &` and exited. The second step was local and unlisted, and ran on beside the rerun. Under a hard `ulimit -x`, a rerun missed even an orphan of a job that still ran.
 - **Cause:** a job ended with the last process that had a seat, and a forked subshell has none. Orphans were known only by the limit on file locks, and the failure to set that was ignored.
-- **Fix:** a job lasts as long as any process wears its [mark](../../crates/cli/src/run/mark.rs). The mark is on two limits, file locks and real time, so either may be in use. If both have hard limits, the job is refused.
+- **Fix:** a job lasts as long as any process wears its [mark](../../crates/supervisor/src/os/mark.rs). The mark is on two limits, file locks and real time, so either may be in use. If both have hard limits, the job is refused.
   An exiting process ends the job itself only if it has looked and found no other. An outer job's mark stays on the second limit, so it also finds an inner job's orphans.
 - **Tests:** `background_steps.rs`. Each was seen to fail without the fix.
 - **Cost:** a daemon that a script leaves behind now keeps the job listed, and its reservation held. [That was the reason](../a-tree-of-processes.md) for the old rule; a wrong answer weighs more.
@@ -24,7 +24,7 @@
 ## In a container
 
 The child of a container's first process still says goodbye whatever it leaves, since the container mostly ends next. If it does not, later steps are local. They do stay in the job:
-lenders now [announce an exit](../../crates/cli/src/lend/goodbyes.rs) only if the agent does not answer at its port.
+lenders now [announce an exit](../../crates/cli/src/commands/lend/goodbyes.rs) only if the agent does not answer at its port.
 
 ## What is left
 

@@ -6,7 +6,7 @@
 - **How it showed:** a program with 50 `pthread_atfork` handlers forked while its threads paged. About half of the children ran no handler, and read 0 where the heap held 7.
 - **Cause:** a child was served from Farside's own fork handler. Beyond 48 entries glibc keeps its list of handlers in `malloc`'s memory. If that was not mapped at the fork, the child
   read zeros there, and so never called the handler. Streams and keys had shown the same mistake before, and each had been kept mapped by itself.
-- **Fix:** glibc's `_Fork`, in which `fork` makes its system call, is [diverted](../../crates/runtime/src/diversion.rs), and the child is served before that returns. So no code of the library's
+- **Fix:** glibc's `_Fork`, in which `fork` makes its system call, is [diverted](../../crates/runtime/src/c_library/diversion.rs), and the child is served before that returns. So no code of the library's
   or the program's runs unserved, whatever it reads. A fork that passes by that function, as from a second C library, gets no far range, and faults.
 - **What was weighed:** `UFFD_FEATURE_EVENT_FORK` would make any unserved child wait, but needs `CAP_SYS_PTRACE`. Wiring the list needs its address, which glibc hides.
 - **Test:** `a_child_is_served_although_the_list_of_fork_handlers_is_far` in `tests/e2e/tests/workers.rs`, with jemalloc in the executable too; seen to fail without the fix.

@@ -5,7 +5,7 @@
 - **Found by:** a test from outside.
 - **How it showed:** two users ran `--name nightly --replaces nightly` with `USER` set and empty. Both jobs had the owner `""`, and the second killed the first.
 - **Cause:** the owner was whatever `USER` held, and nothing else was compared. By reading, the same held for a `USER=root` that a supervisor had left behind, and an id matched any owner's job.
-- **Fix:** [a variable is skipped](../../crates/cli/src/host.rs) if it is empty or names another account. Without `--owner`, the job's entry also has the account of its user id, and [both must match](../../crates/cli/src/run/replacing.rs), for an id too. An empty `--owner` is refused.
+- **Fix:** [a variable is skipped](../../crates/cluster/src/host.rs) if it is empty or names another account. Without `--owner`, the job's entry also has the account of its user id, and [both must match](../../crates/supervisor/src/agent/replacing.rs), for an id too. An empty `--owner` is refused.
 - **Rejected:** the account alone. In containers all users may be root, and only `USER` tells them apart.
 - **Test:** `a_rerun_never_ends_another_users_job` in `tests/e2e/tests/scheduling.rs`; seen to fail without the fix.
 - **Cost:** another user's dead job now takes `farside cancel --forget`.

@@ -6,7 +6,7 @@
 - **How it showed:** the job stopped for good, with `MALLOC_ARENA_MAX` set.
 - **Cause:** local blocks came from glibc, on the program's stack. The rule: no lock that a fault needs is held where the thread
   can fault.
-- **Fix:** once started, a job does not use glibc's allocator. [Its own](../../crates/runtime/src/local_heap.rs) is locked only on the
+- **Fix:** once started, a job does not use glibc's allocator. [Its own](../../crates/runtime/src/state/local_heap.rs) is locked only on the
   runtime's stack, and `fork` takes none of its locks.
 - **Test:** `allocators.rs`: `a_job_leaves_the_allocator_of_glibc_alone`, which checks the rule, as the hang depends on timing;
   seen to fail without the fix.

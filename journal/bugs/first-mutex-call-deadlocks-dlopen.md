@@ -6,7 +6,7 @@
 - **How it showed:** `dlopen` hung on a constructor that waited for a thread, and `dlerror` returned null.
 - **Cause:** each stand-in looked its target up at first use. The rule: a stand-in takes no lock, and changes no state, that the
   real function does not.
-- **Fix:** the linker gathers [all look-ups](../../crates/runtime/src/symbols.rs) in one section, and the runtime's constructor
+- **Fix:** the linker gathers [all look-ups](../../crates/runtime/src/c_library/symbols/mod.rs) in one section, and the runtime's constructor
   makes them. A new stand-in cannot be forgotten.
 - **Test:** `stand_ins.rs`: `first_calls_keep_dlerror`; seen to fail without the fix.
 - **Cost:** about sixty calls of `dlsym` at the start; not measured.

@@ -6,7 +6,7 @@
 - **How it showed:** the next `calloc` died of `SIGSEGV`, only in a large budget.
 - **Cause:** protections were undone through the cache, which knows only far addresses. The rule: a freed block is plain, wherever
   it lies.
-- **Fix:** the runtime [notes](../../crates/runtime/src/pool.rs) protections, locks and fixed mappings in the pool, and maps freed
+- **Fix:** the runtime [notes](../../crates/runtime/src/state/pool.rs) protections, locks and fixed mappings in the pool, and maps freed
   pages near them anew.
 - **Test:** `stand_ins.rs`: `a_guard_page_in_the_local_pool_goes_with_its_block`; seen to fail without the fix.
 - **Cost:** two system calls for each large block that is freed within 2 MiB of such a page; not measured.

@@ -7,9 +7,9 @@
 - **Cause:** a signal interrupts a stopped call until the gatekeeper has taken it. The rule: the gate stops none of the C
   library's own calls that cannot otherwise fail so.
 - **Fix:** the `mlock` family, `pkey_mprotect`, `shmat` and the setters of limits have
-  [stand-ins](../../crates/runtime/src/wrappers.rs). The filter lets the C library's and the dynamic linker's own protections of
+  [stand-ins](../../crates/runtime/src/system_calls/wrappers.rs). The filter lets the C library's and the dynamic linker's own protections of
   local memory pass, and those calls too.
-  Rarer calls, such as `vmsplice`, `prctl` or opening with `O_DIRECT`, are still stopped, and a handler's stand-in [winds them back](../../crates/runtime/src/interruptions.rs).
+  Rarer calls, such as `vmsplice`, `prctl` or opening with `O_DIRECT`, are still stopped, and a handler's stand-in [winds them back](../../crates/runtime/src/c_library/interruptions.rs).
 - **Test:** `gate.rs`: `no_timer_makes_the_c_librarys_calls_fail` and `no_timer_makes_the_c_librarys_rarer_calls_fail_in_a_job`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
 - **What is left:** a bare instruction; a child's `syscall` and rarer calls; and `open` and the sends from glibc 2.41 on, where they share one instruction.

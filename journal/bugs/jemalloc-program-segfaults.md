@@ -6,7 +6,7 @@
 - **How it showed:** `malloc_usable_size`, `sdallocx` and `free` crashed; Redis did in every BGSAVE.
 - **Cause:** the runtime replaced only a part of jemalloc's interface. The rule: a block returns to the allocator that it came
   from. Our `reallocarray` broke it too, under an allocator in the executable.
-- **Fix:** the runtime [replaces glibc's allocator and no other](../../crates/runtime/src/allocators.rs). If a later library
+- **Fix:** the runtime [replaces glibc's allocator and no other](../../crates/runtime/src/allocation/allocators.rs). If a later library
   defines a name, the call is passed on to it, and its memory is far by `mmap`. Local blocks are told by their address.
   `reallocarray` is glibc's again, which calls whichever `realloc` is first.
 - **Test:** `allocators.rs`: `jemalloc` and `jemalloc_in_the_executable`; seen to fail without the fix.

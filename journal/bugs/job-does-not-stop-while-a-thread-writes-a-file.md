@@ -5,7 +5,7 @@
 - **Found by:** a test from outside.
 - **How it showed:** a second thread wrote an evicted array to a file. After `SIGSTOP`, `waitpid` reported nothing in 5 of 5 stops, and the thread could spin.
 - **Cause:** its fault was inside a system call, which it could not leave, and the threads that serve faults had stopped.
-- **Fix:** the agent notices a stop that is incomplete, and [lets only the runtime's threads run](../../crates/cli/src/run/watch/stopping.rs), as their tracer, until the others have stopped.
+- **Fix:** the agent notices a stop that is incomplete, and [lets only the runtime's threads run](../../crates/supervisor/src/agent/watch/stopping.rs), as their tracer, until the others have stopped.
 - **Rejected by reasoning:** `SIGCONT` and another `SIGSTOP`. The program could see the first, and the second could undo the user's own `SIGCONT`.
 - **A wrong first try** helped once for each stop that it saw begin. It missed a stop that came within 200 ms of the last.
 - **Test:** `tests/e2e/tests/stops.rs`; seen to hang without the fix.

@@ -5,7 +5,7 @@
 - **Found by:** a tester of stock programs.
 - **How it showed:** a library that gathers writes and sends them at `close` left an empty file, with status 0. Also outside a job, once built by `farside-cc`.
 - **Cause:** the runtime comes before the program's libraries, and many stand-ins go straight to the kernel. The rule: a stand-in takes the place of the C library's function, and of no other.
-- **Fix:** at the start, each such name that a later library defines is [bound to that library](../../crates/runtime/src/bindings.rs), in every loaded file and for later look-ups. The C library's table then names the stand-in, so the wrapper's call ends there, as a preloaded one's does.
+- **Fix:** at the start, each such name that a later library defines is [bound to that library](../../crates/runtime/src/c_library/bindings.rs), in every loaded file and for later look-ups. The C library's table then names the stand-in, so the wrapper's call ends there, as a preloaded one's does.
 - **Test:** `functions_with_the_c_librarys_names…` in `stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a look at each library's table for each stand-in, at the start; not measured.
 - **What is left:** stand-ins that usually pass their calls on stay in front, and in a job `closefrom` and `daemon` do not pass them on. `execv` and its kin reach a library's `execve`, which glibc's do not.
@@ -18,7 +18,7 @@
 ## A library with only a System V hash table
 
 A library that was linked with `--hash-style=sysv` was still skipped, as the runtime took one without `DT_GNU_HASH` to define nothing. Three places tested for that table.
-Now [one type](../../crates/runtime/src/symbols/hash_table.rs) reads either kind, and those tests are gone.
+Now [one type](../../crates/runtime/src/c_library/symbols/hash_table.rs) reads either kind, and those tests are gone.
 
 - Walking all symbols, whose number `DT_HASH` gives, is shorter. But every process asks each library for some hundreds of names at its start, and old vendors' libraries have tens of thousands of symbols. So the hash is used. That was not measured.
 - A System V table lists a library's imports too, which a GNU table does not. Without a filter, every library that merely calls `close` would seem to define it.

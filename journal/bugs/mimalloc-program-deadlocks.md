@@ -6,7 +6,7 @@
 - **How it showed:** every thread slept, within a second.
 - **Cause:** the runtime allocated by `__libc_malloc`, which those libraries define too. The rule: nothing that serves a fault
   depends on a symbol that the program can replace.
-- **Fix:** a job has [an allocator of its own](../../crates/runtime/src/local_heap.rs): `dlmalloc` over plain system calls. The
+- **Fix:** a job has [an allocator of its own](../../crates/runtime/src/state/local_heap.rs): `dlmalloc` over plain system calls. The
   job's start no longer wakes the program's allocator, whose first mapping would be local. A mapping whose size is a power of two
   is aligned to that, as mimalloc wants.
 - **Test:** `allocators.rs`: `mimalloc` and `the_proxy_of_tbb`, linked and preloaded; seen to fail without the fix.

@@ -17,7 +17,7 @@ No card was at hand. So a test keeps such a cache of registered pages, and looks
 
 That test also found a worse bug. If a hook ends in a jump to `syscall`, its `munmap` returns into the runtime, and so passed for the runtime's own. The kernel then unmapped the block, and the job crashed or ended with status 78.
 
-- **Fix:** [the hook](../../crates/runtime/src/hooks.rs) is given an address one byte below a page. Its cache forgets the range, and its `munmap` fails, by whatever route.
+- **Fix:** [the hook](../../crates/runtime/src/c_library/hooks.rs) is given an address one byte below a page. Its cache forgets the range, and its `munmap` fails, by whatever route.
   Pages that the heap gives up are listed, and reported before the next block that comes from no thread's cache. For glibc's blocks, one with a mapping of its own is reported, and glibc is told not to trim its heap.
 - **Test:** `a_hook_on_munmap_hears_of_replaced_pages_before_malloc_reuses_them` in `advice.rs`, seen to fail without the fix.
 - **Cost:** none on a job's fast paths. Under a hook, the page below a range is forgotten too, and is registered again when it is next used.

@@ -13,7 +13,7 @@
   The gate stops a `pread` at those offsets if it is a job's own bare instruction, which spares the C library and all descendants. To another of the job's processes every missing far page shows as swapped.
   No filter can pick out a bare `read`, so the bare `lseek` before it fails, with a message.
 - **Cost:** a bare `pread` or `lseek` between 128 and 160 GiB of any file takes tens of microseconds.
-- **A bug of that fix,** found by a test from outside: under a timer those calls failed with `EINTR` on ordinary files. They are now [wound back](../../crates/runtime/src/interruptions.rs) if the code loads their number as a constant;
+- **A bug of that fix,** found by a test from outside: under a timer those calls failed with `EINTR` on ordinary files. They are now [wound back](../../crates/runtime/src/c_library/interruptions.rs) if the code loads their number as a constant;
   [others can still fail](gated-calls-fail-with-eintr.md). The test is `no_timer_makes_a_bare_read_of_a_large_file_fail`, the finder's loop.
 - **Reads that the runtime cannot see** were next: by `io_uring`, `aio_read`, a stream from `freopen`, a bare `read` after the C library's `lseek`, and a bare `pread` in a small forked child. Each called all of 5,120 evicted pages untouched.
   They cannot be served, so they now fail with `EBADF`. An `open` of `pagemap` gives [an unreadable descriptor](../../crates/runtime/src/mappings/proc_files/unreadable.rs), and the stand-ins read the real file for it, at every offset.

@@ -5,8 +5,8 @@
 - **Found by:** a test from outside.
 - **How it showed:** a script was suspended, cut off, or cut off from etcd alone. Its rerun started, wrote and ended. The old job then wrote too, and exited with 0. Every run.
 - **Cause:** the rerun waited 2 s, whatever the old job showed. That job ran on until etcd answered. [Notes in etcd](restored-etcd-revives-a-replaced-job.md) told it in the end, but a result takes one `write`.
-- **Fix:** a job runs only under a [permit](../../crates/cli/src/run/permit.rs), which lasts 10 s from each renewal of its lease, or from a lender's word that it knows of no rerun. Without one it [stands still](../../crates/cli/src/run/standstill.rs).
-  A [rerun](../../crates/cli/src/run/fencing.rs) gives its order to etcd and to every lender. It waits while the old job has a lease, a connection or an agent at its port, and until 15 s after the last of them has had the order.
+- **Fix:** a job runs only under a [permit](../../crates/supervisor/src/agent/permit.rs), which lasts 10 s from each renewal of its lease, or from a lender's word that it knows of no rerun. Without one it [stands still](../../crates/supervisor/src/agent/standstill.rs).
+  A [rerun](../../crates/supervisor/src/agent/fencing.rs) gives its order to etcd and to every lender. It waits while the old job has a lease, a connection or an agent at its port, and until 15 s after the last of them has had the order.
 - **Tests:** `standstill.rs`, and six in `reruns.rs`. All but `a_job_that_stands_still_can_be…` were seen to fail without the fix.
 - **Cost:** a dead job's rerun starts after 17 s, not 2. If the dead machine has not closed its connections, it also waits for the lenders' keepalive, about 150 s. A rerun that waits keeps its place in the queue, and so holds up those behind it.
   While etcd is down, each agent makes up to eight handshakes every 3 s.

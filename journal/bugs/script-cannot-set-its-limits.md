@@ -5,7 +5,7 @@
 - **Found by:** a test of scripts from outside.
 - **How it showed:** `ulimit -v` and `prlimit --as` failed with `EPERM`. In a forked child they succeeded, and nothing could be mapped afterwards. Every process saw a raised limit on open files, and under `ulimit -n 1024` could not open 1,000.
 - **Cause:** the kernel counts the runtime's addresses and descriptors as the program's.
-- **Fix:** [the kernel's limits on memory are higher than the program's](../../crates/runtime/src/limits.rs) by what the runtime has mapped, and the far heap is checked against the program's. Unmapping the reservations instead would have made
+- **Fix:** [the kernel's limits on memory are higher than the program's](../../crates/runtime/src/c_library/limits.rs) by what the runtime has mapped, and the far heap is checked against the program's. Unmapping the reservations instead would have made
   every step after a `ulimit -v` local. The soft limit on files is [raised only while a descriptor is made](../../crates/shelter/src/file_limit.rs), and ours lie above it. Under a hard limit of less than 4,096 that leaves no such room, a step's runtime retreats at once.
   A first draft of the test demanded that a forked child's shared mapping of 2 GB fail under a limit of 300 MB. It does not, as the child lacks some of the runtime's tables and so has that much more room.
 - **Test:** `steps.rs`, in all three positions. `process.rs` demanded the refusal, and now demands success.

@@ -5,7 +5,7 @@
 - **How it showed:** status 142, and a killed child, if the alarm was due while the exit waited for that child.
 - **Found by:** an attack on [an earlier fix](threads-run-on-after-exit.md).
 - **Cause:** the program's timers ran on, and their signals kept their default action.
-- **Fix:** an exit [blocks](../../crates/runtime/src/halting.rs) the signals that a program sends itself or gets from children, and ignores those without a handler if there are other threads. One that has to wait also disarms the POSIX timers that `/proc` lists, as they may send `SIGTERM`. Deleting them, as it did at first, made the calls of threads that ran on fail.
+- **Fix:** an exit [blocks](../../crates/runtime/src/threads/halting.rs) the signals that a program sends itself or gets from children, and ignores those without a handler if there are other threads. One that has to wait also disarms the POSIX timers that `/proc` lists, as they may send `SIGTERM`. Deleting them, as it did at first, made the calls of threads that ran on fail.
 - **Test:** `forks.rs`: `an_exit_is_not_cut_short_by_the_programs_alarm`; seen to fail without the fix.
 - **Cost:** none. `SIGTERM`, `SIGINT`, `SIGHUP` and `SIGQUIT` still end a job that waits, as an operator needs them.
 - **Attempts to break it:** a tester's notes: a child's SIGUSR1, alarms with handlers and sigwait, ITIMER_PROF, one-shot handlers, and POSIX timers (by thread and by

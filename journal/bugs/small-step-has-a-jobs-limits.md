@@ -5,7 +5,7 @@
 - **Found by:** a test of scripts from outside, and a reading of the tests that keep children local.
 - **How it showed:** `unshare -r` and `nsenter -m` failed with `EINVAL` as steps. A step could not map at a far address, make a 32-bit call, fork by a bare instruction or forbid itself sockets.
 - **Cause:** a step starts its runtime before `main`, with some thirty threads and 16 TiB of addresses.
-- **Fix:** where that is in its way, the runtime [retreats](../../crates/runtime/src/retreat.rs): it ends its threads where they wait, which is what a fork does to them. The step is then in the state of a small forked child, which
+- **Fix:** where that is in its way, the runtime [retreats](../../crates/runtime/src/spawning/retreat.rs): it ends its threads where they wait, which is what a fork does to them. The step is then in the state of a small forked child, which
   all of the runtime already knows. So it can still become a worker. Options that lost: starting every step's runtime late, as tuned code must have seen every handler and protection; and an orderly end of each kind of thread, which is fifteen mechanisms.
   Wrong guesses: that the step could start again without being allowed to, and that the gate's mark had gone as it does at a fork.
 - **Test:** `steps.rs`. `children_stay_ordinary`, `a_child_that_outlives_the_job_stays_ordinary` and the 32-bit test run under the default options again.

@@ -5,7 +5,7 @@
 - **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** by reading. Boehm's collector uses those bits in its incremental mode. The test machine's kernel has none.
 - **Cause:** the bit is in the page's table entry, which eviction takes away, and no call sets it again. The rule: eviction changes nothing that a program can rely on.
-- **Fix:** each eviction [looks](../../crates/runtime/src/soft_dirty.rs) whether the process's bits have been cleared, which is how tracking begins. If so it ends the job, with advice.
+- **Fix:** each eviction [looks](../../crates/runtime/src/c_library/soft_dirty.rs) whether the process's bits have been cleared, which is how tracking begins. If so it ends the job, with advice.
 - **A second fix:** a tuned loop's stores reach the lenders with no eviction, so the job ran on and its collector missed them. The runtime now also looks before each write
   to the lenders, and before a line is put in the shared cache.
 - **A third fix:** stores to lines that were in the shared cache before the bits were cleared stayed unseen until a write-back, and an exit writes nothing back. While the shared cache

@@ -6,7 +6,7 @@
 - **How it showed:** it peaked at 247 MiB in a budget of 64.
 - **Cause:** tcmalloc grows by `sbrk`, and maps by `syscall`. The rule: an allocator's memory is far by whichever of the C
   library's functions it asks.
-- **Fix:** the program's [break](../../crates/runtime/src/program_break.rs) lies in a far reservation, and `syscall(SYS_mmap)`
+- **Fix:** the program's [break](../../crates/runtime/src/system_calls/program_break.rs) lies in a far reservation, and `syscall(SYS_mmap)`
   does what `mmap` does.
 - **Test:** `allocators.rs`: `tcmalloc` and `the_break_is_far`; seen to fail without the fix.
 - **Cost:** none expected; not measured.

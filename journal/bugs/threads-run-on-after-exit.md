@@ -5,7 +5,7 @@
 - **How it showed:** a watchdog called `_exit(3)` while a forked child lived. The main thread went on to commit its result, and the job could end with 0.
 - **Found by:** an attack on [an earlier fix](rehearse-passes-a-killed-child.md).
 - **Cause:** an exit waits for children, statistics and lenders, and nothing stopped the other threads. The rule: the first exit is the end of the program.
-- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit that waits for children, or over 50 ms for a silent lender, then [halts the others](../../crates/runtime/src/halting.rs) in a handler of glibc's signal for `setuid`,
+- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit that waits for children, or over 50 ms for a silent lender, then [halts the others](../../crates/runtime/src/threads/halting.rs) in a handler of glibc's signal for `setuid`,
   each once it is outside the runtime, and ends the process itself.
 - **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child` and `…_for_a_lender`; seen to fail without the fix.
 - **Cost:** each thread takes a signal at such an exit, and needs room for it on its stack.
@@ -22,7 +22,7 @@
 ## Where no signal can be sent
 
 - **How it showed:** beside one thread with a stack of 64 KiB, the main thread committed its result after the watchdog's exit. The reproducer had been deleted and the bug called a limit. It is put back.
-- **Fix:** the job's agent [holds the threads as their tracer](../../crates/cli/src/run/watch/holding.rs), which takes no room on their stacks and no call of the job's. An exit that waits over 50 ms for its statistics now halts them too.
+- **Fix:** the job's agent [holds the threads as their tracer](../../crates/supervisor/src/agent/watch/holding.rs), which takes no room on their stacks and no call of the job's. An exit that waits over 50 ms for its statistics now halts them too.
 - **Rejected by reasoning:** a stack for signals in each thread would move the program's `SA_ONSTACK` handlers. Opening guard pages for the signal's frame would open a collector's barriers too.
 - **Test:** `no_thread_runs_on_during_an_exit_beside_a_small_stack` in `tests/e2e/tests/endings.rs`, with the reproducer's program; seen to fail without the fix.
 - **Cost:** one more sleeping thread in the agent for each far process.

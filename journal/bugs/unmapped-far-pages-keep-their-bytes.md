@@ -13,7 +13,7 @@
 - **A bug of the fix:** a test from outside used up `vm.max_map_count` with 39,000 holes. Only 2,048 are now protected. The test is `many_holes`.
 - **Further holes did not fault.** They first got the kernel's guard markers, which take no mapping, but need Linux 6.13. See below.
   The test is `each_of_many_holes_faults`, seen to fail without the fix. Not taken: real holes, on which the cache's moves and copies fail; and ceding such lines, which would break the budget.
-- **To a forked child's `msync`, `mincore`, `mprotect` and `madvise`, its parent's holes passed for mapped.** A child now [unmaps them](../../crates/runtime/src/withheld.rs) before `fork` returns, so the kernel answers every call.
+- **To a forked child's `msync`, `mincore`, `mprotect` and `madvise`, its parent's holes passed for mapped.** A child now [unmaps them](../../crates/runtime/src/state/withheld.rs) before `fork` returns, so the kernel answers every call.
   The test is `holes`, seen to fail without the fix. If the child is served, each hole costs its fork a message to the guardian: 8,000 took about a second on an overloaded machine.
 
 ## Many holes on every kernel

@@ -6,7 +6,7 @@
 - **How it showed:** a step lost both copies of its data, and exited with 69. `step | awk` printed `total 0`, and the job's status was 0. A `multiprocessing.Pool` waited for ever for its worker's task.
 - **Cause:** some twenty places ended *their process*, each in its own way. A few also told forked children or parents. None told the other steps, or the first process.
 - **Fix:** there is [one way to end](../../crates/shelter/src/last_acts.rs). It records a status and a message in the memory that the job shares. The first process prints the message and writes its statistics,
-  [the agent](../../crates/cli/src/run/tree/ending.rs) stops every other process, the first exits with that status, and the agent kills the rest. The process that failed waits until then.
+  [the agent](../../crates/supervisor/src/agent/tree/ending.rs) stops every other process, the first exits with that status, and the agent kills the rest. The process that failed waits until then.
 - **Test:** `tests/e2e/tests/endings.rs`; seen to fail without the fix.
 - **Cost:** one more sleeping thread in each far process. A script can no longer go on after a step that Farside has ended, as with `step || other`.
 - **Other ways, rejected by reasoning:**

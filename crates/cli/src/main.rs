@@ -3,42 +3,18 @@
 //! **Invariant:** it links no LLVM, so that a lender's machine needs only this one file. What needs the compiler is
 //! handed to `farside-tune`, which lies beside it.
 
-mod bridge;
-mod cancel;
-mod cluster;
-mod doctor;
-mod drain;
-mod family;
-mod health;
-mod history;
-mod host;
-mod http;
-mod jobs;
-mod lend;
-mod metrics;
-mod placement;
-mod playground;
-mod quota;
-mod rehearse;
-mod remedy;
-mod report;
-mod reservations;
-mod resize;
-mod risks;
-mod roll_call;
-mod run;
+mod commands;
 mod scratch;
-mod status;
 mod table;
-mod tools;
-mod transient;
-mod values;
-mod variables;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
 
+use crate::commands::{cancel, doctor, drain, lend, playground, quota, rehearse, report, resize, run, status};
 use clap::{CommandFactory, Parser};
+use farside_cluster::{transient, variables};
+use farside_supervisor::os::tools;
+use farside_supervisor::{agent, gatekeeper};
 
 const EXAMPLES: &str = "\
 From source to a job on far memory:
@@ -147,9 +123,9 @@ fn execute(command: Command) -> anyhow::Result<i32> {
             clap_complete::generate(shell, &mut Command::command(), "farside", &mut script);
             std::io::Write::write_all(&mut std::io::stdout(), &script)?;
         }
-        Command::Agent => run::agent::serve()?,
-        Command::Gatekeeper => run::gate::keep()?,
-        Command::Guardian => run::guardian::serve()?,
+        Command::Agent => agent::serve()?,
+        Command::Gatekeeper => gatekeeper::keep()?,
+        Command::Guardian => agent::guardian::serve()?,
     }
     Ok(0)
 }

@@ -6,10 +6,10 @@ use farside_abi::FAR_BASE;
 use farside_cache::{MAX_POOL_BYTES, SyncError};
 use farside_heap::{Site, Tag};
 
-use crate::glibc::{say, set_errno};
+use crate::c_library::glibc::{say, set_errno};
 use crate::job::{self, JOB, local_ranges};
-use crate::mode::{HEAP, Mode};
-use crate::thread::Thread;
+use crate::state::mode::{HEAP, Mode};
+use crate::state::thread::Thread;
 
 /// See `farside.h`.
 #[unsafe(no_mangle)]
@@ -41,7 +41,7 @@ fn sync() -> Result<(), (c_int, String)> {
         _ => (libc::EIO, LACKS_COPIES.to_owned()),
     })?;
     let Some(job) = job else {
-        return crate::sync_by_proxy::sync().unwrap_or_else(|| Err((libc::ENOTSUP, IS_LOCAL.into())));
+        return crate::spawning::sync_by_proxy::sync().unwrap_or_else(|| Err((libc::ENOTSUP, IS_LOCAL.into())));
     };
     let inherited = job.older.map_or(0..0, |_| FAR_BASE - MAX_POOL_BYTES..job.cache.addresses().start);
     let save = |inherited: Vec<_>| job.cache.sync_with(|| [local_ranges::all(), inherited.clone()].concat());
@@ -102,7 +102,7 @@ macro_rules! withdrawn {
     ($($name:ident)*) => {$(
         #[unsafe(no_mangle)]
         extern "C" fn $name() -> ! {
-            crate::glibc::end_job(
+            crate::c_library::glibc::end_job(
                 "this program, or a library of it, was tuned by an earlier release of Farside. Build and tune it again",
             )
         }

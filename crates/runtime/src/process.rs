@@ -9,15 +9,20 @@ use farside_gate::{Call, bypass};
 use farside_launch::{Admission, Commons, Feed, Settings};
 use rustix::fs::{FileType, OFlags, makedev};
 
-use crate::environment::{self, Arrival, Strings};
-use crate::glibc::{end_job, exit_now, next, set_errno};
+use crate::allocation::allocators;
+use crate::c_library::environment::{self, Arrival, Strings};
+use crate::c_library::glibc::{end_job, exit_now, next, set_errno};
+use crate::c_library::{bindings, caller, destructors, jumps, sanitizers, symbols, usual_addresses};
+use crate::fork;
 use crate::job::Job;
-use crate::mode::Mode;
-use crate::thread::Thread;
-use crate::{
-    allocators, bindings, caller, children, descriptors, destructors, fork, halting, ids, job, jumps, local_heap,
-    pthread, sanitizers, signals, symbols, syscalls, usual_addresses,
-};
+use crate::job::{self, descriptors};
+use crate::signalling::signals;
+use crate::spawning::children;
+use crate::state::local_heap;
+use crate::state::mode::Mode;
+use crate::state::thread::Thread;
+use crate::system_calls::syscalls;
+use crate::threads::{halting, ids, pthread};
 
 unsafe extern "C" {
     /// glibc calls the function as it does those of `__cxa_atexit`, with an argument and the status.
@@ -55,18 +60,19 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 
 fn choose_mode() -> Result<(), Box<dyn Error>> {
     // SAFETY: this is the only call, and no thread has started.
-    let arrival = unsafe { environment::take_handover() }.inspect(|_| crate::stacks::restore_default_size());
-    let admission = arrival.map(admit).transpose()?.inspect(|it| _ = it.is_none().then(crate::limits::make_true));
+    let arrival = unsafe { environment::take_handover() }.inspect(|_| crate::threads::stacks::restore_default_size());
+    let admission =
+        arrival.map(admit).transpose()?.inspect(|it| _ = it.is_none().then(crate::c_library::limits::make_true));
     if let Some(admission) = admission.flatten() {
-        crate::limits::around_start(|| {
+        crate::c_library::limits::around_start(|| {
             local_heap::start()?;
-            crate::imitated::find();
+            crate::c_library::imitated::find();
             allocators::without_the_programs(|| start_job(admission))
         })?;
-        bindings::rebind_from_glibc(&crate::transfers::replacements());
-        symbols::redirect(&[allocators::replacements(), crate::transfers::replacements()].concat())?;
+        bindings::rebind_from_glibc(&crate::system_calls::transfers::replacements());
+        symbols::redirect(&[allocators::replacements(), crate::system_calls::transfers::replacements()].concat())?;
         on_exit(after_destructors, std::ptr::null_mut());
-        crate::retreat::if_descriptors_are_scarce();
+        crate::spawning::retreat::if_descriptors_are_scarce();
     } else if farside_profiler::start() {
         fork::watch_while_profiling()?;
         Mode::Profiling.set();
@@ -100,9 +106,9 @@ fn admit_child(call: farside_launch::Call) -> Option<Admission> {
     let can_be_far =
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
     let admission = can_be_far.then(move || call.make(Admission::receive))?.ok()?;
-    let is_unconfined = crate::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
-    let may_start = is_unconfined && crate::limits::allow_a_start();
-    (may_start && crate::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
+    let is_unconfined = crate::system_calls::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
+    let may_start = is_unconfined && crate::c_library::limits::allow_a_start();
+    (may_start && crate::state::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
 }
 
 /// Prepares a new program, and gives it its heap.
@@ -110,11 +116,11 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
     farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
     fork::watch()?;
     let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
-    let filters = crate::sandboxes::count_filters();
+    let filters = crate::system_calls::sandboxes::count_filters();
     commons.filters.fetch_max(filters, SeqCst);
     // One is the gate's.
     if filters != 1 {
-        crate::sandboxes::try_inherited_filters();
+        crate::system_calls::sandboxes::try_inherited_filters();
     }
     // A parent may wait for the end of a pipe that its child has closed.
     farside_shelter::keep_standard_error(settings.seat == 0);
@@ -126,9 +132,9 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
         signals::divert_glibc();
         fork::refuse_unserved_copies();
         children::prepare();
-        crate::small_children::prepare();
+        crate::system_calls::small_children::prepare();
         signals::let_default_actions_through();
-        crate::core_dump::allow_for_a_debugger();
+        crate::job::core_dump::allow_for_a_debugger();
         farside_critical::shield_thread_ends();
     })
 }
@@ -152,7 +158,7 @@ fn start_worker(parent: &'static Job) {
             settings.without.sections = true;
             start_heap(settings, (feed, guardian), commons, signals::adopt_handlers)
         };
-        if let Err(error) = crate::limits::around_start(|| allocators::without_the_programs(start)) {
+        if let Err(error) = crate::c_library::limits::around_start(|| allocators::without_the_programs(start)) {
             end_job(format_args!("cannot give a forked child far memory: {error}"));
         }
     });
@@ -165,10 +171,10 @@ fn start_heap(
     commons: &'static Commons,
     finish: fn(),
 ) -> Result<(), Box<dyn Error>> {
-    let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
+    let gate = syscalls::start(leave, crate::system_calls::mmap::serve_stopped)?;
     let tidy = || {
-        crate::wires::sweep();
-        crate::given_stacks::sweep();
+        crate::job::wires::sweep();
+        crate::threads::given_stacks::sweep();
         local_heap::trim();
         if let Some(status) = pthread::status_after_bare_exits() {
             leave(status);
@@ -179,10 +185,10 @@ fn start_heap(
     farside_shelter::follow_ending(before_exit, signals::watch_for_unseen_handlers)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
-    crate::soft_dirty::prepare();
+    crate::c_library::soft_dirty::prepare();
     let after_each_move = || {
-        crate::soft_dirty::refuse_if_tracked();
-        crate::direct_io::needs_test()
+        crate::c_library::soft_dirty::refuse_if_tracked();
+        crate::job::direct_io::needs_test()
     };
     job::JOB.get().inspect(|job| job.cache.lines.test_references_if(after_each_move));
     fork::start(guardian)?;
@@ -192,7 +198,7 @@ fn start_heap(
     finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_clerk(gate)?;
-    crate::placeholders::end_all();
+    crate::state::placeholders::end_all();
     farside_shelter::yield_to_ending();
     Ok(())
 }

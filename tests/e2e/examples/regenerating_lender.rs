@@ -7,7 +7,7 @@ use std::io::{Read, stdin};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use farside_directory::{Cluster, Directory, JobState, LenderRecord};
+use farside_cluster::directory::{Cluster, Directory, JobState, LenderRecord};
 use farside_lender::Config;
 use farside_wire::Secret;
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 
-use farside_directory::{Directory, LocalEtcd};
+use farside_cluster::directory::{Directory, LocalEtcd};
 use farside_wire::Secret;
 use serde::{Deserialize, Deserializer};
 

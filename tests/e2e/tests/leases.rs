@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_directory::LEASE_TIME;
+use farside_cluster::directory::LEASE_TIME;
 use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Program, Run, Running, Signal, signal, wait_until};
 
 /// Long enough for a lease to lapse and for the grace of [`impatient_cluster`] to pass.
@@ -103,7 +103,7 @@ fn an_idle_orphan_without_a_lease_reconnects_to_both_lenders_and_keeps_its_heap(
     wait_until_silent(&cluster);
     // A passing call would keep the heap only if a lender happened to look just then.
     let secret = farside_wire::Secret::from_bytes(&std::fs::read(cluster.secret_file()).unwrap());
-    let is_connected = |it: &farside_directory::LenderRecord| {
+    let is_connected = |it: &farside_cluster::directory::LenderRecord| {
         let report = farside_lender::query(it.member.id, it.member.address, &secret, farside_e2e::PATIENCE);
         report.is_ok_and(|report| !report.connected.is_empty())
     };

@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use farside_directory::JobRecord;
+use farside_cluster::directory::JobRecord;
 use farside_e2e::{Cluster, Ledger, Proxy, Run, Running, Signal, command, listening, signal, wait_for, wait_until};
 
 fn curl(arguments: &[&str]) -> String {

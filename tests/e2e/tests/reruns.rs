@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use farside_directory::JobRecord;
+use farside_cluster::directory::JobRecord;
 use farside_e2e::{Cluster, Ledger, ONLY_ONE_AGENT, Run, Running, Signal, listening, signal, wait_for, wait_until};
 
 /// By then a rerun has presumed a job dead that shows no life.

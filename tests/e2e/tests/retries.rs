@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use farside_directory::EndedJob;
+use farside_cluster::directory::EndedJob;
 use farside_e2e::{Cluster, Ledger, Program, Run, Signal, listening, scratch, wait_for, wait_until};
 use farside_launch::{EXIT_THRASHED, EXIT_TRY_AGAIN, Stats};
 

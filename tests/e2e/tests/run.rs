@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::path::PathBuf;
 
-use farside_directory::LenderRecord;
+use farside_cluster::directory::LenderRecord;
 use farside_e2e::{Cluster, Program, Run, Signal, command, scratch};
 use farside_wire::{LenderId, Member};
 

@@ -132,7 +132,9 @@ fn a_containers_first_process_stands_still_and_is_killed_there_if_it_was_replace
     let directory = cluster.directory();
     let jobs = directory.jobs().unwrap();
     let id = jobs.leased.iter().chain(&jobs.lapsed).find(|job| job.name == "nightly").unwrap().id;
-    directory.cancel_job(id, &farside_directory::Cancellation { by: "a rerun".into(), grace: Duration::ZERO }).unwrap();
+    directory
+        .cancel_job(id, &farside_cluster::directory::Cancellation { by: "a rerun".into(), grace: Duration::ZERO })
+        .unwrap();
     etcd.set_cut(false);
     kept.wait_for_output("published");
     wait_until("the other's end", || !replaced.is_running());

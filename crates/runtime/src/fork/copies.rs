@@ -1,5 +1,5 @@
 //! The forks of another copy of the C library, as from `dlmopen`. The gate cannot tell them from the first copy's, and a child that nobody
-//! prepares for would crash or read zeros. So **a copy is loaded only if its forks come to us.** Usually its code is [diverted](crate::diversion).
+//! prepares for would crash or read zeros. So **a copy is loaded only if its forks come to us.** Usually its code is [diverted](crate::c_library::diversion).
 //!
 //! Where no code can be changed, symbols still can. A copy has its own list of handlers. The dynamic linker looks up its `__libc_early_init`,
 //! and calls that before any other of its functions can be called. So that symbol is made to name a function of ours, which then registers our handlers.
@@ -13,9 +13,9 @@ use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, Verdict, bypass};
 
 use super::handlers::Handler;
-use crate::diversion;
-use crate::glibc::{addresses_of, end_job, read_memory, read_text, say};
-use crate::symbols::{self, Library};
+use crate::c_library::diversion;
+use crate::c_library::glibc::{addresses_of, end_job, read_memory, read_text, say};
+use crate::c_library::symbols::{self, Library};
 
 const EARLY_INIT: &CStr = c"__libc_early_init";
 /// These include the file's headers and its build's id.

@@ -13,7 +13,7 @@ use farside_shelter::PerProcess;
 use farside_store::StoredLine;
 use rustix_futex_sync::{Condvar, Mutex};
 
-use crate::glibc::post;
+use crate::c_library::glibc::post;
 use crate::job::Job;
 
 /// The longest that a stopped guardian delays an exit or an allocation. A longer wait than the second time is slow.

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use farside_abi::PAGE_BYTES;
 
-use crate::glibc;
-use crate::symbols::{self, Library};
-use crate::thread::Thread;
+use crate::c_library::glibc;
+use crate::c_library::symbols::{self, Library};
+use crate::state::thread::Thread;
 
 pub(super) type Handler = extern "C" fn();
 

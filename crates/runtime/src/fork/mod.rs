@@ -33,13 +33,14 @@ use farside_launch::forks::{self, Message};
 use farside_shelter::Step;
 use libc::pid_t;
 
-use crate::glibc::{self, __clone, Start, exit_now, say};
+use crate::c_library::diversion;
+use crate::c_library::glibc::{self, __clone, Start, exit_now, say};
+use crate::job::descriptors;
+use crate::job::wires::keep_writable;
 use crate::job::{JOB, Job, local_ranges};
-use crate::mode::Mode;
-use crate::thread::Thread;
-use crate::wires::keep_writable;
-use crate::withheld::Withheld;
-use crate::{descriptors, diversion};
+use crate::state::mode::Mode;
+use crate::state::thread::Thread;
+use crate::state::withheld::Withheld;
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use copies::{map_code, refuse_unserved_copies};
@@ -604,5 +605,5 @@ pub(crate) fn by_system_call(
 
 #[unsafe(naked)]
 unsafe extern "C" fn call_on_stack(argument: *mut c_void, start: Start, stack: *mut c_void) -> c_int {
-    std::arch::naked_asm!("push rbp", "mov rbp, rsp", "and rdx, -16", "mov rsp, rdx", "mov rcx, rsi", "call {}", "leave", "ret", sym crate::caller::call_program)
+    std::arch::naked_asm!("push rbp", "mov rbp, rsp", "and rdx, -16", "mov rsp, rdx", "mov rcx, rsi", "call {}", "leave", "ret", sym crate::c_library::caller::call_program)
 }

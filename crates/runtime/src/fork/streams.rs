@@ -10,9 +10,9 @@ use std::sync::{Mutex, PoisonError};
 use farside_cache::Wire;
 use libc::FILE;
 
-use crate::glibc::next;
-use crate::thread::Thread;
-use crate::wires::keep_writable;
+use crate::c_library::glibc::next;
+use crate::job::wires::keep_writable;
+use crate::state::thread::Thread;
 
 type Text = *const c_char;
 

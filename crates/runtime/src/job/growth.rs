@@ -7,9 +7,9 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use super::{JOB, Job, local_ranges, meter, rings};
-use crate::glibc::say;
-use crate::mode::Mode;
-use crate::thread::Thread;
+use crate::c_library::glibc::say;
+use crate::state::mode::Mode;
+use crate::state::thread::Thread;
 
 /// What a child may allocate and stay small.
 const SMALL_BYTES: usize = 8 << 20;

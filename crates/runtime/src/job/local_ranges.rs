@@ -12,9 +12,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use farside_abi::PAGE_BYTES;
 use rangemap::RangeSet;
 
-use crate::glibc;
-use crate::mode::Mode;
-use crate::thread::Thread;
+use crate::c_library::glibc;
+use crate::state::mode::Mode;
+use crate::state::thread::Thread;
 
 static RANGES: Mutex<Option<RangeSet<usize>>> = Mutex::new(None);
 /// How often a range has been forgotten.

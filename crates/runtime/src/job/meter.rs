@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use farside_abi::{FAR_BASE, PAGE_BYTES};
 
 use super::Job;
-use crate::thread::Thread;
+use crate::state::thread::Thread;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
 /// A look is followed by a pause of this many times as long.

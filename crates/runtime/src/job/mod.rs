@@ -1,5 +1,8 @@
 //! One process of a job: the one that `farside run` became, or a descendant. Each has a far heap of its own.
 
+pub(crate) mod core_dump;
+pub(crate) mod descriptors;
+pub(crate) mod direct_io;
 mod growth;
 pub(crate) mod local_ranges;
 mod meter;
@@ -7,6 +10,7 @@ mod place;
 mod reporting;
 pub(crate) mod rings;
 mod stats;
+pub(crate) mod wires;
 
 use std::error::Error;
 use std::ops::Range;
@@ -24,10 +28,10 @@ use farside_shelter::Latest;
 use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
-use crate::backing::FarMemory;
-use crate::glibc::{post, say};
-use crate::mode::{HEAP, Mode};
-use crate::thread::Thread;
+use crate::c_library::glibc::{post, say};
+use crate::state::backing::FarMemory;
+use crate::state::mode::{HEAP, Mode};
+use crate::state::thread::Thread;
 pub(crate) use growth::{
     MOST_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_growth, forbid_workers,
     is_for_far_memory, is_mapping_for_far_memory, is_small, may_become_worker, note_local_free, wake_for_addresses,
@@ -130,7 +134,7 @@ pub(crate) fn start(
     } = settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
-    crate::local_heap::fit_to(budget_bytes);
+    crate::state::local_heap::fit_to(budget_bytes);
 
     farside_transport::tcp::limit_send_buffers(farside_cache::send_buffer_bytes(budget_bytes));
     if let Some(bytes) = farside_cache::receive_buffer_bytes(budget_bytes) {
@@ -167,7 +171,7 @@ pub(crate) fn start(
         forks,
         share: place::exchange,
         after_turnover: farside_sections::give_back_unused,
-        before_write: crate::soft_dirty::refuse_if_tracked,
+        before_write: crate::c_library::soft_dirty::refuse_if_tracked,
         addresses: older.map_or(FAR_RANGE, |older| older.cache.space.untouched()),
         ..farside_cache::Config::new(budget_bytes + place.inherited_bytes)
     };
@@ -183,7 +187,7 @@ pub(crate) fn start(
         governing,
         local_pool: pool.clone(),
         block_around: |address, reach_bytes| HEAP.get()?.block_around(address, reach_bytes),
-        heap: crate::growth::BLOCKS,
+        heap: crate::state::growth::BLOCKS,
     };
     if older.is_none() {
         farside_sections::start(cache, config);
@@ -195,7 +199,7 @@ pub(crate) fn start(
         plot_bytes: even_bytes / PLOT_DIVISOR,
         bitmap_bytes: budget_bytes / BITMAP_DIVISOR,
     };
-    let heap = Heap::new(config, FarMemory::new(cache, crate::limits::most_bytes_now, HEAP.get()))?;
+    let heap = Heap::new(config, FarMemory::new(cache, crate::c_library::limits::most_bytes_now, HEAP.get()))?;
     let heap = HEAP.set(heap);
     std::thread::Builder::new().name("farside-trim".into()).spawn(move || {
         loop {

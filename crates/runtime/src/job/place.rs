@@ -12,7 +12,7 @@ use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
 
 use super::{JOB, Job, local_ranges};
-use crate::glibc::say;
+use crate::c_library::glibc::say;
 
 /// The longest that a child waits for its first share. Its agent may have been killed.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(5);

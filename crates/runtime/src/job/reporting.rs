@@ -14,7 +14,7 @@ use farside_store::Outlook;
 use rustix_futex_sync::{Condvar, Mutex};
 
 use super::{JOB, Job};
-use crate::glibc::{exit_now, post, say};
+use crate::c_library::glibc::{exit_now, post, say};
 
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 /// How long an exit waits for the agent to find the lines of the last samples.
@@ -165,7 +165,7 @@ pub(crate) fn say_goodbye(may_wait: fn() -> bool) {
 }
 
 fn stats_stream() -> Option<&'static std::fs::File> {
-    crate::environment::HANDOVER.get()?.stats_stream()
+    crate::c_library::environment::HANDOVER.get()?.stats_stream()
 }
 
 fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {

@@ -16,9 +16,10 @@ use rangemap::{RangeMap, RangeSet};
 use rustix_futex_sync::Mutex;
 
 use super::forked::{self, kernel};
+use crate::fork;
 use crate::job::{self, JOB, Job};
-use crate::mode::Mode;
-use crate::{fork, spared};
+use crate::state::mode::Mode;
+use crate::state::spared;
 
 /// A worker keeps this much of its own pages in inherited lines, or half as much as its cache may hold if that is more.
 const LEAST_KEPT_BYTES: usize = 8 << 20;
@@ -153,7 +154,7 @@ pub(super) fn around(call: &Call, decide: impl FnOnce() -> Verdict) -> Verdict {
     }
     let mut blank = opened_by(call).map(|pages| lines_inside(&pages)).filter(|lines| state.is_blank(lines, effect));
     if let Some((lines, Err(why))) = blank.as_ref().map(|lines| (lines, state.adoption.reserve(lines))) {
-        job::report_refusal(lines.len(), &crate::backing::exhausted(why));
+        job::report_refusal(lines.len(), &crate::state::backing::exhausted(why));
         return Verdict::Return(Err(libc::ENOMEM));
     }
     if effect != Effect::Empties {
@@ -284,8 +285,10 @@ impl State {
 
     /// Discards or unmaps pages although a line cannot be given back, as the kernel uses a page of it. There they become zeros.
     fn empty_in_place(&self, call: &Call) -> Result<usize, c_int> {
-        let (pages, heap) =
-            (super::far::pages(call.arguments[0], call.arguments[1])?, crate::mode::HEAP.get().ok_or(libc::ENOMEM)?);
+        let (pages, heap) = (
+            super::far::pages(call.arguments[0], call.arguments[1])?,
+            crate::state::mode::HEAP.get().ok_or(libc::ENOMEM)?,
+        );
         for run in self.adopted.overlapping(&pages) {
             heap.backing().give_up(run.start.max(pages.start)..run.end.min(pages.end));
         }

@@ -24,7 +24,7 @@ pub(super) fn advise(address: usize, bytes: usize, advice: c_int) -> Result<(), 
 }
 
 fn advise_held(range: Range<usize>, advice: c_int) -> Result<(), c_int> {
-    crate::withheld::advise(range.clone(), advice);
+    crate::state::withheld::advise(range.clone(), advice);
     cache()
         .restrictions
         .attributes(&range)
@@ -67,16 +67,23 @@ pub(crate) fn withholding_advice(block: &Range<usize>) -> Vec<c_int> {
     if !FAR_RANGE.contains(&block.start) {
         return super::local::withholding_advice(block.start).unwrap_or_default();
     }
-    crate::withheld::within(block).into_iter().filter(|(piece, _)| piece == block).map(|(_, advice)| advice).collect()
+    crate::state::withheld::within(block)
+        .into_iter()
+        .filter(|(piece, _)| piece == block)
+        .map(|(_, advice)| advice)
+        .collect()
 }
 
 /// Gives one of those kinds of advice to the pages of a block, which is far or in the pool.
 pub(crate) fn withhold(block: &Range<usize>, advice: c_int) -> Result<(), c_int> {
     if FAR_RANGE.contains(&block.start) {
-        crate::withheld::advise(block.clone(), advice);
+        crate::state::withheld::advise(block.clone(), advice);
         return Ok(());
     }
-    crate::pool::note(&Call::new(libc::SYS_madvise, &[block.start, block.len(), advice.cast_unsigned() as usize]));
+    crate::state::pool::note(&Call::new(
+        libc::SYS_madvise,
+        &[block.start, block.len(), advice.cast_unsigned() as usize],
+    ));
     in_kernel(block, advice)
 }
 

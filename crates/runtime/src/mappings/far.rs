@@ -11,10 +11,10 @@ use farside_shelter::PerProcess;
 use rangemap::RangeSet;
 use rustix_futex_sync::Mutex;
 
-use crate::backing::FarMemory;
-use crate::glibc::{read_memory, say};
+use crate::c_library::glibc::{read_memory, say};
 use crate::job;
-use crate::mode::HEAP;
+use crate::state::backing::FarMemory;
+use crate::state::mode::HEAP;
 
 pub(super) fn heap() -> &'static Heap<FarMemory> {
     HEAP.get().expect("a job has a heap")

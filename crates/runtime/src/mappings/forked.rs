@@ -17,11 +17,11 @@ use super::far::{change, pages};
 use super::growth::copy_pages;
 use super::local::{protection_if_plain, protection_of};
 use super::placement;
-use crate::backing::is_far;
+use crate::c_library::glibc::addresses_of;
 use crate::fork;
-use crate::glibc::addresses_of;
-use crate::mode::is_own;
-use crate::withheld;
+use crate::state::backing::is_far;
+use crate::state::mode::is_own;
+use crate::state::withheld;
 
 const ANONYMOUS: usize = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as usize;
 

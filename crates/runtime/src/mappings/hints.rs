@@ -15,7 +15,7 @@ use farside_shelter::PerProcess;
 use rustix_futex_sync::Mutex;
 
 use super::far::cache;
-use crate::glibc::say;
+use crate::c_library::glibc::say;
 
 /// It insists after this many tries in a row at different addresses. Go tries 128, and then takes any.
 const MOST_TRIES: usize = 160;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
 
-use crate::glibc::addresses_of;
+use crate::c_library::glibc::addresses_of;
 
 /// This list is slow, as the kernel counts pages for it.
 const SMAPS: &str = "/proc/thread-self/smaps";

@@ -34,9 +34,9 @@ pub(crate) use self::forked::private_mappings;
 pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{MAX_CHUNK_BYTES, lock_if_asked, map, may_be_a_reservation, set_stack};
-use crate::backing::is_far;
 use crate::job::{self, local_ranges};
-use crate::mode::{Mode, is_own};
+use crate::state::backing::is_far;
+use crate::state::mode::{Mode, is_own};
 
 pub(crate) fn serve(call: &Call) -> Verdict {
     // The kernel refuses it. Such calls are frequent under a hook (see `hooks`), and name any range.
@@ -127,7 +127,7 @@ fn decide(call: &Call) -> Verdict {
             Verdict::Proceed
         }
         _ if !touches_far => {
-            crate::pool::note(call);
+            crate::state::pool::note(call);
             note_local(call);
             reservations::admit(call).map_or_else(|error| done(Err(error)), |()| Verdict::Proceed)
         }

@@ -13,10 +13,10 @@ use libc::{PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 
 use super::far::{cache, change, errno_of, heap, holds, open_and_change, pages, read, refuse};
 use super::flags::{self, RIGHTS};
-use crate::backing::is_far;
-use crate::mode::is_own;
-use crate::thread::Thread;
-use crate::withheld;
+use crate::state::backing::is_far;
+use crate::state::mode::is_own;
+use crate::state::thread::Thread;
+use crate::state::withheld;
 
 /// The refusal of more than this does not show that the lenders are full: programs probe for how much they can have.
 pub(crate) const MAX_CHUNK_BYTES: usize = 1 << 30;

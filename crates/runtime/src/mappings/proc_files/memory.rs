@@ -8,10 +8,10 @@ use farside_cache::Intent;
 use farside_gate::{Call, bypass};
 
 use super::Transfer;
-use crate::glibc::read_memory;
+use crate::c_library::glibc::read_memory;
 use crate::mappings::far::{cache, holds, open};
 use crate::mappings::forked::protection_if_anonymous;
-use crate::mode::is_own;
+use crate::state::mode::is_own;
 
 /// An inherited page may leave again between its fault and the kernel's copy.
 const ATTEMPTS: usize = 64;

@@ -16,7 +16,7 @@ use farside_cache::{Intent, SignalMask};
 use farside_gate::{Call, Verdict, bypass};
 
 use super::far::read;
-use crate::backing::is_far;
+use crate::state::backing::is_far;
 
 /// In the place of an offset, as for `preadv2`.
 pub(crate) const POSITION: usize = usize::MAX;

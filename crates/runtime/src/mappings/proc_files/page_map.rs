@@ -8,10 +8,10 @@ use farside_cache::{Home, Intent};
 use farside_gate::{Call, Verdict, bypass};
 
 use super::{Transfer, is_own_folder, path_in_proc, unreadable};
-use crate::backing::is_far;
-use crate::limits::has_far_addresses;
+use crate::c_library::limits::has_far_addresses;
 use crate::mappings::far::{cache, read, refuse};
-use crate::mode::is_own;
+use crate::state::backing::is_far;
+use crate::state::mode::is_own;
 
 const ENTRY_BYTES: usize = size_of::<u64>();
 const SWAPPED: u64 = 1 << 62;
@@ -60,7 +60,7 @@ impl PageMap {
                 // SAFETY: an entry has just been written there.
                 unsafe {
                     let kernels = Some(entry.read_unaligned()).filter(|entry| entry & (PRESENT | SWAPPED) != 0);
-                    entry.write_unaligned(kernels.unwrap_or(SWAPPED) | crate::soft_dirty::bit());
+                    entry.write_unaligned(kernels.unwrap_or(SWAPPED) | crate::c_library::soft_dirty::bit());
                 }
             }
         }

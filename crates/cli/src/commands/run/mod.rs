@@ -1,0 +1,260 @@
+//! `farside run`: checks everything, starts the job's agent, and becomes the job.
+//!
+//! Because it ends in `exec`, standard input and output, signals and the exit status need no passing on, and the job's
+//! process is the very one that its caller started.
+
+mod inherited;
+pub mod program;
+pub mod stats_file;
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use farside_cluster::directory::{JobRecord, whole_name};
+use farside_launch::{Commons, Door, Governing, Handover, Link, PRELOAD_VARIABLE, Settings, Stats, Without};
+
+use farside_cluster::cluster::{self, ClusterOptions};
+use farside_cluster::{host, values};
+use farside_supervisor::agent::budget::Budget;
+use farside_supervisor::os::mark;
+use farside_supervisor::{agent, gatekeeper};
+
+const EXAMPLES: &str = "\
+Examples:
+  farside run --local-memory 48GiB -- ./job.tuned BIG-INPUT
+  farside run --local-memory 48GiB -- python3 job.py
+  farside run --local-memory 512MiB --stats run.json -- ./job.tuned && farside report run.json
+
+The exit status is the program's, or:
+  69  its data stayed unreachable
+  71  it thrashed for longer than --max-thrashing
+  75  it could not start, but may if it is tried again
+  78  Farside refused something, and a retry would not help";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// Bound the peak resident size of the job's processes together, plus their page tables and socket buffers. `auto` takes what the cgroup or machine can spare
+    #[arg(long, value_name = "SIZE", value_parser = Budget::parse)]
+    local_memory: Budget,
+    /// Where the programs that the job starts have their heaps
+    // `local` saves each child some milliseconds at its start, and spares it a job's refusals. Off by default because a
+    // script's steps would then ignore the budget. Turn it on for children that are small and need what a job refuses.
+    // See journal/a-tree-of-processes.md.
+    #[arg(long, value_name = "WHERE", default_value = "far", env = farside_launch::CHILDREN_VARIABLE)]
+    children: Children,
+    /// Wait until this much far memory is free, and keep it for this job. Give the job's peak; copies and repair are added
+    // It keeps later jobs from taking the memory that this one will need: in all 25 cases tried, jobs got their
+    // reservations after another had filled the cluster. No gain in time was measured. Off by default because only the
+    // user knows the peak, and what is held is lost to others. Turn it on for long jobs in a shared cluster; under a
+    // quota it is required. See journal/cluster-reservations.md.
+    #[arg(long, value_name = "SIZE", value_parser = values::large_size)]
+    reserve: Option<u64>,
+    /// Stop waiting for the reservation after this long, with status 75
+    // It frees a node that would otherwise idle; it gains no speed. Off by default because only a scheduler can use the
+    // node. Turn it on under one that retries. See journal/pipelines-and-schedulers.md.
+    #[arg(long, value_name = "TIME", value_parser = values::time, requires = "reserve")]
+    reserve_timeout: Option<Duration>,
+    /// End the job, with status 71, once it has thrashed for this long in all
+    // It saves the hours that a hopeless run would take. Off by default because a job that thrashes in one step may
+    // still end in time. Turn it on under a scheduler that retries with more memory. See journal/pipelines-and-schedulers.md.
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    max_thrashing: Option<Duration>,
+    /// What `farside status` and `farside cancel` call the job [default: the program's name]
+    #[arg(long, value_parser = whole_name)]
+    name: Option<String>,
+    /// End your job of this name or id, dead or alive, and take its memory and its place in the queue. There need be none. This job waits while that one shows life
+    #[arg(long, value_name = "NAME", value_parser = whole_name)]
+    replaces: Option<String>,
+    /// Whose job it is, and so whose quota it counts towards [default: the user]
+    #[arg(long, value_name = "NAME", value_parser = values::owner)]
+    owner: Option<String>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// How long to wait for data that is out of reach, or for a second host, before the job ends with status 69
+    /// [default: 2min for data; no limit for a second host]
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    unreachable_timeout: Option<Duration>,
+    /// Switch mechanisms off, to measure what they are worth
+    // It shows what a mechanism is worth: without `fields`, `rollup` fetched 31.4 GB in place of 3.47. Empty by default
+    // because jobs are then slower, some by many times. Use it to measure, or to find which mechanism a fault lies in.
+    // See journal/what-each-technique-is-worth.md.
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    without: Vec<Mechanism>,
+    /// For tests: `restless` changes how each loop runs at random, `general` runs general versions, and a file's name records the governor's reports
+    // It reaches modes and changes of mode that a timed run seldom does, and records runs for tests to replay; the
+    // replays found two flaws that no timed run had shown. No gain in speed was measured. Off by default because
+    // `restless` and `general` ignore what is fastest, and a recording grows with the run. Turn it on to test or study
+    // the governor. See journal/governor.md.
+    #[arg(long, hide = true, env = farside_cluster::variables::GOVERNOR)]
+    governor: Option<PathBuf>,
+    /// For tests: start no other agent if the first one dies
+    // It lets tests show what holds for a job whose machine can start no more processes. Off by default because such a job cannot
+    // `exec` or be cancelled. See journal/bugs/dead-agent-is-not-replaced.md.
+    #[arg(long, hide = true)]
+    only_one_agent: bool,
+    /// Write the run's figures to this file as JSON: every second, and at exit
+    // It gives `farside report` the lines at which a job waits, and the peak to `--reserve`; neither gain nor cost was
+    // measured. Off by default because it needs a file to write. Turn it on to size a job, or to learn why it is slow.
+    // See journal/runtime-sampler.md.
+    #[arg(long, value_name = "FILE")]
+    stats: Option<PathBuf>,
+    /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health, while the job runs
+    // It lets Prometheus watch a running job; neither gain nor cost was measured. Off by default because the
+    // port answers anyone, without the secret. Turn it on for long jobs that are monitored. See
+    // journal/bugs/metrics-request-kills-lender.md.
+    #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
+    metrics: Option<SocketAddr>,
+    /// The program and its arguments: any dynamically linked program, or a script
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Children {
+    /// In far memory, under the job's budget and reservation
+    Far,
+    /// In local memory, outside the budget
+    Local,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Mechanism {
+    /// Fetching ahead of need
+    Prefetch,
+    /// Retiring lines behind the work
+    Hints,
+    /// Moving only the fields that a loop uses
+    Fields,
+    /// All sections but one generic mapped one, with read-ahead
+    Sections,
+    /// Timing each loop, and changing how it runs: every loop keeps to its plan
+    Governor,
+    /// The lenders' limits on requests in flight
+    Credits,
+    /// Cleaning dirty lines continuously
+    Pacing,
+    /// Reading from the less busy copy, and moving hot slabs
+    Balancing,
+    /// Compressing writes and large replies while the network is the narrowest place
+    Packing,
+}
+
+pub fn run(options: Options) -> Result<Infallible> {
+    let is_budget_pending = matches!(options.local_memory, Budget::Auto) && options.replaces.is_some();
+    let local_memory_bytes = match options.local_memory.bytes() {
+        Err(_) if is_budget_pending => farside_cache::MIN_BUDGET_BYTES as u64,
+        bytes => bytes?,
+    };
+    farside_cache::check(usize::try_from(local_memory_bytes)?)?;
+    let (name, arguments) = options.command.split_first().context("no program was given")?;
+    let (program, (runtime_path, runtime)) = (program::find(name)?, program::runtime()?);
+    let cluster = options.cluster.cluster()?;
+    let off = |mechanism| options.without.contains(&mechanism);
+    let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let first_stats = Stats { program: program_name.clone(), local_memory_bytes, cut_short: true, ..Stats::default() };
+    let reserved_bytes = options.reserve.unwrap_or(0);
+    let prepare = |path| {
+        stats_file::prepare(path, &first_stats)
+            .with_context(|| format!("cannot write the --stats file {}", path.display()))
+    };
+    let (stats_path, stats_stream) = options.stats.as_deref().map(prepare).transpose()?.unzip();
+    let mut settings = Settings {
+        job: farside_cluster::directory::new_job_id()?,
+        seat: 0,
+        has_far_children: options.children == Children::Far,
+        invitation: None,
+        secret: cluster::secret()?,
+        far_limit_bytes: None,
+        has_reservation: options.reserve.is_some(),
+        local_memory_bytes,
+        unreachable_timeout: options.unreachable_timeout.unwrap_or(Duration::from_mins(2)),
+        awaits_second_host: options.unreachable_timeout.is_none(),
+        without: Without {
+            prefetch: off(Mechanism::Prefetch),
+            hints: off(Mechanism::Hints),
+            fields: off(Mechanism::Fields),
+            sections: off(Mechanism::Sections),
+            credits: off(Mechanism::Credits),
+            pacing: off(Mechanism::Pacing),
+            balancing: off(Mechanism::Balancing),
+            packing: off(Mechanism::Packing),
+        },
+        governing: match &options.governor {
+            _ if off(Mechanism::Governor) => Governing::Off,
+            Some(word) if word.as_os_str() == "restless" => Governing::Restless,
+            Some(word) if word.as_os_str() == "general" => Governing::General,
+            Some(path) => Governing::Recorded(std::path::absolute(path)?),
+            None => Governing::Measured,
+        },
+        stats_path,
+        unseen_offsets: farside_gate::CLibrary::locate().offsets_that_hide_handlers(),
+        members: Vec::new(),
+        whole: farside_wire::Whole::default(),
+    };
+    let record = JobRecord {
+        id: settings.job,
+        name: options.name.unwrap_or_else(|| program_name.clone()),
+        account: options.owner.is_none().then(host::account),
+        owner: options.owner.unwrap_or_else(host::user),
+        program: program_name,
+        host: host::name(),
+        pid: std::process::id(),
+        local_memory_bytes,
+        reserved_bytes,
+        submitted_at: host::unix_seconds(),
+        is_waiting: reserved_bytes > 0,
+        place: None,
+        stands_aside: false,
+        far_bytes: None,
+        activity: None,
+        agent_address: None,
+        replaces: options.replaces.clone(),
+    };
+    host::raise_descriptor_limit();
+
+    let Options { metrics, reserve_timeout, max_thrashing, .. } = options;
+    let keeper = gatekeeper::Keeper::start(&runtime_path)?;
+    ensure!(
+        mark::Mark::of(record.id).wear(),
+        "a job's processes are known by their soft limit on file locks or on real time, and both have hard limits here. \
+         Lift `ulimit -Hx` or `ulimit -HR`"
+    );
+    let door = Some(Door::open(&runtime_path, &keeper.runtime)).filter(|it| it.is_ok() || settings.has_far_children);
+    let door = door.transpose().context("cannot open a socket for the job's children. Try --children local")?;
+    settings.invitation = door.as_ref().map(|door| door.invitation.clone());
+    let commons = Commons::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
+    let (ours, theirs) = UnixStream::pair()?;
+    let files = agent::Files { commons, socket: theirs.into(), door: door.map(|door| door.listener.into()) };
+    let request = agent::Request {
+        cluster,
+        settings,
+        record,
+        metrics,
+        reserve_timeout,
+        max_thrashing,
+        is_budget_pending,
+        is_agent_replaced: !options.only_one_agent,
+        earlier_reruns: Vec::new(),
+    };
+    keeper.start_agent(&request.into_pages(files)?)?;
+    let link = Link::new(ours);
+    agent::await_admission(&link, reserve_timeout)?;
+    keeper.enter()?;
+    let handover = Handover::new(link.as_fd().try_clone_to_owned()?, runtime).with_stats_stream(stats_stream.flatten());
+    let variables = handover.offer(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
+    handover.raise_stack_limit();
+    // SAFETY: there is no fork, so the hook may do anything.
+    let error = unsafe {
+        Command::new(&program).arg0(name).args(arguments).envs(variables).pre_exec(inherited::restore).exec()
+    };
+    Err(error).with_context(|| format!("cannot run {}", program.display()))
+}

@@ -1,0 +1,160 @@
+//! Keeping a running job's reservation whole, while lenders come and go.
+//!
+//! What is missing follows from the lenders' reports alone, and holds are only ever raised. So anybody may [restore](restore) them,
+//! also several at once: the job's agent, a job that is about to take room, and a lender that joins, leaves or changes its size while the agent is silent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::directory::{Directory, JobRecord, Jobs};
+use farside_lender::Report;
+use farside_wire::{LenderId, Member, Secret, most_heap_bytes};
+
+use super::shares::{self, Share};
+use super::{Holds, booked_bytes, room_bytes};
+use crate::roll_call::{self, Presence};
+use crate::{cluster, jobs};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Between two tries for a reservation that stays short, unless the members change.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// Starts the agent's thread. `members` gives the listed lenders, and `held` is what they are known to hold.
+pub fn keep(
+    job: JobRecord,
+    mut held: BTreeMap<LenderId, u64>,
+    directory: Arc<Directory>,
+    secret: Secret,
+    members: impl Fn() -> Vec<Member> + Send + 'static,
+) {
+    let (mut before, mut pause, mut tried_at) = (Vec::new(), None::<Duration>, Instant::now());
+    thread::spawn(move || {
+        loop {
+            thread::sleep(POLL_INTERVAL);
+            let listed = members();
+            if listed != before {
+                let holds = listed
+                    .iter()
+                    .map(|it| (it.host.as_str(), held.get(&it.id).map_or(0, |&bytes| bytes.min(it.capacity_bytes))));
+                // What is left of a share then depends on the lender's other jobs.
+                let sizes = BTreeMap::from_iter(before.iter().map(|it: &Member| (it.id, it.capacity_bytes)));
+                let has_shrunk =
+                    |it: &Member| sizes.get(&it.id).is_some_and(|&old| (1..old).contains(&it.capacity_bytes));
+                pause = (listed.iter().any(has_shrunk) || !shares::cover(job.reserved_bytes, holds))
+                    .then_some(Duration::ZERO);
+                before = listed;
+            }
+            let Some(time) = pause.filter(|&time| tried_at.elapsed() >= time) else { continue };
+            // One that has left in good order stays in the agent's list for a while.
+            let present = directory.members().unwrap_or_else(|_| before.clone());
+            let reports = cluster::query_all(present.iter(), &secret);
+            let lenders = Vec::from_iter(present.iter().zip(reports.iter().map(|it| it.as_ref().ok())));
+            let shares = shares_of(&job, &lenders);
+            let is_whole = shares::cover(job.reserved_bytes, shares.iter().map(|it| (it.host, it.held_bytes)));
+            held = present.iter().map(|it| it.id).zip(shares.iter().map(|it| it.held_bytes)).collect();
+            restore(&job, &lenders, &secret);
+            (pause, tried_at) = ((!is_whole).then(|| (2 * time + POLL_INTERVAL).min(LONGEST_PAUSE)), Instant::now());
+        }
+    });
+}
+
+/// A lender's part, for the jobs that have no lease, or whose agents have only just been stopped.
+pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
+    let Ok(Jobs { mut leased, lapsed, .. }) = directory.jobs() else { return };
+    leased.retain(|job| job.reserved_bytes > 0 && !job.is_waiting);
+    let presences = cluster::ask_all(leased.iter(), roll_call::call);
+    let stopped = leased.into_iter().zip(presences).filter(|it| it.1 == Presence::Stopped).map(|it| it.0);
+    let silent = Vec::from_iter(stopped.chain(lapsed).filter(|job| job.reserved_bytes > 0));
+    if silent.is_empty() {
+        return;
+    }
+    let reports = cluster::query_all(directory.members().unwrap_or_default().iter(), secret);
+    for job in existing(&silent, &Vec::from_iter(reports.iter().flatten())) {
+        let members = directory.members().unwrap_or_default();
+        let reports = cluster::query_all(members.iter(), secret);
+        restore(job, &Vec::from_iter(members.iter().zip(reports.iter().map(|it| it.as_ref().ok()))), secret);
+    }
+}
+
+/// Those of the `jobs` that have a reservation, if anything shows that they exist. An entry does not: a restored etcd has those of jobs that have long ended.
+pub(super) fn existing<'a>(jobs: &'a [JobRecord], reports: &[&Report]) -> Vec<&'a JobRecord> {
+    let reserving = jobs.iter().filter(|job| !job.is_waiting && job.reserved_bytes > 0);
+    let (mut known, unknown): (Vec<_>, Vec<_>) =
+        reserving.partition(|job| reports.iter().any(|it| it.jobs().contains(&job.id)));
+    let presences = cluster::ask_all(unknown.iter().copied(), roll_call::call);
+    known.extend(unknown.into_iter().zip(presences).filter(|it| it.1 != Presence::Unknown).map(|it| it.0));
+    known
+}
+
+/// Raises a job's holds as far as is due, by these reports. Says whether any lender was asked, which outdates them.
+pub(super) fn restore(job: &JobRecord, lenders: &[(&Member, Option<&Report>)], secret: &Secret) -> bool {
+    let reports = || lenders.iter().filter_map(|it| it.1);
+    if jobs::abandoned(reports()).contains(&job.id) {
+        return false;
+    }
+    let shares = shares_of(job, lenders);
+    let holds = raised(lenders, &shares, &shares::top_up(job.reserved_bytes, &shares));
+    holds.ask(job.id, secret);
+    !holds.0.is_empty()
+}
+
+/// Raises the `jobs`' holds as they will be due once a lender has shrunk to the size that it has among the `members`. Says whether all were granted.
+/// If that would leave one of the jobs short, nothing is raised, and that job is the error.
+pub fn hold_elsewhere<'a>(
+    jobs: &'a [JobRecord],
+    shrinking: LenderId,
+    members: &[Member],
+    mut reports: Vec<Option<Report>>,
+    secret: &Secret,
+) -> Result<bool, &'a JobRecord> {
+    let mut plans = Vec::new();
+    for job in jobs {
+        let lenders = Vec::from_iter(members.iter().zip(reports.iter().map(Option::as_ref)));
+        let shares = shares_of(job, &lenders);
+        if !members.iter().zip(&shares).any(|(member, share)| member.id == shrinking && share.is_cut) {
+            continue;
+        }
+        let wanted = shares::top_up(job.reserved_bytes, &shares);
+        let holds = shares.iter().zip(&wanted).map(|(share, &bytes)| (share.host, bytes));
+        if most_heap_bytes(&Vec::from_iter(holds)) < job.reserved_bytes {
+            return Err(job);
+        }
+        plans.push((job.id, raised(&lenders, &shares, &wanted)));
+        let added = Vec::from_iter(shares.iter().zip(wanted).map(|(share, bytes)| bytes - share.held_bytes));
+        for (report, bytes) in reports.iter_mut().zip(added).filter_map(|(it, bytes)| Some((it.as_mut()?, bytes))) {
+            report.counters.held_bytes += bytes;
+            report.accounts.iter_mut().for_each(|it| it.most_held_bytes = it.most_held_bytes.saturating_sub(bytes));
+        }
+    }
+    Ok(plans.iter().all(|(job, holds)| holds.ask(*job, secret)))
+}
+
+/// Those of the `wanted` holds that are larger than the `shares`.
+fn raised(lenders: &[(&Member, Option<&Report>)], shares: &[Share], wanted: &[u64]) -> Holds {
+    let larger = lenders.iter().zip(shares).zip(wanted).filter(|&((_, share), &bytes)| bytes > share.held_bytes);
+    Holds(larger.map(|((&(member, _), _), &bytes)| (member.clone(), bytes)).collect())
+}
+
+/// A lender that drains keeps its share for as long as it has its memory, but gets no more.
+/// On one that has shrunk, a share is worth what the other jobs' copies, promises and holds leave of it.
+fn shares_of<'a>(job: &JobRecord, lenders: &[(&'a Member, Option<&Report>)]) -> Vec<Share<'a>> {
+    let share = |&(member, report): &(&'a Member, Option<&Report>)| {
+        let host = &member.host;
+        let Some(report @ Report { counters, .. }) = report else {
+            return Share { host, held_bytes: 0, most_bytes: 0, is_cut: false };
+        };
+        let account = report.accounts.iter().find(|it| it.job == job.id);
+        let beyond = |bytes: u64| bytes.saturating_sub(member.capacity_bytes);
+        let granted_bytes = account.map_or(0, |it| it.held_bytes);
+        let held_bytes = granted_bytes
+            .saturating_sub(beyond(booked_bytes(report).min(report.max_capacity_bytes).max(granted_bytes)));
+        let most_bytes = account.map_or(room_bytes(report), |it| it.most_held_bytes);
+        let is_cut = held_bytes < granted_bytes && member.capacity_bytes > 0;
+        let most_bytes =
+            if member.draining || is_cut { 0 } else { most_bytes.saturating_sub(beyond(counters.capacity_bytes)) };
+        Share { host, held_bytes, most_bytes, is_cut }
+    };
+    lenders.iter().map(share).collect()
+}

@@ -1,0 +1,282 @@
+//! What is stored in etcd, and under which keys.
+//!
+//! | Key, under `/farside/1/` | Value | Lasts |
+//! |---|---|---|
+//! | `lenders/roster/ADDRESS` | [`LenderRecord`] | until the lender leaves in good order, or another takes its address |
+//! | `lenders/alive/ID` | [`MARK`] | as long as the lender's lease |
+//! | `lenders/draining/ID` | an order: whether it is to be emptied | until the lender leaves |
+//! | `lenders/capacity/ID` | an order: the most that it should lend, in bytes | until the lender leaves |
+//! | `departed/ADDRESS` | the [`LenderRecord`] of one that has left in good order | ten minutes |
+//! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
+//! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
+//! | `jobs/exited/ID` | [`MARK`] | an hour |
+//! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
+//! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
+//! | `reruns/NAME/OWNER/ACCOUNT` | the [`JobRecord`] of that owner's latest job with `--replaces NAME` | 90 days |
+//! | `history/COUNTDOWN-ID` | [`EndedJob`](super::EndedJob), under a key by which the latest comes first | a week |
+//! | `settling` | [`MARK`] | a few seconds after anyone has had to register again |
+//! | `trial` | [`MARK`] | a few seconds after someone has tried whether etcd takes writes |
+//! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes, or `null` | for good |
+//!
+//! All values but quotas are [signed](super::signed). A quota guards only against mistakes, and outlasts a change of the secret.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use etcd_client::KeyValue;
+use farside_wire::{JobId, LenderId, Member, Secret};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::signed;
+use super::text::{self, printable};
+
+pub(crate) const LENDERS: &str = "/farside/1/lenders/";
+pub(crate) const CAPACITIES: &str = "/farside/1/lenders/capacity/";
+pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
+pub(crate) const DEPARTED: &str = "/farside/1/departed/";
+pub(crate) const JOBS: &str = "/farside/1/jobs/";
+/// The entries of jobs are the last keys under [`JOBS`], from this one on.
+pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
+pub(crate) const HISTORY: &str = "/farside/1/history/";
+pub(crate) const SETTLING: &str = "/farside/1/settling";
+pub(crate) const TRIAL: &str = "/farside/1/trial";
+pub(crate) const QUOTAS: &str = "/farside/1/quotas/";
+
+/// The value of a key that says all by being there.
+pub(crate) const MARK: &[u8] = b"true";
+
+/// Keys and their values.
+pub(crate) type Entries = BTreeMap<String, Vec<u8>>;
+
+/// A lender's entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LenderRecord {
+    /// What jobs need to know of it.
+    pub member: Member,
+    /// Its process on its own host.
+    pub pid: u32,
+    /// The capacity that it started with, which it cannot exceed.
+    #[serde(default)]
+    pub max_capacity_bytes: u64,
+    /// The name of its machine or container, if it has no `--host`. Its host is then known by the kernel's boot id.
+    pub hostname: Option<String>,
+}
+
+/// A job's entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobRecord {
+    /// What tells it from every other job. Its host and pid do not: containers share them.
+    pub id: JobId,
+    /// Its `--name`.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub name: String,
+    /// Its `--owner`.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub owner: String,
+    /// Without an `--owner`, the name or number of its user id. Two users' environments may give one name.
+    pub account: Option<String>,
+    /// The program's file name.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub program: String,
+    /// Its machine.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub host: String,
+    /// Its process there.
+    pub pid: u32,
+    /// Its `--local-memory`.
+    pub local_memory_bytes: u64,
+    /// Its `--reserve`, or 0.
+    pub reserved_bytes: u64,
+    /// When `farside run` was started, in seconds since 1970 by its machine's clock.
+    pub submitted_at: u64,
+    /// It is in the queue for its reservation, and its program has not started.
+    pub is_waiting: bool,
+    /// Its entry in [`Jobs::places`], once it knows that. So it keeps its place when it has to register again.
+    pub place: Option<i64>,
+    /// It waits for more than the present lenders have, so later jobs may pass it.
+    #[serde(default)]
+    pub stands_aside: bool,
+    /// Its `--replaces`.
+    pub replaces: Option<String>,
+    /// The size of all its slabs, counting one copy, as of its agent's last look. `None` before the first.
+    pub far_bytes: Option<u64>,
+    /// What it has lately done. `None` if it has not answered, as when it is stopped.
+    pub activity: Option<Activity>,
+    /// Where lenders can find out whether it is suspended.
+    pub agent_address: Option<SocketAddr>,
+}
+
+/// What a job has done between the last two looks at it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Payload read from lenders and written to them.
+    pub bytes_per_second: f64,
+    /// The part of its threads' working time in which they waited for far memory.
+    pub stalled_share: f64,
+}
+
+/// An operator's order to end a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancellation {
+    /// Who gave it.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub by: String,
+    /// The time between SIGTERM and SIGKILL.
+    pub grace: Duration,
+}
+
+pub(crate) fn roster_key(address: SocketAddr) -> String {
+    format!("{LENDERS}roster/{address}")
+}
+
+pub(crate) fn alive_key(lender: LenderId) -> String {
+    format!("{LENDERS}alive/{lender}")
+}
+
+pub(crate) fn drain_key(lender: LenderId) -> String {
+    format!("{DRAINS}{lender}")
+}
+
+pub(crate) fn capacity_key(lender: LenderId) -> String {
+    format!("{CAPACITIES}{lender}")
+}
+
+pub(crate) fn job_key(job: JobId) -> String {
+    format!("{JOBS}running/{job}")
+}
+
+pub(crate) fn started_key(job: JobId) -> String {
+    format!("{JOBS}started/{job}")
+}
+
+pub(crate) fn cancel_key(job: JobId) -> String {
+    format!("{JOBS}cancel/{job}")
+}
+
+pub(crate) fn reruns_prefix(name: &str) -> String {
+    format!("/farside/1/reruns/{}/", printable(name))
+}
+
+pub(crate) fn obeyed_key(job: JobId) -> String {
+    format!("{JOBS}obeyed/{job}")
+}
+
+pub(crate) fn exit_key(job: JobId) -> String {
+    format!("{JOBS}exited/{job}")
+}
+
+pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(record).expect("records are plain data")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(entries: &Entries, key: &str) -> Option<T> {
+    serde_json::from_slice(entries.get(key)?).ok()
+}
+
+/// An order to a lender. It comes with a random number, by which the lender knows one that it has had before.
+pub(crate) fn encode_order(order: &impl Serialize) -> std::io::Result<Vec<u8>> {
+    Ok(encode(&(order, u64::from_le_bytes(farside_wire::random_bytes()?))))
+}
+
+pub(crate) fn decode_order<T: DeserializeOwned>(entries: &Entries, key: &str) -> Option<T> {
+    decode::<(T, u64)>(entries, key).map(|(order, _)| order)
+}
+
+/// Those of the pairs that are signed.
+pub(crate) fn entries(secret: &Secret, pairs: &[KeyValue]) -> Entries {
+    pairs.iter().filter_map(|pair| signed::open(secret, pair)).collect()
+}
+
+/// The addresses in the roster whose entries are not signed, each with whether its lender seems to hold a lease.
+pub(crate) fn parse_strangers(secret: &Secret, pairs: &[KeyValue]) -> BTreeMap<SocketAddr, bool> {
+    let unsigned = Vec::from_iter(pairs.iter().filter(|pair| signed::open(secret, pair).is_none()));
+    let leased = BTreeSet::from_iter(unsigned.iter().filter(|pair| pair.lease() != 0).map(|pair| pair.key()));
+    let has_lease = |record: LenderRecord| leased.contains(alive_key(record.member.id).as_bytes());
+    let stranger = |pair: &&KeyValue| {
+        let address = pair.key_str().ok()?.strip_prefix(LENDERS)?.strip_prefix("roster/")?.parse().ok()?;
+        Some((address, serde_json::from_slice(signed::unverified(pair)).is_ok_and(has_lease)))
+    };
+    unsigned.iter().filter_map(stranger).collect()
+}
+
+/// The jobs that the directory knows, and of whose exit it has no notice.
+#[derive(Debug)]
+pub struct Jobs {
+    /// Those that hold their leases, in the order of their arrival.
+    pub leased: Vec<JobRecord>,
+    /// Those that had started, and hold none. Each may be dead, suspended, cut off from etcd, or without its agent.
+    pub lapsed: Vec<JobRecord>,
+    /// For each leased job, a number that grows with the time of its arrival.
+    pub places: BTreeMap<JobId, i64>,
+    /// The leased jobs in the order in which etcd got their entries, whatever places they have kept or taken over.
+    pub registered: Vec<JobId>,
+}
+
+/// The keys that notices of the exits of these jobs would have.
+pub(crate) fn exit_keys(job_entries: &[KeyValue]) -> Vec<String> {
+    let ids = job_entries.iter().filter_map(|pair| Some(pair.key_str().ok()?.rsplit_once('/')?.1));
+    BTreeSet::from_iter(ids).into_iter().map(|id| format!("{JOBS}exited/{id}")).collect()
+}
+
+/// The entries of jobs, and the notices of their exits.
+pub(crate) fn parse_jobs(secret: &Secret, pairs: &[KeyValue]) -> Jobs {
+    let (all, mut pairs) = (entries(secret, pairs), Vec::from_iter(pairs));
+    pairs.sort_by_key(|pair| pair.create_revision());
+    let under = |key_of: fn(JobId) -> String| {
+        let jobs = pairs.iter().filter_map(|pair| {
+            let key = pair.key_str().ok()?;
+            decode::<JobRecord>(&all, key).filter(|job| key == key_of(job.id))
+        });
+        // A job's last update may land just after the notice of its exit.
+        jobs.filter(|job| !all.contains_key(&exit_key(job.id))).collect::<Vec<_>>()
+    };
+    let (mut leased, mut lapsed) = (under(job_key), under(started_key));
+    lapsed.retain(|job| !all.contains_key(&job_key(job.id)));
+    // Revisions begin again when etcd loses its data, and a newcomer must still come behind the places from before.
+    let created: BTreeMap<_, _> = pairs.iter().map(|pair| (pair.key(), pair.create_revision())).collect();
+    let (mut places, mut last_place) = (BTreeMap::new(), 0);
+    for job in &leased {
+        let place = job.place.unwrap_or_else(|| {
+            // Those may have registered again only after it. Only their clocks show that they were first.
+            let older = leased.iter().filter(|it| it.submitted_at < job.submitted_at).filter_map(|it| it.place);
+            created[job_key(job.id).as_bytes()].max(older.fold(last_place, i64::max) + 1)
+        });
+        places.insert(job.id, place);
+        last_place = last_place.max(place);
+    }
+    let registered = leased.iter().map(|job| job.id).collect();
+    leased.sort_by_key(|job| places[&job.id]);
+    Jobs { leased, lapsed, places, registered }
+}
+
+/// The entries under [`LENDERS`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lenders {
+    /// Ordered by address, with `draining` set if an operator or the lender itself has asked for it.
+    pub roster: Vec<LenderRecord>,
+    /// Those of the roster that hold their leases.
+    pub alive: BTreeSet<LenderId>,
+}
+
+impl Lenders {
+    pub fn parse(entries: &Entries) -> Self {
+        let mut lenders = Self::default();
+        for mut record in entries
+            .values()
+            .filter(|value| *value != MARK)
+            .filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok())
+        {
+            record.member.host = printable(&record.member.host);
+            record.hostname = record.hostname.as_deref().map(printable);
+            record.member.draining |= decode_order(entries, &drain_key(record.member.id)).unwrap_or(false);
+            if entries.contains_key(&alive_key(record.member.id)) {
+                lenders.alive.insert(record.member.id);
+            }
+            lenders.roster.push(record);
+        }
+        lenders.roster.sort_by_key(|record| record.member.address);
+        lenders
+    }
+}

@@ -1,0 +1,113 @@
+//! Which jobs a cluster has.
+//!
+//! A lease shows that a job lives, but its lapse shows nothing: the job may be suspended, or cut off from etcd. So a job
+//! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found at its port.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::directory::{Directory, Error, JobRecord, Jobs};
+use farside_lender::Report;
+use farside_wire::control::Abandoned;
+use farside_wire::{JobId, Member, Secret};
+
+use crate::cluster::{self, QUERY_TIMEOUT};
+use crate::roll_call::{self, Caller, Presence};
+
+/// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
+pub const RELISTING_TIME: Duration = Duration::from_secs(15);
+
+/// The directory's jobs, less those without a lease that all lenders have given up. It removes the entries of those.
+pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
+    let mut jobs = directory.jobs()?;
+    if jobs.lapsed.is_empty() {
+        return Ok(jobs);
+    }
+    let answers = cluster::query_all(directory.members()?.iter(), secret);
+    let have_all_answered = !answers.is_empty() && answers.iter().all(Result::is_ok);
+    let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
+    // The lenders that knew it may all have been restarted.
+    let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
+    let gone = cluster::ask_all(unknown, |job| (roll_call::call(job) == Presence::Unknown).then_some(job.id));
+    for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
+        // If this fails, the next to list the jobs tries again.
+        let _ = directory.forget_job(job.id);
+    }
+    Ok(jobs)
+}
+
+/// What the lenders and its agent's port show of a job. `None` if there are lenders, and nobody answers.
+pub fn presence(
+    job: &JobRecord,
+    caller: &mut Caller,
+    directory: &Directory,
+    secret: &Secret,
+) -> Result<Option<Presence>, Error> {
+    // The lenders' leases may have lapsed with the job's.
+    let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
+    let (reports, agent) = (|| answers.iter().flatten(), caller.call(job.id, job.agent_address));
+    Ok(if agent != Presence::Unknown {
+        Some(agent)
+    } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {
+        Some(Presence::Running)
+    } else if reports().any(|report| report.connected.contains(&job.id)) {
+        Some(Presence::Stopped)
+    } else {
+        (answers.is_empty() || reports().next().is_some()).then_some(Presence::Unknown)
+    })
+}
+
+/// Whether etcd has yet to hear again of one of the jobs that lenders are `keeping`, as after it has lost its data or been restored.
+pub fn is_any_unlisted(
+    keeping: impl IntoIterator<Item = JobId>,
+    listed: &[JobRecord],
+    directory: &Directory,
+) -> Result<bool, Error> {
+    let listed = BTreeSet::from_iter(listed.iter().map(|job| job.id));
+    for &job in BTreeSet::from_iter(keeping.into_iter().map(JobId::job)).difference(&listed) {
+        if !directory.has_exited(job)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The jobs whose memory could be had, by these `reports`.
+pub fn abandoned<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<JobId> {
+    let lists = Vec::from_iter(reports.into_iter().map(|report| (&report.abandoned, report.jobs())));
+    Abandoned::agreed(lists.iter().map(|(abandoned, known)| (&abandoned[..], &known[..])))
+}
+
+/// The fewest of those without which a request `is_granted`. None if all are not enough.
+pub fn in_the_way(abandoned: Vec<JobId>, is_granted: impl Fn(&[JobId]) -> bool) -> Vec<JobId> {
+    Abandoned::fewest(abandoned, |gone| is_granted(gone).then_some(())).unwrap_or_default().0
+}
+
+/// Has the lenders take the memory of the `displaced` jobs, for a request of `job` that nothing else can make fail any more.
+/// False if one of them is back, and none has lost anything.
+pub fn forfeit<'a>(
+    displaced: &[JobId],
+    job: JobId,
+    lenders: impl Iterator<Item = &'a Member> + Clone,
+    secret: &Secret,
+) -> bool {
+    if displaced.is_empty() {
+        return true;
+    }
+    let reports = Vec::from_iter(cluster::query_all(lenders.clone(), secret).into_iter().flatten());
+    let abandoned = abandoned(&reports);
+    if displaced.iter().any(|it| !abandoned.contains(it) && reports.iter().any(|report| report.holders.contains(it))) {
+        return false;
+    }
+    for &silent in displaced {
+        // A lender that misses this still offers the job's memory to whoever lacks room there.
+        cluster::ask_all(lenders.clone(), |member| farside_lender::forfeit(member, secret, job, silent, QUERY_TIMEOUT));
+    }
+    true
+}
+
+/// The leased jobs in the order of their arrival, and then the others.
+pub fn all(Jobs { mut leased, lapsed, .. }: Jobs) -> Vec<JobRecord> {
+    leased.extend(lapsed);
+    leased
+}

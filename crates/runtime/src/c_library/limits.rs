@@ -1,0 +1,305 @@
+//! The limits that the program sets are on what the program uses, and it sees them as it has set them.
+//!
+//! The runtime reserves terabytes of addresses. So the kernel's soft limits on the address space and the data are higher than the
+//! program's by that much. Its hard limits are [`LIFTED`], and so are the soft ones while a runtime starts. The next program's
+//! runtime knows them by that. A program that will have no runtime is given the true ones.
+//!
+//! Limits that are set for another process with a runtime are lifted too. They bound only its far heap, until its next `exec`.
+//!
+//! That process may be changing them too, or be about to lose its runtime, and neither can wait for the other, which may be stopped.
+//! So each writes first and looks afterwards: the target shows an [`ExecNotice`] before it reads its limits for the last time, and the
+//! setter looks for one after it has lifted them. At least one sees the other, and sets the true ones.
+
+use std::ffi::c_int;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use farside_gate::{Call, bypass};
+use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
+use rustix::fs::{Mode, OFlags};
+
+use crate::c_library::glibc::{read_memory, write_memory};
+
+type Resource = libc::__rlimit_resource_t;
+/// The soft and the hard one.
+type Limits = [u64; 2];
+
+/// A limit from here on limits nothing.
+const VAST: u64 = 1 << 56;
+const LIFTED: u64 = 0x55 * VAST;
+/// For what the runtime maps after its start.
+const SLACK_BYTES: u64 = 64 << 20;
+
+/// A limit on memory, the line of `/proc/self/status` that it applies to, and the runtime's part of that.
+struct Shifted(Resource, &'static str, AtomicU64);
+
+static SHIFTED: [Shifted; 2] =
+    [Shifted(RLIMIT_AS, "VmSize:", AtomicU64::new(0)), Shifted(RLIMIT_DATA, "VmData:", AtomicU64::new(0))];
+/// Whether this process has set or inherited any. If not, a filter might forbid the calls for them.
+static ARE_SET: AtomicBool = AtomicBool::new(false);
+
+/// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
+static MOST_BYTES: AtomicU64 = AtomicU64::new(RLIM_INFINITY);
+
+/// As this process has inherited or set it. It makes no system call.
+pub(crate) fn most_bytes() -> Option<u64> {
+    Some(MOST_BYTES.load(Relaxed)).filter(|&bytes| bytes != RLIM_INFINITY)
+}
+
+/// Another process may have set it.
+pub(crate) fn most_bytes_now() -> Option<u64> {
+    let soft = |limit: &Shifted| Some(limit.as_the_programs(exchange(limit.0, None).ok()?)[0]);
+    SHIFTED.iter().filter_map(soft).min().or(most_bytes()).filter(|&bytes| bytes != RLIM_INFINITY)
+}
+
+impl Shifted {
+    fn as_the_programs(&self, [soft, hard]: Limits) -> Limits {
+        let less = |limit: u64, shift| limit.checked_sub(shift).filter(|&rest| rest < VAST);
+        let soft = less(soft, LIFTED).or(less(soft, self.2.load(Relaxed))).unwrap_or(soft);
+        [soft, less(hard, LIFTED).unwrap_or(hard)]
+    }
+
+    /// Gives the kernel what `encode` makes of the program's limits and the kernel's hard one. Returns the program's soft limit.
+    ///
+    /// Another process may set them meanwhile, and its limits then win.
+    fn rewrite(&self, encode: impl Fn(Limits, u64) -> Limits) -> u64 {
+        let Ok(mut kernels) = exchange(self.0, None) else { return RLIM_INFINITY };
+        let mut programs = self.as_the_programs(kernels);
+        loop {
+            let new = encode(programs, kernels[1]);
+            if new == kernels {
+                return programs[0];
+            }
+            // `found` is what the kernel had just before the attempt, and `now` what it has after.
+            let (found, now) = match exchange(self.0, Some(new)) {
+                Ok(old) => (old, new),
+                Err(_) => exchange(self.0, None).map_or((kernels, kernels), |unchanged| (unchanged, unchanged)),
+            };
+            if found == kernels {
+                return programs[0];
+            }
+            (programs, kernels) = (self.as_the_programs(found), now);
+        }
+    }
+
+    /// Makes the kernel's soft limit so much higher than the program's, which it returns.
+    fn shift_by(&self, bytes: u64) -> u64 {
+        self.rewrite(|[soft, _], hard| [more(soft, bytes).min(hard), hard])
+    }
+}
+
+/// Tells other processes that this one is about to run a program without the runtime.
+///
+/// It is a folder that is open for appending, as no program has one. A descriptor is the only mark that a forked child, the child of a
+/// `vfork` and a process without `/proc` can all make, and that the kernel removes only after the `exec` has replaced the mappings.
+struct ExecNotice(#[expect(dead_code, reason = "it only has to be open")] OwnedFd);
+
+impl ExecNotice {
+    const FLAGS: OFlags = OFlags::DIRECTORY.union(OFlags::APPEND).union(OFlags::CLOEXEC);
+
+    fn show() -> Option<Self> {
+        rustix::fs::open(c"/", Self::FLAGS, Mode::empty()).ok().map(Self)
+    }
+
+    /// Whether the process with this folder in `/proc` has one.
+    fn is_shown_by(folder: &Path) -> bool {
+        let flags_of = |descriptor: std::fs::DirEntry| {
+            let text = std::fs::read_to_string(descriptor.path()).ok()?;
+            u32::from_str_radix(text.lines().find_map(|line| line.strip_prefix("flags:\t"))?, 8).ok()
+        };
+        farside_shelter::privately(|| {
+            let descriptors = std::fs::read_dir(folder.join("fdinfo")).into_iter().flatten().flatten();
+            descriptors.filter_map(flags_of).any(|flags| OFlags::from_bits_retain(flags).contains(Self::FLAGS))
+        })
+    }
+}
+
+fn more(limit: u64, shift: u64) -> u64 {
+    if limit < VAST { limit + shift } else { limit }
+}
+
+fn lift() {
+    SHIFTED.iter().for_each(|limit| _ = limit.shift_by(LIFTED));
+}
+
+/// Returns the lower of the program's soft limits.
+fn lower() -> u64 {
+    SHIFTED.iter().map(|limit| limit.shift_by(limit.2.load(Relaxed))).fold(RLIM_INFINITY, u64::min)
+}
+
+/// Whether the hard limits let a runtime start. A supervisor may have set true ones just after this program's `exec`.
+pub(crate) fn allow_a_start() -> bool {
+    SHIFTED
+        .iter()
+        .all(|limit| !exchange(limit.0, None).is_ok_and(|[_, hard]| hard < farside_abi::FAR_RANGE.len() as u64))
+}
+
+/// Starts a runtime, and leaves out of the limits what that maps.
+pub(crate) fn around_start<T>(start: impl FnOnce() -> T) -> T {
+    let measure = || {
+        let status = crate::c_library::glibc::read_text(c"/proc/self/status");
+        SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.1).unwrap_or(0))
+    };
+    lift();
+    let (before, result) = (measure(), start());
+    for ((limit, before), after) in SHIFTED.iter().zip(before).zip(farside_shelter::privately(measure)) {
+        limit.2.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
+    }
+    MOST_BYTES.store(lower(), Relaxed);
+    ARE_SET.fetch_or(most_bytes().is_some(), Relaxed);
+    result
+}
+
+/// Makes the `exec` of a program that will have the runtime.
+pub(crate) fn around_exec<T>(exec: impl FnOnce() -> T) -> T {
+    farside_shelter::restore_file_limit();
+    if ARE_SET.load(Relaxed) { (lift(), exec(), lower()).1 } else { exec() }
+}
+
+/// Call it before an `exec` that the program makes by itself, and whose outcome is unknown here.
+pub(crate) fn before_bare_exec(may_ask: bool, may_succeed: impl FnOnce() -> bool) {
+    let is_shifted = |limit: &Shifted| exchange(limit.0, None).is_ok_and(|it| limit.as_the_programs(it) != it);
+    if (may_ask || ARE_SET.load(Relaxed)) && SHIFTED.iter().any(is_shifted) && may_succeed() {
+        make_true();
+    }
+}
+
+/// Makes the `exec` of a program that will have no runtime. Another process may have set the limits, which shows only if this one
+/// `may_ask` the kernel.
+///
+/// A hard limit cannot be lifted again without privilege. So if the `exec` fails although it `may_succeed`, this process may be
+/// unable to map any more.
+pub(crate) fn around_stock_exec(may_ask: bool, may_succeed: impl FnOnce() -> bool, exec: impl FnOnce()) {
+    farside_shelter::restore_file_limit();
+    if !((may_ask || ARE_SET.load(Relaxed)) && may_succeed()) {
+        return exec();
+    }
+    let notice = ExecNotice::show();
+    make_true();
+    exec();
+    drop(notice);
+    for limit in &SHIFTED {
+        limit.rewrite(|[soft, hard], _| [more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]);
+    }
+}
+
+/// Gives the kernel the program's own limits.
+pub(crate) fn make_true() {
+    for limit in &SHIFTED {
+        limit.rewrite(|programs, _| programs);
+    }
+}
+
+/// Sets another process's limits, lifted if that has a runtime and keeps it. Returns the kernel's old ones.
+fn set_for_another(process: usize, resource: Resource, new: Limits) -> Result<Limits, c_int> {
+    let folder = format!("/proc/{process}");
+    let keeps_runtime = || !ExecNotice::is_shown_by(folder.as_ref()) && has_far_addresses(folder.as_ref());
+    if !keeps_runtime() {
+        return exchange_with(process, resource, Some(new));
+    }
+    let old = exchange_with(process, resource, Some(new.map(|limit| more(limit, LIFTED))));
+    // One look can miss the notice: no descriptors are listed while another thread than the first takes over for its `exec`.
+    if keeps_runtime() && keeps_runtime() {
+        return old;
+    }
+    let later = exchange_with(process, resource, Some(new));
+    old.or(later)
+}
+
+/// Whether the process with this folder in `/proc` has them reserved.
+pub(crate) fn has_far_addresses(folder: &Path) -> bool {
+    let (start, path) = (format!("{:x}-", farside_abi::FAR_BASE), folder.join("maps"));
+    let list = farside_shelter::privately(|| std::fs::read(path));
+    list.is_ok_and(|list| list.split(|&byte| byte == b'\n').any(|line| line.starts_with(start.as_bytes())))
+}
+
+/// The id of the process whose limits a call concerns, or 0 for this one.
+fn process_of(call: &Call) -> usize {
+    let is_another =
+        call.number == libc::SYS_prlimit64 && call.int(0) != 0 && call.int(0).cast_unsigned() != std::process::id();
+    if is_another { call.int(0).cast_unsigned() as usize } else { 0 }
+}
+
+/// The resource, and the addresses of the new and the old limits, if a call concerns a limit on memory, or this process's on files.
+fn arguments(call: &Call) -> Option<(Resource, usize, usize)> {
+    let arguments = match call.number {
+        libc::SYS_setrlimit => (call.int(0).cast_unsigned(), call.arguments[1], 0),
+        libc::SYS_prlimit64 => (call.int(1).cast_unsigned(), call.arguments[2], call.arguments[3]),
+        _ => return None,
+    };
+    let is_ours =
+        matches!(arguments.0, RLIMIT_AS | RLIMIT_DATA) || arguments.0 == RLIMIT_NOFILE && process_of(call) == 0;
+    is_ours.then_some(arguments)
+}
+
+fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
+    let limit = SHIFTED.iter().find(|limit| limit.0 == resource);
+    limit.map_or_else(|| farside_shelter::as_the_programs(kernels), |limit| limit.as_the_programs(kernels))
+}
+
+/// Another process's limits as its program has them. Only lifted ones show that it has a runtime.
+fn as_anothers(resource: Resource, kernels: Limits) -> Limits {
+    let is_lifted = |limit: &u64| (LIFTED..LIFTED + VAST).contains(limit);
+    if kernels.iter().any(is_lifted) { as_the_programs(resource, kernels) } else { kernels }
+}
+
+/// Corrects the limits that the kernel has told the program.
+///
+/// # Safety
+/// The call must just have succeeded.
+pub(crate) unsafe fn amend(call: &Call) {
+    if let Some((resource, _, old @ 1..)) = arguments(call) {
+        let old = std::ptr::with_exposed_provenance_mut::<Limits>(old);
+        let correct = if process_of(call) == 0 { as_the_programs } else { as_anothers };
+        // SAFETY: the kernel has written them there.
+        unsafe { old.write_unaligned(correct(resource, old.read_unaligned())) };
+    }
+}
+
+/// A call that sets one of these limits.
+pub(crate) struct Change {
+    pub(crate) resource: Resource,
+    pub(crate) new: Limits,
+    old_address: usize,
+    process: usize,
+}
+
+impl Change {
+    /// `None` also if the new limits are unreadable or invalid, which the kernel will say.
+    pub(crate) fn of(call: &Call) -> Option<Self> {
+        let ((resource, new_address, old_address), mut bytes) = (arguments(call)?, [[0; size_of::<u64>()]; 2]);
+        read_memory(new_address, bytes.as_flattened_mut()).filter(|&read_bytes| read_bytes == size_of::<Limits>())?;
+        let [soft, hard] = bytes.map(u64::from_ne_bytes);
+        (soft <= hard).then_some(Self { resource, new: [soft, hard], old_address, process: process_of(call) })
+    }
+
+    /// `has_own_memory` is false in the child of a `vfork`. The error is an `errno`.
+    pub(crate) fn make(&self, has_own_memory: bool) -> Result<usize, c_int> {
+        let Self { resource, new: [soft, hard], old_address, process } = *self;
+        let old = match SHIFTED.iter().find(|limit| limit.0 == resource) {
+            Some(_) if process != 0 => as_anothers(resource, set_for_another(process, resource, self.new)?),
+            Some(limit) => {
+                let old = exchange(resource, Some([more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]))?;
+                ARE_SET.store(true, Relaxed);
+                has_own_memory.then(|| MOST_BYTES.store(lower(), Relaxed));
+                limit.as_the_programs(old)
+            }
+            None => farside_shelter::change_file_limit(|| exchange(resource, Some(self.new)))?,
+        };
+        let is_told = old_address == 0 || write_memory(old_address, old.map(u64::to_ne_bytes).as_flattened());
+        if is_told { Ok(0) } else { Err(libc::EFAULT) }
+    }
+}
+
+/// Returns the kernel's old limits.
+fn exchange(resource: Resource, new: Option<Limits>) -> Result<Limits, c_int> {
+    exchange_with(0, resource, new)
+}
+
+fn exchange_with(process: usize, resource: Resource, new: Option<Limits>) -> Result<Limits, c_int> {
+    let (mut old, new) = ([0; 2], new.as_ref().map_or(0, |new| new.as_ptr().expose_provenance()));
+    let arguments = [process, resource as usize, new, old.as_mut_ptr().expose_provenance()];
+    // SAFETY: each is an `rlimit`, or null.
+    unsafe { bypass(&Call::new(libc::SYS_prlimit64, &arguments)) }.map(|_| old)
+}

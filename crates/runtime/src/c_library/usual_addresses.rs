@@ -1,0 +1,179 @@
+//! The job's code at addresses that its descendants use too, where the gate cannot stop every call that matters.
+//!
+//! That is the libraries that a program starts with, if it could not be given addresses of
+//! its own, as under a hard limit on the stack. Such code is fixed, so it is searched once for the instructions that the gate would
+//! miss. The rest of the libraries' range is then reserved, and the kernel puts later code where the gate sees it. Only a program
+//! that dictates an address can still put code there, and that is noted.
+
+use std::ffi::{OsStr, c_int};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use farside_abi::PAGE_BYTES;
+use farside_gate::{Call, LOW_ADDRESSES, Verdict, bypass, instructions, main_stacks, usual_range_at};
+
+use crate::c_library::glibc::{addresses_of, read_text, say};
+use crate::c_library::symbols;
+use crate::state::thread::Thread;
+
+/// Code is read from its file in such pieces. Touching it in memory would count against the budget.
+const PIECE_BYTES: usize = 64 << 10;
+const CURE: &str = "Start the job without a hard limit on the stack (`ulimit -Hs`) and without `setarch -L`, and not by \
+    an `exec` beside other threads";
+
+/// A file that may do so unseen.
+static MAY_SET_HANDLERS: OnceLock<String> = OnceLock::new();
+/// The lowest address of a main stack from which the gate sees every handler being set.
+static WATCHED_STACK: OnceLock<usize> = OnceLock::new();
+static HAS_PLACED_CODE: AtomicBool = AtomicBool::new(false);
+
+/// Searches the code, and reserves the range. `unseen_offsets` are those that the filter lets pass. Call it before any thread starts.
+pub(crate) fn survey(unseen_offsets: &[usize]) -> io::Result<()> {
+    if let Some(usual) = mapping_area()? {
+        reserve(&usual)?;
+    }
+    let maps = std::fs::read("/proc/self/maps")?;
+    let code: Vec<_> = maps.split(|&byte| byte == b'\n').filter_map(Code::parse).collect();
+    // Their calls have stand-ins, or are the runtime's. An auditing library has another copy of the same files.
+    let functions = [symbols::in_glibc(c"_exit"), symbols::next(c"__tls_get_addr"), (survey as *const ()).addr()];
+    let known: Vec<_> = code.iter().filter(|code| functions.iter().any(|it| code.addresses.contains(it))).collect();
+    for code in code.iter().filter(|code| known.iter().all(|known| known.path != code.path)) {
+        // The gate stops every such call of an executable's.
+        let is_unseen = !LOW_ADDRESSES.contains(&code.addresses.start) && usual_range_at(&code.addresses).is_some();
+        if is_unseen && code.search(unseen_offsets).unwrap_or(true) {
+            MAY_SET_HANDLERS.get_or_init(|| code.path.display().to_string());
+        }
+    }
+    WATCHED_STACK.get_or_init(|| main_stacks().start);
+    Ok(())
+}
+
+/// Whether a handler might be set without a stand-in, so that no tuned loop may run.
+pub(crate) fn may_hide_handlers() -> bool {
+    MAY_SET_HANDLERS.get().is_some()
+}
+
+/// Call it when tuned code has been loaded. It says once why that runs as if untuned, if it does.
+pub(crate) fn explain_to_tuned_code() {
+    static SAID: AtomicBool = AtomicBool::new(false);
+    if let Some(name) = MAY_SET_HANDLERS.get().filter(|_| !SAID.swap(true, SeqCst)) {
+        Thread::current().inside(|| say(format_args!(
+            "this job runs as if untuned: {name} may set a signal's handler by an instruction that Farside cannot see at \
+             the usual addresses of libraries. {CURE}"
+        )));
+    }
+}
+
+/// Whether the program has put code at a usual address since its start.
+pub(crate) fn has_placed_code() -> bool {
+    HAS_PLACED_CODE.load(SeqCst) || WATCHED_STACK.get().is_some_and(|&lowest| is_executable_stack(lowest - PAGE_BYTES))
+}
+
+/// A main stack never shrinks, so this also tells whether it has ever reached that page.
+fn is_executable_stack(page: usize) -> bool {
+    let mut residency = 0_u8;
+    let probe = Call::new(libc::SYS_mincore, &[page, PAGE_BYTES, (&raw mut residency).expose_provenance()]);
+    let is_it = |line: &str| {
+        line.ends_with("[stack]") && line.contains(" rwx") && addresses_of(line).is_some_and(|it| it.start <= page)
+    };
+    // SAFETY: the call writes one byte. It fails if nothing is mapped there, which spares nearly every job the reading.
+    unsafe { bypass(&probe) }.is_ok() && read_text(c"/proc/self/maps").lines().any(is_it)
+}
+
+/// Notes a call that puts code at a usual address, or decides one that only suggests such an address.
+pub(crate) fn serve(call: &Call, refuse: fn() -> !) -> Option<Verdict> {
+    if !call.places_code_at_a_usual_address() {
+        return None;
+    }
+    if call.number == libc::SYS_mmap && call.int(3) & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) == 0 {
+        let mut anywhere = *call;
+        anywhere.arguments[0] = 0;
+        // SAFETY: the mapping replaces nothing, and all of the program's threads have one table of descriptors.
+        return Some(Verdict::Return(unsafe { bypass(&anywhere) }));
+    }
+    HAS_PLACED_CODE.store(true, SeqCst);
+    // A later look might never come: an unseen handler can interrupt a loop while that holds one of our locks.
+    farside_sections::forbid_nests(refuse);
+    None
+}
+
+/// The usual range in which the kernel puts new mappings, if it does.
+fn mapping_area() -> io::Result<Option<Range<usize>>> {
+    let page = take_addresses(PAGE_BYTES)?;
+    give_back(&page);
+    Ok(usual_range_at(&page))
+}
+
+/// Takes every address in `usual` that the kernel would choose, in ever smaller pieces. So the stack keeps its room to grow.
+fn reserve(usual: &Range<usize>) -> io::Result<()> {
+    let mut bytes = usual.len().next_power_of_two();
+    while bytes >= PAGE_BYTES {
+        match take_addresses(bytes) {
+            Ok(piece) if usual.start <= piece.start && piece.end <= usual.end => {
+                let advice = [piece.start, bytes, libc::MADV_DONTDUMP as usize];
+                // SAFETY: the advice changes no contents. Without it a debugger would write all of them to a core.
+                let _ = unsafe { bypass(&Call::new(libc::SYS_madvise, &advice)) };
+                continue;
+            }
+            Ok(piece) => give_back(&piece),
+            Err(error) if bytes == PAGE_BYTES => return Err(error),
+            Err(_) => {}
+        }
+        bytes /= 2;
+    }
+    Ok(())
+}
+
+fn take_addresses(bytes: usize) -> io::Result<Range<usize>> {
+    const FLAGS: c_int = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // SAFETY: it replaces nothing.
+    let start = unsafe { bypass(&Call::new(libc::SYS_mmap, &[0, bytes, 0, FLAGS as usize, usize::MAX])) };
+    start.map(|start| start..start + bytes).map_err(io::Error::from_raw_os_error)
+}
+
+fn give_back(piece: &Range<usize>) {
+    // SAFETY: it has just been taken, and nobody uses it.
+    let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[piece.start, piece.len()])) };
+}
+
+/// An executable mapping of a file.
+struct Code<'a> {
+    addresses: Range<usize>,
+    offset: u64,
+    path: &'a Path,
+}
+
+impl<'a> Code<'a> {
+    /// From a line of `/proc/self/maps`.
+    fn parse(line: &'a [u8]) -> Option<Self> {
+        let (fields, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let fields = std::str::from_utf8(fields).ok()?;
+        let mut after_addresses = fields.split(' ').skip(1);
+        after_addresses.next().filter(|rights| rights.contains('x'))?;
+        let offset = u64::from_str_radix(after_addresses.next()?, 16).ok()?;
+        Some(Self { addresses: addresses_of(fields)?, offset, path: OsStr::from_bytes(path).as_ref() })
+    }
+
+    /// Whether it has a call that returns to one of these offsets in its page.
+    fn search(&self, offsets: &[usize]) -> io::Result<bool> {
+        // This finds the program even if it has been deleted.
+        let program = Path::new("/proc/self/exe");
+        let file = File::open(if program.read_link().is_ok_and(|it| it == self.path) { program } else { self.path })?;
+        let (mut buffer, mut has_call) = (vec![0; PIECE_BYTES + PAGE_BYTES], false);
+        let bytes = usize::try_from(file.metadata()?.len().saturating_sub(self.offset)).map_err(io::Error::other)?;
+        let bytes = bytes.min(self.addresses.len());
+        // Pieces overlap, for the instructions that straddle their ends.
+        for start in (0..bytes).step_by(PIECE_BYTES) {
+            let piece = &mut buffer[..(bytes - start).min(PIECE_BYTES + PAGE_BYTES)];
+            file.read_exact_at(piece, self.offset + start as u64)?;
+            has_call |= offsets.iter().any(|&offset| instructions::has_call_returning_to(piece, offset));
+        }
+        Ok(has_call)
+    }
+}

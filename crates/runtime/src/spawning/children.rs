@@ -1,0 +1,150 @@
+//! Starting a program in one of a job's children, so that it joins the job.
+//!
+//! All of the C library's ways to start a program end in its `execve`, which is [diverted](crate::c_library::diversion) here. The caller may be the
+//! child of a `vfork`, on a small stack and liable to be killed. So nothing here allocates or takes a lock.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::io::Write;
+use std::ptr::{self, NonNull};
+use std::sync::OnceLock;
+
+use farside_abi::FAR_RANGE;
+use farside_gate::{Call, bypass};
+use farside_launch::{CHILDREN_VARIABLE, HANDOVER_VARIABLE, Invitation, PADDING_VARIABLE, PRELOAD_VARIABLE};
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::process::{Resource, getrlimit};
+
+use crate::c_library::environment::{self, Strings};
+use crate::c_library::limits;
+use crate::job::JOB;
+use crate::state::thread::ExitKey;
+
+/// For the variables' names, and the invitation.
+const OWN_TEXT_BYTES: usize = 256;
+
+/// Holds each thread's latest [`Sheet`]. The child of a `vfork` cannot unmap that once its `exec` has succeeded.
+static SHEETS: OnceLock<ExitKey> = OnceLock::new();
+
+/// Call it before the program runs.
+pub(crate) fn prepare() {
+    unsafe extern "C" fn execve(name: *const c_char, arguments: Strings, given: Strings) -> c_int {
+        let call = |list: Strings| Call::new(libc::SYS_execve, &[name.addr(), arguments.addr(), list.addr()]);
+        // SAFETY: the caller's contract is passed on.
+        unsafe {
+            start(name, arguments, given, |list| _ = bypass(&call(list)).map_err(crate::c_library::glibc::set_errno))
+        };
+        -1
+    }
+    SHEETS.get_or_init(|| ExitKey::new(Sheet::unmap));
+    crate::c_library::diversion::replace(c"execve", (execve as *const ()).addr());
+}
+
+/// Calls `exec`, which runs the file at `path`, with the `given` environment; and with an invitation, if this is a child that may join.
+///
+/// # Safety
+/// They are what `execve` takes.
+pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strings, exec: impl Fn(Strings)) {
+    let Some(job) = JOB.get() else { return exec(given) };
+    let exec = |list| farside_cache::passing_on_huge_page_switch(|| !job.is_this_process(), || exec(list));
+    if job.place.is_first() && job.is_this_process() {
+        return limits::around_exec(|| exec(given));
+    }
+    job.place.commons.note_spawn();
+    // SAFETY: both have been found readable.
+    let extend = |invitation| unsafe {
+        let is_possible = environment::is_readable(path) && environment::are_readable(given) && has_addresses();
+        let is_wanted = is_possible && !environment::entries(given).any(keeps_local);
+        (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
+            .then(|| with_invitation(given, invitation))?
+    };
+    let stay_local =
+        || limits::around_stock_exec(may_ask_for_limits(), || may_succeed(path, arguments, given), || exec(given));
+    let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
+        return stay_local();
+    };
+    // SAFETY: it has been found readable.
+    let fits = environment::fit_an_exec(unsafe { CStr::from_ptr(path) }.count_bytes(), arguments, given);
+    let exec = |list| limits::around_exec(|| exec(list));
+    if !fits || job.is_this_process() && !crate::threads::pthread::is_only_thread() {
+        exec(list);
+    } else {
+        farside_launch::with_own_addresses(|| exec(list));
+    }
+    // There may have been room for all but the invitation.
+    if crate::c_library::glibc::errno() == libc::E2BIG && fits {
+        stay_local();
+    }
+}
+
+/// False if a filter of the program's might forbid that, and nothing else needs the call.
+pub(crate) fn may_ask_for_limits() -> bool {
+    JOB.get().is_some_and(|job| job.place.has_far_children) || !crate::job::are_workers_forbidden()
+}
+
+/// False if the kernel is sure to refuse an `exec`, after which the process goes on. A search of `PATH` tries files that are not there,
+/// and `xargs` lists that are too long.
+pub(crate) fn may_succeed(path: *const c_char, arguments: Strings, given: Strings) -> bool {
+    // SAFETY: it is read only once it has been found readable.
+    let is_a_program = || farside_launch::is_a_program(unsafe { CStr::from_ptr(path) });
+    environment::is_readable(path) && is_a_program() && environment::fit_an_exec(0, arguments, given)
+}
+
+/// Whether a variable says that the program is to be local, to be another job, or to be profiled.
+fn keeps_local(entry: &CStr) -> bool {
+    environment::value(entry, CHILDREN_VARIABLE).is_some_and(|value| value == "local")
+        || [HANDOVER_VARIABLE, "FARSIDE_PROFILE"].iter().any(|name| environment::value(entry, name).is_some())
+}
+
+/// Whether the limits leave room for far memory's addresses.
+pub(crate) fn has_addresses() -> bool {
+    let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= FAR_RANGE.len() as u64);
+    is_ample(Resource::As) && is_ample(Resource::Data)
+}
+
+/// The result lasts until this thread's next call.
+unsafe fn with_invitation(given: Strings, invitation: &Invitation) -> Option<Strings> {
+    // SAFETY: the caller has found the list readable.
+    let entries = || unsafe { environment::entries(given) };
+    let (runtime, users) =
+        (invitation.runtime_path()?, entries().find_map(|it| environment::value(it, PRELOAD_VARIABLE)));
+    let text_bytes = OWN_TEXT_BYTES + runtime.count_bytes() + users.unwrap_or_default().len();
+    let (list, text) = Sheet::renew(entries().count() + 4, text_bytes)?;
+    let mut rest = &mut *text;
+    write!(rest, "{HANDOVER_VARIABLE}=").and_then(|()| invitation.write(&mut rest)).ok()?;
+    if users.is_some() {
+        write!(rest, "\0{PADDING_VARIABLE}=").ok()?;
+    }
+    write!(rest, "\0{PRELOAD_VARIABLE}=").ok()?;
+    let preload = users.into_iter().flat_map(|users| [users.as_encoded_bytes(), b":"]).chain([runtime.to_bytes()]);
+    preload.into_iter().try_for_each(|piece| rest.write_all(piece)).ok()?;
+
+    let theirs = entries().filter(|entry| environment::value(entry, PRELOAD_VARIABLE).is_none()).map(CStr::as_ptr);
+    let ours = text.split(|&byte| byte == 0).take_while(|entry| !entry.is_empty()).map(|entry| entry.as_ptr().cast());
+    list.iter_mut().zip(theirs.chain(ours)).for_each(|(place, entry)| *place = entry);
+    Some(list.as_ptr())
+}
+
+/// A mapping that begins with its size.
+struct Sheet;
+
+impl Sheet {
+    /// Replaces this thread's by one with so many nulls and zeros.
+    fn renew(pointers: usize, text_bytes: usize) -> Option<(&'static mut [*const c_char], &'static mut [u8])> {
+        let (key, bytes) = (SHEETS.get()?, (1 + pointers) * size_of::<usize>() + text_bytes);
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the new mapping is that large, and no `exec` of this thread's is using the old one.
+        unsafe {
+            let sheet = rustix::mm::mmap_anonymous(ptr::null_mut(), bytes, access, MapFlags::PRIVATE).ok()?;
+            sheet.cast::<usize>().write(bytes);
+            key.replace(NonNull::new(sheet)?).into_iter().for_each(|old| Self::unmap(old.as_ptr()));
+            let list = sheet.cast::<*const c_char>().add(1);
+            let text = list.add(pointers).cast();
+            Some((std::slice::from_raw_parts_mut(list, pointers), std::slice::from_raw_parts_mut(text, text_bytes)))
+        }
+    }
+
+    unsafe extern "C" fn unmap(sheet: *mut c_void) {
+        // SAFETY: the caller gives it up.
+        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[sheet.addr(), sheet.cast::<usize>().read()])) };
+    }
+}

@@ -1,0 +1,96 @@
+//! A child that has no far memory yet may do all that a stock process may. Where the runtime is in its way, that *retreats*.
+//!
+//! The process is then just as a small forked child is: our threads and descriptors are gone, and it has left the gate. So it can still
+//! become a worker, and the programs that it starts can still be far.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::SeqCst;
+
+use farside_cache::SignalMask;
+use farside_gate::{Call, bypass};
+
+use crate::c_library::own_threads;
+use crate::c_library::symbols::Library;
+use crate::fork;
+use crate::job::descriptors;
+use crate::job::{self, JOB};
+use crate::signalling::signals::SIGSETXID;
+use crate::state::mode::{self, Mode};
+use crate::state::thread::Thread;
+use crate::state::withheld::Withheld;
+use crate::threads::{ids, pthread};
+
+thread_local!(static IS_LEFT_BEHIND: Cell<bool> = const { Cell::new(false) });
+
+/// Says whether the runtime has retreated. It can if the program has one thread, which is the caller, or waits for the caller's verdict.
+pub(crate) fn retreat() -> bool {
+    let is_small = |job: &&job::Job| Mode::get() == Mode::Far && job.is_this_process() && job::is_small(job);
+    let Some(job) = JOB.get().filter(is_small) else { return false };
+    let _signals = SignalMask::block();
+    Thread::current().inside(|| {
+        own_threads::await_starts();
+        // The C library's own signal is the only one that our threads take.
+        let may = pthread::is_only_thread() && !fork::is_served() && ids::wrap_handler();
+        let end = || own_threads::end_others(SIGSETXID);
+        let end = || match job.place.is_far() {
+            true => {
+                job.cache.forks.while_wholly_inherited(|| job::is_small(job).then(|| fork::in_place(end))?).inspect(
+                    |_| {
+                        farside_cache::set_inherited(true);
+                        Withheld::hold().unmap_holes();
+                    },
+                )
+            }
+            false => fork::in_place(end),
+        };
+        let Some(ended) = may.then(end).flatten() else { return false };
+        pthread::forget_threads(ended);
+        job.place.seat.is_leaving.store(true, SeqCst);
+        IS_LEFT_BEHIND.set(own_threads::is_own_thread());
+        if !IS_LEFT_BEHIND.get() {
+            descriptors::close_sheltered(&[]);
+        }
+        (rustix::thread::gettid() == rustix::process::getpid()).then(job::allow_worker);
+        true
+    })
+}
+
+/// Call it before the program runs. Under a low limit on open files it may need those numbers that ours have taken.
+/// Tuned code has far memory from its start.
+pub(crate) fn if_descriptors_are_scarce() {
+    let [soft, hard] = farside_shelter::file_limits();
+    let are_scarce = soft < farside_shelter::USUAL_FLOOR as u64 && !farside_shelter::has_room_above(soft, hard);
+    let is_tuned = || Library::executable().bindings_of(c"farside_load_3").next().is_some();
+    descriptors::ARE_SCARCE.store(are_scarce && !is_tuned() && retreat(), SeqCst);
+}
+
+/// Call it after each verdict. A thread of ours that has made the retreat follows the others.
+pub(crate) fn end_if_left_behind() {
+    if IS_LEFT_BEHIND.get() {
+        descriptors::close_sheltered(&[]);
+        pthread::forget_threads(1);
+        own_threads::end();
+    }
+}
+
+/// Call it before each call. If that dictates a far address which nothing has ever had, a small child gives those up, and stays local.
+pub(crate) fn make_way_for(call: &Call) {
+    let [address, bytes, new_bytes, _, target, _] = call.arguments;
+    let (start, bytes) = match (call.number, call.int(3)) {
+        (libc::SYS_mmap, flags) if flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0 => (address, bytes),
+        (libc::SYS_mremap, flags) if flags & libc::MREMAP_FIXED != 0 => (target, new_bytes),
+        _ => return,
+    };
+    let Some(unused) = JOB.get().map(|job| job.cache.space.untouched()) else { return };
+    let is_far = start < unused.end && start.saturating_add(bytes) > farside_abi::FAR_BASE;
+    let unused = match JOB.get() {
+        Some(job) if is_far && !job.place.is_far() && retreat() => job.cache.addresses(),
+        _ if is_far && start.saturating_add(bytes) > unused.start && fork::is_small_child() => unused,
+        _ => return,
+    };
+    if mode::give_up_addresses_from(unused.start) {
+        job::forbid_workers();
+        // SAFETY: nothing has ever been there.
+        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[unused.start, unused.len()])) };
+    }
+}

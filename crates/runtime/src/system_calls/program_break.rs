@@ -1,0 +1,138 @@
+//! `brk` and `sbrk`. Allocators use them beside `mmap`: tcmalloc first, and jemalloc when a mapping has been refused.
+//!
+//! The kernel's break is local, so a job's program gets another: the end of the open part of a far reservation. Like the C
+//! library's, these functions are not for several threads at once.
+//!
+//! A program that knows where its break is, as a Lisp image does whose heap goes on from its data, keeps the kernel's.
+
+use std::ffi::{c_int, c_long};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use farside_abi::{LINE_BYTES, PAGE_BYTES};
+use farside_gate::Call;
+
+use crate::c_library::caller::{Caller, export_with_caller};
+use crate::c_library::glibc::{next, say};
+use crate::job::{self, JOB, local_ranges};
+use crate::mappings;
+use crate::state::backing::is_far;
+use crate::state::thread::Thread;
+use crate::system_calls::syscalls::{make, returned};
+
+/// The reservation is this many times the budget, which is more than a heap can be; but at most a quarter of the far range.
+const BUDGET_FACTOR: usize = 512;
+const MOST_BYTES: usize = 4 << 40;
+
+/// The reservation, and the break in it. All are 0 until the program first asks.
+static START: AtomicUsize = AtomicUsize::new(0);
+static END: AtomicUsize = AtomicUsize::new(0);
+static BREAK: AtomicUsize = AtomicUsize::new(0);
+/// The program has seen the kernel's break, or relies on it. That must not jump in its own children.
+static IS_KERNELS: AtomicBool = AtomicBool::new(false);
+
+export_with_caller!(brk(address: usize) -> c_long, "rsi" => brk_for);
+export_with_caller!(sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
+// tcmalloc has an `sbrk` of its own, which calls this.
+export_with_caller!(__sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
+
+/// The far break, or `None` if this process uses the kernel's.
+fn far_break() -> Option<Result<usize, c_int>> {
+    let (thread, is_reserved) = (Thread::current(), BREAK.load(Relaxed) != 0);
+    if !is_reserved && (IS_KERNELS.load(Relaxed) || !job::wake_for_addresses()) {
+        IS_KERNELS.store(JOB.get().is_some(), Relaxed);
+        return None;
+    }
+    let job = JOB.get()?;
+    // What the runtime has made an allocator ask for must be local, and so will its `mmap` be.
+    if !thread.maps_for_program() {
+        return Some(Err(libc::ENOMEM));
+    }
+    if !is_reserved {
+        let bytes = job.budget_bytes.saturating_mul(BUDGET_FACTOR).next_multiple_of(LINE_BYTES).min(MOST_BYTES);
+        let reserved = thread.inside(|| mappings::map(thread.tag.get(), bytes, libc::PROT_NONE));
+        let Ok(start) = reserved else { return Some(reserved) };
+        [(&START, start), (&END, start + bytes), (&BREAK, start)]
+            .iter()
+            .for_each(|(cell, to)| cell.store(*to, Relaxed));
+    }
+    Some(Ok(BREAK.load(Relaxed)))
+}
+
+/// Lines are opened and closed whole. Pages that are given up read as zeros when they come back, as the kernel's do.
+fn move_break(old: usize, new: usize, caller: Caller) -> Result<(), c_int> {
+    if !(START.load(Relaxed)..=END.load(Relaxed)).contains(&new) {
+        return Err(libc::ENOMEM);
+    }
+    let [old_end, new_end] = [old, new].map(|end| end.next_multiple_of(LINE_BYTES).min(END.load(Relaxed)));
+    let call = |number, start: usize, end: usize, rest: &[c_int]| {
+        let mut call = Call::new(number, &[start, end.saturating_sub(start)]);
+        call.arguments[2..].iter_mut().zip(rest).for_each(|(to, from)| *to = from.cast_unsigned() as usize);
+        // SAFETY: the pages are beyond the lower of the two breaks.
+        if start < end { unsafe { make(&call, caller) }.map(drop) } else { Ok(()) }
+    };
+    call(libc::SYS_mprotect, old_end, new_end, &[libc::PROT_READ | libc::PROT_WRITE])?;
+    let anew = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED;
+    call(libc::SYS_mmap, new_end, old_end, &[libc::PROT_NONE, anew, -1])?;
+    let given_up_end = old.next_multiple_of(PAGE_BYTES).min(new_end);
+    call(libc::SYS_madvise, new.next_multiple_of(PAGE_BYTES), given_up_end, &[libc::MADV_DONTNEED])?;
+    BREAK.store(new, Relaxed);
+    Ok(())
+}
+
+unsafe fn kernels_sbrk(step_bytes: isize) -> c_long {
+    // SAFETY: that is its signature, and the caller's contract is passed on.
+    unsafe { next!(c"__sbrk" as unsafe extern "C" fn(isize) -> c_long)(step_bytes) }
+}
+
+/// What a job's child gains by `call` is local heap.
+fn move_kernels_break(call: impl FnOnce() -> c_long) -> c_long {
+    // SAFETY: a step of zero moves nothing.
+    let now = || usize::try_from(unsafe { kernels_sbrk(0) }).unwrap_or(0);
+    let (old, result) = (now(), call());
+    local_ranges::add(old, now().saturating_sub(old));
+    result
+}
+
+/// Whether Linux would put the break right after the data of `caller`, at an address that is known when it is linked.
+fn has_known_break(caller: Caller) -> bool {
+    const END_OF_FIXED_EXECUTABLES: usize = 1 << 32;
+    // SAFETY: with this argument it only reads.
+    caller.0 < END_OF_FIXED_EXECUTABLES && unsafe { libc::personality(0xffff_ffff) } & libc::ADDR_NO_RANDOMIZE != 0
+}
+
+/// What the far break has given out stays valid.
+fn keep_kernels_break() {
+    BREAK.store(0, Relaxed);
+    if JOB.get().is_some() && !IS_KERNELS.swap(true, Relaxed) {
+        Thread::current().inside(|| {
+            say("the program relies on the address of its break, so that heap is local and counts against --local-memory");
+        });
+    }
+}
+
+unsafe extern "C" fn sbrk_for(step_bytes: isize, caller: Caller) -> c_long {
+    if BREAK.load(Relaxed) == 0 && !IS_KERNELS.load(Relaxed) && JOB.get().is_some() && has_known_break(caller) {
+        keep_kernels_break();
+    }
+    match far_break() {
+        Some(old) => {
+            returned(old.and_then(|old| move_break(old, old.wrapping_add_signed(step_bytes), caller).map(|()| old)))
+        }
+        // SAFETY: the caller's contract is passed on.
+        None => move_kernels_break(|| unsafe { kernels_sbrk(step_bytes) }),
+    }
+}
+
+unsafe extern "C" fn brk_for(address: usize, caller: Caller) -> c_long {
+    if let Some(old) = is_far(address).then(far_break).flatten() {
+        return returned(old.and_then(|old| move_break(old, address, caller).map(|()| 0)));
+    }
+    // SAFETY: that is its signature, and the caller's contract is passed on.
+    let result =
+        move_kernels_break(|| unsafe { next!(c"brk" as unsafe extern "C" fn(usize) -> c_int)(address) }.into());
+    // SAFETY: a step of zero moves nothing.
+    if usize::try_from(unsafe { kernels_sbrk(0) }) == Ok(address) {
+        keep_kernels_break();
+    }
+    result
+}

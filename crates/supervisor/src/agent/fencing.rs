@@ -1,0 +1,154 @@
+//! A rerun starts only once the job that it replaces cannot run any more.
+//!
+//! Mostly that job's agent ends it at once, and says so. Otherwise the rerun waits for as long as the job shows any life. It also
+//! gives its order to etcd and to every lender, and outwaits the last [permit] that those can have given.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord};
+use farside_wire::{LenderId, Secret};
+
+use super::{permit, standstill};
+use farside_cluster::roll_call::{Caller, Presence};
+use farside_cluster::{cluster, jobs};
+
+/// A job that hears of the order has ended within this time. Until then the rerun asks only etcd, and says nothing.
+pub const ENDING_TIME: Duration = Duration::from_secs(2);
+const QUICK_PAUSE: Duration = Duration::from_millis(100);
+const SLOW_PAUSE: Duration = Duration::from_millis(500);
+/// For the agent of a busy machine to stop a job whose permit has run out.
+const STOPPING_TIME: Duration = standstill::MAX_DELAY.saturating_mul(5);
+
+/// The end of one old job.
+pub struct Fence<'a> {
+    job: &'a JobRecord,
+    order: &'a Cancellation,
+    directory: &'a Directory,
+    secret: &'a Secret,
+    caller: Caller,
+    ordered_at: Instant,
+    /// The lenders that have the order.
+    told: BTreeSet<LenderId>,
+    /// How many others there were at the last look.
+    untold: usize,
+    /// If the job shows no life after this, it is dead, frozen, or standing still.
+    safe_at: Instant,
+    /// The last line for the user.
+    said: Option<String>,
+}
+
+impl<'a> Fence<'a> {
+    /// Posts the order.
+    pub fn raise(
+        job: &'a JobRecord,
+        order: &'a Cancellation,
+        directory: &'a Directory,
+        secret: &'a Secret,
+    ) -> Result<Self, Error> {
+        directory.cancel_job(job.id, order)?;
+        let ordered_at = Instant::now();
+        let safe_at = ordered_at + permit::TERM + STOPPING_TIME;
+        Ok(Self {
+            job,
+            order,
+            directory,
+            secret,
+            caller: Caller::default(),
+            ordered_at,
+            told: BTreeSet::new(),
+            untold: 0,
+            safe_at,
+            said: None,
+        })
+    }
+
+    /// Waits until the job has ended or is taken for dead. `pause` sleeps for so long, and fails if the rerun is to give up.
+    pub fn wait(mut self, mut pause: impl FnMut(Duration) -> Result<()>, say: impl Fn(String)) -> Result<()> {
+        loop {
+            let is_early = self.ordered_at.elapsed() < ENDING_TIME;
+            let is_over = match self.directory.has_exited(self.job.id) {
+                Ok(false) if !is_early => self.is_taken_for_dead(&say),
+                has_exited => has_exited,
+            };
+            // An outage of etcd is outwaited. If that loses its data, only this rerun may still know of the job.
+            if matches!(is_over, Ok(true)) {
+                return Ok(());
+            }
+            pause(if is_early { QUICK_PAUSE } else { SLOW_PAUSE })?;
+        }
+    }
+
+    /// Looks for signs of life once. If there has been none for long enough, it has the lenders refuse the job.
+    fn is_taken_for_dead(&mut self, say: impl Fn(String)) -> Result<bool, Error> {
+        self.spread_order()?;
+        let looked_at = Instant::now();
+        let presence = match jobs::presence(self.job, &mut self.caller, self.directory, self.secret)? {
+            Some(Presence::Unknown) if self.has_lease()? => None,
+            presence => presence,
+        };
+        if presence != Some(Presence::Unknown) {
+            self.safe_at = self.safe_at.max(Instant::now() + STOPPING_TIME);
+        }
+
+        let JobRecord { id, name, pid, host, .. } = self.job;
+        let job = format!("the job {name} ({id}, process {pid} on {host})");
+        if looked_at >= self.safe_at {
+            self.directory.announce_exit(*id)?;
+            let company = match self.untold {
+                0 => String::new(),
+                count => format!(" It also runs on if it reaches only lenders that are silent here, as {count} are."),
+            };
+            say(format!(
+                "{job} shows no life, and is presumed dead. If it is only frozen and out of reach, it runs for a moment \
+                 when it wakes.{company}"
+            ));
+            return Ok(true);
+        }
+        let line = match presence {
+            Some(Presence::Running) => format!("waiting for {job} to end, as it still runs"),
+            Some(Presence::Stopped) => format!(
+                "waiting for {job} to end, as it seems to be suspended. Continue it or kill it. If it is dead, \
+                 `farside cancel --forget {id}` ends this wait"
+            ),
+            Some(Presence::Unknown) | None => format!("waiting for {job} to end, or to show no more life"),
+        };
+        if self.said.as_ref() != Some(&line) {
+            say(self.said.insert(line).clone());
+        }
+        Ok(false)
+    }
+
+    fn has_lease(&self) -> Result<bool, Error> {
+        Ok(self.directory.jobs()?.leased.iter().any(|it| it.id == self.job.id))
+    }
+
+    /// Gives the order to whoever lacks it. Until then that one may have renewed the job's permit.
+    fn spread_order(&mut self) -> Result<(), Error> {
+        // The order may have run out, or have been lost with etcd's data. Another rerun's is as good.
+        let is_lost = self.directory.cancellation(self.job.id)?.is_none_or(|order| !order.grace.is_zero());
+        if is_lost {
+            self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
+            self.directory.cancel_job(self.job.id, self.order)?;
+        }
+        let mut lenders = self.directory.roster()?;
+        lenders.retain(|lender| !self.told.contains(&lender.member.id));
+        let answers = cluster::ask_all(lenders.iter().map(|lender| &lender.member), |lender| {
+            farside_lender::exchange_fate(
+                lender,
+                self.secret,
+                self.job.id,
+                Some(&self.order.by),
+                cluster::QUERY_TIMEOUT,
+            )
+            .map(|_| lender.id)
+        });
+        self.untold = answers.iter().filter(|answer| answer.is_err()).count();
+        if is_lost || self.untold < answers.len() {
+            self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
+        }
+        self.told.extend(answers.into_iter().flatten());
+        Ok(())
+    }
+}

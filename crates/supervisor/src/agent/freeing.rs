@@ -1,0 +1,195 @@
+//! How an agent tells the lenders that a heap has ended, or its whole job.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::TcpStream;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use farside_cluster::directory::Directory;
+use farside_wire::{JobId, LenderId, Member, Secret};
+
+use crate::os::notebook::{Key, Notebook};
+use farside_cluster::cluster::QUERY_TIMEOUT;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The longest that a lender which falls silent delays the next program. It delays no later one.
+const FREEING_TIME: Duration = Duration::from_secs(1);
+/// How long to go on trying to report an end. After that, the lenders' grace takes over.
+const REPORT_TIME: Duration = Duration::from_secs(3600);
+
+/// Tells the lenders of heaps that have ended. Any that does not answer is told later, even if its address refuses: a firewall may do that.
+#[derive(Clone)]
+pub struct Freer {
+    secret: Secret,
+    notebook: Notebook,
+    /// Each has one thread that works it off, unless it is empty.
+    backlogs: Arc<Mutex<BTreeMap<LenderId, Backlog>>>,
+    progress: Arc<Condvar>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    heaps: VecDeque<Arc<Ended>>,
+    /// If the latest call has failed: whether that was a refusal.
+    failure: Option<bool>,
+}
+
+impl Backlog {
+    fn is_worth_waiting_for(&self) -> bool {
+        self.failure.is_none() && self.heaps.front().is_some_and(|it| it.at.elapsed() < FREEING_TIME)
+    }
+}
+
+/// It is dropped when every lender has heard of it.
+struct Ended {
+    heap: JobId,
+    at: Instant,
+    notebook: Notebook,
+}
+
+impl Drop for Ended {
+    fn drop(&mut self) {
+        self.notebook.erase(Key::Unfreed(self.heap));
+    }
+}
+
+impl Freer {
+    pub fn new(secret: Secret, notebook: Notebook) -> Self {
+        Self { secret, notebook, backlogs: Arc::default(), progress: Arc::default() }
+    }
+
+    fn backlogs(&self) -> MutexGuard<'_, BTreeMap<LenderId, Backlog>> {
+        self.backlogs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Lenders hear of it from etcd. While that is down, they are told directly.
+    pub fn report_exit(&self, job: JobId, directory: &Directory, members: &[Member]) {
+        if directory.announce_exit(job).is_err() {
+            self.free_heap(job, members);
+            self.wait();
+            persist(members, || directory.announce_exit(job).is_ok());
+        }
+    }
+
+    /// Whether the latest call to a lender found its address vacant, or another's.
+    pub fn is_refused_by(&self, lender: LenderId) -> bool {
+        self.backlogs().get(&lender).is_some_and(|backlog| backlog.failure == Some(true))
+    }
+
+    /// Whether the latest call to a lender has failed, in any way.
+    pub fn has_missed(&self, lender: LenderId) -> bool {
+        self.backlogs().get(&lender).is_some_and(|backlog| backlog.failure.is_some())
+    }
+
+    /// It does not wait.
+    pub fn free_heap(&self, heap: JobId, members: &[Member]) {
+        self.notebook.write(Key::Unfreed(heap), &(), &[]);
+        let ended = Arc::new(Ended { heap, at: Instant::now(), notebook: self.notebook.clone() });
+        for member in members {
+            let mut backlogs = self.backlogs();
+            let heaps = &mut backlogs.entry(member.id).or_default().heaps;
+            heaps.push_back(Arc::clone(&ended));
+            if heaps.len() == 1 {
+                drop(backlogs);
+                let (member, freer) = (member.clone(), self.clone());
+                thread::spawn(move || freer.work_off(&member, heap));
+            }
+        }
+    }
+
+    /// Whether room is about to come free.
+    pub fn is_busy(&self) -> bool {
+        self.backlogs().values().any(Backlog::is_worth_waiting_for)
+    }
+
+    /// Waits a moment while it is.
+    pub fn wait(&self) {
+        let is_busy = |backlogs: &mut BTreeMap<_, _>| backlogs.values().any(Backlog::is_worth_waiting_for);
+        drop(self.progress.wait_timeout_while(self.backlogs(), FREEING_TIME, is_busy));
+    }
+
+    /// `heap` is the first of the lender's backlog.
+    fn work_off(&self, member: &Member, mut heap: JobId) {
+        let mut pause = Duration::ZERO;
+        loop {
+            thread::sleep(pause);
+            let answer = farside_lender::reclaim(member, &self.secret, heap, QUERY_TIMEOUT);
+            let mut backlogs = self.backlogs();
+            let backlog = backlogs.entry(member.id).or_default();
+            backlog.failure = answer.as_ref().err().map(is_refusal);
+            backlog.heaps.pop_front_if(|_| answer.is_ok());
+            self.progress.notify_all();
+            let Some(next) = backlog.heaps.front() else { return };
+            (heap, pause) = (next.heap, if answer.is_ok() { Duration::ZERO } else { longer(pause) });
+        }
+    }
+}
+
+fn longer(pause: Duration) -> Duration {
+    (2 * pause).clamp(RETRY_PAUSE, Duration::from_secs(2))
+}
+
+/// Whether a lender's address seems to be vacant, or to have another lender.
+fn is_refusal(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::AddrInUse)
+}
+
+/// Repeats a report until it is taken. It outwaits an outage, unless every lender refuses, as when the cluster has been shut down. If any lives after all, its grace takes over.
+fn persist(members: &[Member], report: impl Fn() -> bool) {
+    let (deadline, mut pause) = (Instant::now() + REPORT_TIME, RETRY_PAUSE);
+    // Silence shows nothing: this machine may be the one that is cut off.
+    let may_live = |member: &Member| {
+        !TcpStream::connect_timeout(&member.address, QUERY_TIMEOUT).is_err_and(|error| is_refusal(&error))
+    };
+    while !report() && Instant::now() < deadline && members.iter().any(may_live) {
+        thread::sleep(pause);
+        pause = longer(pause);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    #[test]
+    fn a_lender_whose_address_has_refused_is_called_again() {
+        let vacant = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        vacant.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        let address = vacant.local_addr().unwrap().as_socket().unwrap();
+        let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Notebook::default());
+        freer.free_heap(JobId(1), &[member]);
+        while !freer.is_refused_by(LenderId(1)) {
+            thread::sleep(RETRY_PAUSE);
+        }
+        vacant.listen(1).unwrap();
+        vacant.set_read_timeout(Some(Duration::from_secs(600))).unwrap();
+        vacant.accept().unwrap();
+    }
+
+    #[test]
+    fn a_silent_lender_is_waited_for_only_once() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = silent.local_addr().unwrap();
+        let members = [Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false }];
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Notebook::default());
+        freer.free_heap(JobId(1), &members);
+        freer.wait();
+        freer.free_heap(JobId(2), &members);
+        assert!(!freer.is_busy());
+    }
+
+    #[test]
+    fn a_report_is_repeated_while_the_network_is_unreachable() {
+        // The kernel has no route for TCP to a multicast address.
+        let address = SocketAddr::from(([224, 0, 0, 1], 7400));
+        let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
+        let tries = Cell::new(0);
+        persist(&[member], || tries.replace(tries.get() + 1) == 2);
+        assert_eq!(tries.get(), 3);
+    }
+}

@@ -1,0 +1,549 @@
+//! A job's agent: the process that speaks to the directory for it.
+//!
+//! It is the gatekeeper's child, in another session than the job's, and holds none of the job's descriptors but its standard error. So it renews the lease while
+//! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](crate::gatekeeper::succession).
+
+pub mod budget;
+pub(crate) mod cancellation;
+pub(crate) mod cores;
+pub(crate) mod fencing;
+pub(crate) mod freeing;
+pub mod guardian;
+pub(crate) mod monitoring;
+pub(crate) mod permit;
+pub(crate) mod reach;
+pub(crate) mod replacing;
+pub(crate) mod standstill;
+pub(crate) mod tree;
+pub(crate) mod watch;
+
+use std::collections::BTreeMap;
+use std::net::{Shutdown, SocketAddr, TcpListener};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use farside_cluster::directory::{Cluster, Directory, EndedJob, JobRecord};
+use farside_launch::{Door, Link, Settings};
+use farside_shelter::passing;
+use farside_wire::{JobId, LenderId, Member};
+use rustix::event::{PollFd, PollFlags};
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
+use serde::{Deserialize, Serialize};
+
+use self::budget::Budget;
+use self::cores::Cores;
+use self::freeing::Freer;
+use self::monitoring::Port;
+use self::permit::Permit;
+use self::replacing::Vigil;
+use self::standstill::Standstill;
+use self::tree::{Audience, Locals, Tree};
+use self::watch::Watch;
+use crate::os::mark::Mark;
+use crate::os::notebook::{Key, Notebook, Pages};
+use crate::os::processes::{await_any, handle_of, has_ended, resume_on_news};
+use farside_cluster::admission::listing::Listing;
+use farside_cluster::admission::{self, Turn, Waiter};
+
+use farside_cluster::bridge::Bridge;
+use farside_cluster::transient::{is_transient, transient};
+use farside_cluster::values::show_size;
+use farside_cluster::{cluster, host, roll_call};
+
+/// What `farside run` asks of the agent. It goes over a socket, so the secret is on no command line.
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    /// How to reach etcd.
+    pub cluster: Cluster,
+    /// The agent fills in the members.
+    pub settings: Settings,
+    /// The job's first entry in the directory.
+    pub record: JobRecord,
+    /// The value of `--metrics`.
+    pub metrics: Option<SocketAddr>,
+    /// The value of `--reserve-timeout`.
+    pub reserve_timeout: Option<Duration>,
+    /// The value of `--max-thrashing`.
+    pub max_thrashing: Option<Duration>,
+    /// The budget is what the machine can spare once the jobs that this one replaces have ended.
+    pub is_budget_pending: bool,
+    /// Whether another agent is started if this one dies.
+    pub is_agent_replaced: bool,
+    /// The reruns that came before this job, and so do not end it. The agent fills them in.
+    pub earlier_reruns: Vec<JobId>,
+}
+
+/// The agent's answers.
+#[derive(Serialize, Deserialize)]
+enum Verdict {
+    /// A line for the user. Another answer follows.
+    Waiting(String),
+    Admitted,
+    Refused {
+        reason: String,
+        is_transient: bool,
+    },
+}
+
+/// The files that come with a request.
+pub struct Files {
+    /// The memory that the job's processes share.
+    pub commons: OwnedFd,
+    /// The agent's end of the first process's socket.
+    pub socket: OwnedFd,
+    /// Where children call.
+    pub door: Option<OwnedFd>,
+}
+
+impl Request {
+    /// What the first agent starts from. The caller is to become the job.
+    pub fn into_pages(self, Files { commons, socket, door }: Files) -> Result<Pages> {
+        let (process, mut pages) =
+            (handle_of(self.record.pid).context("cannot watch the job's process")?, Pages::default());
+        pages.insert(Key::Request, &self, [commons, socket, process].into_iter().chain(door).collect())?;
+        Ok(pages)
+    }
+}
+
+/// What the agent gets beyond `--reserve-timeout` to finish its last try, which may be its first.
+const LAST_TRY_TIME: Duration = Duration::from_secs(5);
+
+/// Waits until the agent at the other end of `link` has admitted the job. The `timeout` holds whatever that is waiting for.
+pub fn await_admission(link: &Link, timeout: Option<Duration>) -> Result<()> {
+    let ended = |error| transient(format!("the job's agent ended unexpectedly: {error}"));
+    // If this fails, the refusal can still be read.
+    let _ = passing::send(link, io::stderr());
+    let began = Instant::now();
+    loop {
+        let rest = timeout.map(|timeout| timeout.saturating_add(LAST_TRY_TIME).saturating_sub(began.elapsed()));
+        if !await_any(&mut [PollFd::new(link, PollFlags::IN)], rest) {
+            return Err(transient(
+                "--reserve-timeout has passed in a wait for lenders or for etcd. See `farside doctor`".to_owned(),
+            ));
+        }
+        match link.receive().map_err(ended)? {
+            Verdict::Waiting(line) => eprintln!("farside: {line}"),
+            Verdict::Admitted => return Ok(()),
+            Verdict::Refused { reason, is_transient: true } => return Err(transient(reason)),
+            Verdict::Refused { reason, .. } => bail!(reason),
+        }
+    }
+}
+
+/// The agent's whole life. Its standard input is the socket to its parent.
+pub fn serve() -> Result<()> {
+    let parent = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut pages = Pages::receive(&parent).unwrap_or_default();
+    let (request, mut files) = pages.take(Key::Request).context("an agent is started only by `farside run`")?;
+    let is_successor = pages.has(Key::Admission);
+    let mut agent = Agent::new(pages.read(Key::Admission).unwrap_or(request), &pages, Notebook::new(parent))?;
+    // The files are closed at the job's end.
+    if let (Some(commons), Some(socket), Some(process)) = (files.next(), files.next(), files.next()) {
+        let (link, process) = (Link::from(socket), Arc::new(process));
+        resume_on_news(&link);
+        let was_admitted = is_successor && !agent.request.record.is_waiting;
+        match agent.prepare(&link, &process, (commons, files.next()), &mut pages, is_successor) {
+            Ok((tree, listing)) => agent.serve(tree, &listing, &link),
+            Err(error) if was_admitted => return Err(error),
+            Err(error) => {
+                let _ =
+                    link.send(&Verdict::Refused { reason: format!("{error:#}"), is_transient: is_transient(&error) });
+                agent.finish_withdrawal();
+            }
+        }
+    } else {
+        agent.notebook.write(Key::Serving, &(), &[]);
+        agent.report_end(pages.read(Key::Ended).flatten());
+    }
+    agent.notebook.write(Key::Done, &(), &[]);
+    // Threads still watch the directory, so that must not be dropped.
+    std::process::exit(0)
+}
+
+/// A file's device and inode.
+fn identity(file: &OwnedFd) -> Option<(u64, u64)> {
+    rustix::fs::fstat(file).ok().map(|it| (it.st_dev, it.st_ino))
+}
+
+struct Agent {
+    request: Request,
+    directory: Arc<Directory>,
+    notebook: Notebook,
+    watch: Watch,
+    audience: Audience,
+    freer: Freer,
+    permit: Arc<Permit>,
+    has_begun: Arc<AtomicBool>,
+    metrics: Option<Port>,
+    /// Where the job shows that it lives.
+    port: Option<TcpListener>,
+    /// What each lender has agreed to hold, if this agent has asked them.
+    held: BTreeMap<LenderId, u64>,
+    /// The end of `--reserve-timeout`.
+    deadline: Option<Instant>,
+    /// This agent has admitted the job to the lists, and has not withdrawn it.
+    is_listed: bool,
+}
+
+impl Agent {
+    fn new(request: Request, pages: &Pages, notebook: Notebook) -> Result<Self> {
+        let (audience, secret) = (Audience::new(pages, notebook.clone()), &request.settings.secret);
+        let (everyone, hearer, keeps_lines) =
+            (audience.clone(), audience.clone(), request.settings.stats_path.is_some());
+        let watch = Watch::new(
+            request.max_thrashing,
+            keeps_lines,
+            move |event| everyone.tell_all(event),
+            move |seat, it| hearer.set_outlook(seat, it),
+        );
+        watch.keep_figures(pages, notebook.clone());
+        let age = Duration::from_secs(host::unix_seconds().saturating_sub(request.record.submitted_at));
+        let waited = if pages.has(Key::Admission) { age } else { Duration::ZERO };
+        Ok(Self {
+            directory: Arc::new(Directory::new(request.cluster.clone(), secret.clone())?),
+            freer: Freer::new(secret.clone(), notebook.clone()),
+            permit: Permit::new(request.record.id, secret.clone(), audience.clone()),
+            has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
+            metrics: None,
+            port: None,
+            held: BTreeMap::new(),
+            deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout.saturating_sub(waited)),
+            is_listed: false,
+            request,
+            notebook,
+            watch,
+            audience,
+        })
+    }
+
+    /// Admits the job, or takes it over.
+    fn prepare(
+        &mut self,
+        link: &Link,
+        process: &Arc<OwnedFd>,
+        (commons, door): (OwnedFd, Option<OwnedFd>),
+        pages: &mut Pages,
+        is_successor: bool,
+    ) -> Result<(Tree, Listing)> {
+        let JobRecord { id, pid, .. } = self.request.record;
+        self.audience.add_process(pid, Arc::clone(process));
+        let locals = Locals::new(self.audience.clone(), Mark::of(id), pages, self.notebook.clone());
+        let (listing, replaced) = if is_successor {
+            // The gatekeeper keeps no copy of that, lest a reader wait for its end while the gatekeeper is stopped.
+            self.audience.set_standard_error(
+                pidfd_getfd(process, 2, PidfdGetfdFlags::empty())
+                    .ok()
+                    .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
+            );
+            (self.take_over(pages), Vec::new())
+        } else {
+            let standard_error = passing::receive(link)?;
+            self.notebook.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
+            self.audience.set_standard_error(standard_error);
+            locals.leave_out_the_callers();
+            self.directory.set_deadline(self.deadline);
+            self.admit(link, process).inspect_err(|_| self.withdraw())?
+        };
+        let (Request { record, earlier_reruns, .. }, directory, permit) =
+            (&self.request, &self.directory, &self.permit);
+        let mut vigil = Vigil::new(
+            listing.clone(),
+            Arc::clone(directory),
+            Arc::clone(permit),
+            earlier_reruns.clone(),
+            is_successor,
+        );
+        let cancelled = cancellation::obey(
+            Arc::clone(directory),
+            record,
+            self.audience.clone(),
+            Arc::clone(&locals),
+            Arc::clone(permit),
+        );
+        let has_replaced =
+            if is_successor { Ok(()) } else { self.replace(&replaced, &listing, link, process, &mut vigil) };
+        let tree = has_replaced.and_then(|()| {
+            self.await_reservation(&listing, link, process, &mut vigil, &cancelled)?;
+            let settings = self.request.settings.clone();
+            let door =
+                door.zip(settings.invitation.clone()).map(|(it, invitation)| Door { listener: it.into(), invitation });
+            let parts = (
+                self.audience.clone(),
+                Arc::clone(&locals),
+                self.watch.clone(),
+                self.freer.clone(),
+                self.notebook.clone(),
+            );
+            Tree::new(settings, (pid, Arc::clone(process)), commons, door, parts)
+        });
+        let mut tree = tree.inspect_err(|_| {
+            listing.lock().end();
+            self.withdraw();
+        })?;
+        self.directory.set_deadline(None);
+        tree.take_over(pages);
+        vigil.keep(tree.commons());
+        Arc::clone(&self.permit).renew_at_lenders();
+        let standstill = Standstill {
+            permit: Arc::clone(&self.permit),
+            commons: tree.commons(),
+            first_pid: pid,
+            unreachable_timeout: self.request.settings.unreachable_timeout,
+            cancelled,
+            locals,
+            audience: self.audience.clone(),
+            watch: self.watch.clone(),
+            notebook: self.notebook.clone(),
+        };
+        standstill.enforce(pages.read(Key::Standstill));
+        if is_successor {
+            self.audience.say("this job's agent has ended, and another has taken its place".to_owned());
+        }
+        self.notebook.write(Key::Admission, &self.request, &[]);
+        self.notebook.write(Key::Serving, &(), &[]);
+        Ok((tree, listing))
+    }
+
+    /// Tries briefly to take a refused job off the lists, so that a retry does not find it there.
+    fn withdraw(&mut self) {
+        self.close_ports();
+        self.directory.set_deadline(Some(Instant::now()));
+        self.is_listed = self.is_listed && self.directory.announce_exit(self.request.record.id).is_err();
+    }
+
+    /// The next job may want the one for metrics, and a rerun waits for the other to close, while this agent still waits for etcd.
+    fn close_ports(&mut self) {
+        self.metrics = None;
+        if let Some(port) = self.port.take() {
+            // This also reaches the copies that the bridge and the gatekeeper have.
+            let _ = socket2::SockRef::from(&port).shutdown(Shutdown::Read);
+        }
+    }
+
+    /// Does the rest of a withdrawal, once nobody waits for it.
+    fn finish_withdrawal(&self) {
+        self.audience.set_standard_error(None);
+        self.directory.set_deadline(None);
+        if self.is_listed {
+            self.report_exit();
+        }
+    }
+
+    /// Checks the cluster, and takes out the job's lease. Also returns the jobs that it is to replace.
+    fn admit(&mut self, link: &Link, process: &OwnedFd) -> Result<(Listing, Vec<JobRecord>)> {
+        self.open_metrics(self.request.record.replaces.is_some())?;
+        let members = self.directory.members().map_err(cluster::with_cure)?;
+        reach::check(&members, &self.request.settings.secret)?;
+        self.audience.set_members(members.clone());
+        self.listen(&members, None);
+        let (Request { record, settings, earlier_reruns, .. }, directory) = (&mut self.request, &*self.directory);
+        admission::check(record, directory)?;
+
+        let say = |line| _ = link.send(&Verdict::Waiting(line));
+        if record.replaces.is_some() {
+            replacing::await_entries(&members, directory, &settings.secret, process, say)?;
+        }
+        let mut replaced = replacing::find(record, directory, say).map_err(cluster::with_cure)?;
+        let listing = Listing::new(directory.register_job(record).map_err(cluster::with_cure)?);
+        self.is_listed = true;
+        *earlier_reruns = replacing::earlier_reruns(record, directory).map_err(cluster::with_cure)?;
+        replacing::add_rivals(&mut replaced, record, directory).map_err(cluster::with_cure)?;
+        Ok((listing, replaced))
+    }
+
+    /// Ends the `replaced` jobs, and takes what they had. It comes after the admission, or the next in the queue would get their memory.
+    fn replace(
+        &mut self,
+        replaced: &[JobRecord],
+        listing: &Listing,
+        link: &Link,
+        process: &OwnedFd,
+        vigil: &mut Vigil,
+    ) -> Result<()> {
+        // A rerun that has been given up must not end its own retry.
+        ensure!(!has_ended(process, Some(Duration::ZERO)), replacing::GONE);
+        let (Request { record, settings, is_budget_pending, .. }, deadline) = (&mut self.request, self.deadline);
+        let say = |line| _ = link.send(&Verdict::Waiting(line));
+        let pause = |time| {
+            ensure!(!has_ended(process, Some(time)), replacing::GONE);
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline + fencing::ENDING_TIME) {
+                return Err(transient(
+                    "--reserve-timeout has passed in a wait for the job that this one replaces".to_owned(),
+                ));
+            }
+            vigil.check()
+        };
+        replacing::fence(replaced, record, (&self.directory, &settings.secret), pause, say)?;
+        for old in replaced {
+            self.freer.free_heap(old.id, &self.audience.members());
+        }
+        self.freer.wait();
+        if *is_budget_pending {
+            let bytes = Budget::Auto.bytes()?;
+            (settings.local_memory_bytes, record.local_memory_bytes) = (bytes, bytes);
+            listing.edit(|record| record.local_memory_bytes = bytes);
+        }
+        if self.metrics.as_ref().is_some_and(|port| port.is_awaited) {
+            say("the port of --metrics was in use. This job takes it as soon as it is free".to_owned());
+        }
+        Ok(())
+    }
+
+    /// A successor's part in place of that. It waits for nobody, as the job may be running.
+    fn take_over(&mut self, pages: &mut Pages) -> Listing {
+        // The address was good once, and the job matters more than its metrics.
+        let _ = self.open_metrics(true);
+        self.listen(&self.audience.members(), pages.take(Key::Port).and_then(|((), mut files)| files.next()));
+        let listing = Listing::new(self.directory.resume_job(&self.request.record));
+        self.is_listed = self.request.record.is_waiting;
+        if !self.request.record.is_waiting {
+            self.note_program(&listing);
+        }
+        listing
+    }
+
+    fn open_metrics(&mut self, may_wait: bool) -> Result<()> {
+        let open = |address| Port::open(address, may_wait, &self.request.record, &self.watch, &self.has_begun);
+        self.metrics = self.request.metrics.map(open).transpose()?;
+        Ok(())
+    }
+
+    /// A job that may not listen runs all the same.
+    fn listen(&mut self, members: &[Member], inherited: Option<OwnedFd>) {
+        let listed = self.audience.clone();
+        let bridge = Bridge {
+            job: self.request.record.id,
+            secret: self.request.settings.secret.clone(),
+            members: Arc::new(move || listed.members()),
+        };
+        let open = || members.iter().find_map(|it| roll_call::listen(it.address).ok());
+        let Some(port) = inherited.map(TcpListener::from).or_else(open) else { return };
+        self.notebook.write(Key::Port, &(), &[port.as_fd()]);
+        self.port = port.try_clone().ok();
+        self.request.record.agent_address = port.local_addr().ok().filter(|_| bridge.serve(port).is_ok());
+    }
+
+    fn await_reservation(
+        &mut self,
+        listing: &Listing,
+        link: &Link,
+        process: &OwnedFd,
+        vigil: &mut Vigil,
+        cancelled: &cancellation::Reason,
+    ) -> Result<()> {
+        if self.request.record.is_waiting {
+            self.directory.set_deadline(self.deadline);
+            self.notebook.write(Key::Admission, &self.request, &[]);
+            self.notebook.write(Key::Serving, &(), &[]);
+        }
+        let (size, mut last_reason) = (show_size(self.request.record.reserved_bytes), None);
+        let mut waiter = Waiter::new(self.request.settings.unreachable_timeout);
+        while self.request.record.is_waiting {
+            let place = listing.record().place;
+            if std::mem::replace(&mut self.request.record.place, place) != place {
+                self.notebook.write(Key::Admission, &self.request, &[]);
+            }
+            let Request { record, settings, .. } = &mut self.request;
+            vigil.check()?;
+            if let Some(reason) = cancelled.get() {
+                bail!("{reason}");
+            }
+            let turn = match vigil.is_in_doubt() {
+                true => Turn::Wait(admission::SILENCE.to_owned()),
+                false => waiter.try_reserve(listing, &self.directory, &settings.secret)?,
+            };
+            match turn {
+                Turn::Granted { limit_bytes, held } => {
+                    // It may have been suspended during the try.
+                    vigil.check()?;
+                    (settings.far_limit_bytes, self.held) = (limit_bytes, held);
+                    listing.edit(|record| record.is_waiting = false);
+                    *record = listing.record();
+                }
+                Turn::Wait(reason) if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) => {
+                    return Err(transient(format!(
+                        "--reserve-timeout has passed without {size} of far memory: {reason}"
+                    )));
+                }
+                Turn::Wait(reason) => {
+                    if last_reason.as_ref() != Some(&reason) {
+                        link.send(&Verdict::Waiting(format!("waiting for {size} of far memory: {reason}")))?;
+                    }
+                    last_reason = Some(reason);
+                    ensure!(!has_ended(process, Some(admission::RETRY_INTERVAL)), replacing::GONE);
+                }
+            }
+        }
+        if last_reason.is_some() {
+            link.send(&Verdict::Waiting(format!("{size} of far memory is reserved; starting")))?;
+            // Lenders may have come and gone meanwhile.
+            self.directory.members().into_iter().for_each(|members| self.audience.set_members(members));
+        }
+        Ok(())
+    }
+
+    /// Returns when the job has ended, and that has been reported.
+    fn serve(&mut self, mut tree: Tree, listing: &Listing, link: &Link) {
+        let mut cores = Cores::new(self.request.record.pid);
+        // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
+        if !self.has_begun.load(Ordering::Relaxed) {
+            let _ = link.send(&Verdict::Admitted);
+        }
+        listing.publish_activity(tree.commons(), self.watch.scraper());
+        let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
+        thread::spawn(move || {
+            loop {
+                audience.set_members(members.next_change());
+            }
+        });
+        if self.request.record.reserved_bytes > 0 {
+            let (Request { record, settings, .. }, audience) = (&self.request, self.audience.clone());
+            let (held, directory) = (std::mem::take(&mut self.held), Arc::clone(&self.directory));
+            admission::upkeep::keep(record.clone(), held, directory, settings.secret.clone(), move || {
+                audience.listed()
+            });
+        }
+        let printing = tree.serve_first(link, |has_called| {
+            cores.follow_job();
+            if has_called && self.has_begun.swap(true, Ordering::Relaxed) {
+                self.note_program(listing);
+            }
+        });
+        // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
+        let mending = thread::spawn(move || cores.mend());
+        let status = tree.serve_the_rest();
+        // A job whose program has never started is no part of the history.
+        let entry = self
+            .has_begun
+            .load(Ordering::Relaxed)
+            .then(|| self.watch.outcome().of(&self.request.record, status, host::unix_seconds()));
+        self.notebook.write(Key::Ended, &entry, &[]);
+        self.permit.surrender();
+        self.close_ports();
+        listing.lock().end();
+        self.report_end(entry);
+        let _ = (mending.join(), printing.map(|printing| printing.recv()));
+    }
+
+    fn note_program(&self, listing: &Listing) {
+        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.record.pid)) {
+            listing.edit(|record| record.program = path.file_name().unwrap_or_default().to_string_lossy().into());
+        }
+    }
+
+    fn report_end(&self, entry: Option<EndedJob>) {
+        self.report_exit();
+        if let Some(entry) = entry {
+            // Nobody could be told of a failure.
+            let _ = self.directory.remember(&entry);
+        }
+    }
+
+    fn report_exit(&self) {
+        self.freer.report_exit(self.request.record.id, &self.directory, &self.audience.members());
+    }
+}

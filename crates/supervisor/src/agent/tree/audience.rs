@@ -1,0 +1,171 @@
+//! How the agent's threads reach the job's processes, with news and with signals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::Duration;
+
+use farside_cluster::directory::Cancellation;
+use farside_launch::{Event, Link};
+use farside_wire::{Member, Outlook, Whole, can_repair_any_loss};
+use rustix::process::{Signal, pidfd_send_signal};
+
+use crate::agent::freeing::Freer;
+use crate::os::notebook::{Key, Notebook, Pages};
+
+#[derive(Clone)]
+pub struct Audience(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    notebook: Notebook,
+    /// The order that is being obeyed, and when to kill, by the monotonic clock.
+    cancellation: Option<(Cancellation, Duration)>,
+    /// That of the first process, while it lives.
+    standard_error: Option<Arc<File>>,
+    members: Vec<Member>,
+    /// Those that etcd no longer lists. They may only be cut off from it, and a running program goes on using them.
+    unlisted: Vec<Member>,
+    /// That of the foremost program, which hears of lenders even while etcd is out of reach.
+    outlook: Outlook,
+    /// The programs that use the lenders, by seat.
+    listeners: BTreeMap<usize, mpsc::Sender<Event>>,
+    /// All that have a seat, by process id.
+    processes: BTreeMap<u32, Arc<OwnedFd>>,
+}
+
+impl State {
+    fn likely_members(&self, freer: &Freer) -> Vec<Member> {
+        let has_enough = can_repair_any_loss(self.members.iter().filter(|it| !it.draining).map(|it| it.host.as_str()));
+        let is_away = |it: &Member| if has_enough { freer.has_missed(it.id) } else { freer.is_refused_by(it.id) };
+        let unlisted = self.unlisted.iter().filter(|it| !is_away(it));
+        let known = Vec::from_iter(self.members.iter().chain(unlisted));
+        let addresses = BTreeSet::from_iter(known.iter().map(|it| it.address));
+        let heard = self.outlook.lenders.iter().filter(|it| !addresses.contains(&it.address));
+        known.into_iter().chain(heard).cloned().collect()
+    }
+
+    fn note_members(&self) {
+        self.notebook.write(Key::Members, &(&self.members, &self.unlisted, &self.outlook), &[]);
+    }
+}
+
+impl Audience {
+    pub fn new(pages: &Pages, notebook: Notebook) -> Self {
+        let (members, unlisted, outlook) = pages.read(Key::Members).unwrap_or_default();
+        Self(Arc::new(Mutex::new(State {
+            notebook,
+            members,
+            unlisted,
+            outlook,
+            cancellation: pages.read(Key::Cancellation),
+            ..State::default()
+        })))
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set_members(&self, members: Vec<Member>) {
+        let state = &mut *self.state();
+        state.listeners.values().for_each(|listener| _ = listener.send(Event::Members(members.clone())));
+        state.unlisted.extend(std::mem::replace(&mut state.members, members));
+        state.unlisted.retain(|old| state.members.iter().all(|new| new.address != old.address));
+        state.note_members();
+    }
+
+    /// Only the foremost program is believed, since a child may have given up its rights.
+    pub fn set_outlook(&self, seat: usize, outlook: Outlook) {
+        let mut state = self.state();
+        if state.listeners.keys().all(|&other| other >= seat) && !outlook.lenders.is_empty() {
+            state.outlook = outlook;
+            state.note_members();
+        }
+    }
+
+    /// What the job is due.
+    pub(super) fn whole(&self) -> Whole {
+        self.state().outlook.whole.clone()
+    }
+
+    pub fn listed(&self) -> Vec<Member> {
+        self.state().members.clone()
+    }
+
+    /// Every lender that a program may be using.
+    pub fn members(&self) -> Vec<Member> {
+        let state = self.state();
+        let (all, mut seen) =
+            (state.members.iter().chain(&state.unlisted).chain(&state.outlook.lenders), BTreeSet::new());
+        all.filter(|it| seen.insert(it.id)).cloned().collect()
+    }
+
+    /// The same for a new program, less those that are unlisted and refuse for now, or are silent and not needed.
+    pub(super) fn likely_members(&self, freer: &Freer) -> Vec<Member> {
+        self.state().likely_members(freer)
+    }
+
+    /// A stopped program reads nothing, so each has a thread to write to it. It hears of the members and of its due, unless they are as `known`.
+    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &(Vec<Member>, Whole), freer: &Freer) {
+        let ((listener, events), mut state) = (mpsc::channel(), self.state());
+        std::thread::spawn(move || events.iter().try_for_each(|event| link.send(&event)));
+        let members = state.likely_members(freer);
+        if (&members, &state.outlook.whole) != (&known.0, &known.1) {
+            let _ = listener.send(Event::Members(members));
+            let _ = listener.send(Event::Whole(state.outlook.whole.clone()));
+        }
+        state.listeners.insert(seat, listener);
+    }
+
+    pub fn add_process(&self, pid: u32, process: Arc<OwnedFd>) {
+        self.state().processes.insert(pid, process);
+    }
+
+    /// Forgets a program, and its process too if that is named.
+    pub(super) fn remove(&self, seat: usize, pid: Option<u32>) {
+        let mut state = self.state();
+        state.listeners.remove(&seat);
+        pid.map(|pid| state.processes.remove(&pid));
+    }
+
+    pub(super) fn pids(&self) -> Vec<u32> {
+        self.state().processes.keys().copied().collect()
+    }
+
+    pub fn note_cancellation(&self, order: Cancellation, kill_at: Duration) {
+        let state = &mut *self.state();
+        state.notebook.write(Key::Cancellation, state.cancellation.insert((order, kill_at)), &[]);
+    }
+
+    pub fn cancellation(&self) -> Option<(Cancellation, Duration)> {
+        self.state().cancellation.clone()
+    }
+
+    pub fn tell_all(&self, event: &Event) {
+        self.state().listeners.values().for_each(|listener| _ = listener.send(event.clone()));
+    }
+
+    /// Has the foremost program write a line to its standard error.
+    pub fn say(&self, line: String) {
+        let _ = self.state().listeners.values().next().map(|listener| listener.send(Event::Notice(line)));
+    }
+
+    pub fn set_standard_error(&self, file: Option<OwnedFd>) {
+        self.state().standard_error = file.map(|file| Arc::new(file.into()));
+    }
+
+    /// Writes to the first process's standard error, whatever that process is doing. The channel closes when that is done.
+    pub fn print(&self, text: String) -> Option<mpsc::Receiver<()>> {
+        let (mut file, (done, is_done)) = (self.state().standard_error.clone()?, mpsc::channel());
+        std::thread::spawn(move || drop((file.write_all(text.as_bytes()), done)));
+        Some(is_done)
+    }
+
+    /// Does nothing if that process has ended.
+    pub fn signal(&self, pid: u32, signal: Signal) {
+        self.state().processes.get(&pid).map(|process| pidfd_send_signal(process, signal));
+    }
+}

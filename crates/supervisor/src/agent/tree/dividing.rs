@@ -1,0 +1,136 @@
+//! Moves the budget among the job's processes. Evicting takes time, so a child waits for its room: before it starts, and before it grows.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use farside_governor::processes::{Claim, divide};
+use farside_launch::Seat;
+use farside_launch::memory::process_bytes;
+
+use super::{Program, Tree};
+use crate::agent::watch::stopping::is_stopped;
+
+/// A process counts as busy for this long after it has started, or has used far memory.
+const BUSY_TIME: Duration = Duration::from_secs(1);
+/// What a child may take without asking: its first 8 MiB of heap, the runtime, and some code.
+const START_BYTES: u64 = 24 << 20;
+/// The code of the runtime and the C library, of which all processes map the same pages. journal/bugs/short-commands-halve-a-jobs-budget.md
+/// has the measurement.
+const COMMON_CODE_BYTES: u64 = 6 << 20;
+/// A process that is over its share after this many idle measures cannot evict. That is a second, if it is never kept from the cores.
+const MAX_IDLE_MEASURES: u64 = 200;
+/// The longest wait for any other. It may be frozen, or its evictions may wait for absent lenders.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A wait for processes to come within their shares. One that was in vain is kept until they all have, so it is not repeated.
+pub(super) struct RoomWait {
+    began: Instant,
+    /// By process id, the count of its idle measures when it was first found over its share.
+    first_measures: BTreeMap<u32, u64>,
+}
+
+impl RoomWait {
+    fn begin() -> Self {
+        Self { began: Instant::now(), first_measures: BTreeMap::new() }
+    }
+
+    /// Whether a process that is over its share may yet make room.
+    fn has_hope_for(&mut self, program: &Program) -> bool {
+        let measures = program.seat.idle_measures.load(SeqCst);
+        let first = *self.first_measures.entry(program.pid).or_insert(measures);
+        let could_fit = program.seat.fixed_bytes.load(SeqCst) < program.seat.share_bytes.load(SeqCst);
+        could_fit && measures.saturating_sub(first) < MAX_IDLE_MEASURES && self.began.elapsed() < ROOM_TIMEOUT
+    }
+}
+
+impl Program {
+    fn is_over_its_share(&self) -> bool {
+        let share_bytes = self.seat.share_bytes.load(SeqCst);
+        // Its own measure is old if its threads have been kept from the cores.
+        let resident_bytes = || {
+            let bytes = process_bytes(self.pid, "status", "VmRSS:").unwrap_or(0);
+            bytes.saturating_sub(self.seat.inherited_bytes.load(SeqCst))
+        };
+        share_bytes > 0 && self.seat.local_bytes.load(SeqCst).max(resident_bytes()) > share_bytes
+    }
+}
+
+impl Tree {
+    /// Whether a child waits for room: to start, or for its first share.
+    pub(super) fn is_room_awaited(&self) -> bool {
+        !self.joiners.is_empty()
+            || self.programs.values().any(|it| it.first_members.is_none() && it.seat.share_bytes.load(SeqCst) == 0)
+    }
+
+    /// Sets the shares, and says whether the children that wait to start may do so.
+    pub(super) fn divide_budget(&mut self) -> bool {
+        let has_starts = self.settings.has_far_children && !self.joiners.is_empty();
+        let spare_bytes = if has_starts { START_BYTES } else { 0 };
+        if self.settings.has_far_children && self.is_room_awaited() {
+            self.set_shares(spare_bytes, false);
+            if self.is_room_being_made() {
+                return false;
+            }
+        }
+        self.set_shares(spare_bytes, true);
+        true
+    }
+
+    /// Whether any process is over its share, and may yet come within it. A stopped one will not.
+    fn is_room_being_made(&mut self) -> bool {
+        let is_holder = |it: &&Program| it.is_over_its_share() && !it.has_ended() && !is_stopped(it.pid);
+        let holders: Vec<_> = self.programs.values().filter(is_holder).collect();
+        if holders.is_empty() {
+            self.room_wait = None;
+            return false;
+        }
+        let wait = self.room_wait.get_or_insert_with(RoomWait::begin);
+        holders.into_iter().filter(|holder| wait.has_hope_for(holder)).count() > 0
+    }
+
+    /// Leaves `spare_bytes` to nobody. A process that has no share yet waits for one, and gets it only if it `may_grow`.
+    fn set_shares(&mut self, mut spare_bytes: u64, may_grow: bool) {
+        let mut others_bytes = if self.settings.has_far_children { self.locals.bytes() } else { 0 };
+        let (mut local_bytes, mut far, mut claims) =
+            (others_bytes.min(self.locals.further_bytes()), Vec::new(), Vec::new());
+        // What the small children are not charged, as the others have it too.
+        let mut common_bytes = 0;
+        for Program { seat, activity, first_members, .. } in self.programs.values_mut() {
+            let Seat { share_bytes, fixed_bytes, cached_bytes, heap_bytes, activity: count, local_bytes: size, .. } =
+                seat;
+            let [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size] =
+                [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size].map(|figure| figure.load(SeqCst));
+            local_bytes += size;
+            if activity.0 != count || share_bytes == 0 && seat.is_far.load(SeqCst) {
+                *activity = (count, Instant::now());
+            }
+            let is_busy = activity.1.elapsed() < BUSY_TIME;
+            if first_members.is_some() {
+                let own_bytes = size.saturating_sub(seat.file_bytes.load(SeqCst).min(COMMON_CODE_BYTES));
+                others_bytes += own_bytes;
+                common_bytes += size - own_bytes;
+                // Most children stay tiny, so they have one such allowance between them.
+                spare_bytes = spare_bytes.max(if is_busy { START_BYTES.saturating_sub(size) } else { 0 });
+            } else {
+                let is_starved = seat.is_starved.load(SeqCst);
+                claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy, is_starved });
+                far.push(*seat);
+            }
+        }
+        let sharing = self.census.sharing();
+        others_bytes += sharing.inherited_bytes;
+        let repeated_bytes = sharing.repeated_bytes.saturating_sub(common_bytes);
+        let shares = divide(self.settings.local_memory_bytes, others_bytes + spare_bytes, repeated_bytes, &claims);
+        far.iter()
+            .zip(shares)
+            .filter(|(seat, _)| may_grow || seat.share_bytes.load(SeqCst) > 0)
+            .for_each(|(seat, bytes)| seat.share_bytes.store(bytes, SeqCst));
+        if self.programs.len() > 1 || others_bytes > 0 {
+            let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
+            let local_bytes =
+                local_bytes.saturating_sub(sharing.repeated_bytes.saturating_sub(sharing.inherited_bytes));
+            self.watch.note_sums(local_bytes, heap_bytes, self.commons.peak_reserved_bytes.load(SeqCst));
+        }
+    }
+}

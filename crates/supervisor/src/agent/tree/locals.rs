@@ -1,0 +1,244 @@
+//! The job's processes that have no seat: static programs and the like. They are measured from outside, and count against its budget.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use farside_launch::Commons;
+use farside_launch::memory::{process_bytes, process_sizes};
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process};
+use serde::{Deserialize, Serialize};
+
+use super::audience::Audience;
+use crate::agent::watch::stopping::is_stopped;
+use crate::os::family::{self, family_of};
+use crate::os::mark::Mark;
+use crate::os::notebook::{Key, Notebook, Pages};
+use crate::os::processes::{handle_of, has_ended};
+use farside_cluster::values::show_size;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+/// A look is followed by a pause of this many times as long.
+const PAUSE_FACTOR: u32 = 20;
+/// One that has this fraction of the budget is named, unless it is small anyway.
+const LARGE_DIVISOR: u64 = 16;
+const SMALL_BYTES: u64 = 32 << 20;
+/// A process's other threads run on until one has taken the signal. But some never stop, as the parent of a `vfork`.
+const STOPPING_TIME: Duration = Duration::from_millis(500);
+
+/// Why a descendant is outside the job's budget.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outsider {
+    /// A shell may start a logger before it becomes `farside run`.
+    TheCallers,
+    /// It has become a job of its own. If this job is cancelled or has to end, so does that.
+    InnerJob,
+}
+
+pub struct Locals {
+    audience: Audience,
+    mark: Mark,
+    seceded: Mutex<Vec<(u32, Arc<OwnedFd>, Outsider)>>,
+    bytes: AtomicU64,
+    further_bytes: AtomicU64,
+    notebook: Notebook,
+}
+
+impl Locals {
+    pub fn new(audience: Audience, mark: Mark, pages: &mut Pages, notebook: Notebook) -> Arc<Self> {
+        let seceded = pages.keys().into_iter().filter_map(|key| match key {
+            Key::Seceded(pid) => pages.take(key).and_then(|(why, mut files)| Some((pid, Arc::new(files.next()?), why))),
+            _ => None,
+        });
+        let (bytes, further_bytes) = Default::default();
+        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes, further_bytes, notebook })
+    }
+
+    /// Call it before the program starts.
+    pub fn leave_out_the_callers(&self) {
+        for pid in family_of(self.audience.pids(), |_| true).split_off(self.audience.pids().len()) {
+            handle_of(pid).into_iter().for_each(|process| self.leave_out(pid, Arc::new(process), Outsider::TheCallers));
+        }
+    }
+
+    /// Leaves a process and its descendants out of the job.
+    pub(super) fn leave_out(&self, pid: u32, process: Arc<OwnedFd>, why: Outsider) {
+        self.notebook.write(Key::Seceded(pid), &why, &[process.as_fd()]);
+        self.seceded().push((pid, process, why));
+    }
+
+    /// What they had at the last look.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// The part of that which is in no seated process's resident size.
+    pub(super) fn further_bytes(&self) -> u64 {
+        self.further_bytes.load(Relaxed)
+    }
+
+    /// Of the seated processes' resident data, the part that is ascribed to those who share it.
+    fn lent_bytes(&self) -> u64 {
+        let sizes = |pid| process_sizes(pid, "smaps_rollup", ["Anonymous:", "Pss_Anon:"]);
+        self.audience.pids().into_iter().filter_map(sizes).map(|[all, part]| all.saturating_sub(part)).sum()
+    }
+
+    fn seceded(&self) -> MutexGuard<'_, Vec<(u32, Arc<OwnedFd>, Outsider)>> {
+        self.seceded.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Signals all the job's processes as if at one instant: none may take another's end for the end of its input.
+    ///
+    /// So they are stopped meanwhile. But a caller such as `su` would stop with the `first`, so that is spared if it can be.
+    pub fn signal_with_the_others(&self, first: u32, signal: Signal) {
+        let (group, all) = (family::group_of(first), self.all());
+        // The end of a group's leader would bring SIGHUP on a group that has stopped members.
+        let is_ours = !group.is_empty() && group.iter().all(|&pid| all.contains(&pid) || !can_be_ended(pid));
+        let leader = Pid::from_raw(first.cast_signed()).filter(|leader| is_ours && !leader.is_init());
+        let spared = || match leader {
+            Some(_) => family::group_of(first),
+            None => Vec::from_iter((group.is_empty() || first == 1).then_some(first)),
+        };
+        let (mut stopped, began) = (Vec::new(), Instant::now());
+        self.stop_all_but(spared, &mut stopped);
+        while began.elapsed() < STOPPING_TIME && stopped.iter().any(|&pid| !is_stopped(pid) && can_be_ended(pid)) {
+            std::thread::sleep(STOPPING_TIME / 100);
+        }
+        stopped.reverse();
+        // Any other signal waits until its process is continued.
+        let (early, late) = if signal == Signal::KILL { (Signal::STOP, signal) } else { (signal, Signal::CONT) };
+        family::signal(&stopped, early);
+        let signal_the_spared = |signal| match leader {
+            Some(leader) => _ = kill_process_group(leader, signal),
+            None if stopped.contains(&first) => {}
+            None => self.audience.signal(first, signal),
+        };
+        signal_the_spared(signal);
+        family::signal(&stopped, late);
+        signal_the_spared(Signal::CONT);
+    }
+
+    /// Stops all the job's processes but the `spared`, however fast they fork, and adds them to those that are `stopped`, parents first.
+    pub(super) fn stop_all_but(&self, spared: impl Fn() -> Vec<u32>, stopped: &mut Vec<u32>) {
+        loop {
+            let (mut running, spared) = (self.all(), spared());
+            running.retain(|&pid| !spared.contains(&pid) && !stopped.contains(&pid) && can_be_ended(pid));
+            family::sort_by_descent(&mut running);
+            if running.is_empty() {
+                // One may have ended before it could be stopped, and a stranger may soon have its id.
+                return stopped.retain(|&pid| can_be_ended(pid));
+            }
+            family::signal(&running, Signal::STOP);
+            stopped.extend(running);
+        }
+    }
+
+    /// All the job's processes that a signal of ours could end.
+    pub fn living(&self) -> Vec<u32> {
+        self.all().into_iter().filter(|&pid| can_be_ended(pid)).collect()
+    }
+
+    /// One that is left, and that a signal of ours could end.
+    pub(super) fn any_left(&self) -> Option<OwnedFd> {
+        let find = || {
+            self.find_with_orphans().into_iter().filter(|&pid| can_be_ended(pid)).find_map(|pid| handle_of(pid).ok())
+        };
+        // A process that hands over to a child just as the list is read can be missed once.
+        find().or_else(find)
+    }
+
+    /// With those that have seats, and those of inner jobs.
+    fn all(&self) -> Vec<u32> {
+        [self.audience.pids(), self.find_with_orphans()].concat()
+    }
+
+    /// Anybody could wear the job's mark. That earns it the job's signals, but no part of the budget.
+    fn find_with_orphans(&self) -> Vec<u32> {
+        let mut marks = vec![self.mark];
+        marks.extend(
+            self.seceded()
+                .iter()
+                .filter(|it| it.2 == Outsider::InnerJob)
+                .filter_map(|(pid, process, _)| Mark::on(*pid).filter(|_| !has_ended(process, Some(Duration::ZERO)))),
+        );
+        self.find(family::all().filter(|&pid| Mark::all_on(pid).any(|it| marks.contains(&it))), true)
+    }
+
+    /// Those of `known` that belong here, and all that descend from them or from a process with a seat.
+    fn find(&self, known: impl IntoIterator<Item = u32>, with_inner_jobs: bool) -> Vec<u32> {
+        for (pid, ..) in self.seceded().extract_if(.., |(_, process, _)| has_ended(process, Some(Duration::ZERO))) {
+            self.notebook.erase(Key::Seceded(pid));
+        }
+        // The first process of a container adopts its own agent.
+        let belongs = |pid| {
+            let is_outside =
+                self.seceded().iter().any(|it| it.0 == pid && !(with_inner_jobs && it.2 == Outsider::InnerJob));
+            pid != std::process::id() && !is_outside && !family::runs_farside(pid)
+        };
+        let seated = self.audience.pids();
+        let unseated = known.into_iter().filter(|&pid| !seated.contains(&pid) && belongs(pid));
+        family_of(seated.iter().copied().chain(unseated).collect(), belongs).split_off(seated.len())
+    }
+
+    /// Starts the thread that measures them.
+    pub fn watch(self: Arc<Self>, commons: &'static Commons, budget_bytes: u64) {
+        let (mut before, mut named, mut pause) = (BTreeMap::<_, [_; 2]>::new(), BTreeSet::new(), SHORTEST_PAUSE);
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(pause);
+                let (start, pids) =
+                    (Instant::now(), if commons.has_spawned() { self.find([], false) } else { Vec::new() });
+                let size = |pid| {
+                    let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
+                    Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
+                };
+                let lent_bytes = if before.is_empty() { 0 } else { self.lent_bytes() };
+                let now: BTreeMap<_, _> = pids.into_iter().filter_map(size).collect();
+                // Until its `exec`, a new child seems to have its parent's memory.
+                let lasting = || before.iter().filter_map(|(pid, &[old, _])| Some((pid, now.get(pid)?[0].min(old))));
+                // What a forked child reads of its parent's heap is in shared memory.
+                self.bytes.store(lasting().map(|(pid, bytes)| bytes + now[pid][1]).sum(), Relaxed);
+                self.further_bytes.store(self.bytes().saturating_sub(lent_bytes), Relaxed);
+                for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
+                    let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+                    if named.insert(name.clone()) {
+                        self.audience.say(format!(
+                            "the child process {} ({pid}) has {} of local memory, and none of that can go to the \
+                             lenders. See docs/limits/processes.md",
+                            name.trim_end(),
+                            show_size(bytes)
+                        ));
+                    }
+                }
+                (before, pause) = (now, SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()));
+            }
+        });
+    }
+}
+
+fn can_be_ended(pid: u32) -> bool {
+    Pid::from_raw(pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
+        && handle_of(pid).is_ok_and(|process| !has_ended(&process, Some(Duration::ZERO)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Those that are stopped are killed later, by their ids.
+    #[test]
+    fn a_process_that_has_ended_does_not_stay_among_the_stopped() {
+        let mut children = [(); 2].map(|()| std::process::Command::new("sleep").arg("600").spawn().unwrap());
+        let mut stopped = Vec::from_iter(children.iter().map(std::process::Child::id));
+        children[0].kill().unwrap();
+        has_ended(&handle_of(stopped[0]).unwrap(), None);
+        let (mut pages, mark) = (Pages::default(), Mark::of(farside_cluster::directory::new_job_id().unwrap()));
+        let audience = Audience::new(&pages, Notebook::default());
+        Locals::new(audience, mark, &mut pages, Notebook::default()).stop_all_but(Vec::new, &mut stopped);
+        children[1].kill().unwrap();
+        assert_eq!(stopped, [children[1].id()]);
+        children.iter_mut().for_each(|child| _ = child.wait());
+    }
+}

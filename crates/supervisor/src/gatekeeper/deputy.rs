@@ -1,0 +1,146 @@
+//! The agent's deputy: it does what a job cannot do without, while its agent is dead or stopped.
+//!
+//! It reads the directory for a process that has lost its lenders, and frees the heaps of processes that have ended. Neither does harm beside
+//! a working agent, so it need not know how that is. For what only an agent can do, it continues one that is stopped.
+//! It is a thread of the gatekeeper's, which a job cannot outlive.
+
+use std::collections::BTreeSet;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use farside_cluster::directory::{Cluster, Directory, JobRecord};
+use farside_launch::{Commons, Seat};
+use farside_wire::{JobId, Member, Secret};
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
+use rustix::process::{Signal, pidfd_send_signal};
+
+use crate::agent::freeing::Freer;
+use crate::agent::watch::stopping;
+use crate::os::notebook::Notebook;
+use crate::os::processes::{await_any, handle_of, has_ended};
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// A working agent has mostly seen to a process's end within this time.
+const HEAD_START: Duration = Duration::from_millis(50);
+/// An answer is withdrawn after this long, lest a later question get it.
+const ANSWER_LIFE: Duration = Duration::from_secs(5);
+
+pub struct Deputy {
+    cluster: Cluster,
+    secret: Secret,
+    job: JobId,
+    /// The id of the job's first process.
+    pid: u32,
+    commons: &'static Commons,
+    agent: Mutex<Option<(u32, OwnedFd)>>,
+    /// No further agent will be started.
+    is_alone: AtomicBool,
+}
+
+impl Deputy {
+    pub fn new(cluster: Cluster, secret: Secret, job: &JobRecord, commons: &'static Commons) -> Self {
+        Self {
+            cluster,
+            secret,
+            job: job.id,
+            pid: job.pid,
+            commons,
+            agent: Mutex::default(),
+            is_alone: AtomicBool::new(false),
+        }
+    }
+
+    /// The thread ends with the job.
+    pub fn start(self: Arc<Self>) -> std::io::Result<JoinHandle<()>> {
+        thread::Builder::new().name("deputy".into()).spawn(move || serve(&self, self.commons))
+    }
+
+    /// `agent` is a child of this process.
+    pub fn stand_in_for(&self, agent: u32) {
+        *self.agent.lock().unwrap_or_else(PoisonError::into_inner) = handle_of(agent).ok().map(|it| (agent, it));
+    }
+
+    /// Call it when the last agent has ended. It returns with the job's end. `duties` is from [`Self::start`].
+    pub fn go_on_alone(&self, duties: JoinHandle<()>) {
+        self.is_alone.store(true, SeqCst);
+        duties.thread().unpark();
+        let _ = duties.join();
+    }
+
+    fn lenders(&self) -> Option<Vec<Member>> {
+        Directory::new(self.cluster.clone(), self.secret.clone()).ok()?.members().ok()
+    }
+
+    /// Continues the agent if the job is to end, or if a process cannot stop without it. `was_stuck` says the latter of the last look.
+    fn rouse_agent(&self, was_stuck: &mut bool) {
+        let Some((pid, agent)) = &*self.agent.lock().unwrap_or_else(PoisonError::into_inner) else { return };
+        let is_stuck = |seat: &Seat| seat.is_far.load(SeqCst) && stopping::is_incomplete(seat.pid.load(SeqCst));
+        let is_stuck = stopping::is_stopped(*pid) && self.commons.seats.iter().any(is_stuck);
+        if std::mem::replace(was_stuck, is_stuck) && is_stuck || self.commons.ending.status().is_some() {
+            let _ = pidfd_send_signal(agent, Signal::CONT);
+        }
+    }
+}
+
+fn serve(deputy: &Deputy, commons: &Commons) {
+    let freer = Freer::new(deputy.secret.clone(), Notebook::default());
+    let (mut freed, mut answered_at, mut was_stuck) = (BTreeSet::new(), None, false);
+    let mut first = handle_of(deputy.pid).ok();
+    loop {
+        first.take_if(|first| has_ended(first, Some(Duration::ZERO)));
+        let (living, ended) = heaps(deputy.job, commons);
+        // While there is an agent, a script without a seat may start further steps.
+        let is_idle = first.is_none() && living.is_empty() && commons.estates.is_empty();
+        let is_over = commons.is_closed() || is_idle && deputy.is_alone.load(SeqCst);
+        deputy.rouse_agent(&mut was_stuck);
+        if is_over {
+            return;
+        }
+        if commons.enquiry.take_question()
+            && let Some(mut lenders) = deputy.lenders()
+        {
+            fastrand::shuffle(&mut lenders);
+            commons.enquiry.answer(&lenders);
+            answered_at = Some(Instant::now());
+        } else if answered_at.take_if(|at| at.elapsed() > ANSWER_LIFE).is_some() {
+            commons.enquiry.withdraw_answer();
+        }
+        if !ended.is_subset(&freed) {
+            thread::sleep(HEAD_START);
+            let left = &(&ended & &heaps(deputy.job, commons).1) - &freed;
+            if let Some(lenders) = left.first().and_then(|_| deputy.lenders()) {
+                left.iter().for_each(|&heap| freer.free_heap(heap, &lenders));
+                freed = ended;
+            }
+        }
+        let mut ends = Vec::from_iter(living.iter().chain(&first).map(|process| PollFd::new(process, PollFlags::IN)));
+        if ends.is_empty() {
+            // The last agent's end cuts this short.
+            thread::park_timeout(PERIOD);
+        } else {
+            await_any(&mut ends, Some(PERIOD));
+        }
+    }
+}
+
+/// Of the processes that have seats: the living, and the far heaps of the ended. Those cease to count towards the job's limit.
+fn heaps(job: JobId, commons: &Commons) -> (Vec<OwnedFd>, BTreeSet<JobId>) {
+    let (mut living, mut ended) = (Vec::new(), BTreeSet::new());
+    for Seat { heap, pid, is_far, reserved_bytes, .. } in &commons.seats {
+        let number = heap.load(SeqCst);
+        match handle_of(pid.load(SeqCst)) {
+            Ok(process) if !has_ended(&process, Some(Duration::ZERO)) => living.push(process),
+            // No number is used twice, so the seat has not changed hands meanwhile.
+            Ok(_) | Err(Errno::SRCH) if is_far.load(SeqCst) && number != 0 && heap.load(SeqCst) == number => {
+                reserved_bytes.store(0, SeqCst);
+                ended.extend((!commons.estates.has(number)).then(|| job.heap(number)));
+            }
+            _ => {}
+        }
+    }
+    (living, ended)
+}

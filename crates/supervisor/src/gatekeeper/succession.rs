@@ -1,0 +1,80 @@
+//! Starts a job's agent, and another whenever that dies. It is a thread of the gatekeeper's.
+//!
+//! It keeps the agent's [notes](crate::os::notebook), and with them a copy of each socket to the job. So no program notices the change:
+//! what it sends meanwhile waits for the successor.
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use farside_launch::{Commons, Link};
+
+use super::deputy::Deputy;
+use crate::agent::Request;
+use crate::os::mark::Mark;
+use crate::os::notebook::{Key, Pages};
+
+/// Before each successor, for each one before it that has failed to take over.
+const PAUSE: Duration = Duration::from_millis(100);
+/// After so many such failures in a row, which take about a minute, the job goes on without an agent.
+const MOST_FAILURES: u32 = 35;
+
+/// The thread ends with the job.
+pub fn start(request: Request, pages: Pages) -> Result<JoinHandle<()>> {
+    let commons = Commons::map(pages.files().next().context("there are no commons")?)?;
+    commons.ending.describe_job(request.record.pid, Mark::of(request.record.id).value());
+    let (files, (unshared, is_unshared)) = (Vec::from_iter(pages.files().map(AsRawFd::as_raw_fd)), mpsc::channel());
+    let kept = [&[libc::STDIN_FILENO, libc::STDOUT_FILENO, libc::STDERR_FILENO], &files[..]].concat();
+    let thread = thread::Builder::new().name("succession".into()).spawn(move || {
+        // SAFETY: apart from those, it uses only descriptors that it opens itself.
+        let _ = unshared.send(unsafe { farside_shelter::use_private_descriptors(&kept) }.is_ok());
+        let Request { cluster, settings, record, is_agent_replaced, .. } = request;
+        let deputy = Arc::new(Deputy::new(cluster, settings.secret, &record, commons));
+        let duties = Arc::clone(&deputy).start();
+        keep_an_agent(pages, &deputy, is_agent_replaced);
+        if let Ok(duties) = duties {
+            deputy.go_on_alone(duties);
+        }
+    })?;
+    if is_unshared.recv()? {
+        // SAFETY: their owner is in another table now, and nobody owns them in this one.
+        files.into_iter().for_each(|file| drop(unsafe { OwnedFd::from_raw_fd(file) }));
+    }
+    Ok(thread)
+}
+
+/// The job's sockets close when this returns.
+fn keep_an_agent(mut pages: Pages, deputy: &Deputy, is_replaced: bool) {
+    let mut failures = 0;
+    while failures < MOST_FAILURES {
+        // The pages show how far it got.
+        let _ = follow_an_agent(&mut pages, deputy);
+        if pages.has(Key::Done) || !pages.has(Key::Admission) || !is_replaced {
+            return;
+        }
+        failures = if pages.take::<()>(Key::Serving).is_some() { 1 } else { failures + 1 };
+        thread::sleep(failures * PAUSE);
+    }
+}
+
+/// Starts one, and takes its notes until it has ended.
+fn follow_an_agent(pages: &mut Pages, deputy: &Deputy) -> io::Result<()> {
+    let (ours, theirs) = UnixStream::pair()?;
+    let mut agent = crate::os::tools::ourselves().arg("agent").stdin(OwnedFd::from(theirs)).process_group(0).spawn()?;
+    deputy.stand_in_for(agent.id());
+    let link = Link::new(ours);
+    if pages.send(&link).is_ok() {
+        while let Ok(key) = pages.receive_one(&link) {
+            if key == Some(Key::Ended) {
+                pages.close_files();
+            }
+        }
+    }
+    drop(link);
+    agent.wait().map(drop)
+}

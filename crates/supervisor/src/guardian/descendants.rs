@@ -1,0 +1,156 @@
+//! What the guardian hears from forked processes. Each is known by its connection and its userfaultfd, and can ask only for its own snapshot.
+
+use std::cell::RefCell;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::rc::Rc;
+
+use farside_launch::forks::Message;
+use farside_shelter::Kept;
+use rustix::event::epoll::EventFlags;
+use rustix::io::Errno;
+use rustix::process::{PidfdFlags, Resource, pidfd_open};
+
+use super::memory::{Ending, Memory};
+use super::readers::Effort;
+use super::reads::{Read, Sync};
+use super::snapshot::Snapshot;
+use super::userfault::Userfault;
+use super::{Descendant, Guardian, Source, TURN, keep, keep_socket};
+
+/// A user can have only as many files waiting in sockets as the limit on open files. The children that have two each stay within this fraction of that.
+const PARKED_DIVISOR: u64 = 16;
+
+fn answer(socket: &Kept, message: &Message, file: Option<BorrowedFd>) -> Result<(), Ending> {
+    match socket.with(|socket| message.send(socket, file))? {
+        Err(error) if error.raw_os_error() == Some(libc::ETOOMANYREFS) => Err(error.into()),
+        // Otherwise the process has gone, or does not listen.
+        _ => Ok(()),
+    }
+}
+
+fn confirm(socket: Option<OwnedFd>) {
+    let socket = socket.filter(|socket| rustix::io::ioctl_fionbio(socket, true).is_ok());
+    socket.into_iter().for_each(|socket| _ = Message::Done.send(socket, None));
+}
+
+impl Guardian {
+    pub(crate) fn admit(
+        &mut self,
+        socket: Option<OwnedFd>,
+        memory: Memory,
+        snapshot: Rc<RefCell<Snapshot>>,
+    ) -> Result<u64, Ending> {
+        let (socket, number) = (keep_socket(socket)?, self.next_number);
+        self.poller.add(&socket, Source::Messages(number).key(), EventFlags::IN)?;
+        let (socket, (userfault, is_served, is_estranged, process_id)) = (Some(socket), Default::default());
+        self.descendants.insert(
+            number,
+            Descendant { socket, userfault, is_served, is_estranged, process_id, process: None, memory, snapshot },
+        );
+        self.next_number += 1;
+        Ok(number)
+    }
+
+    /// A descendant cannot go on. Another user's has no power over the job, so it alone ends, as if it had crashed.
+    pub(crate) fn blame(&mut self, number: u64, why: Ending) -> Result<(), Ending> {
+        let Some(one) = self.descendants.get_mut(&number).filter(|one| one.is_estranged) else { return Err(why) };
+        one.tell(&format!("farside: {}. It is killed\n", why.0));
+        one.kill();
+        one.socket.take().inspect(|socket| self.poller.remove(socket));
+        Ok(())
+    }
+
+    /// A process may close its connection and go on, so only its userfaultfd can tell.
+    pub(crate) fn remove_if_gone(&mut self, number: u64) {
+        if self.descendants.get(&number).is_some_and(|one| !one.is_served || !one.has_memory()) {
+            // Others have its userfaultfd open too, so closing that would not do.
+            let userfault = self.descendants.remove(&number).and_then(|one| one.userfault);
+            userfault.inspect(|userfault| self.poller.remove(&userfault.0));
+        }
+    }
+
+    pub(crate) fn hear_messages(&mut self, number: u64) -> Result<(), Ending> {
+        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let may_park = self.descendants.len() as u64 <= limit / PARKED_DIVISOR;
+        for _ in 0..TURN {
+            let Some(one) = self.descendants.get_mut(&number) else { break };
+            let Some(socket) = &one.socket else { break };
+            let is_first = !one.snapshot.borrow().is_described;
+            match socket.with(|socket| Message::receive(socket))? {
+                Err(Errno::AGAIN) => break,
+                Err(_) => {
+                    self.poller.remove(socket);
+                    one.socket = None;
+                    self.remove_if_gone(number);
+                }
+                Ok((Message::Birth, socket)) if one.is_served => {
+                    let (memory, snapshot) = (one.memory.clone(), Rc::clone(&one.snapshot));
+                    let (is_estranged, child) = (one.is_estranged, self.admit(socket, memory, snapshot)?);
+                    self.descendants.entry(child).and_modify(|child| child.is_estranged = is_estranged);
+                    self.descendants[&child]
+                        .socket
+                        .iter()
+                        .try_for_each(|socket| answer(socket, &Message::Done, None))?;
+                }
+                Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
+                Ok((Message::Estranged, _)) => one.is_estranged = true,
+                Ok((Message::Sync, socket)) => keep(socket).into_iter().for_each(|socket| {
+                    self.begin_sync(Sync { descendant: number, socket, least_unsaved: usize::MAX }, Effort::default());
+                }),
+                Ok((Message::Adopted(lines), socket)) => {
+                    if one.userfault.as_ref().is_some_and(|userfault| one.memory.let_go(&lines, userfault)) {
+                        confirm(socket);
+                    }
+                }
+                Ok((Message::Kept(lines), socket)) => {
+                    one.userfault.iter().try_for_each(|userfault| one.memory.take_back(&lines, userfault))?;
+                    confirm(socket);
+                }
+                Ok(_) if one.is_served => {}
+                Ok((Message::DeviceWanted, _)) => {
+                    let device = self.device.as_ref().filter(|_| !one.is_estranged);
+                    answer(socket, &Message::Done, device.map(AsFd::as_fd))?;
+                }
+                Ok((Message::Userfault, file)) => one.userfault = Some(Userfault(keep(file)?)),
+                Ok((Message::Window, file)) if is_first => one.snapshot.borrow_mut().window = keep(file).ok(),
+                Ok((Message::Mapped(mapping, range), _)) if is_first => one.memory.describe(mapping, range),
+                Ok((Message::Ready(process_id), _)) => {
+                    let userfault = one.userfault.as_ref().ok_or_else(|| Ending::unserved(libc::EMFILE))?;
+                    one.snapshot.borrow_mut().is_described = true;
+                    one.memory.watch(userfault)?;
+                    self.poller.add(&userfault.0, Source::Faults(number).key(), EventFlags::IN)?;
+                    (one.is_served, one.process_id) = (true, process_id);
+                    one.process = process_id.and_then(|id| Kept::new(pidfd_open(id, PidfdFlags::empty()).ok()?).ok());
+                    let lifeline = Some(self.lifeline.1.as_fd());
+                    if may_park {
+                        answer(socket, &Message::Done, lifeline)?;
+                        // This waits there unread. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
+                        userfault.0.with(|userfault| answer(socket, &Message::Userfault, Some(userfault)))??;
+                        let alarm = process_id.and_then(|id| self.alarm.for_child(id));
+                        alarm.into_iter().for_each(|alarm| _ = answer(socket, &Message::Done, Some(alarm.as_fd())));
+                    } else {
+                        answer(socket, &Message::KeepUserfault, lifeline)?;
+                    }
+                }
+                Ok(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn hear_events(&mut self, number: u64) -> Result<(), Ending> {
+        for _ in 0..TURN {
+            let Some(Descendant { userfault: Some(userfault), memory, snapshot, .. }) =
+                self.descendants.get_mut(&number)
+            else {
+                break;
+            };
+            let Some(event) = userfault.next_event() else { break };
+            let wanted = memory.on(event, userfault, &snapshot.borrow())?;
+            if let Some(range) = wanted {
+                self.begin_read(Read { descendant: number, range, effort: Effort::default() })?;
+            }
+        }
+        Ok(())
+    }
+}

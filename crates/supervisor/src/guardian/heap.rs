@@ -1,0 +1,201 @@
+//! One process's heap: where the lenders hold each line of each of its snapshots.
+//!
+//! The process says that before each fork. Before it changes such a place, it copies the line, and says where the copy is. So
+//! **a read is good if the place is still the snapshot's after the read, once all that the process has sent has been heard.**
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Instant;
+
+use farside_abi::LINE_BYTES;
+use farside_launch::forks::Message;
+use farside_shelter::Kept;
+use farside_wire::{SlabId, StoredLine};
+
+use super::copies::Copies;
+
+/// A slab, and an offset in it.
+pub(crate) type Place = (SlabId, u32);
+
+pub(crate) struct Heap {
+    pub number: u32,
+    pub copies: Arc<Copies>,
+    /// `None` once the process has closed its end, as by `exec` or by its death.
+    pub socket: Option<Kept>,
+    /// What it has on the lenders, once it has been trimmed after that.
+    pub left_bytes: u64,
+    /// It may have slabs that no snapshot needs.
+    pub is_untrimmed: bool,
+    /// When the members were last asked for, or the first of the snapshots came. `None` while they are being asked for.
+    pub followed_at: Option<Instant>,
+    /// What the process has yet to be told. It may be stopped.
+    unsent: VecDeque<Message>,
+    /// Those whose snapshots are in use.
+    forks: BTreeSet<u64>,
+    /// Those of them whose children have asked for a sync.
+    pub synced: BTreeSet<u64>,
+    /// Those that have been [rescued](super::rescue). The process takes them for released.
+    rescued: BTreeSet<u64>,
+    /// By their addresses; the oldest version first.
+    lines: HashMap<usize, Vec<Version>>,
+}
+
+struct Version {
+    /// Of these forks, all that are in use see it.
+    forks: RangeInclusive<u64>,
+    place: Place,
+    holes: Vec<Range<usize>>,
+    /// What was at that place, once it has been rescued.
+    bytes: Option<Arc<Vec<u8>>>,
+}
+
+impl Heap {
+    pub fn new(number: u32, copies: Copies, socket: Kept) -> Self {
+        let (copies, socket, (left_bytes, unsent, forks, synced, rescued, lines)) =
+            (Arc::new(copies), Some(socket), Default::default());
+        Self {
+            number,
+            copies,
+            socket,
+            left_bytes,
+            is_untrimmed: true,
+            followed_at: Some(Instant::now()),
+            unsent,
+            forks,
+            synced,
+            rescued,
+            lines,
+        }
+    }
+
+    /// Adds to the snapshot of the latest fork.
+    pub fn add(&mut self, fork: u64, lines: Vec<StoredLine>) {
+        let previous = self.forks.range(..fork).next_back().copied();
+        if self.forks.is_empty() {
+            self.followed_at = self.followed_at.map(|_| Instant::now());
+        }
+        self.forks.insert(fork);
+        for StoredLine { start, slab, offset, holes } in lines {
+            let (place, versions) =
+                ((slab.id, offset), self.lines.entry(start).or_insert_with(|| Vec::with_capacity(1)));
+            self.copies.note(slab);
+            match versions.last_mut().filter(|last| previous.is_some_and(|previous| last.forks.contains(&previous))) {
+                Some(last) if last.bytes.is_none() && (last.place, &last.holes) == (place, &holes) => {
+                    last.forks = *last.forks.start()..=fork
+                }
+                _ => versions.push(Version { forks: fork..=fork, place, holes, bytes: None }),
+            }
+        }
+    }
+
+    pub fn redirect(&mut self, from: &StoredLine, to: StoredLine) {
+        let versions = self.lines.get_mut(&from.start).into_iter().flatten();
+        versions.filter(|it| it.place == (from.slab.id, from.offset)).for_each(|it| it.place = (to.slab.id, to.offset));
+        self.copies.note(to.slab);
+    }
+
+    fn version(&self, fork: u64, address: usize) -> Option<&Version> {
+        self.lines.get(&(address - address % LINE_BYTES))?.iter().find(|version| version.forks.contains(&fork))
+    }
+
+    /// `None` if what the fork's child lacks there is zeros, or has been rescued.
+    pub fn place(&self, fork: u64, address: usize) -> Option<Place> {
+        let (slab, offset) = self.version(fork, address).filter(|it| it.bytes.is_none())?.place;
+        Some((slab, offset.saturating_add(u32::try_from(address % LINE_BYTES).expect("a line is small"))))
+    }
+
+    /// Turns what has been read from the [place](Self::place) of `address`, or else zeros, into the snapshot's bytes.
+    pub fn complete(&self, fork: u64, address: usize, bytes: &mut [u8]) {
+        if let Some(Version { bytes: Some(line), .. }) = self.version(fork, address) {
+            bytes.copy_from_slice(&line[address % LINE_BYTES..][..bytes.len()]);
+        }
+        for hole in self.version(fork, address).iter().flat_map(|version| &version.holes) {
+            let [start, end] = [hole.start, hole.end].map(|edge| edge.saturating_sub(address).min(bytes.len()));
+            bytes[start.min(end)..end].fill(0);
+        }
+    }
+
+    /// Those that the snapshot of one fork needs, or those of all.
+    pub fn slabs(&self, fork: Option<u64>) -> BTreeSet<SlabId> {
+        let is_seen = |version: &&Version| fork.is_none_or(|fork| version.forks.contains(&fork));
+        self.lines
+            .values()
+            .flatten()
+            .filter(is_seen)
+            .filter(|it| it.bytes.is_none())
+            .map(|version| version.place.0)
+            .collect()
+    }
+
+    /// The lines of all snapshots that have not been rescued.
+    pub fn far_lines(&self) -> Vec<(usize, Place)> {
+        let all = self.lines.iter().flat_map(|(&start, versions)| versions.iter().map(move |version| (start, version)));
+        all.filter(|(_, version)| version.bytes.is_none()).map(|(start, version)| (start, version.place)).collect()
+    }
+
+    /// Takes what has been read of one of those, unless it has moved.
+    pub fn keep(&mut self, (start, place): (usize, Place), bytes: Vec<u8>) {
+        let (versions, bytes) = (self.lines.get_mut(&start).into_iter().flatten(), Arc::new(bytes));
+        versions
+            .filter(|it| it.place == place && it.bytes.is_none())
+            .for_each(|it| it.bytes = Some(Arc::clone(&bytes)));
+    }
+
+    /// Tells the process that it need keep no snapshot, but for one that it is still listing.
+    pub fn free_the_parent(&mut self, unborn: Option<u64>) {
+        for fork in self.forks.clone().into_iter().filter(|&fork| Some(fork) != unborn) {
+            if self.rescued.insert(fork) {
+                self.tell(Message::Released(fork));
+            }
+        }
+    }
+
+    /// The lines of a fork's snapshot that have been rescued, by their addresses.
+    pub fn rescued_lines(&self, fork: u64) -> BTreeMap<usize, Arc<Vec<u8>>> {
+        self.lines.keys().filter_map(|&start| Some((start, self.version(fork, start)?.bytes.clone()?))).collect()
+    }
+
+    pub fn has_rescued(&self) -> bool {
+        !self.rescued.is_empty()
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.forks.is_empty()
+    }
+
+    /// Nobody will read this fork's snapshot any more.
+    pub fn release(&mut self, fork: u64) {
+        self.forks.remove(&fork);
+        self.lines.retain(|_, versions| {
+            versions.retain(|version| {
+                !version.forks.is_empty() && self.forks.range(version.forks.clone()).next().is_some()
+            });
+            !versions.is_empty()
+        });
+        self.copies.retain(&self.slabs(None));
+        self.is_untrimmed = true;
+        self.synced.remove(&fork);
+        if !self.rescued.remove(&fork) {
+            self.tell(Message::Released(fork));
+        }
+    }
+
+    pub fn tell(&mut self, message: Message) {
+        self.unsent.push_back(message);
+        self.flush();
+    }
+
+    /// Says whether all has been sent.
+    pub fn flush(&mut self) -> bool {
+        while let Some(message) = self.unsent.front() {
+            let sent = self.socket.as_ref().map(|socket| socket.with(|socket| message.send(socket, None))?);
+            if matches!(sent, Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock) {
+                return false;
+            }
+            self.unsent.pop_front();
+        }
+        true
+    }
+}

@@ -1,0 +1,138 @@
+//! What the guardian hears from the processes that have heaps, and what becomes of a heap when its process has gone.
+
+use std::cell::RefCell;
+use std::os::fd::BorrowedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use farside_launch::forks::{Message, Report};
+use rustix::event::epoll::{self, EventFlags};
+use rustix::io::Errno;
+
+use super::copies::Copies;
+use super::heap::Heap;
+use super::memory::{Ending, Memory};
+use super::readers::Effort;
+use super::snapshot::Snapshot;
+use super::{Guardian, Outcome, Source, keep_socket};
+
+const MEMBERS_PERIOD: Duration = Duration::from_secs(1);
+
+impl Guardian {
+    pub(crate) fn hear_agent(&mut self, agent: BorrowedFd) {
+        loop {
+            match Message::receive(agent) {
+                Ok((Message::NewHeap(number), socket)) => {
+                    // Otherwise the process finds its socket closed, if it ever forks.
+                    if let Ok(socket) = keep_socket(socket)
+                        && self.poller.add(&socket, Source::Parent(number).key(), EventFlags::IN).is_ok()
+                    {
+                        let (id, secret) = (self.settings.job.heap(number), self.settings.secret.clone());
+                        let heap = Heap::new(number, Copies::new(id, secret, &self.commons.enquiry), socket);
+                        self.heaps.insert(number, (Rc::new(RefCell::new(heap)), None));
+                    }
+                }
+                Ok(_) => {}
+                Err(Errno::AGAIN) => return,
+                Err(_) => return self.has_agent = epoll::delete(&self.poller, agent).is_err(),
+            }
+        }
+    }
+
+    /// Hears all that a heap's process has sent so far.
+    pub(crate) fn hear_parent(&mut self, number: u32) -> Result<(), Ending> {
+        while let Some((heap, unborn)) = self.heaps.get_mut(&number) {
+            let heap = Rc::clone(heap);
+            let report = heap.borrow().socket.as_ref().map(|it| it.with(|it| Report::receive(it, &mut self.buffer)));
+            let mut snapshot = |fork| {
+                unborn.take_if(|snapshot| snapshot.borrow().fork != fork);
+                Rc::clone(unborn.get_or_insert_with(|| Rc::new(RefCell::new(Snapshot::new(Rc::clone(&heap), fork)))))
+            };
+            match report.transpose()? {
+                None | Some(Err(Errno::AGAIN)) => break,
+                Some(Ok((Report::Lines(fork, lines), _))) => {
+                    snapshot(fork);
+                    heap.borrow_mut().add(fork, lines);
+                }
+                Some(Ok((Report::Birth { fork, start }, socket))) => {
+                    let snapshot = snapshot(fork);
+                    *unborn = None;
+                    let admitted = self.admit(socket, Memory::new(start), snapshot);
+                    admitted.err().into_iter().for_each(|ending| self.refuse(&ending));
+                }
+                Some(Ok((Report::Moved(from, to), _))) => heap.borrow_mut().redirect(&from, to),
+                Some(Ok((Report::Leaving, _))) => {
+                    self.hear_descendants().map(|()| heap.borrow_mut().tell(Message::Done))?
+                }
+                Some(Ok((Report::LacksRoom, _))) => self.lacking_room.push(heap),
+                Some(Ok((Report::Rescue, _))) => self.begin_rescue(number),
+                Some(Err(Errno::PIPE)) => {
+                    *unborn = None;
+                    heap.borrow_mut().socket.take().inspect(|socket| self.poller.remove(socket));
+                }
+                Some(Err(error)) => return Err(std::io::Error::from(error).into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_descendants(&mut self) -> Result<(), Ending> {
+        let mut numbers = Vec::from_iter(self.descendants.keys().copied()).into_iter();
+        numbers.try_for_each(|number| self.hear_messages(number).or_else(|why| self.blame(number, why)))
+    }
+
+    /// Answers those that lack room, once all that could be freed has been.
+    pub(crate) fn make_room(&mut self) -> Result<(), Ending> {
+        Vec::from_iter(self.heaps.keys().copied()).into_iter().try_for_each(|heap| self.hear_parent(heap))?;
+        self.hear_descendants()?;
+        self.tend_heaps();
+        if self.trims == 0 {
+            self.lacking_room.drain(..).for_each(|heap| heap.borrow_mut().tell(Message::Done));
+        }
+        Ok(())
+    }
+
+    /// Frees what no snapshot needs of the heaps whose processes have gone. It tries once: the agent sees to it in the end. Says whether to call again soon.
+    pub(crate) fn tend_heaps(&mut self) -> bool {
+        let (commons, mut is_unsettled) = (self.commons, false);
+        self.heaps.retain(|&number, (heap, _)| {
+            let heap = &mut *heap.borrow_mut();
+            is_unsettled |= !heap.flush();
+            if heap.has_snapshots()
+                && commons.estates.has(number)
+                && heap.followed_at.take_if(|at| at.elapsed() >= MEMBERS_PERIOD).is_some()
+            {
+                let copies = Arc::clone(&heap.copies);
+                self.readers.start(move |connections| {
+                    Effort::default().make(|patience| copies.follow_members(patience));
+                    Effort::default().make(|patience| copies.stay_connected(connections, patience));
+                    Outcome::Followed(number)
+                });
+            }
+            if heap.socket.is_some() || !heap.is_untrimmed {
+                return true;
+            }
+            // The agent frees any other.
+            if !commons.estates.has(number) {
+                return heap.has_snapshots();
+            }
+            // A process may close its socket and go on.
+            if commons.has_living_owner(number) {
+                is_unsettled = true;
+                return true;
+            }
+            let (slabs, copies, is_last) = (heap.slabs(None), Arc::clone(&heap.copies), !heap.has_snapshots());
+            let left_before = std::mem::replace(&mut heap.left_bytes, copies.retain(&slabs));
+            commons.estates.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
+            self.readers.start(move |_| {
+                Effort::default().make(|patience| copies.release_all_but(&slabs, 4 * patience));
+                Outcome::Trimmed(is_last.then_some(number))
+            });
+            (heap.is_untrimmed, self.trims) = (false, self.trims + 1);
+            true
+        });
+        is_unsettled
+    }
+}

@@ -1,0 +1,122 @@
+//! The threads that wait for the lenders, so that the guardian's own never does.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use farside_store::Unreachable;
+use rustix::event::EventfdFlags;
+
+use super::copies::{Connections, Copies};
+use super::heap::Place;
+
+const MOST_READERS: usize = 16;
+/// A reader closes its connections after so long without work. It is longer than the pause between two
+/// [signs of life](super::copies::Copies::stay_connected).
+const IDLE_TIME: Duration = Duration::from_secs(5);
+/// How long a lender may be silent in a first try. That doubles in each of the next few.
+const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS: u32 = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A try waits for the lenders at most about so many times.
+const WAITS_IN_A_TRY: u32 = 4;
+/// One try may span a suspension, and the next may only learn of the present members.
+const FEWEST_TRIES: u32 = 3;
+
+type Channel<T> = (Sender<T>, Receiver<T>);
+type Work<T> = Box<dyn FnOnce(&mut Connections) -> T + Send>;
+
+pub(crate) struct Readers<T> {
+    /// It is readable when there are results.
+    pub bell: Arc<OwnedFd>,
+    /// Each with how much work it has.
+    threads: Vec<(Sender<Work<T>>, usize)>,
+    /// Each with its thread.
+    results: Channel<(usize, T)>,
+}
+
+impl<T: Send + 'static> Readers<T> {
+    /// One starts now, in case the job later takes all the threads that it may have.
+    pub fn new() -> io::Result<Self> {
+        let bell = Arc::new(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let mut readers = Self { bell, threads: Vec::new(), results: mpsc::channel() };
+        readers.add_thread().map(|()| readers)
+    }
+
+    pub fn start(&mut self, work: impl FnOnce(&mut Connections) -> T + Send + 'static) {
+        if self.threads.len() < MOST_READERS && self.threads.iter().all(|(_, load)| *load > 0) {
+            let _ = self.add_thread();
+        }
+        let (thread, load) = self.threads.iter_mut().min_by_key(|(_, load)| *load).expect("there is one");
+        *load += 1;
+        thread.send(Box::new(work)).expect("a reader never ends");
+    }
+
+    /// The results that have come.
+    pub fn finished(&mut self) -> Vec<T> {
+        let _ = rustix::io::read(&*self.bell, &mut [0; 8]);
+        self.results.1.try_iter().map(|(index, result)| (self.threads[index].1 -= 1, result).1).collect()
+    }
+
+    fn add_thread(&mut self) -> io::Result<()> {
+        let ((sender, to_do), (started, has_started)) = (mpsc::channel::<Work<T>>(), mpsc::channel());
+        let (index, results, bell) = (self.threads.len(), self.results.0.clone(), Arc::clone(&self.bell));
+        std::thread::Builder::new().name("reader".into()).spawn(move || {
+            // SAFETY: it uses only that descriptor, and the ones that it opens.
+            let _ = started.send(unsafe { farside_shelter::use_private_descriptors(&[bell.as_raw_fd()]) });
+            let mut connections = Connections::new();
+            while let Ok(work) = to_do.recv_timeout(IDLE_TIME).or_else(|_| (connections.clear(), to_do.recv()).1) {
+                let _ = results.send((index, work(&mut connections)));
+                let _ = rustix::io::write(&*bell, &1_u64.to_ne_bytes());
+            }
+        })?;
+        has_started.recv().map_err(io::Error::other)?.map(|()| self.threads.push((sender, 0)))
+    }
+}
+
+/// How often and how long the lenders have been tried in vain.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Effort {
+    pub tries: u32,
+    pub waited: Duration,
+    /// The time that does not count towards the timeout, as the job had woken and had yet to see a list of the members.
+    pub excused: Duration,
+}
+
+impl Effort {
+    /// Makes the next try, which is told how long a lender may be silent.
+    pub fn make<T>(&mut self, next: impl FnOnce(Duration) -> T) -> T {
+        let (began, patience) = (Instant::now(), FIRST_PATIENCE * (1 << self.tries.min(MOST_DOUBLINGS)));
+        if self.tries > 1 {
+            std::thread::sleep(RETRY_PAUSE);
+        }
+        let result = next(patience);
+        // Any more has gone by while the job was suspended.
+        self.waited += began.elapsed().min(WAITS_IN_A_TRY * patience);
+        self.tries += 1;
+        result
+    }
+
+    /// Makes the next try of a read. As in [the store](farside_store::waking), no time counts from the job's waking until the
+    /// members have been listed.
+    pub fn read(
+        &mut self,
+        copies: &Copies,
+        place: Place,
+        into: &mut [u8],
+        connections: &mut Connections,
+    ) -> Result<(), Unreachable> {
+        let was_awaiting_list = copies.awaits_list();
+        let result = self.make(|patience| copies.read(place, into, connections, patience));
+        if was_awaiting_list || copies.awaits_list() {
+            self.excused += std::mem::take(&mut self.waited);
+        }
+        result
+    }
+
+    pub fn has_outlasted(self, timeout: Duration) -> bool {
+        self.tries >= FEWEST_TRIES && self.waited >= timeout
+    }
+}
