@@ -6,7 +6,7 @@
 - **How it showed:** status 78 with 400 living children under a hard limit of 1,024 open files, or at a `fork` with no descriptor to spare.
 - **Cause:** each child took three descriptors in the job's server and three in the gatekeeper, and left one file waiting in a socket, which counts
   against the same limit. A fork made its socket in the program's table. The rule: a stock `fork` needs no descriptor.
-- **Fix:** the limit is on one table, so files that do not fit go to [annexes](../../crates/shelter/src/annexes.rs): threads with tables of their own. Beyond a sixteenth of
+- **Fix:** the limit is on one table, so files that do not fit go to [annexes](../../crates/shelter/src/overflow_tables.rs): threads with tables of their own. Beyond a sixteenth of
   the limit, a child keeps its own userfaultfd open instead of having it wait in a socket. The job and each child keep
   [five spare numbers](../../crates/runtime/src/fork/spares.rs), and a fork lifts the soft limit while it needs to.
 - **Test:** `forks.rs`: `forks_need_no_descriptors_of_the_programs`; seen to fail without the fix.

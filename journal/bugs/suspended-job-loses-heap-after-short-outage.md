@@ -4,7 +4,7 @@
 
 - **How it showed:** a job and its agent were stopped, as Slurm does it, and their connections were reset, or timed out in an outage of two minutes. `--job-grace` later the lenders took the heap.
 - **Cause:** the lease had lapsed, so the old connections were the only sign of life, and a stopped job cannot make new ones. The rule: only a job that is out of reach for the whole grace is given up.
-- **Fix:** the agent listens on a port, which its entry names, and hangs up on every caller. Lenders [call a job](../../crates/cluster/src/roll_call.rs) that has neither a lease nor a connection.
+- **Fix:** the agent listens on a port, which its entry names, and hangs up on every caller. Lenders [call a job](../../crates/cluster/src/liveness_probe.rs) that has neither a lease nor a connection.
   A call that the kernel accepts and that is left waiting shows a stopped agent, and counts as the lease.
 - **What is left:** behind a firewall or NAT, or once its agent has been killed, such a job still has only the grace. A lender then [cannot tell it from a dead one](killed-container-keeps-its-memory.md).
 - **Why that cannot be mended:** `SIGSTOP` gives no notice, and from then on nothing of ours runs on that machine. If its connections are gone and no call gets through, the lenders

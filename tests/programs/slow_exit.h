@@ -13,7 +13,7 @@ static unsigned long commons_of(int process) {
     unsigned long inode = 0;
     FILE *maps = (sprintf(text, "/proc/%d/maps", process), fopen(text, "r"));
     while (maps && !inode && fgets(text, sizeof text, maps))
-        if (strstr(text, "farside-commons")) sscanf(text, "%*s %*s %*s %*s %lu", &inode);
+        if (strstr(text, "farside-job-state")) sscanf(text, "%*s %*s %*s %*s %lu", &inode);
     if (maps) fclose(maps);
     return inode;
 }

@@ -66,9 +66,9 @@ pub struct ForkHooks {
     /// Called when the lenders have no room for a line's old bytes. It says whether it has had all snapshots released.
     pub rescue_snapshots: fn() -> bool,
     /// Whether other heaps of the job's are kept only for forked children.
-    pub has_estates: fn() -> bool,
+    pub has_orphaned_heaps: fn() -> bool,
     /// Waits until those of them are freed whose children have gone.
-    pub await_room_of_estates: fn(),
+    pub await_room_of_orphaned_heaps: fn(),
 }
 
 impl Config {
@@ -86,8 +86,8 @@ impl Config {
             forks: ForkHooks {
                 redirect_snapshots: |_, _| (),
                 rescue_snapshots: || false,
-                has_estates: || false,
-                await_room_of_estates: || (),
+                has_orphaned_heaps: || false,
+                await_room_of_orphaned_heaps: || (),
             },
             share: |_| None,
             after_turnover: || (),

@@ -17,12 +17,12 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::QUERY_TIMEOUT;
 
 /// Each takes up to two of the agent's descriptors. Further callers are hung up on.
-const MOST_CALLERS: usize = 64;
+const MAX_CALLERS: usize = 64;
 const BUFFER_BYTES: usize = 64 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
-/// What a [roll call](crate::roll_call) says in place of a pass.
+/// What a [liveness probe](crate::liveness_probe) says in place of a pass.
 pub const QUESTION: &[u8; BRIDGE_PASS_BYTES] = b"farside: is this job living?\r\n\r\n";
 
 /// What a job's agent says to that.
@@ -47,7 +47,7 @@ impl Bridge {
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-        let places = Arc::new(Semaphore::new(MOST_CALLERS));
+        let places = Arc::new(Semaphore::new(MAX_CALLERS));
         let accept = async move {
             loop {
                 match (listener.accept().await, Arc::clone(&places).try_acquire_owned(), self.clone()) {

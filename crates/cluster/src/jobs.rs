@@ -12,7 +12,7 @@ use farside_wire::control::Abandoned;
 use farside_wire::{JobId, Member, Secret};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
-use crate::roll_call::{self, Caller, Presence};
+use crate::liveness_probe::{self, Caller, Presence};
 
 /// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
 pub const RELISTING_TIME: Duration = Duration::from_secs(15);
@@ -28,7 +28,7 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
     let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
-    let gone = cluster::ask_all(unknown, |job| (roll_call::call(job) == Presence::Unknown).then_some(job.id));
+    let gone = cluster::ask_all(unknown, |job| (liveness_probe::call(job) == Presence::Unknown).then_some(job.id));
     for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);

@@ -14,9 +14,9 @@ use crate::Verdict;
 use crate::listener::{Listener, Stopped};
 
 /// A job is given this many calls at a time, which always fit in its socket.
-pub(crate) const MOST_GIVEN: usize = 8;
+pub(crate) const MAX_GIVEN: usize = 8;
 /// Of verdicts that nobody has come back for, so many are kept.
-const MOST_UNCLAIMED: usize = 256;
+const MAX_UNCLAIMED: usize = 256;
 /// The kernel's `ERESTARTNOINTR`. It acts on this only if the thread has a signal or a stop to attend to.
 pub(crate) const RESTART: Verdict = Verdict::Return(Err(513));
 
@@ -55,7 +55,7 @@ impl Calls {
     pub fn give(&mut self, listener: &Listener) -> Option<&Stopped> {
         loop {
             let is_free = |stopped: &Stopped| self.given.iter().all(|given| given.stopped.thread != stopped.thread);
-            let index = self.waiting.iter().position(is_free).filter(|_| self.given.len() < MOST_GIVEN)?;
+            let index = self.waiting.iter().position(is_free).filter(|_| self.given.len() < MAX_GIVEN)?;
             let stopped = self.waiting.remove(index)?;
             let earlier = self.unclaimed.iter().position(|(earlier, _)| earlier.is_like(&stopped));
             let Some((_, verdict)) = earlier.and_then(|index| self.unclaimed.remove(index)) else {
@@ -72,7 +72,7 @@ impl Calls {
             if !is_withdrawn {
                 listener.answer(id, verdict);
             } else if verdict != Verdict::Proceed && !is_repeatable(&stopped) {
-                self.unclaimed.truncate(MOST_UNCLAIMED);
+                self.unclaimed.truncate(MAX_UNCLAIMED);
                 self.unclaimed.push_front((stopped, verdict));
             }
         }

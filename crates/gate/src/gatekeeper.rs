@@ -23,7 +23,7 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
-use crate::calls::{Calls, MOST_GIVEN};
+use crate::calls::{Calls, MAX_GIVEN};
 use crate::children::{Children, is_fork};
 use crate::handing_back::hand_back;
 use crate::listener::{Listener, Stopped};
@@ -36,11 +36,11 @@ use crate::unseen::Unseen;
 use crate::{Call, Verdict};
 
 /// So many sources are heard in one round.
-const MOST_EVENTS: usize = 64;
+const MAX_EVENTS: usize = 64;
 /// While a job has calls to decide, the gatekeeper looks this often whether it has been stopped.
 const STOP_POLL: Duration = Duration::from_millis(20);
 /// A job's messages are read this many at a time: its verdicts, and its two files.
-const MOST_MESSAGES: usize = MOST_GIVEN + 2;
+const MAX_MESSAGES: usize = MAX_GIVEN + 2;
 /// These are a job's to decide, whoever makes them in its memory.
 const MAPPING_CALLS: [c_long; 6] = [
     libc::SYS_mmap,
@@ -105,7 +105,7 @@ pub fn serve(
 
 impl Gatekeeper {
     fn run(&mut self, greet: &dyn Fn(i32)) -> io::Result<()> {
-        let mut events = Vec::with_capacity(MOST_EVENTS);
+        let mut events = Vec::with_capacity(MAX_EVENTS);
         let mut last_look = Instant::now();
         loop {
             if last_look.elapsed() >= STOP_POLL {
@@ -257,7 +257,7 @@ impl Job {
 
     /// Acts on the messages that have come.
     fn hear(&mut self, listener: &Listener) {
-        for _ in 0..MOST_MESSAGES {
+        for _ in 0..MAX_MESSAGES {
             match self.socket.as_ref().map_or(Ok(None), Message::receive) {
                 Ok(None) => break,
                 Ok(Some(Message::Keep(file))) => self.kept = file,

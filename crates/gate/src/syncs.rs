@@ -16,8 +16,8 @@ use crate::messages::List;
 use crate::threads::{Mappings, Status, file_of};
 
 /// Further syncs wait their turn.
-const MOST_AT_ONCE: usize = 8;
-const MOST_RANGES: usize = 1 << 20;
+const MAX_AT_ONCE: usize = 8;
+const MAX_RANGES: usize = 1 << 20;
 
 /// A process that waits for its sync.
 pub struct Syncer {
@@ -58,7 +58,7 @@ impl Syncs {
                 listener.answer(stopped.id, Verdict::Return(saved.map(|()| 1)));
             }
         };
-        self.threads += usize::from(self.threads < MOST_AT_ONCE && std::thread::Builder::new().spawn(serve).is_ok());
+        self.threads += usize::from(self.threads < MAX_AT_ONCE && std::thread::Builder::new().spawn(serve).is_ok());
         match self.threads {
             0 => self.listener.answer(stopped.id, Verdict::Return(Err(libc::ENOTSUP))),
             _ => _ = self.queue.0.send((stopped, list)),
@@ -71,7 +71,7 @@ impl Syncer {
         let (process, memory) = (Status::of(thread)?.process()?, File::open(file_of(thread, "mem")?).ok()?);
         let heap = match list {
             Some(List { address, count }) => {
-                let mut edges = vec![[0_usize; 2]; Some(count).filter(|&count| count <= MOST_RANGES)?];
+                let mut edges = vec![[0_usize; 2]; Some(count).filter(|&count| count <= MAX_RANGES)?];
                 memory.read_exact_at(edges.as_mut_bytes(), address as u64).ok()?;
                 edges.into_iter().map(|[start, end]| start..end).collect()
             }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// Waits come in bursts, so some time is saved up. Not more, so that a change of phase is soon followed.
-const MOST_SAVED: Duration = Duration::from_millis(20);
+const MAX_SAVED: Duration = Duration::from_millis(20);
 
 /// Time waited, less time worked.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,7 +19,7 @@ pub struct Allowance {
 impl Allowance {
     /// Counts time in which there was nothing to do.
     pub fn earn(&mut self, waited: Duration) {
-        self.earned = (self.earned + waited).min(self.spent + MOST_SAVED);
+        self.earned = (self.earned + waited).min(self.spent + MAX_SAVED);
     }
 
     /// Counts time that the work took. It may leave a debt.

@@ -1,7 +1,7 @@
 //! Exponential back-off, for a guess that is cheap enough to be judged by a count and needs no timed trial.
 
 /// The longest wait is two to this power. It holds the cost of a guess that always fails to a thousandth.
-const MOST_DOUBLINGS: u32 = 10;
+const MAX_DOUBLINGS: u32 = 10;
 
 /// Says which chances to take, so that a guess that keeps failing is made less and less often.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,7 +20,7 @@ impl Backoff {
 
     /// The guess has failed. A failure counts twice as much as a success, so a guess must mostly be right.
     pub fn fail(&mut self) {
-        self.doublings = (self.doublings + 2).min(MOST_DOUBLINGS);
+        self.doublings = (self.doublings + 2).min(MAX_DOUBLINGS);
         self.wait = 1 << self.doublings >> 2;
     }
 

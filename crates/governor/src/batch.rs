@@ -10,9 +10,9 @@ use crate::backoff::Backoff;
 
 /// The first batch is short, as nothing is known of the buffers that it needs.
 const FIRST_ITERATIONS: usize = 256;
-const FEWEST_ITERATIONS: usize = 16;
+const MIN_ITERATIONS: usize = 16;
 /// Longer batches leave the processor's cache, which costs more than their fewer sends save (journal/sections-batch-length.md).
-const MOST_ITERATIONS: usize = 32 << 10;
+const MAX_ITERATIONS: usize = 32 << 10;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
 /// Beyond this length, a batch saves less than a few such misses cost.
 const AMPLE_ITERATIONS: usize = 8 << 10;
@@ -74,7 +74,7 @@ impl Default for Batches {
     fn default() -> Self {
         Self {
             iterations: FIRST_ITERATIONS,
-            ceiling: MOST_ITERATIONS,
+            ceiling: MAX_ITERATIONS,
             overflow_iterations: 0,
             former_iterations: 0,
             last: Outcome { gathered: true, ..Outcome::default() },
@@ -111,21 +111,21 @@ impl Batches {
         } else if self.ceiling < self.overflow_iterations / 8 * 7 || self.growth.take_chance() {
             self.ceiling += self.ceiling / 16 + 1;
         }
-        self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
+        self.ceiling = self.ceiling.clamp(MIN_ITERATIONS, MAX_ITERATIONS);
 
         let used = given_up.unwrap_or(visited);
         let wanted = match given_up {
             Some(_) => (2 * used).max(self.iterations / 2),
             None => (2 * used).max(self.iterations).max(self.former_iterations.min(4 * used)),
         };
-        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling);
+        self.iterations = wanted.clamp(MIN_ITERATIONS, self.ceiling);
 
         match end.filter(|&end| end < visited && end <= used) {
-            Some(end) if given_up.is_some() && used < end + FEWEST_ITERATIONS => self.past_end.fail(),
+            Some(end) if given_up.is_some() && used < end + MIN_ITERATIONS => self.past_end.fail(),
             Some(_) => self.past_end.succeed(),
             None => {}
         }
-        let (past_end, fuel) = (self.past_end.take_chance(), TRIPS_PER_ITERATION * MOST_ITERATIONS);
+        let (past_end, fuel) = (self.past_end.take_chance(), TRIPS_PER_ITERATION * MAX_ITERATIONS);
         Batch { iterations: self.iterations, past_end, fuel, is_local: false }
     }
 

@@ -157,8 +157,8 @@ impl Budget {
 /// One thread's part of the budget: an equal one, but never so large that its buffers and mapped lines leave no room for
 /// pinned objects, or for threads that have yet to arrive.
 pub fn thread_share_bytes(budget_bytes: usize, threads: usize) -> usize {
-    const MOST_PERCENT: usize = 25;
-    (budget_bytes / threads.max(1)).min(budget_bytes * MOST_PERCENT / 100)
+    const MAX_PERCENT: usize = 25;
+    (budget_bytes / threads.max(1)).min(budget_bytes * MAX_PERCENT / 100)
 }
 
 /// What a thread uses its part of the budget for.

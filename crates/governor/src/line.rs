@@ -13,7 +13,7 @@
 /// Setbacks in a row before a choice is made harder. A line that a few phases each use once is not thrashing.
 const FREE_SETBACKS: u32 = 3;
 /// The condition stops growing at half of a line's pages, where pages cost more than the line, and at 160 ms.
-const MOST_DOUBLINGS: u32 = 3;
+const MAX_DOUBLINGS: u32 = 3;
 /// Budgets' worth of fetches. A line that is wanted again within this has come straight back.
 const SOON_BUDGETS: u64 = 4;
 /// Pages, the first condition for a whole fetch. 512 cursors in nine lines use 57 of each, and once hung a job.
@@ -42,7 +42,7 @@ impl Backoff {
     /// How many times its first size the condition is, or 0 if there is none. Setbacks lapse after `horizon`.
     fn factor(self, now: u64, horizon: u64) -> u32 {
         let doublings = self.setbacks_at(now, horizon).checked_sub(FREE_SETBACKS);
-        doublings.map_or(0, |doublings| 1 << doublings.min(MOST_DOUBLINGS))
+        doublings.map_or(0, |doublings| 1 << doublings.min(MAX_DOUBLINGS))
     }
 
     fn note(&mut self, now: u64, horizon: u64) {

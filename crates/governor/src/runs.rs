@@ -72,7 +72,7 @@ pub struct Clusters {
 pub const NEIGHBOURHOOD_BYTES: usize = 8 << 10;
 const NEIGHBOURHOODS: usize = 251;
 const EARNED: u16 = 8;
-const MOST_CREDIT: u16 = 256;
+const MAX_CREDIT: u16 = 256;
 
 impl Clusters {
     /// No miss has been seen.
@@ -84,7 +84,7 @@ impl Clusters {
         let [low, high, ..] = (number / NEIGHBOURHOODS).to_le_bytes();
         let (mark, recent) = (u16::from_le_bytes([low, high]) | 1 << 15, &mut self.recent[number % NEIGHBOURHOODS]);
         if *recent == mark {
-            self.credit = (self.credit + EARNED).min(MOST_CREDIT);
+            self.credit = (self.credit + EARNED).min(MAX_CREDIT);
         }
         let is_whole = self.credit > 0;
         (*recent, self.credit) = (if is_whole { 0 } else { mark }, self.credit.saturating_sub(1));

@@ -10,7 +10,7 @@ use crate::trials::MEMORY;
 pub(crate) const FRUGAL_RATIO: f64 = 3.0;
 /// The most processor cycles that a moved byte excuses: about 1 Gbit/s for each thread. Time beyond that has gone into
 /// round trips.
-const MOST_CYCLES_PER_BYTE: f64 = 24.0;
+const MAX_CYCLES_PER_BYTE: f64 = 24.0;
 /// Of those, the most that the thread may have spent at work: copying, checksums and system calls. A buffer that takes more is
 /// being used against its grain, as when records are not filled in order.
 const WORKING_CYCLES_PER_BYTE: f64 = 4.0;
@@ -34,7 +34,7 @@ impl Traffic {
         fade(&mut self.cycles, cycles);
         fade(&mut self.waited_cycles, waited_cycles.min(cycles));
         let excusable = (WORKING_CYCLES_PER_BYTE * self.moved_bytes + self.waited_cycles)
-            .min(MOST_CYCLES_PER_BYTE * self.moved_bytes);
+            .min(MAX_CYCLES_PER_BYTE * self.moved_bytes);
         let is_frugal = self.moved_bytes <= FRUGAL_RATIO * self.used_bytes;
         let excused = if is_frugal { excusable / self.cycles.max(1.0) } else { 0.0 };
         #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is between 0 and 100")]

@@ -40,7 +40,7 @@ const FIRST_PRICE_OF_AGE: f64 = 1.0 / 256.0;
 const RETURN_SHARE: f64 = 1.0 / 16.0;
 /// No price is above this share of the time that the nest has run. So however often a mode has lost, a nest that comes to
 /// need it urgently waits no longer than that.
-const MOST_PRICE_OF_AGE: f64 = 1.0 / 16.0;
+const MAX_PRICE_OF_AGE: f64 = 1.0 / 16.0;
 /// A choice whose overhead is this many times the program's own time earns its rivals credit as fast as time passes.
 /// Below that, credit falls with the square: a loop that waits for a busy link half of the time is first disturbed after
 /// two seconds.
@@ -189,7 +189,7 @@ struct Candidate {
 /// The credit that a mode needs after so many trials, in a nest that has run for `age` seconds.
 fn price(trials: u32, age: f64) -> f64 {
     let first = FIRST_PRICE_PERIODS * PERIOD.as_secs_f64();
-    (first * 4f64.powf(trials.into())).min(first.max(MOST_PRICE_OF_AGE * age))
+    (first * 4f64.powf(trials.into())).min(first.max(MAX_PRICE_OF_AGE * age))
 }
 
 /// The same for a [patient](Curiosity::Patient) choice, whose trials are dearer. A loop's first tenth of a second, in which

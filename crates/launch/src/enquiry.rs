@@ -1,6 +1,6 @@
 //! How a process that reaches too few lenders learns of others, when neither its agent nor a lender can tell it.
 //!
-//! The question and the answer lie in the commons, so they take no descriptor and no right. The job's deputy answers.
+//! The question and the answer lie in the shared job state, so they take no descriptor and no right. The job's fallback answers.
 
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, Ordering::SeqCst};
 

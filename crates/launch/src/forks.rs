@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 /// So many always fit, with all their holes and copies.
 pub const LINES_IN_A_REPORT: usize = 32;
 /// The limit on an encoded [`Report`].
-pub const MOST_REPORT_BYTES: usize = 160 << 10;
+pub const MAX_REPORT_BYTES: usize = 160 << 10;
 /// Why a job ends that has forked children and no guardian.
 pub const WITHOUT_GUARDIAN: &str = "the job's guardian has been killed, and the child of a `fork` cannot read far memory \
     without that process. The whole job ends here rather than lose the child's work";
@@ -46,7 +46,7 @@ pub enum Report {
     Moved(StoredLine, StoredLine),
     /// The process is about to go. [`Message::Done`] says that all snapshots have been released that can be.
     Leaving,
-    /// The process has been refused far memory. `Done` says that all estates have been freed that can be.
+    /// The process has been refused far memory. `Done` says that all orphaned heaps have been freed that can be.
     LacksRoom,
     /// Its snapshots cannot stay on the lenders. `Done` says that the guardian has copied and released them, or cannot.
     Rescue,
@@ -111,10 +111,10 @@ impl Report {
         send(socket, &control::encode(self), file)
     }
 
-    /// Like [`Message::receive`]. The `buffer` has [`MOST_REPORT_BYTES`].
+    /// Like [`Message::receive`]. The `buffer` has [`MAX_REPORT_BYTES`].
     pub fn receive(socket: impl AsFd, buffer: &mut [u8]) -> Result<(Self, Option<OwnedFd>), Errno> {
         let (bytes, file, _) = receive(socket, buffer)?;
-        control::decode(&buffer[..bytes], MOST_REPORT_BYTES).ok().flatten().map(|(it, _)| (it, file)).ok_or(Errno::PIPE)
+        control::decode(&buffer[..bytes], MAX_REPORT_BYTES).ok().flatten().map(|(it, _)| (it, file)).ok_or(Errno::PIPE)
     }
 }
 

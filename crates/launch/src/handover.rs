@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use farside_shelter::passing;
 use rustix::io::FdFlags;
 
-use crate::{Commons, Feed, Link, Runtime, Settings, layout};
+use crate::{Feed, Link, Runtime, Settings, SharedJobState, layout};
 
 /// The environment variable that tells a job where its socket is. Its value holds nothing secret.
 pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
@@ -30,14 +30,14 @@ pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
 const HANDOVER_VERSION: u32 = 9;
 
-const MOST_CALLS: usize = 16;
+const MAX_CALLS: usize = 16;
 
 /// What the agent gives each program.
 pub struct Admission {
     /// How it is to run.
     pub settings: Settings,
     /// What it shares with the job's other processes.
-    pub commons: &'static Commons,
+    pub job_state: &'static SharedJobState,
     link: Link,
     guardian: OwnedFd,
 }
@@ -51,9 +51,9 @@ impl Admission {
             return Err(io::Error::other(why));
         }
         let settings = link.receive().map_err(silence)?;
-        let commons = Commons::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
+        let job_state = SharedJobState::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
         let guardian = passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?;
-        Ok(Self { settings, commons, link, guardian })
+        Ok(Self { settings, job_state, link, guardian })
     }
 
     /// Call it once the shelter is open. The last is the socket to the job's guardian.
@@ -162,7 +162,7 @@ impl Handover {
     pub fn connect(&self) -> io::Result<Admission> {
         self.withdraw()?;
         // An agent may die while it answers. Its successor takes the next call.
-        (1..MOST_CALLS).fold(self.call(), |answer, _| answer.or_else(|_| self.call()))
+        (1..MAX_CALLS).fold(self.call(), |answer, _| answer.or_else(|_| self.call()))
     }
 
     fn call(&self) -> io::Result<Admission> {
@@ -191,11 +191,11 @@ fn greeting() -> (String, u16, u32) {
     (env!("CARGO_PKG_VERSION").into(), farside_wire::handshake::VERSION, HANDOVER_VERSION)
 }
 
-/// Answers a program that has called. `commons` is the file of the job's [`Commons`].
-pub fn send_admission(link: &Link, settings: &Settings, commons: impl AsFd, guardian: OwnedFd) -> io::Result<()> {
+/// Answers a program that has called. `job_state` is the file of the job's [`SharedJobState`].
+pub fn send_admission(link: &Link, settings: &Settings, job_state: impl AsFd, guardian: OwnedFd) -> io::Result<()> {
     link.send(&greeting())?;
     link.send(settings)?;
-    passing::send(link, commons)?;
+    passing::send(link, job_state)?;
     passing::send(link, guardian)
 }
 

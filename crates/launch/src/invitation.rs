@@ -32,7 +32,7 @@ pub struct Invitation {
 /// Why a child calls.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wish {
-    /// For a seat and a heap.
+    /// For a process slot and a heap.
     Join,
     /// For a [sync by proxy](crate::proxy).
     Sync,
@@ -130,9 +130,9 @@ pub struct Call {
 impl Call {
     /// Asks to join the job. An agent hangs up if it refuses, but also if it dies, and then its successor takes the next call.
     pub fn make<T>(&self, receive: fn(Link) -> io::Result<T>) -> io::Result<T> {
-        const MOST_CALLS: usize = 4;
+        const MAX_CALLS: usize = 4;
         let ask = || call(&self.socket_name, &self.token, Wish::Join).and_then(receive);
-        (1..MOST_CALLS).fold(ask(), |answer, _| answer.or_else(|_| ask()))
+        (1..MAX_CALLS).fold(ask(), |answer, _| answer.or_else(|_| ask()))
     }
 }
 

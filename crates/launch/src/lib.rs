@@ -3,20 +3,20 @@
 //! `farside run` starts a detached *agent*, which talks to the directory, and then becomes the job by `exec`. The two
 //! share one socket. Each program that the job runs finds it in its [`Handover`], gets its [`Settings`], and follows the
 //! cluster's membership through the [`Feed`]. So no etcd client and no asynchronous runtime lives in the job's address space.
-//! A child finds the agent by an [`Invitation`] instead, and all of them share the job's [`Commons`].
+//! A child finds the agent by an [`Invitation`] instead, and all of them share the job's [`SharedJobState`].
 //!
 //! **Invariant:** this crate knows nothing of etcd or of far addresses.
 
-mod commons;
 mod enquiry;
-mod estates;
 mod feed;
 pub mod forks;
 mod handover;
 mod invitation;
+mod job_state;
 mod layout;
 mod link;
 pub mod memory;
+mod orphaned_heaps;
 mod program;
 pub mod proxy;
 mod runtime;
@@ -25,9 +25,7 @@ mod settings;
 mod stats;
 mod sums;
 
-pub use commons::{Commons, Seat};
 pub use enquiry::Enquiry;
-pub use estates::Estates;
 pub use farside_wire::Member;
 pub use feed::{Event, Feed, Hold, Report};
 pub use handover::{
@@ -35,8 +33,10 @@ pub use handover::{
     send_admission,
 };
 pub use invitation::{Call, Door, Invitation, Wish};
+pub use job_state::{ProcessSlot, SharedJobState};
 pub use layout::{allows_own_addresses, most_argument_bytes, with_own_addresses};
 pub use link::Link;
+pub use orphaned_heaps::OrphanedHeaps;
 pub use program::{HAS_SANITIZER, check_program, is_a_program, is_executable, suits_a_child};
 pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};

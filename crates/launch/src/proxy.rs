@@ -19,9 +19,9 @@ pub type Outcome = Result<(), (i32, String)>;
 
 /// Makes a sync again if the agent has died meanwhile, or has answered `EAGAIN` because it had to give up a lost part of the copy.
 pub fn persist(mut sync: impl FnMut() -> io::Result<Outcome>) -> io::Result<Outcome> {
-    const MOST_TRIES: usize = 4;
+    const MAX_TRIES: usize = 4;
     let again = |result, _| if matches!(result, Err(_) | Ok(Err((libc::EAGAIN, _)))) { sync() } else { result };
-    let outcome = (0..MOST_TRIES).fold(Err(io::ErrorKind::NotConnected.into()), again)?;
+    let outcome = (0..MAX_TRIES).fold(Err(io::ErrorKind::NotConnected.into()), again)?;
     Ok(outcome.map_err(|(errno, why)| (if errno == libc::EAGAIN { libc::EIO } else { errno }, why)))
 }
 

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// The identity of this program's heap.
     pub job: JobId,
-    /// Its place in the [`Commons`](crate::Commons).
-    pub seat: usize,
+    /// Its place in the [`SharedJobState`](crate::SharedJobState).
+    pub slot: usize,
     /// Otherwise they allocate locally, and only a forked one that syncs joins the job.
     pub has_far_children: bool,
     /// `None` if no child can join.

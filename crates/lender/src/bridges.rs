@@ -13,16 +13,16 @@ use farside_wire::handshake::Role;
 
 use crate::caretaker::PATIENCE;
 use crate::dial::dial;
-use crate::hearsay::Word;
+use crate::gossip::Word;
 use crate::report::receive;
 use crate::state::State;
 
 /// One search tries so many agents.
-const MOST_TRIES: usize = 3;
+const MAX_TRIES: usize = 3;
 
 /// A call to the lender has failed, or has gone over a bridge. This finds out which way the next should take.
 pub(crate) fn seek(state: &Arc<State>, lender: LenderId, address: SocketAddr) {
-    let Some(agents) = state.ways.begin_search(lender, MOST_TRIES) else { return };
+    let Some(agents) = state.ways.begin_search(lender, MAX_TRIES) else { return };
     let own = Arc::clone(state);
     let search = move || {
         let probe = |bridge| -> io::Result<Padding> {

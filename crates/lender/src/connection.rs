@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
 use crate::caretaker::Stock;
-use crate::hearsay::Word;
+use crate::gossip::Word;
 use crate::inbox::Inbox;
 use crate::job_link::{Direction, JobLink};
 use crate::ledger::Step;
@@ -29,8 +29,8 @@ use crate::{pull, reach, rounds};
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
 /// A command takes about as long as copying this many bytes.
 const COMMAND_WORK_BYTES: usize = 4 << 10;
-/// Of [hearsay](crate::hearsay).
-const MOST_LENDERS: usize = 4096;
+/// Of [gossip](crate::gossip).
+const MAX_LENDERS: usize = 4096;
 const SCRAP_BYTES: usize = 4 << 10;
 const COMMAND_BATCH_BYTES: usize = 4 << 10;
 
@@ -41,8 +41,8 @@ enum Phase {
         session: u64,
     },
     Data(Service),
-    /// Another lender's errands, with the lenders that it has named so far.
-    Errands(Vec<Member>),
+    /// Another lender's repair requests, with the lenders that it has named so far.
+    RepairRequests(Vec<Member>),
     /// All has been said. The connection closes when that is sent.
     Leaving,
 }
@@ -96,7 +96,7 @@ impl Connection {
     pub fn job(&self) -> Option<JobId> {
         match &self.phase {
             Phase::Control { job, .. } | Phase::Data(Service { job, .. }) => Some(*job),
-            Phase::Greeting(_) | Phase::Errands(_) | Phase::Leaving => None,
+            Phase::Greeting(_) | Phase::RepairRequests(_) | Phase::Leaving => None,
         }
     }
 
@@ -167,7 +167,7 @@ impl Connection {
                 Phase::Data(service) => service.step(&mut self.socket, &mut self.inbox, &mut self.outbox, turn)?,
                 &mut Phase::Greeting(challenge) => self.greet(&challenge, turn)?,
                 &mut Phase::Control { job, session } => self.obey(job, session, turn)?,
-                Phase::Errands(_) => self.run_errand(turn)?,
+                Phase::RepairRequests(_) => self.run_repair_request(turn)?,
                 Phase::Leaving => false,
             };
             if !has_worked {
@@ -245,7 +245,7 @@ impl Connection {
                 (Verdict::Accepted, Phase::Control { job, session })
             }
             Role::Control(..) => (Verdict::Reclaimed, Phase::Leaving),
-            Role::Caretaker => (Verdict::Accepted, Phase::Errands(Vec::new())),
+            Role::Caretaker => (Verdict::Accepted, Phase::RepairRequests(Vec::new())),
             Role::Observer | Role::Misdirected => (Verdict::Accepted, Phase::Leaving),
         };
         self.phase = phase;
@@ -271,22 +271,22 @@ impl Connection {
         Ok(self.inbox.fill(&mut self.socket, turn.buffers, frame_bytes, COMMAND_BATCH_BYTES, usize::MAX)? > 0)
     }
 
-    fn run_errand(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
+    fn run_repair_request(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
         let Some((word, frame_bytes)) = control::decode(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
             return self.receive_messages(turn);
         };
         let answer = match word {
-            Word::Errand(errand) => control::encode(&rounds::run_here(turn.state, errand)),
+            Word::RepairRequest(repair_request) => control::encode(&rounds::run_here(turn.state, repair_request)),
             Word::Orders(orders) => {
                 *turn.state.heard_orders.lock() = Some(orders);
                 control::encode(&None::<Stock>)
             }
             Word::Lenders(some, is_last) => {
-                if let Phase::Errands(lenders) = &mut self.phase {
+                if let Phase::RepairRequests(lenders) = &mut self.phase {
                     lenders.extend(some);
-                    lenders.truncate(MOST_LENDERS);
+                    lenders.truncate(MAX_LENDERS);
                     if is_last {
-                        *turn.state.hearsay.lock() = std::mem::take(lenders);
+                        *turn.state.gossip.lock() = std::mem::take(lenders);
                     }
                 }
                 control::encode(&None::<Stock>)
@@ -317,7 +317,7 @@ impl Connection {
         match step {
             Step::Answer(mut answer) => {
                 if answer.outcome == Outcome::Members(Vec::new()) {
-                    answer.outcome = Outcome::Hearsay(state.hearsay.lock().clone());
+                    answer.outcome = Outcome::Gossip(state.gossip.lock().clone());
                 }
                 self.answer(answer, state, turn.buffers);
                 if let Some((lender, address)) = probed {

@@ -15,7 +15,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Jobs beyond this many in one file's life share links.
-const MOST_JOBS: usize = 1 << 14;
+const MAX_JOBS: usize = 1 << 14;
 
 /// A limit on each job's traffic with all the lenders that are given the same file.
 #[derive(Clone, Debug)]
@@ -50,7 +50,7 @@ pub(crate) struct JobLinks {
 impl JobLinks {
     /// Maps the file, for the rest of the process's life.
     pub fn open(limit: &JobBandwidth) -> io::Result<Self> {
-        let bytes = MOST_JOBS * size_of::<Entry>();
+        let bytes = MAX_JOBS * size_of::<Entry>();
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&limit.file)?;
         file.set_len(bytes as u64)?;
         // SAFETY: the kernel picks the address, and the mapping is never removed. Any bytes are valid entries, and
@@ -58,14 +58,14 @@ impl JobLinks {
         let entries = unsafe {
             let start =
                 mmap(std::ptr::null_mut(), bytes, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, file, 0)?;
-            std::slice::from_raw_parts(start.cast(), MOST_JOBS)
+            std::slice::from_raw_parts(start.cast(), MAX_JOBS)
         };
         let uptime = Duration::try_from(clock_gettime(ClockId::Monotonic)).map_err(io::Error::other)?;
         Ok(Self { entries, bytes_per_s: limit.bytes_per_s, origin: Instant::now() - uptime })
     }
 
     pub fn link_of(&self, job: JobId) -> JobLink {
-        let home = usize::try_from(job.0 % MOST_JOBS as u64).expect("below a usize");
+        let home = usize::try_from(job.0 % MAX_JOBS as u64).expect("below a usize");
         let claim = |entry: &&Entry| {
             entry.job.compare_exchange(0, job.0, Relaxed, Relaxed).err().is_none_or(|owner| owner == job.0)
         };
@@ -110,6 +110,6 @@ mod tests {
         assert_eq!(minutes(0, 1, Direction::ToJob), 1.0);
         assert_eq!(minutes(1, 1, Direction::ToJob), 2.0);
         assert_eq!(minutes(1, 1, Direction::FromJob), 1.0);
-        assert_eq!(minutes(1, 1 + MOST_JOBS as u64, Direction::ToJob), 1.0);
+        assert_eq!(minutes(1, 1 + MAX_JOBS as u64, Direction::ToJob), 1.0);
     }
 }

@@ -23,7 +23,7 @@ pub(crate) const WORD_BYTES: usize = size_of::<u64>();
 /// A block's column is long enough to be read at the memory's full speed, and the block is transposed within the cache.
 const BLOCK_RECORDS: usize = 256;
 /// Blocks of longer records would outgrow the second-level cache.
-const MOST_RECORD_BYTES: usize = 1 << 10;
+const MAX_RECORD_BYTES: usize = 1 << 10;
 /// A range is copied out of columns a word at a time, which takes about so many times as long.
 const RANGE_SLOWDOWN: usize = 16;
 
@@ -40,7 +40,7 @@ pub(crate) struct Layout {
 impl Layout {
     /// The layout for records of this size. Those that are shorter than a cache line are scanned well as they are.
     fn by_field(record_bytes: usize) -> Option<Self> {
-        let suits = record_bytes.is_multiple_of(WORD_BYTES) && (LINE_BYTES..=MOST_RECORD_BYTES).contains(&record_bytes);
+        let suits = record_bytes.is_multiple_of(WORD_BYTES) && (LINE_BYTES..=MAX_RECORD_BYTES).contains(&record_bytes);
         suits.then(|| Self {
             record_words: record_bytes / WORD_BYTES,
             records: UNIT_BYTES / record_bytes / BLOCK_RECORDS * BLOCK_RECORDS,
@@ -217,7 +217,7 @@ mod tests {
     #[test]
     fn every_word_is_where_its_layout_says_and_comes_back() {
         let words: Vec<usize> = (0..UNIT_BYTES / WORD_BYTES).collect();
-        for layout in (0..=2 * MOST_RECORD_BYTES).filter_map(Layout::by_field).step_by(5) {
+        for layout in (0..=2 * MAX_RECORD_BYTES).filter_map(Layout::by_field).step_by(5) {
             let mut unit = words.clone();
             // SAFETY: the vector is a unit long, and this thread's alone.
             unsafe { layout.transpose(unit.as_mut_ptr().cast(), false) };

@@ -20,7 +20,7 @@ mod connection;
 pub mod credits;
 mod dial;
 pub mod fill;
-mod hearsay;
+mod gossip;
 mod inbox;
 mod job_link;
 mod layout;
@@ -66,7 +66,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 pub use buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
 pub use dial::{BRIDGE_PASS_BYTES, bridge_pass};
-pub use hearsay::exchange_fate;
+pub use gossip::exchange_fate;
 pub use job_link::JobBandwidth;
 pub use reach::unreached;
 pub use reader::{Reader, list_members, visit};
@@ -126,7 +126,7 @@ pub fn start(config: Config) -> io::Result<Lender> {
         lender.threads.push(worker::spawn(Arc::clone(&lender.state), index, listener.take())?);
     }
     lender.threads.push(rounds::spawn(Arc::clone(&lender.state))?);
-    hearsay::spawn(&lender.state)?;
+    gossip::spawn(&lender.state)?;
     Ok(lender)
 }
 

@@ -3,7 +3,7 @@
 //! A region is contiguous, so that an offset needs no translation. Where the pool is too fragmented for that, the
 //! kernel moves free units side by side, and back afterwards. Each run of them costs one of the process's mappings, and
 //! a lender that could map nothing more would end. So when those are scarce, the units' memory goes back to the machine
-//! instead, and as much is committed in the [`Annex`], which needs few mappings.
+//! instead, and as much is committed in the [`OverflowArea`], which needs few mappings.
 //!
 //! Freed units are zeroed by idle workers, but can be granted at once. A request that reaches one first zeroes it.
 //!
@@ -30,10 +30,10 @@ use crate::regenerating::Regenerated;
 /// The kernel's default for `vm.max_map_count`.
 const USUAL_MAPPINGS: usize = 65_530;
 
-/// The size of each of the annex's mappings: that of the largest slab.
-const ANNEX_UNITS: usize = (MAX_SLAB_BYTES / SLAB_UNIT_BYTES) as usize;
+/// The size of each of the overflow area's mappings: that of the largest slab.
+const OVERFLOW_AREA_UNITS: usize = (MAX_SLAB_BYTES / SLAB_UNIT_BYTES) as usize;
 
-/// How many mappings moved units may take. The rest are left for the annex, threads and buffers.
+/// How many mappings moved units may take. The rest are left for the overflow area, threads and buffers.
 fn mapping_allowance() -> usize {
     let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok().and_then(|text| text.trim().parse().ok());
     limit.unwrap_or(USUAL_MAPPINGS) / 2
@@ -101,18 +101,18 @@ unsafe fn move_unit(from: *mut u8, to: *mut u8) -> rustix::io::Result<()> {
 ///
 /// Each mapping is cut into places of one size, a power of two. So it has at most twenty mappings for each GiB that is lent.
 #[derive(Debug, Default)]
-struct Annex {
+struct OverflowArea {
     mappings: Vec<Mapping>,
     /// By their size in units: each one's mapping, and its first unit there.
     free_places: HashMap<usize, Vec<(usize, usize)>>,
 }
 
-impl Annex {
+impl OverflowArea {
     fn take(&mut self, units: usize) -> io::Result<(usize, usize)> {
         let size = units.next_power_of_two();
         let places = self.free_places.entry(size).or_default();
         if places.is_empty() {
-            let units = ANNEX_UNITS.max(size);
+            let units = OVERFLOW_AREA_UNITS.max(size);
             self.mappings.push(Mapping::for_lending(units, MapFlags::NORESERVE)?);
             places.extend((0..units).step_by(size).map(|first| (self.mappings.len() - 1, first)));
         }
@@ -145,7 +145,7 @@ pub(crate) struct Pool {
     ran_out_at: Mutex<Option<Instant>>,
     /// What is left of the [`mapping_allowance`].
     spare_mappings: AtomicUsize,
-    annex: Mutex<Annex>,
+    overflow_area: Mutex<OverflowArea>,
 }
 
 impl Pool {
@@ -171,7 +171,7 @@ impl Pool {
             released,
             ran_out_at: Mutex::default(),
             spare_mappings: AtomicUsize::new(mapping_allowance()),
-            annex: Mutex::default(),
+            overflow_area: Mutex::default(),
         }))
     }
 
@@ -293,8 +293,8 @@ pub(crate) struct Region {
     moved: Option<(Mapping, usize)>,
     /// What it has taken of the pool's spare mappings.
     mappings: usize,
-    /// Its place in the annex, if it is there. Its units then have no memory.
-    annexed: Option<(usize, usize)>,
+    /// Its place in the overflow area, if it is there. Its units then have no memory.
+    overflowed: Option<(usize, usize)>,
     /// None of the units is dirty any more.
     is_clean: AtomicBool,
     pub layouts: Layouts,
@@ -317,7 +317,7 @@ impl Region {
             units,
             moved: None,
             mappings: 0,
-            annexed: None,
+            overflowed: None,
             is_clean: AtomicBool::new(false),
             #[cfg(feature = "regenerating")]
             regenerated: None,
@@ -356,7 +356,7 @@ impl Region {
         let wanted = self.units.chunk_by(|unit, next| unit + 1 == *next).count() + 2;
         let take = |spare: usize| spare.checked_sub(wanted);
         if self.pool.spare_mappings.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_err() {
-            return self.move_to_annex();
+            return self.move_to_overflow_area();
         }
         self.mappings = wanted;
         let (mapping, moved) = self.moved.insert((Mapping::new(self.units.len(), MapFlags::empty())?, 0));
@@ -371,11 +371,11 @@ impl Region {
     }
 
     /// Exchanges one unit at a time, so that the lender never has more of its machine's memory than before.
-    fn move_to_annex(&mut self) -> io::Result<()> {
-        let mut annex = self.pool.annex.lock();
-        let (mapping, first) = *self.annexed.insert(annex.take(self.units.len())?);
-        self.start = annex.mappings[mapping].unit(first);
-        drop(annex);
+    fn move_to_overflow_area(&mut self) -> io::Result<()> {
+        let mut overflow_area = self.pool.overflow_area.lock();
+        let (mapping, first) = *self.overflowed.insert(overflow_area.take(self.units.len())?);
+        self.start = overflow_area.mappings[mapping].unit(first);
+        drop(overflow_area);
         for (index, &unit) in self.units.iter().enumerate() {
             let _scrubbing = self.pool.units[unit].scrubbing.lock();
             // SAFETY: the unit and the place are this region's, and the lock keeps scrubbers out.
@@ -391,12 +391,12 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        if let Some(place) = self.annexed {
+        if let Some(place) = self.overflowed {
             // SAFETY: the place is still this region's. Zeroing commits its units anew.
             let emptied = unsafe { madvise(self.start.cast(), self.units.len() * UNIT_BYTES, Advice::LinuxDontNeed) };
             // Otherwise its next owner would read this one's data.
             if emptied.is_ok() {
-                self.pool.annex.lock().give_back(self.units.len(), place);
+                self.pool.overflow_area.lock().give_back(self.units.len(), place);
             }
         }
         if let Some((mapping, moved)) = &self.moved {
@@ -456,7 +456,7 @@ mod tests {
             assert!(pool.allocate(SLAB_UNIT_BYTES).is_none());
             scattered.iter().for_each(use_up);
             assert_eq!(scattered.iter().filter(|region| region.moved.is_some()).count(), 1);
-            assert_eq!(pool.annex.lock().mappings.len(), 1);
+            assert_eq!(pool.overflow_area.lock().mappings.len(), 1);
         }
         drop(regions);
         use_up(&pool.allocate(24 * SLAB_UNIT_BYTES).unwrap());

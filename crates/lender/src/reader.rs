@@ -11,7 +11,7 @@ use farside_wire::handshake::Role;
 use farside_wire::{Checksum, Class, Epoch, Holder, JobId, LenderId, Member, Secret, SlabId};
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::caretaker::{Errand, Stock};
+use crate::caretaker::{RepairRequest, Stock};
 use crate::dial::{Successor, dial};
 use crate::report::tell;
 use crate::rounds::run_there;
@@ -40,15 +40,15 @@ impl Reader {
     }
 }
 
-/// Has a lender run a caretaker's errands, and returns its answers to the questions among them.
+/// Has a lender run a caretaker's repair requests, and returns its answers to the questions among them.
 pub fn visit(
     lender: LenderId,
     address: SocketAddr,
     secret: &Secret,
-    errands: &[Errand],
+    repair_requests: &[RepairRequest],
     timeout: Duration,
 ) -> io::Result<Vec<Stock>> {
-    run_there(dial(None, lender, address, secret, Role::Caretaker, timeout)?, errands)
+    run_there(dial(None, lender, address, secret, Role::Caretaker, timeout)?, repair_requests)
 }
 
 /// The cluster's lenders, as one of them knows them, or whichever has taken its address. That one's id comes too,
@@ -63,7 +63,7 @@ pub fn list_members(
     let ask = |lender| tell(lender, address, secret, job.job(), Command::ListMembers, timeout).map(|it| (lender, it));
     match ask(lender).or_else(|error| ask(error.downcast::<Successor>()?.0))? {
         (lender, Outcome::Members(members)) => Ok((lender, members, true)),
-        (lender, Outcome::Hearsay(members)) => Ok((lender, members, false)),
+        (lender, Outcome::Gossip(members)) => Ok((lender, members, false)),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

@@ -72,9 +72,9 @@ pub(crate) struct State {
     pub config: Config,
     pub pool: Arc<Pool>,
     pub ledger: RwLock<Ledger<Region>>,
-    /// The lenders to give [hearsay](crate::hearsay) to, and the latest that has come while the directory was out of reach.
+    /// The lenders to give [gossip](crate::gossip) to, and the latest that has come while the directory was out of reach.
     pub absentees: Mutex<BTreeMap<LenderId, Absentee>>,
-    pub hearsay: Mutex<Vec<Member>>,
+    pub gossip: Mutex<Vec<Member>>,
     pub heard_orders: Mutex<Option<Orders>>,
     pub replaced: Mutex<ReplacedJobs>,
     pub ways: Ways,
@@ -168,7 +168,7 @@ impl State {
             probes: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             absentees: Mutex::default(),
-            hearsay: Mutex::default(),
+            gossip: Mutex::default(),
             heard_orders: Mutex::default(),
             replaced: Mutex::default(),
             ways: Ways::default(),

@@ -287,7 +287,7 @@ pub struct String {
 
 const SHORT_CAPACITY: usize = 15;
 /// Anything longer is left to the library, which knows its own limit and what to throw there.
-const MOST_BYTES: usize = 1 << 40;
+const MAX_BYTES: usize = 1 << 40;
 
 #[inline(always)]
 unsafe fn short_bytes(string: *mut String) -> *mut u8 {
@@ -303,7 +303,7 @@ unsafe fn capacity(string: *mut String) -> usize {
 #[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_createERmm")]
 pub unsafe extern "C-unwind" fn create(string: *mut String, capacity: *mut usize, old: usize) -> *mut u8 {
     let mut wanted = *capacity;
-    if wanted > MOST_BYTES {
+    if wanted > MAX_BYTES {
         let bytes = library_create(string, &raw mut wanted, old);
         *capacity = wanted;
         return bytes;
@@ -350,7 +350,7 @@ unsafe fn set_tail(string: *mut String, kept: usize, from: *const u8, added: usi
 #[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE7reserveEm")]
 pub unsafe extern "C-unwind" fn reserve(string: *mut String, wanted: usize) {
     let (length, old) = ((*string).length, capacity(string));
-    if wanted > MOST_BYTES || wanted < old && (*string).bytes != short_bytes(string) {
+    if wanted > MAX_BYTES || wanted < old && (*string).bytes != short_bytes(string) {
         library_reserve(string, wanted);
     } else if wanted > old {
         move_out(string, length, 0, core::ptr::null(), wanted - length);
@@ -405,7 +405,7 @@ pub unsafe extern "C-unwind" fn assign(string: *mut String, other: *mut String) 
 
 #[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_appendEPKcm")]
 pub unsafe extern "C-unwind" fn append(string: *mut String, from: *const u8, added: usize) -> *mut String {
-    if added > MOST_BYTES {
+    if added > MAX_BYTES {
         return library_append(string, from, added);
     }
     set_tail(string, (*string).length, from, added);
@@ -420,7 +420,7 @@ pub unsafe extern "C-unwind" fn replace_part(
     from: *const u8,
     added: usize,
 ) -> *mut String {
-    if added > MOST_BYTES || at + removed != (*string).length {
+    if added > MAX_BYTES || at + removed != (*string).length {
         return library_replace(string, at, removed, from, added);
     }
     set_tail(string, at, from, added);

@@ -12,13 +12,13 @@ pub const BATCH_ITERATIONS: u64 = 4096;
 pub const PHASE_ITERATIONS: u64 = 1 << 15;
 
 /// Code that ran fewer times than this has had no chance to show a pattern.
-pub const FEWEST_SAMPLES: u32 = 256;
+pub const MIN_SAMPLES: u32 = 256;
 /// What runs this many times less often than the busiest code beside it would not slow the job much at a round trip each.
 pub const NEGLIGIBLE_RATIO: u32 = 4096;
 /// A loop with more copies or callers than this is a generic that has many unrelated uses.
-pub const MOST_COPIES: usize = 16;
+pub const MAX_COPIES: usize = 16;
 /// But the program's own loop may have this many *siblings*: one for each type of number, and each type of index.
-pub const MOST_SIBLINGS: usize = 64;
+pub const MAX_SIBLINGS: usize = 64;
 
 /// Each gathered record has a fixed cost, about that of fetching this many bytes. So a gap of this size is fetched along.
 pub const SMALL_RECORD_BYTES: u32 = 64;

@@ -1,6 +1,6 @@
 //! Chooses the part of a large program that is worth tuning, from a run that only counted calls and iterations.
 
-use crate::scales::{MOST_COPIES, MOST_SIBLINGS, NEGLIGIBLE_RATIO};
+use crate::scales::{MAX_COPIES, MAX_SIBLINGS, NEGLIGIBLE_RATIO};
 use crate::{FunctionId, Profile};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
@@ -52,8 +52,8 @@ impl Scope {
             busy.extend(hot.callees.intersection(&small));
             if iterations(&hot.id) > least {
                 let groups = hot.loops.iter().map(|found| &copies[found]);
-                busy.extend(groups.filter(|group| group.len() <= MOST_SIBLINGS).flatten());
-                busy.extend(callers.get(&hot.id).into_iter().filter(|group| group.len() <= MOST_COPIES).flatten());
+                busy.extend(groups.filter(|group| group.len() <= MAX_SIBLINGS).flatten());
+                busy.extend(callers.get(&hot.id).into_iter().filter(|group| group.len() <= MAX_COPIES).flatten());
             }
         }
         Self { idle: &idle - &busy, busy }

@@ -18,7 +18,7 @@ const LONE_VISITS: u32 = 7;
 const PAGES: usize = 1 << 22;
 const VISIT_BITS: u32 = 3;
 /// A comparison may stop long before the end of its range.
-const MOST_SWEPT_PAGES: usize = 1024;
+const MAX_SWEPT_PAGES: usize = 1024;
 
 /// The program's pages. All zeros, so it takes no memory in a run that is not profiled.
 pub static RECENCY: Recency<PAGES> = Recency::new();
@@ -65,7 +65,7 @@ impl<const N: usize> Recency<N> {
     /// Visits the pages of a range, after its first.
     pub fn sweep(&self, address: usize, bytes: usize) {
         let pages = address / PAGE_BYTES + 1..address.saturating_add(bytes).div_ceil(PAGE_BYTES);
-        pages.take(MOST_SWEPT_PAGES).for_each(|page| _ = self.is_lone_miss(page, true));
+        pages.take(MAX_SWEPT_PAGES).for_each(|page| _ = self.is_lone_miss(page, true));
     }
 }
 

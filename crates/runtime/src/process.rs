@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_gate::{Call, bypass};
-use farside_launch::{Admission, Commons, Feed, Settings};
+use farside_launch::{Admission, Feed, Settings, SharedJobState};
 use rustix::fs::{FileType, OFlags, makedev};
 
 use crate::allocation::allocators;
@@ -106,28 +106,28 @@ fn admit_child(call: farside_launch::Call) -> Option<Admission> {
     let can_be_far =
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
     let admission = can_be_far.then(move || call.make(Admission::receive))?.ok()?;
-    let is_unconfined = crate::system_calls::sandboxes::count_filters() <= admission.commons.filters.load(SeqCst);
+    let is_unconfined = crate::system_calls::sandboxes::count_filters() <= admission.job_state.filters.load(SeqCst);
     let may_start = is_unconfined && crate::c_library::limits::allow_a_start();
     (may_start && crate::state::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
 }
 
 /// Prepares a new program, and gives it its heap.
 fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
-    farside_shelter::share_ending(&admission.commons.ending, admission.settings.seat == 0);
+    farside_shelter::share_ending(&admission.job_state.ending, admission.settings.slot == 0);
     fork::watch()?;
-    let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
+    let (job_state, (mut settings, feed, guardian)) = (admission.job_state, admission.into_feed()?);
     let filters = crate::system_calls::sandboxes::count_filters();
-    commons.filters.fetch_max(filters, SeqCst);
+    job_state.filters.fetch_max(filters, SeqCst);
     // One is the gate's.
     if filters != 1 {
         crate::system_calls::sandboxes::try_inherited_filters();
     }
     // A parent may wait for the end of a pipe that its child has closed.
-    farside_shelter::keep_standard_error(settings.seat == 0);
+    farside_shelter::keep_standard_error(settings.slot == 0);
     usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
     pthread::locate_slots();
-    start_heap(settings, (feed, guardian), commons, || {
+    start_heap(settings, (feed, guardian), job_state, || {
         signals::stand_in_for_core_dumps();
         signals::divert_glibc();
         fork::refuse_unserved_copies();
@@ -149,14 +149,14 @@ fn start_worker(parent: &'static Job) {
         let Some(admission) = invitation.map(farside_launch::Invitation::call).and_then(admit_child) else { return };
         let start = || {
             farside_shelter::begin_anew();
-            farside_shelter::share_ending(&admission.commons.ending, false);
+            farside_shelter::share_ending(&admission.job_state.ending, false);
             ids::prepare();
             // SAFETY: nothing of the program's has ever been there.
             unsafe { bypass(&Call::new(libc::SYS_munmap, &[addresses.start, addresses.len()])) }
                 .map_err(std::io::Error::from_raw_os_error)?;
-            let (commons, (mut settings, feed, guardian)) = (admission.commons, admission.into_feed()?);
+            let (job_state, (mut settings, feed, guardian)) = (admission.job_state, admission.into_feed()?);
             settings.without.sections = true;
-            start_heap(settings, (feed, guardian), commons, signals::adopt_handlers)
+            start_heap(settings, (feed, guardian), job_state, signals::adopt_handlers)
         };
         if let Err(error) = crate::c_library::limits::around_start(|| allocators::without_the_programs(start)) {
             end_job(format_args!("cannot give a forked child far memory: {error}"));
@@ -168,7 +168,7 @@ fn start_worker(parent: &'static Job) {
 fn start_heap(
     settings: Settings,
     (feed, guardian): (Feed, OwnedFd),
-    commons: &'static Commons,
+    job_state: &'static SharedJobState,
     finish: fn(),
 ) -> Result<(), Box<dyn Error>> {
     let gate = syscalls::start(leave, crate::system_calls::mmap::serve_stopped)?;
@@ -181,7 +181,7 @@ fn start_heap(
         }
     };
     let (before_exit, forks) = (job::abandon, fork::HOOKS);
-    job::start(settings, feed, commons, job::Hooks { tidy, before_exit, start_worker, forks })?;
+    job::start(settings, feed, job_state, job::Hooks { tidy, before_exit, start_worker, forks })?;
     farside_shelter::follow_ending(before_exit, signals::watch_for_unseen_handlers)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
@@ -197,7 +197,7 @@ fn start_heap(
     }
     finish();
     pthread::end_with_the_last_thread()?;
-    farside_shelter::appoint_clerk(gate)?;
+    farside_shelter::appoint_descriptor_thread(gate)?;
     crate::state::placeholders::end_all();
     farside_shelter::yield_to_ending();
     Ok(())

@@ -19,8 +19,8 @@ const TICKS_AN_ARMING: usize = 3;
 /// The slots of threads that have ended are freed once in this many ticks.
 const TICKS_A_REAPING: usize = 10;
 /// Bounds on what waits for an agent that has stopped asking: about 1 MiB in all.
-const MOST_WAITING_WORDS: usize = 1 << 16;
-const MOST_WAITING_THREADS: usize = 4096;
+const MAX_WAITING_WORDS: usize = 1 << 16;
+const MAX_WAITING_THREADS: usize = 4096;
 const STACK_BYTES: usize = 128 << 10;
 
 static WAITING: PerProcess<Mutex<Samples>> = PerProcess::empty();
@@ -46,7 +46,7 @@ pub fn take_samples() -> Samples {
 fn keep(samples: impl Iterator<Item = Sample>) {
     for sample in samples {
         let stacks = &mut waiting().stacks;
-        if stacks.iter().map(|sample| 8 + sample.words.len()).sum::<usize>() < MOST_WAITING_WORDS {
+        if stacks.iter().map(|sample| 8 + sample.words.len()).sum::<usize>() < MAX_WAITING_WORDS {
             stacks.push(sample);
         }
     }
@@ -99,7 +99,7 @@ fn charge_time(tick: Duration) -> Vec<Option<Cost>> {
     let seen: Vec<_> = slots().iter().map(|slot| (slot, slot.activity(), slot.subject.load(Relaxed))).collect();
     let faulting: Vec<_> = seen.iter().filter(|seen| seen.1 == Some(Cost::FaultTime)).map(|seen| seen.2).collect();
     let Samples { threads, costs, .. } = &mut *waiting();
-    if threads.len() > MOST_WAITING_THREADS {
+    if threads.len() > MAX_WAITING_THREADS {
         threads.clear();
     }
     let charge = |&(slot, activity, id): &(&Slot, Option<Cost>, u32)| {

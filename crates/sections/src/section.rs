@@ -32,11 +32,11 @@ use crate::write::scatter::Scatter;
 const SCRAP_ROWS: usize = 16 << 10;
 
 /// A gather that changes from one object to another this often in a batch is taken to alternate between them.
-const MOST_TURNS: u32 = 32;
+const MAX_TURNS: u32 = 32;
 
 /// How often rivals may end a section's claim between two reports. Each time costs a round trip, so a loop whose reports are on
 /// time never gets there.
-const MOST_EVICTIONS: u32 = 256;
+const MAX_EVICTIONS: u32 = 256;
 
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
@@ -160,8 +160,7 @@ impl Section {
     /// Notes that an access of a gather has turned to an object.
     pub fn turn_to(&mut self, job: &'static Job, start: usize) {
         self.turns = (start, self.turns.1 + u32::from(start != self.turns.0));
-        if self.turns.1 >= MOST_TURNS && !self.is_interleaved && self.runahead().is_some() && self.prepare_buffers(job)
-        {
+        if self.turns.1 >= MAX_TURNS && !self.is_interleaved && self.runahead().is_some() && self.prepare_buffers(job) {
             self.turns.1 = 0;
             self.is_interleaved = self.buffers.as_mut().is_some_and(|buffers| buffers.interleave());
             self.handles.iter().for_each(|handle| handle.close_views());
@@ -222,7 +221,7 @@ impl Section {
     /// of it for thousands of iterations. The buffers stay, as a slice may be running.
     pub fn note_eviction(&mut self) {
         self.evictions += 1;
-        self.is_starved |= self.evictions >= MOST_EVICTIONS;
+        self.is_starved |= self.evictions >= MAX_EVICTIONS;
     }
 
     /// Works in place until it is renewed. It has been cleared.

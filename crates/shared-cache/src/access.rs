@@ -17,7 +17,7 @@ use crate::table::edit;
 use crate::traffic::own_predictor;
 
 /// A longer copy is quicker by faults and whole lines.
-const MOST_COPY_BYTES: usize = 512 << 10;
+const MAX_COPY_BYTES: usize = 512 << 10;
 const BOUNCE_BYTES: usize = 512;
 /// Stores that nobody predicted mostly fill a new block, in one direction or the other.
 const NEIGHBOUR_BYTES: usize = 2 * SECTOR_BYTES;
@@ -239,7 +239,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
 
     #[inline]
     fn is_worth_sharing(&self, address: usize, bytes: usize) -> bool {
-        (1..=MOST_COPY_BYTES).contains(&bytes) && (self.lines.share(address) || self.lines.share(address + bytes - 1))
+        (1..=MAX_COPY_BYTES).contains(&bytes) && (self.lines.share(address) || self.lines.share(address + bytes - 1))
     }
 }
 

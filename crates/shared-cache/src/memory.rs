@@ -3,17 +3,17 @@
 use std::ops::Range;
 
 use crate::index::{Index, Set};
-use crate::predictor::{MOST_BUCKETS, Predictors};
+use crate::predictor::{MAX_BUCKETS, Predictors};
 use crate::primitives::Quad;
 use crate::ring::{BLOCK_WAYS, Ring, WAY_BITS, Way};
 use crate::table::Table;
 
 /// With more ways for each set, sets would often be full.
 const WAYS_PER_SET: Range<usize> = 3..5;
-const FEWEST_SETS: usize = 1 << 12;
-const MOST_SETS: usize = 1 << ((1 << WAY_BITS) / WAYS_PER_SET.end).ilog2();
+const MIN_SETS: usize = 1 << 12;
+const MAX_SETS: usize = 1 << ((1 << WAY_BITS) / WAYS_PER_SET.end).ilog2();
 /// More would hit a little more often, but leave the processor's cache.
-const MOST_SETS_PER_CORE: usize = 8 << 10;
+const MAX_SETS_PER_CORE: usize = 8 << 10;
 /// Threads come and go, and two that are busy should seldom have the same predictor.
 const PREDICTORS_PER_CORE: usize = 2;
 
@@ -30,12 +30,12 @@ impl Layout {
     /// A shared cache that takes about `bytes`.
     pub fn new(bytes: usize, cores: usize) -> Self {
         let fitting = bytes / (size_of::<Set>() + WAYS_PER_SET.start * size_of::<Way>());
-        let sets = 1 << fitting.min(MOST_SETS_PER_CORE * cores).clamp(FEWEST_SETS, MOST_SETS).ilog2();
+        let sets = 1 << fitting.min(MAX_SETS_PER_CORE * cores).clamp(MIN_SETS, MAX_SETS).ilog2();
         let fitting = bytes.saturating_sub(sets * size_of::<Set>()) / (size_of::<Way>() + 2 * size_of::<Quad>());
         let ways = fitting.clamp(WAYS_PER_SET.start * sets, WAYS_PER_SET.end * sets) / BLOCK_WAYS * BLOCK_WAYS;
         // A predictor bounds its thread's batches, so in a small cache threads share some that are large enough.
-        let predictors = (ways / (MOST_BUCKETS / 2)).clamp(PREDICTORS_PER_CORE, PREDICTORS_PER_CORE * cores);
-        Self { sets, ways, predictors, buckets_each: 1 << (ways / predictors).clamp(1, MOST_BUCKETS).ilog2() }
+        let predictors = (ways / (MAX_BUCKETS / 2)).clamp(PREDICTORS_PER_CORE, PREDICTORS_PER_CORE * cores);
+        Self { sets, ways, predictors, buckets_each: 1 << (ways / predictors).clamp(1, MAX_BUCKETS).ilog2() }
     }
 
     /// The size of the index. Its memory must never be dropped, as a set may be locked at any time.

@@ -20,7 +20,7 @@ pub type BlockAround = fn(address: usize, reach_bytes: usize) -> Option<Range<us
 
 /// What a first miss fetches, and the most that a run grows to without a block to go by.
 const FIRST_RUN_BYTES: usize = 512;
-const MOST_GROWN_BYTES: usize = 64 << 10;
+const MAX_GROWN_BYTES: usize = 64 << 10;
 /// A run takes at most this fraction of the ways.
 const RING_DIVISOR: usize = 16;
 /// A long run is requested in pieces, so that lenders work on one while the next is given its ways.
@@ -59,13 +59,13 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     pub(crate) fn run_around(&self, address: usize) -> Range<usize> {
         let (mut runs, most_bytes) = (RUNS.get(), self.most_run_bytes());
         let earlier = runs.continued_by(address).filter(|earlier| !earlier.contains(&address));
-        let grown = runs.missed(&(address..address + 1), &(0..usize::MAX), most_bytes.min(MOST_GROWN_BYTES) - 1);
+        let grown = runs.missed(&(address..address + 1), &(0..usize::MAX), most_bytes.min(MAX_GROWN_BYTES) - 1);
         let continued = earlier.and_then(|earlier| {
             let block = self.block_around.get().and_then(|block_around| block_around(address, most_bytes));
             match block.filter(|block| (FIRST_RUN_BYTES..=most_bytes).contains(&block.len())) {
                 Some(block) if block.contains(&earlier.start.midpoint(earlier.end)) => Some(block),
                 // The earlier run was a whole block, and this is the next one.
-                Some(_) if earlier.len() > MOST_GROWN_BYTES => None,
+                Some(_) if earlier.len() > MAX_GROWN_BYTES => None,
                 _ => Some(grown),
             }
         });

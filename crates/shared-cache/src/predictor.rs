@@ -18,7 +18,7 @@ use crate::ring::{WAY_BITS, WAY_MASK};
 /// The buckets in one line of the processor's cache.
 const NEIGHBOURS: usize = 4;
 /// An entry of a trail has a way's number, and above that the line of its bucket.
-pub(crate) const MOST_BUCKETS: usize = NEIGHBOURS << (u32::BITS - WAY_BITS);
+pub(crate) const MAX_BUCKETS: usize = NEIGHBOURS << (u32::BITS - WAY_BITS);
 /// An entry of a bucket has a position in the trail, then this bit, and then a few bits of its sector's address.
 const REQUESTED: u32 = 16 << (u32::BITS - WAY_BITS);
 const MARK_MASK: u32 = !(2 * REQUESTED - 1);
@@ -70,7 +70,7 @@ pub(crate) struct Predictors {
 impl Predictors {
     /// Cuts `buckets` into predictors of `each`, which is a power of two.
     pub fn new(buckets: &'static [Quad], trails: &'static [AtomicU32], each: usize) -> Self {
-        assert!(trails.len() == 4 * buckets.len() && each <= MOST_BUCKETS);
+        assert!(trails.len() == 4 * buckets.len() && each <= MAX_BUCKETS);
         let cursors = (0..buckets.len() / each).map(|_| Cursor::default()).collect::<Vec<_>>().leak();
         Self { buckets, trails, cursors, mask: (1 << each.ilog2()) - 1, taken: Box::leak(Box::default()) }
     }

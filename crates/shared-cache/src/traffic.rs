@@ -18,7 +18,7 @@ use crate::sector::Tag;
 use crate::table::{Refusal, Table};
 
 /// A thread cleans at most this many blocks at a time, and at most this fraction of the ring.
-const MOST_BATCH_BLOCKS: usize = 32;
+const MAX_BATCH_BLOCKS: usize = 32;
 const BATCH_DIVISOR: usize = 16;
 /// Ways are cleaned this many eighths of a lap ahead of the hand: after their loops' batches, and in time for the answer.
 const CLEANING_EIGHTHS: usize = 3;
@@ -172,7 +172,7 @@ impl<B: Lenders> Sectors<B> {
     }
 
     fn batch_blocks(&self) -> usize {
-        (self.table.ring.blocks() / BATCH_DIVISOR).min(MOST_BATCH_BLOCKS)
+        (self.table.ring.blocks() / BATCH_DIVISOR).min(MAX_BATCH_BLOCKS)
     }
 
     /// Whoever moves the hand into a new batch of blocks cleans the batch that lies some way ahead.

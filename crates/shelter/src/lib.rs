@@ -5,14 +5,14 @@
 //! long-lived descriptor is moved to a high number and recorded here, and the runtime's `close` and its kin skip it.
 //! Once the program runs, new descriptors come only from [`make`] and [`privately`], which take no low number.
 
-mod annexes;
-mod clerk;
+mod descriptor_thread;
 mod ending;
 mod file_limit;
 pub mod floats;
 mod last_acts;
 mod notices;
 mod others;
+mod overflow_tables;
 pub mod passing;
 mod peeking;
 mod per_process;
@@ -22,8 +22,10 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
-pub use annexes::{Kept, Poller};
-pub use clerk::{Courier, appoint_clerk, make, make_pair, privately, share_with_clerk, use_private_descriptors};
+pub use descriptor_thread::{
+    Courier, appoint_descriptor_thread, make, make_pair, privately, share_with_descriptor_thread,
+    use_private_descriptors,
+};
 pub use ending::{Ending, Step};
 pub use file_limit::{Raised, as_the_programs, change_file_limit, file_limits, restore_file_limit};
 pub use last_acts::{
@@ -32,6 +34,7 @@ pub use last_acts::{
 };
 pub use notices::{keep_standard_error, say};
 pub use others::{MARKED_LIMITS, is_last_process, is_mark, marked_limits};
+pub use overflow_tables::{Kept, Poller};
 pub use peeking::{peek, stop_peeking};
 pub use per_process::{Latest, PerProcess, begin_anew, note_fork, process_mark};
 pub use posting::{post, start_posting};

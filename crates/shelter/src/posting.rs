@@ -14,7 +14,7 @@ use crate::say;
 
 const PATIENCE: Duration = Duration::from_millis(500);
 /// Beyond so many waiting messages, the oldest are dropped.
-const MOST_WAITING: usize = 256;
+const MAX_WAITING: usize = 256;
 const STACK_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ pub fn post(text: String) {
 /// Says whether it was written in that time. The writing thread must have been started.
 pub(crate) fn post_within(text: String, patience: Duration) -> bool {
     let mut queue = QUEUE.lock().unwrap_or_else(PoisonError::into_inner);
-    if queue.waiting.len() == MOST_WAITING {
+    if queue.waiting.len() == MAX_WAITING {
         queue.waiting.pop_front();
     }
     queue.waiting.push_back(text);

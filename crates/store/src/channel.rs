@@ -23,9 +23,9 @@ use crate::transfer::{Elements, Transfer};
 /// How long a wait spins after the last sign of life. Sleeping and waking cost more than most replies take.
 const SPIN: Duration = Duration::from_micros(200);
 /// Replies that come much later than that are counted, and each quick one halves the count. From here on waits do not spin.
-const MOST_LATE_REPLIES: u32 = 16;
+const MAX_LATE_REPLIES: u32 = 16;
 /// The most idle connections that a channel keeps for its next round: enough for four objects on the widest stripe.
-const MOST_KEPT: usize = 64;
+const MAX_KEPT: usize = 64;
 
 /// How much of what has arrived is received.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -164,8 +164,8 @@ impl Channel {
             if was_active {
                 let is_late = now - std::mem::replace(&mut active_at, now) > 2 * SPIN;
                 self.late_replies =
-                    if is_late { (self.late_replies + 1).min(4 * MOST_LATE_REPLIES) } else { self.late_replies / 2 };
-            } else if now - active_at >= SPIN || self.late_replies >= MOST_LATE_REPLIES || !self.spinner.pause(now) {
+                    if is_late { (self.late_replies + 1).min(4 * MAX_LATE_REPLIES) } else { self.late_replies / 2 };
+            } else if now - active_at >= SPIN || self.late_replies >= MAX_LATE_REPLIES || !self.spinner.pause(now) {
                 sleep = left.min(self.requests.next_check());
             }
         }
@@ -241,7 +241,7 @@ impl Channel {
         let Some(kept) = self.kept.as_ref().filter(|_| id.class == Class::Demand) else {
             return self.control.shared.pool().put_back(id, socket);
         };
-        if kept.add(id, socket) > MOST_KEPT {
+        if kept.add(id, socket) > MAX_KEPT {
             self.control.shared.pool().recall(kept);
         }
     }

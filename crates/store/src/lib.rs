@@ -44,7 +44,7 @@ pub use farside_wire::{
     SLAB_UNIT_BYTES, Secret, StoredLine, Whole,
 };
 use farside_wire::{Holder, Whereabouts};
-pub use pool::{MOST_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
+pub use pool::{MAX_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
 pub use request::{Gather, Op, Request};
 use rustc_hash::FxBuildHasher;

@@ -16,7 +16,7 @@ use zerocopy::IntoBytes;
 use crate::packer::Packer;
 use crate::protocol::{Dispatcher, LinkId, Loss};
 use crate::socket::Socket;
-use crate::transfer::{MOST_PIECES, Transfer};
+use crate::transfer::{MAX_PIECES, Transfer};
 
 /// The most that one system call moves. This much stays in the cache between its checksum and its copies.
 const PIECE_BYTES: usize = 256 << 10;
@@ -82,7 +82,7 @@ impl Link {
         let (mut parts, mut buffer) = (ArrayVec::<Part, SLICES_PER_SEND>::new(), Vec::new());
         let (mut framed_bytes, mut used_bytes, mut start) = (0, 0, self.sent_bytes);
         for place in self.sent_requests..requests.admitted(self.id) {
-            if framed_bytes >= PIECE_BYTES || parts.remaining_capacity() < MOST_PIECES {
+            if framed_bytes >= PIECE_BYTES || parts.remaining_capacity() < MAX_PIECES {
                 break;
             }
             let transfer = requests.payload(self.id, place);

@@ -23,10 +23,10 @@ use crate::protocol::{LinkId, Peer};
 use crate::socket::Socket;
 
 /// The most sockets that a job holds: enough for 16 threads that each have four connections to each of 120 lenders.
-pub const MOST_SOCKETS: usize = 8192;
+pub const MAX_SOCKETS: usize = 8192;
 /// A relay belongs to a pair of lenders, and pairs are many. So each lender is in at most this many of a job's, apart
 /// from those that are a channel's only connection.
-const MOST_RELAYS_A_LENDER: usize = 96;
+const MAX_RELAYS_A_LENDER: usize = 96;
 /// Set aside beyond the least that a job needs, for lenders that join while the program has used up the limit.
 const SLACK_SOCKETS: usize = 32;
 /// How long the kernel is left alone after it has refused a socket.
@@ -36,7 +36,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub const fn most_descriptors_at_a_lender(channels: usize) -> usize {
     const CONTROL_AND_PULLS: usize = 8;
     // A relay has a socket to the job and one to the other lender.
-    CONTROL_AND_PULLS + channels * farside_wire::Class::ALL.len() + 2 * (MOST_RELAYS_A_LENDER + channels)
+    CONTROL_AND_PULLS + channels * farside_wire::Class::ALL.len() + 2 * (MAX_RELAYS_A_LENDER + channels)
 }
 
 /// The limit on open files is too low for a job.
@@ -215,7 +215,7 @@ impl Pool {
     }
 
     fn make_room_for_relay(&mut self, peer: Peer) -> bool {
-        while self.relays.get(&peer).is_some_and(|&relays| relays >= MOST_RELAYS_A_LENDER) {
+        while self.relays.get(&peer).is_some_and(|&relays| relays >= MAX_RELAYS_A_LENDER) {
             if !self.disconnect_oldest(|link| relayers(link).any(|relayer| relayer == peer)) {
                 return false;
             }
@@ -230,7 +230,7 @@ impl Pool {
 
     /// Adds an unconnected socket, if our own limit and the process's allow it.
     fn open(&mut self, address: SocketAddr) -> bool {
-        if self.held >= MOST_SOCKETS || self.refused_at.is_some_and(|at| at.elapsed() < RETRY_AFTER) {
+        if self.held >= MAX_SOCKETS || self.refused_at.is_some_and(|at| at.elapsed() < RETRY_AFTER) {
             return false;
         }
         let socket = farside_shelter::make(|| tcp::open(address).map(OwnedFd::from));
@@ -309,9 +309,9 @@ mod tests {
         let mut pool = Pool { some_address: Some(ADDRESS), ..Pool::default() };
         let relay = |tail| LinkId { class: Class::WriteBack, peer: Peer(0), tail: Some(Peer(tail)) };
         let mut busy: Vec<_> = (1..200).map_while(|tail| lease(&mut pool, relay(tail), false)).collect();
-        assert_eq!(busy.len(), MOST_RELAYS_A_LENDER);
+        assert_eq!(busy.len(), MAX_RELAYS_A_LENDER);
         pool.put_back(relay(1), busy.remove(0));
         assert!(lease(&mut pool, relay(200), false).is_some());
-        assert_eq!((pool.relays[&Peer(0)], pool.relays[&Peer(1)]), (MOST_RELAYS_A_LENDER, 0));
+        assert_eq!((pool.relays[&Peer(0)], pool.relays[&Peer(1)]), (MAX_RELAYS_A_LENDER, 0));
     }
 }

@@ -12,7 +12,7 @@ use crate::protocol::{Part, Payload, Slab};
 use crate::request::{Gather, Op};
 
 /// A bundle's frame has a header, a list, the offsets of each part, and a checksum. Any other has at most five pieces.
-pub(crate) const MOST_PIECES: usize = 3 + MAX_PARTS;
+pub(crate) const MAX_PIECES: usize = 3 + MAX_PARTS;
 const NOTHING: *mut [u8] = slice_from_raw_parts_mut(std::ptr::dangling_mut(), 0);
 
 pub(crate) struct Transfer {
@@ -169,7 +169,7 @@ impl Transfer {
         pieces.filter(|piece| !piece.is_empty())
     }
 
-    /// Passes the frame's bytes from `start` on to `emit`, in at most [`MOST_PIECES`] pieces, which stay valid until the transfer
+    /// Passes the frame's bytes from `start` on to `emit`, in at most [`MAX_PIECES`] pieces, which stay valid until the transfer
     /// is moved or stamped. It stops `limit_bytes` into the body, and sums what it passes: the kernel then finds those
     /// bytes in the cache. `emit` is also told whether to pack them.
     pub fn frame(&mut self, start: usize, limit_bytes: usize, mut emit: impl FnMut(*const [u8], bool)) {

@@ -454,7 +454,7 @@ pub enum Outcome {
     /// The cluster's lenders. There are none if this one is not in touch with the directory.
     Members(Vec<Member>),
     /// In place of that, from a lender that cannot reach the directory: what other lenders have told it. It may be old.
-    Hearsay(Vec<Member>),
+    Gossip(Vec<Member>),
     /// The lender's books.
     Books(Box<Books>),
     /// The piece that was asked for.

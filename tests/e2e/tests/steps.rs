@@ -71,7 +71,8 @@ fn another_of_the_jobs_processes_may_set_them() {
 
 fn run_limit_at_exec(case: &str) -> String {
     let (cluster, program) = (Cluster::start(4, "128MiB"), Program::compile("limit_at_exec.c", &[]));
-    cluster.run(&["--local-memory=96MiB"], program.stock).arg(case).current_dir(&scratch()).success()
+    let folder = scratch();
+    cluster.run(&["--local-memory=96MiB"], program.stock).arg(case).current_dir(folder.path()).success()
 }
 
 #[test]

@@ -218,7 +218,7 @@ fn cancelling_ends_every_process() {
 #[test]
 #[ignore = "it starts ten thousand threads"]
 fn a_crowd_of_far_steps_ends_and_leaves_nothing_behind() {
-    // More than a job has seats for, so the last ones are local.
+    // More than a job has process slots for, so the last ones are local.
     const STEPS: usize = 270;
     let night = Night::new();
     let script = format!("for step in $(seq {STEPS}); do $TREE hold 1 go & done; read line; $TREE work 256; wait");

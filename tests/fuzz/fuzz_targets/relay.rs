@@ -19,7 +19,7 @@ use libfuzzer_sys::arbitrary::{Result, Unstructured};
 const MODEL_BYTES: u32 = 8192;
 const FIRST: u32 = SLAB_BYTES - MODEL_BYTES;
 const LAST: u32 = SLAB_BYTES + 64;
-const MOST_WRITES: usize = 8;
+const MAX_WRITES: usize = 8;
 
 struct Pair {
     lenders: [Lender; 2],
@@ -95,7 +95,7 @@ fn noise((length, seed): (usize, u8)) -> Vec<u8> {
 fn exchange(input: &mut Unstructured<'_>) -> Result<()> {
     let Pair { lenders: [head, tail], readers, relay, model } = &mut *PAIR.lock().unwrap();
     let (is_last_damaged, cut_bytes) = (input.arbitrary::<u8>()? == 255, input.int_in_range(40..=4000)?);
-    let count = input.int_in_range(1..=MOST_WRITES)?;
+    let count = input.int_in_range(1..=MAX_WRITES)?;
     let (damaged_byte, damage) = (input.arbitrary::<usize>()?, input.int_in_range(1..=u8::MAX)?);
     let mut writes = (0..count).map(|_| Write::new(input)).collect::<Result<Vec<_>>>()?;
     let damaged = writes.pop_if(|_| is_last_damaged);

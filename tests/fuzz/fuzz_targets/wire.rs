@@ -3,7 +3,7 @@
 
 #![no_main]
 
-use farside_lender::caretaker::{Errand, Stock};
+use farside_lender::caretaker::{RepairRequest, Stock};
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES};
 use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Trailer};
 use farside_wire::handshake::{Challenge, Hello, Role, Welcome};
@@ -87,7 +87,7 @@ fn message(bytes: &[u8]) {
         let frame = control::encode(&command);
         assert_eq!(control::decode(&frame, MAX_MESSAGE_BYTES), Ok(Some((command, frame.len()))));
     }
-    let _ = control::decode::<Errand>(bytes, MAX_MESSAGE_BYTES);
+    let _ = control::decode::<RepairRequest>(bytes, MAX_MESSAGE_BYTES);
     let _ = control::decode::<Option<Stock>>(bytes, MAX_MESSAGE_BYTES);
     if let Ok(Some((answer, _))) = control::decode::<Answer>(bytes, MAX_MESSAGE_BYTES) {
         let frame = control::encode(&answer);

@@ -38,8 +38,8 @@ const SLEEP: Duration = Duration::from_millis(1);
 /// A request in flight has some 700 bytes of records here and in the store, whose tables never shrink. So each core may
 /// have one for every this many bytes of the budget, within these limits.
 const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
-const FEWEST_REQUESTS: usize = 256;
-const MOST_REQUESTS: usize = 8192;
+const MIN_REQUESTS: usize = 256;
+const MAX_REQUESTS: usize = 8192;
 
 /// After a read ahead has failed, further ones fail at once for this long. A loop would otherwise wait
 /// in each round of its look-ahead, before it came to the read that ends the job.
@@ -48,11 +48,11 @@ const NO_READS_AHEAD_NS: u64 = 5_000_000_000;
 /// The most threads that serve faults.
 pub(crate) const MAX_HANDLERS: usize = 24;
 /// Those, the janitor, the keeper and the thread that tidies sectors.
-const MOST_OWN_THREADS: usize = MAX_HANDLERS + 3;
+const MAX_OWN_THREADS: usize = MAX_HANDLERS + 3;
 
 /// The most lanes that a job has on a machine with this many cores.
 pub const fn most_lanes(cores: usize) -> usize {
-    program_lanes(cores) + MOST_OWN_THREADS
+    program_lanes(cores) + MAX_OWN_THREADS
 }
 
 /// A thread for each core, and the one that started them.
@@ -646,7 +646,7 @@ impl Lanes {
             inner: Lock::new(inner),
             lanes: self,
             // Tables grow by doubling.
-            most_requests: 1 << requests.clamp(FEWEST_REQUESTS, MOST_REQUESTS).ilog2(),
+            most_requests: 1 << requests.clamp(MIN_REQUESTS, MAX_REQUESTS).ilog2(),
             is_for_program,
             threads: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),

@@ -35,20 +35,25 @@ pub(crate) struct Shelf {
     /// It was reserved for versions, and was not left by an object that has been freed.
     pub is_reusable: bool,
     store: Arc<Store>,
-    errands: &'static Errands,
+    repair_requests: &'static RepairRequests,
 }
 
 impl Shelf {
-    pub fn new(slab: Slab, is_reusable: bool, store: &Arc<Store>, errands: &'static Errands) -> Arc<Self> {
-        errands.shelves.fetch_add(1, SeqCst);
-        Arc::new(Self { slab, is_reusable, store: Arc::clone(store), errands })
+    pub fn new(
+        slab: Slab,
+        is_reusable: bool,
+        store: &Arc<Store>,
+        repair_requests: &'static RepairRequests,
+    ) -> Arc<Self> {
+        repair_requests.shelves.fetch_add(1, SeqCst);
+        Arc::new(Self { slab, is_reusable, store: Arc::clone(store), repair_requests })
     }
 }
 
 impl Drop for Shelf {
     fn drop(&mut self) {
         self.store.release(&[self.slab]);
-        self.errands.shelves.fetch_sub(1, SeqCst);
+        self.repair_requests.shelves.fetch_sub(1, SeqCst);
     }
 }
 
@@ -75,7 +80,7 @@ pub(super) struct History {
 
 /// The keeper's work.
 #[derive(Default)]
-pub(crate) struct Errands {
+pub(crate) struct RepairRequests {
     pub keeper: OnceLock<Thread>,
     /// Lines whose change has been refused.
     pub to_copy: Lock<BTreeSet<LineId>>,
@@ -86,7 +91,7 @@ pub(crate) struct Errands {
     shelves: AtomicUsize,
 }
 
-impl Errands {
+impl RepairRequests {
     /// Whether versions take any room on the lenders.
     pub fn has_shelves(&self) -> bool {
         self.shelves.load(SeqCst) > 0
@@ -138,7 +143,7 @@ impl LineGuard<'_> {
         }
         // Snapshots come and go meanwhile, so a second look at the same times might find none.
         if self.lacks_copy_until() == u64::MAX || self.lacks_copy() {
-            self.lines.errands.ask_for_copy(self.id);
+            self.lines.repair_requests.ask_for_copy(self.id);
             return false;
         }
         match self.history.as_mut().and_then(|history| history.versions.last_mut()) {
@@ -172,9 +177,9 @@ impl LineGuard<'_> {
 
     /// Lets sweeps find what has just been kept for these times.
     fn enlist(&self, times: Range<u64>) {
-        self.lines.errands.with_history.lock().insert(self.id);
+        self.lines.repair_requests.with_history.lock().insert(self.id);
         if !self.lines.forks.any_within(times) {
-            self.lines.errands.ask_for_sweep();
+            self.lines.repair_requests.ask_for_sweep();
         }
     }
 
@@ -186,7 +191,7 @@ impl LineGuard<'_> {
             |version: &mut Version| !forks.any_within(std::mem::replace(&mut since, version.until)..version.until);
         free.extend(history.versions.extract_if(.., is_needless).filter_map(|version| version.spot));
         if self.history.take_if(|history| history.versions.is_empty()).is_some() {
-            self.lines.errands.with_history.lock().remove(&self.id);
+            self.lines.repair_requests.with_history.lock().remove(&self.id);
         }
     }
 

@@ -30,7 +30,7 @@ use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
-use crate::lines::history::{Errands, History};
+use crate::lines::history::{History, RepairRequests};
 use crate::lines::turns::Turns;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
 use crate::restrictions::Restrictions;
@@ -149,7 +149,7 @@ pub struct Lines {
     /// No chunk from this one on has been made.
     end_chunk: AtomicUsize,
     pub(crate) forks: ForkClock,
-    pub(crate) errands: Errands,
+    pub(crate) repair_requests: RepairRequests,
     pub(crate) counters: &'static Counters,
     pub(crate) table: Table,
     pub(crate) budget: &'static Budget,
@@ -177,7 +177,7 @@ impl Lines {
             page_map: PageMap::open()?,
             end_chunk: AtomicUsize::new(0),
             forks: ForkClock::default(),
-            errands: Errands::default(),
+            repair_requests: RepairRequests::default(),
             counters,
             table,
             budget,

@@ -36,7 +36,7 @@ const IDLE_BYTES: u64 = 8 * LINE_BYTES as u64;
 /// A page that a fault has mapped stays this long, so that the thread that faulted gets to use it.
 const GRACE_NS: u64 = 200_000;
 /// A line that others keep busy for this long is used in place.
-const MOST_WAIT_NS: u64 = 20_000_000;
+const MAX_WAIT_NS: u64 = 20_000_000;
 
 #[derive(Default)]
 struct Ledger {
@@ -144,7 +144,7 @@ impl Sharing {
     #[cold]
     fn share_anew(&self, address: usize) -> bool {
         let (_signals, mut wait) = (SignalMask::block(), SpinWait::default());
-        while wait.waited_ns() < MOST_WAIT_NS {
+        while wait.waited_ns() < MAX_WAIT_NS {
             let Some(line) = self.lines.line_at(address) else { break };
             let (id, machine, is_wanted) = (line.id, line.machine(), line.waiters > 0);
             let is_taken = line.holds > 0 || line.is_prefetched || !line.policy.may_share(sys::now_ns());

@@ -22,7 +22,7 @@ const QUIET: Duration = Duration::from_secs(1);
 /// The pool's lines are counted from its start.
 const POOL_LINES: usize = MAX_POOL_BYTES / LINE_BYTES;
 /// The further ones are for local memory outside the pool.
-const MOST_LINES: usize = POOL_LINES + 5;
+const MAX_LINES: usize = POOL_LINES + 5;
 
 /// Where the copy of one line goes.
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ pub(crate) struct Room {
 }
 
 struct Slabs {
-    rooms: [Option<Room>; MOST_LINES],
+    rooms: [Option<Room>; MAX_LINES],
     placement: Placement,
     refused_at: Option<Instant>,
 }
@@ -49,7 +49,7 @@ pub struct PoolRoom {
     start: AtomicUsize,
     /// The heap has used nothing of the pool beyond this.
     used_bytes: AtomicUsize,
-    lines: [Line; MOST_LINES],
+    lines: [Line; MAX_LINES],
     /// The room grows with the pool.
     is_kept: AtomicBool,
     /// The job has had far memory, or has begun a sync.
@@ -162,7 +162,7 @@ impl PoolRoom {
     }
 
     fn grow(&self, slabs: &mut Slabs, is_wanted: impl Fn(usize) -> bool) -> Result<(), Refused> {
-        let lacking: Vec<_> = (0..MOST_LINES).filter(|&it| is_wanted(it) && slabs.rooms[it].is_none()).collect();
+        let lacking: Vec<_> = (0..MAX_LINES).filter(|&it| is_wanted(it) && slabs.rooms[it].is_none()).collect();
         if !lacking.is_empty() {
             let granted = self.store.reserve(&vec![LINE_BYTES as u64; lacking.len()], &mut slabs.placement)?;
             for (index, slab) in lacking.into_iter().zip(granted) {

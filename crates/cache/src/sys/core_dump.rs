@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 /// The kernel allows a process 65,530 mappings by default. Runs of local pages beyond this many are left out of the core.
-const MOST_RUNS: usize = 30_000;
+const MAX_RUNS: usize = 30_000;
 /// The thread that crashed may itself be counted in [`CHANGES_UNDER_WAY`], so the wait for those must end.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
@@ -55,7 +55,7 @@ pub(super) unsafe fn keep_only(far: &Range<usize>, visit_runs: impl FnOnce(&mut 
     };
     let (mut done, mut runs) = (far.start, 0);
     visit_runs(&mut |run| {
-        if runs < MOST_RUNS && unmap(done..run.start) {
+        if runs < MAX_RUNS && unmap(done..run.start) {
             (done, runs) = (run.end, runs + usize::from(done < run.start));
         }
     });

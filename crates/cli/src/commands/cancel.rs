@@ -11,7 +11,7 @@ use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord, LEAS
 use farside_wire::Secret;
 
 use farside_cluster::cluster::{self, ClusterOptions};
-use farside_cluster::roll_call::{Caller, Presence};
+use farside_cluster::liveness_probe::{Caller, Presence};
 use farside_cluster::{host, jobs, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

@@ -19,7 +19,7 @@ use farside_supervisor::os::tools;
 /// A stable Rust whose LLVM is the pass's.
 const FITTING_RUST: &str = "1.95.0";
 /// The program's own, the most sockets that a job holds, and the runtime's few other files.
-const WANTED_DESCRIPTORS: u64 = (farside_shelter::USUAL_FLOOR as usize + farside_store::MOST_SOCKETS + 64) as u64;
+const WANTED_DESCRIPTORS: u64 = (farside_shelter::USUAL_FLOOR as usize + farside_store::MAX_SOCKETS + 64) as u64;
 /// How many jobs a lender should be able to serve at once.
 const WANTED_JOBS: u64 = 40;
 /// How many others each lender is asked to probe. All pairs of a large cluster would be a flood.

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::directory::{Activity, JobRecord, Registration};
-use farside_launch::{Commons, Stats};
+use farside_launch::{SharedJobState, Stats};
 
 /// Each update is a write to etcd. So a job's figures cover a tenth of its age, within these bounds.
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
@@ -40,14 +40,18 @@ impl Listing {
     }
 
     /// Starts a thread that publishes the job's size, and what it has done between two calls of `scrape`.
-    pub fn publish_activity(&self, commons: &'static Commons, scrape: impl Fn() -> Option<Stats> + Send + 'static) {
+    pub fn publish_activity(
+        &self,
+        job_state: &'static SharedJobState,
+        scrape: impl Fn() -> Option<Stats> + Send + 'static,
+    ) {
         let (listing, began, mut before) = (self.clone(), Instant::now(), Stats::default());
         thread::spawn(move || {
             loop {
                 thread::sleep((began.elapsed() / 10).clamp(SHORTEST_PERIOD, LONGEST_PERIOD));
                 let now = scrape();
                 listing.edit(|record| {
-                    record.far_bytes = Some(commons.reserved_bytes());
+                    record.far_bytes = Some(job_state.reserved_bytes());
                     record.activity = now.as_ref().and_then(|now| activity(&before, now));
                 });
                 before = now.unwrap_or(before);

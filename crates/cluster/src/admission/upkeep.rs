@@ -14,7 +14,7 @@ use farside_wire::{LenderId, Member, Secret, most_heap_bytes};
 
 use super::shares::{self, Share};
 use super::{Holds, booked_bytes, room_bytes};
-use crate::roll_call::{self, Presence};
+use crate::liveness_probe::{self, Presence};
 use crate::{cluster, jobs};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,7 +64,7 @@ pub fn keep(
 pub fn restore_for_silent_jobs(directory: &Directory, secret: &Secret) {
     let Ok(Jobs { mut leased, lapsed, .. }) = directory.jobs() else { return };
     leased.retain(|job| job.reserved_bytes > 0 && !job.is_waiting);
-    let presences = cluster::ask_all(leased.iter(), roll_call::call);
+    let presences = cluster::ask_all(leased.iter(), liveness_probe::call);
     let stopped = leased.into_iter().zip(presences).filter(|it| it.1 == Presence::Stopped).map(|it| it.0);
     let silent = Vec::from_iter(stopped.chain(lapsed).filter(|job| job.reserved_bytes > 0));
     if silent.is_empty() {
@@ -83,7 +83,7 @@ pub(super) fn existing<'a>(jobs: &'a [JobRecord], reports: &[&Report]) -> Vec<&'
     let reserving = jobs.iter().filter(|job| !job.is_waiting && job.reserved_bytes > 0);
     let (mut known, unknown): (Vec<_>, Vec<_>) =
         reserving.partition(|job| reports.iter().any(|it| it.jobs().contains(&job.id)));
-    let presences = cluster::ask_all(unknown.iter().copied(), roll_call::call);
+    let presences = cluster::ask_all(unknown.iter().copied(), liveness_probe::call);
     known.extend(unknown.into_iter().zip(presences).filter(|it| it.1 != Presence::Unknown).map(|it| it.0));
     known
 }

@@ -10,7 +10,7 @@ use super::records::{self, HISTORY, JobRecord};
 use super::{Directory, Error, access, signed, text};
 
 const KEEPING_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
-const MOST_LISTED: i64 = 1000;
+const MAX_LISTED: i64 = 1000;
 
 /// How a job went.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ impl Directory {
 
     /// The same, with `None` for each that has ended under another secret.
     pub fn history_entries(&self) -> Result<Vec<Option<EndedJob>>, Error> {
-        let latest = GetOptions::new().with_prefix().with_limit(MOST_LISTED);
+        let latest = GetOptions::new().with_prefix().with_limit(MAX_LISTED);
         let get = async |client: &mut Client| client.get(HISTORY, Some(latest.clone())).await;
         let job = |pair| serde_json::from_slice(&signed::open(&self.connection.secret, pair)?.1).ok();
         Ok(self.wait_for(self.connection.call(get))?.kvs().iter().map(job).collect())

@@ -107,7 +107,7 @@ pub struct JobWatch {
     relisting: Option<JoinHandle<()>>,
 }
 
-const MOST_ENDED: usize = 1024;
+const MAX_ENDED: usize = 1024;
 
 impl JobWatch {
     pub(crate) fn new(runtime: Handle, connection: Connection, mirror: Mirror) -> Self {
@@ -124,7 +124,7 @@ impl JobWatch {
             let order = entries.get(&records::cancel_key(job)).cloned();
             self.ended.extend((order.is_some() || self.silent.contains(&job)).then_some((job, order)));
         }
-        self.ended.drain(..self.ended.len().saturating_sub(MOST_ENDED));
+        self.ended.drain(..self.ended.len().saturating_sub(MAX_ENDED));
         let revived = self.ended.iter().filter(|&&(job, _)| {
             entries.contains_key(&records::started_key(job)) && !entries.contains_key(&records::exit_key(job))
         });

@@ -14,11 +14,11 @@ use crate::table::Entry;
 use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
 
 /// A mapping whose size is a power of two is aligned to that, up to this.
-const MOST_ALIGN_BYTES: usize = 1 << 30;
+const MAX_ALIGN_BYTES: usize = 1 << 30;
 const YARD_BYTES: usize = 16 << 30;
 /// A program that unmaps tends to map again, which should not wait for the lenders each time.
-const MOST_IDLE_BYTES: usize = 4 * LINE_BYTES;
-const MOST_EMPTY_AREAS: usize = 16;
+const MAX_IDLE_BYTES: usize = 4 * LINE_BYTES;
+const MAX_EMPTY_AREAS: usize = 16;
 /// An empty area of this size gives way to any large mapping, even one that does not fit there.
 const VAST_BYTES: usize = 1 << 30;
 
@@ -90,7 +90,7 @@ impl<B: Backing> Heap<B> {
     fn find_alone(&self, areas: &mut Areas, tag: Tag, bytes: usize) -> Result<usize, Exhausted> {
         self.end_empty_areas(areas, bytes.min(VAST_BYTES));
         // mimalloc would ask for twice as much, and the lenders' memory for the rest comes back only in whole slabs.
-        let align_bytes = if bytes.is_power_of_two() { bytes.clamp(LINE_BYTES, MOST_ALIGN_BYTES) } else { LINE_BYTES };
+        let align_bytes = if bytes.is_power_of_two() { bytes.clamp(LINE_BYTES, MAX_ALIGN_BYTES) } else { LINE_BYTES };
         self.add_area(areas, bytes.next_multiple_of(LINE_BYTES), align_bytes, self.site(tag), None)
     }
 
@@ -117,7 +117,7 @@ impl<B: Backing> Heap<B> {
     /// Frees the addresses of the empty areas that have at least this size, and of the oldest if there are many.
     fn end_empty_areas(&self, areas: &mut Areas, least_bytes: usize) {
         for (age, area) in areas.empty.clone().into_iter().rev().enumerate() {
-            if age >= MOST_EMPTY_AREAS || area.range().len() >= least_bytes {
+            if age >= MAX_EMPTY_AREAS || area.range().len() >= least_bytes {
                 areas.remove(area);
                 self.ground.backing.destroy(area.start);
             }
@@ -192,7 +192,7 @@ impl<B: Backing> Heap<B> {
             }
             backing.forbid(part);
         }
-        self.decommit_idle_lines(&mut areas, MOST_IDLE_BYTES);
+        self.decommit_idle_lines(&mut areas, MAX_IDLE_BYTES);
         self.end_empty_areas(&mut areas, usize::MAX);
     }
 

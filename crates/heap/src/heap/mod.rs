@@ -45,8 +45,8 @@ const LARGE_SITE_ARENAS: usize = 2;
 /// Sites after these have objects of their own, but share the general arena. The plan lists the costliest first.
 const MAX_SITE_ARENAS: usize = 48;
 /// How many sites have arenas, and how many threads have plots, however small the heap is.
-const FEWEST_SITE_ARENAS: usize = 8;
-const FEWEST_PLOTS: usize = 4;
+const MIN_SITE_ARENAS: usize = 8;
+const MIN_PLOTS: usize = 4;
 /// Sites after these, of all the plans in the process, count as unplanned.
 const MAX_SITES: usize = 1024;
 
@@ -134,13 +134,13 @@ impl<B: Backing> Heap<B> {
                 table: Table::new(config.pool.start..config.far.end)?,
                 bitmaps: Bitmaps::new(config.far, config.bitmap_bytes),
                 most_plots: config.plot_bytes / LINE_BYTES,
-                plot_permits: Permits::new(FEWEST_PLOTS),
+                plot_permits: Permits::new(MIN_PLOTS),
             },
             areas: Mutex::default(),
             far_bytes,
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
             general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
-            arena_permits: Permits::new(FEWEST_SITE_ARENAS),
+            arena_permits: Permits::new(MIN_SITE_ARENAS),
             waste_bytes: AtomicUsize::new(0),
             objects: AtomicUsize::new(0),
             object_bytes: AtomicUsize::new(0),

@@ -151,8 +151,8 @@ fn blocks_that_grow_a_little_use_the_room_of_those_that_they_replace() {
 #[test]
 fn a_site_that_had_to_share_gets_its_arena_as_the_heap_grows() {
     let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
-    heap.add_sites([SITE; FEWEST_SITE_ARENAS + 1]);
-    let tags = (1..).take(FEWEST_SITE_ARENAS + 1);
+    heap.add_sites([SITE; MIN_SITE_ARENAS + 1]);
+    let tags = (1..).take(MIN_SITE_ARENAS + 1);
     let last = tags.inspect(|&tag| _ = heap.allocate(cache, Request::new(tag, 64))).last().unwrap();
     let blocks = allocate_many(&heap, cache, Request::new(last, MIB), 200);
     let site_of = |block| state(&heap).objects.range(..=block).next_back().unwrap().1.site;

@@ -1,7 +1,7 @@
 //! Repairs and drains for a job that is silent: suspended, cut off, or dead.
 //!
 //! Each lender has a caretaker. While it keeps anything for a job that sends it no commands, it goes round all lenders and asks
-//! what they have of that job. It then [plans](slab) its own part, and hands out errands.
+//! what they have of that job. It then [plans](slab) its own part, and hands out repair requests.
 //! A job may reach only some lenders. A slab is left to it if one of those has a copy that is not frozen; it freezes what it cannot repair.
 //! It has no sockets and no clock, so that the simulator runs it.
 //!
@@ -23,15 +23,15 @@
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
-mod errands;
+mod repair_requests;
 mod slab;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use errands::{Condition, Errand, Held, Stock, Task};
 use farside_wire::{JobId, LenderId, Member, SlabId, partners};
 use rangemap::RangeSet;
+pub use repair_requests::{Condition, Held, RepairRequest, Stock, Task};
 use slab::{Planner, Sighting, Site};
 
 /// A job that has sent a lender no command for this long is silent there. A running job sends each one every second.
@@ -80,11 +80,15 @@ impl Caretaker {
         (now >= self.due_at && !jobs.is_empty() && !self.members.is_empty()).then(|| self.members.clone())
     }
 
-    /// Takes the stocks of the lenders that have answered, each in the order of the jobs, and returns each lender's errands.
+    /// Takes the stocks of the lenders that have answered, each in the order of the jobs, and returns each lender's repair requests.
     ///
     /// This lender's own must have been run before the next round begins. The others may arrive at any time, or never.
-    pub fn end_round(&mut self, stocks: &[(Member, Vec<Stock>)], now: Duration) -> BTreeMap<LenderId, Vec<Errand>> {
-        let (mut errands, mut is_busy) = (BTreeMap::<_, Vec<_>>::new(), false);
+    pub fn end_round(
+        &mut self,
+        stocks: &[(Member, Vec<Stock>)],
+        now: Duration,
+    ) -> BTreeMap<LenderId, Vec<RepairRequest>> {
+        let (mut repair_requests, mut is_busy) = (BTreeMap::<_, Vec<_>>::new(), false);
         let own = stocks.iter().find(|(member, _)| member.id == self.id).and_then(|(_, stocks)| stocks.first());
         let mut owed_bytes = own.and_then(|stock| stock.owed_bytes).unwrap_or(0);
         let pairs = partners(&Vec::from_iter(&self.members)).into_iter().map(|pair| pair.map(|it| self.members[it].id));
@@ -99,7 +103,7 @@ impl Caretaker {
                 continue;
             }
             if sites.iter().any(|site| site.stock.has_ended) {
-                errands.entry(self.id).or_default().push(Errand { job, task: Task::End });
+                repair_requests.entry(self.id).or_default().push(RepairRequest { job, task: Task::End });
                 continue;
             }
             let released = released(sites.iter().map(|site| site.stock));
@@ -110,22 +114,25 @@ impl Caretaker {
             let remains = sightings.extract_if(.., |seen| released.contains(&seen.slab.serial()));
             unheeded.extend(remains.map(|seen| seen.slab.serial()..seen.slab.serial() + 1));
             for run in unheeded {
-                errands.entry(self.id).or_default().push(Errand { job, task: Task::Release(run.start, run.end) });
+                repair_requests
+                    .entry(self.id)
+                    .or_default()
+                    .push(RepairRequest { job, task: Task::Release(run.start, run.end) });
             }
             let mut planner = Planner::new(job, own, sites, owed_bytes, &mut self.tried, &mut self.rng);
             sightings.iter().for_each(|sighting| planner.plan(sighting));
             (is_busy, owed_bytes) = (is_busy || planner.is_busy, planner.owed_bytes);
             for (lender, task) in planner.tasks {
-                errands.entry(lender).or_default().push(Errand { job, task });
+                repair_requests.entry(lender).or_default().push(RepairRequest { job, task });
             }
         }
-        if errands.is_empty() && !is_busy {
+        if repair_requests.is_empty() && !is_busy {
             self.tried.clear();
         }
         let lenders = u32::try_from(self.members.len().max(10)).unwrap_or(u32::MAX);
         self.soonest_at = now + BUSY_REST * lenders;
         self.due_at = if is_busy { self.soonest_at } else { now + IDLE_REST * lenders };
-        errands
+        repair_requests
     }
 }
 

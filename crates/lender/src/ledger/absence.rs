@@ -12,7 +12,7 @@ use farside_wire::{JobId, SlabId};
 use rangemap::RangeSet;
 
 use super::{Account, Ledger, Replica};
-use crate::caretaker::{Condition, Errand, Held, Stock, Task};
+use crate::caretaker::{Condition, Held, RepairRequest, Stock, Task};
 
 /// So many ends are remembered, for the caretakers of lenders that have missed them.
 const REMEMBERED_ENDS: usize = 1 << 14;
@@ -174,9 +174,9 @@ impl<M> Ledger<M> {
     }
 
     /// Carries out an order, unless that would cross a job which is heard from. Fill a clone that it returns, then call [`Ledger::finish_pull`].
-    pub fn run_errand(
+    pub fn run_repair_request(
         &mut self,
-        Errand { job, task }: Errand,
+        RepairRequest { job, task }: RepairRequest,
         allocate: impl FnOnce(u64) -> Option<M>,
     ) -> Option<(Pull, Arc<Replica<M>>)> {
         if matches!(task, Task::Clone(_) | Task::StandBy(..)) && !self.accounts.contains_key(&job) {

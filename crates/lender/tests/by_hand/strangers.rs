@@ -172,7 +172,7 @@ fn a_client_that_never_reads_is_served_no_further_and_pins_nothing() {
 fn clients_that_never_read_are_shed_when_they_hold_too_much() {
     const CLIENTS: u64 = 100;
     // Each holds a whole reply in the lender's memory, and this many fill 128 MiB.
-    const MOST_KEPT: u64 = 64;
+    const MAX_KEPT: u64 = 64;
     let lender = start(config());
     let (stride, width) = (1024, 1024);
     let rows =
@@ -185,7 +185,7 @@ fn clients_that_never_read_are_shed_when_they_hold_too_much() {
 
     deaf.iter_mut().for_each(|client| client.send(&requests));
     let began = Instant::now();
-    while lender.counters().rejected_connections < CLIENTS - MOST_KEPT {
+    while lender.counters().rejected_connections < CLIENTS - MAX_KEPT {
         assert!(began.elapsed() < PATIENCE, "{:?}", lender.counters());
         assert_eq!(other.read(0, 1), (Status::Done, vec![0]));
     }

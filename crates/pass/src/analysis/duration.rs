@@ -8,7 +8,7 @@ use crate::ir::{Function, Value};
 use farside_abi::BRIEF_RANGE_BYTES;
 
 /// A brief call runs no more instructions than this, with those of its callees.
-const MOST_INSTRUCTIONS: usize = 4000;
+const MAX_INSTRUCTIONS: usize = 4000;
 
 /// The maths library's functions. Each has a variant that ends in `f`, and one that ends in `l`.
 const MATHS: &str = "acos acosh asin asinh atan atan2 atanh cbrt ceil copysign cos cosh erf erfc exp exp10 exp2 expm1 fabs \
@@ -21,7 +21,7 @@ const OTHERS: &str = "__errno_location __ctype_b_loc __ctype_tolower_loc __ctype
 
 /// Whether a call runs no loop, other than one of the C library's over a string.
 pub fn is_brief_call(call: Value, defines: &dyn Fn(&str) -> bool) -> bool {
-    let mut instructions_left = MOST_INSTRUCTIONS;
+    let mut instructions_left = MAX_INSTRUCTIONS;
     let mut pending = vec![call];
     while let Some(call) = pending.pop() {
         let Some(callee) = call.callee().filter(|_| long_range_bytes(call).is_none()) else { return false };

@@ -190,7 +190,7 @@ impl Value {
 
     /// Whether an instruction does nothing, or does nothing but lead to a return.
     pub fn only_returns(self) -> bool {
-        const MOST_JUMPS: usize = 8;
+        const MAX_JUMPS: usize = 8;
         let is_idle =
             |one: Value| one.is_phi() || one.callee().is_some_and(|it| it.name().starts_with("llvm.lifetime.end"));
         let jump = |one: &Value| {
@@ -198,7 +198,7 @@ impl Value {
             next.instructions().into_iter().find(|&one| !is_idle(one))
         };
         is_idle(self)
-            || std::iter::successors(Some(self), jump).take(MOST_JUMPS).any(|one| one.opcode() == Some(Opcode::LLVMRet))
+            || std::iter::successors(Some(self), jump).take(MAX_JUMPS).any(|one| one.opcode() == Some(Opcode::LLVMRet))
     }
 
     /// The text of the assembly that a call runs, if it runs any.

@@ -12,9 +12,9 @@ use farside_plan::Pattern;
 use farside_plan::scales::TINY_SHARE;
 
 /// Shorter lists are walked side by side, by the slice of a loop around them.
-pub const FEWEST_TRIPS: u64 = 48;
+pub const MIN_TRIPS: u64 = 48;
 /// Shorter ones may go to the general tier too, if that is quicker. They are mostly those of many small hash tables.
-const FEWEST_NEEDY_TRIPS: u64 = 1024;
+const MIN_NEEDY_TRIPS: u64 = 1024;
 
 /// Has a group of accesses gathered, if it was planned as a wide tile and only reads a long list. Most of such a list's
 /// nodes are in the order of their allocation, but each of the others would be a fault.
@@ -43,7 +43,7 @@ pub fn is_needed(loops: &Loops, advice: &Advice, blocks: &[Block]) -> bool {
         let around = access.instruction.block().and_then(|block| loops.innermost(block));
         offset(loops, advice, access)
             .and(around)
-            .is_some_and(|around| advice.runs(around).trip_count() >= FEWEST_NEEDY_TRIPS)
+            .is_some_and(|around| advice.runs(around).trip_count() >= MIN_NEEDY_TRIPS)
     };
     advice.planned_in(blocks).iter().any(|(access, planned)| is_random(planned.pattern) && is_long(access))
 }
@@ -51,7 +51,7 @@ pub fn is_needed(loops: &Loops, advice: &Advice, blocks: &[Block]) -> bool {
 /// If an access takes a long loop from one node to the next, where in the node it is.
 pub fn offset(loops: &Loops, advice: &Advice, access: &Access) -> Option<i32> {
     let load = Some(access.instruction).filter(|load| load.is_load() && load.ty().is_pointer() && access.is_plain())?;
-    let around = loops.innermost(load.block()?).filter(|around| advice.runs(around).trip_count() >= FEWEST_TRIPS)?;
+    let around = loops.innermost(load.block()?).filter(|around| advice.runs(around).trip_count() >= MIN_TRIPS)?;
     let (node, offset) = split_offset(around.header.function().unit(), access.address());
     let is_node = around.header.phis().contains(&node) && node.incoming_from(around.latch()?) == Some(load);
     is_node.then_some(offset)?.try_into().ok()

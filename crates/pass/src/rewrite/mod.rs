@@ -146,8 +146,8 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
 
 /// LLVM tries each pair of a block's phis for a vector. Every version of a loop that carries hundreds of values takes it seconds.
 fn spare_vectorisers(function: Function) {
-    const MOST_PAIRS: usize = 400_000;
-    if function.blocks().into_iter().map(|block| block.phis().len().pow(2)).sum::<usize>() > MOST_PAIRS {
+    const MAX_PAIRS: usize = 400_000;
+    if function.blocks().into_iter().map(|block| block.phis().len().pow(2)).sum::<usize>() > MAX_PAIRS {
         function.add_attribute("noimplicitfloat");
     }
 }

@@ -19,7 +19,7 @@ use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use farside_abi::{BRIEF_RANGE_BYTES, PAGE_BYTES};
 
 /// The most iterations of a loop without a poll for which the frame is held. More are worth the cost of draining its stores.
-const MOST_UNPOLLED_ITERATIONS: u64 = 1 << 16;
+const MAX_UNPOLLED_ITERATIONS: u64 = 1 << 16;
 
 /// Where a nest polls, and what it does about the rest.
 pub struct Polls {
@@ -100,7 +100,7 @@ impl Unpolled {
     }
 }
 
-/// Whether a loop that is about to begin may run more than [`MOST_UNPOLLED_ITERATIONS`].
+/// Whether a loop that is about to begin may run more than [`MAX_UNPOLLED_ITERATIONS`].
 fn has_many_iterations(builder: &Builder, inner: &Loop, countdown: &Countdown) -> Value {
     let (unit, Countdown { tested, step, bound, goes_on_while }) = (builder.unit(), countdown);
     let first = |part: Value| if inner.defines(part) { part.incoming_from(builder.block()) } else { Some(part) };
@@ -121,7 +121,7 @@ fn has_many_iterations(builder: &Builder, inner: &Loop, countdown: &Countdown) -
         _ => builder.compare(*goes_on_while, add(bound, unit.i64(step - 1)), bound),
     };
     let is_far_off =
-        builder.compare(Predicate::LLVMIntUGT, distance, unit.i64(step.saturating_mul(MOST_UNPOLLED_ITERATIONS)));
+        builder.compare(Predicate::LLVMIntUGT, distance, unit.i64(step.saturating_mul(MAX_UNPOLLED_ITERATIONS)));
     let goes_on = builder.compare(*goes_on_while, tested, bound);
     builder.binary(Opcode::LLVMAnd, goes_on, builder.binary(Opcode::LLVMOr, is_far_off, misses_bound))
 }

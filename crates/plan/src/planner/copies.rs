@@ -9,7 +9,7 @@
 //! their accesses. They take only a plan that has random accesses, since page faults serve a sweep tolerably.
 
 use super::choice::line_bytes;
-use crate::scales::{FEWEST_SAMPLES, MOST_COPIES, MOST_SIBLINGS};
+use crate::scales::{MAX_COPIES, MAX_SIBLINGS, MIN_SAMPLES};
 use crate::{
     AccessKind, AccessPlan, CallPlan, FunctionId, FunctionOutline, FunctionPlan, Location, LoopPlan, Outline, Pattern,
     Plan, Profile, SourceLine,
@@ -113,7 +113,7 @@ fn adopt_nests(
         let mut taken = Vec::new();
         for outer in 0..function.loops.len() {
             let iterations = |&index: &usize| counter(profile, function, function.iteration_counter(index));
-            if iterations(&outer) >= u64::from(FEWEST_SAMPLES) || taken.contains(&outer) {
+            if iterations(&outer) >= u64::from(MIN_SAMPLES) || taken.contains(&outer) {
                 continue;
             }
             let body = Body::new(function, outer);
@@ -123,7 +123,7 @@ fn adopt_nests(
                 let likeness = if donor.serves_siblings { as_sibling } else { as_copy };
                 (likeness >= LIKENESS).then_some((likeness + as_copy, &mut donor.copies))
             });
-            if body.loops.iter().all(|inner| iterations(inner) < u64::from(FEWEST_SAMPLES))
+            if body.loops.iter().all(|inner| iterations(inner) < u64::from(MIN_SAMPLES))
                 && let Some((_, copies)) = alike.max_by(|a, b| a.0.total_cmp(&b.0))
             {
                 taken.extend(&body.loops);
@@ -131,7 +131,7 @@ fn adopt_nests(
             }
         }
     }
-    let is_specific = |it: &&Donor| it.copies.len() <= if it.serves_siblings { MOST_SIBLINGS } else { MOST_COPIES };
+    let is_specific = |it: &&Donor| it.copies.len() <= if it.serves_siblings { MAX_SIBLINGS } else { MAX_COPIES };
     for Donor { body: donor, copies, .. } in donors.values().flatten().filter(is_specific) {
         for copy in copies {
             copy_nest(donor, &original[&donor.function.id()], copy, entry(plan, copy.function));

@@ -26,8 +26,8 @@ const HOT_DIVISOR: u64 = 1 << 14;
 const LONG_TRIPS: u64 = 32;
 /// Tuning time grows with the accesses and calls of the functions that are copied. These are the most for those that ran,
 /// and for those that did not.
-const MOST_HOT_SIZE: usize = 12_000;
-const MOST_COLD_SIZE: usize = 1_500;
+const MAX_HOT_SIZE: usize = 12_000;
+const MAX_COLD_SIZE: usize = 1_500;
 
 pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<FunctionId, GeneralPlan> {
     let mut traffic = Traffic::new(program, sites);
@@ -40,7 +40,7 @@ pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<
 
     let outlines: BTreeMap<_, _> = outlines.iter().flat_map(|one| &one.functions).map(|one| (one.id(), one)).collect();
     let mut plans = BTreeMap::<_, GeneralPlan>::new();
-    let (mut hot_room, mut cold_room) = (MOST_HOT_SIZE, MOST_COLD_SIZE);
+    let (mut hot_room, mut cold_room) = (MAX_HOT_SIZE, MAX_COLD_SIZE);
     let mut cold = VecDeque::new();
     let least_work = program.functions().map(work).max().unwrap_or(0) / HOT_DIVISOR;
     let hot_plan = |function| profiled_plan(function, least_work);

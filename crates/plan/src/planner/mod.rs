@@ -26,7 +26,7 @@ mod sites;
 #[cfg(test)]
 mod tests;
 
-use crate::scales::{BATCH_ITERATIONS, FEWEST_SAMPLES};
+use crate::scales::{BATCH_ITERATIONS, MIN_SAMPLES};
 use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, Pattern, Plan, Profile, SitePlan};
 use batches::far_accesses;
 use choice::Choice;
@@ -67,7 +67,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
             }
         }
         growth::log(&mut planned, function, &nests, &accesses, &sites);
-        let often = function.profile.accesses.iter().filter(|(_, access)| access.count >= u64::from(FEWEST_SAMPLES));
+        let often = function.profile.accesses.iter().filter(|(_, access)| access.count >= u64::from(MIN_SAMPLES));
         planned.local_accesses = often.map(|(&index, _)| function.outline.accesses[index].ordinal).collect();
         accesses.iter().for_each(|far| _ = planned.local_accesses.remove(&far.outline.ordinal));
         if !planned.accesses.is_empty() || planned.calls.values().any(|call| call.site.is_some() || call.temporary) {

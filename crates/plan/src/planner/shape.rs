@@ -3,7 +3,7 @@
 use super::program::Function;
 use super::sites::Sites;
 use super::whole;
-use crate::scales::{FEWEST_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
+use crate::scales::{MIN_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessOutline, AccessProfile, Layout, SiteId};
 use std::collections::BTreeMap;
 
@@ -27,7 +27,7 @@ const RUN_SHARE: f64 = 0.6;
 const TILE_RANGES: f64 = 16.0;
 const MODEST_SHARE: f64 = 0.06;
 /// The tiles of this many threads take at most this share of their site.
-const MOST_THREADS: u32 = 4;
+const MAX_THREADS: u32 = 4;
 const TILE_SITE_SHARE: f64 = 0.6;
 /// An access may count as following a sweep only if the sweep moves at least this many times as often.
 const LEADER_MOVES: f64 = 16.0;
@@ -138,7 +138,7 @@ impl<'a> FarAccess<'a> {
             Shape::Sweep { run_bytes, .. } if lone_misses * f64::from(NEGLIGIBLE_RATIO) > self.moves() => {
                 Shape::Random { run_bytes }
             }
-            Shape::Wander { range_bytes } if range_bytes < SWEEP_RUN_BYTES && lone_misses > FEWEST_SAMPLES.into() => {
+            Shape::Wander { range_bytes } if range_bytes < SWEEP_RUN_BYTES && lone_misses > MIN_SAMPLES.into() => {
                 Shape::Random { run_bytes: range_bytes }
             }
             other => other,
@@ -183,14 +183,14 @@ impl<'a> FarAccess<'a> {
         if width >= SWEEP_RUN_BYTES && self.touches * width >= LEAST_BULK_BYTES {
             return Shape::Sweep { backward: false, step_bytes: width, run_bytes: width };
         }
-        if self.moves() < f64::from(FEWEST_SAMPLES) || self.moves().is_nan() {
+        if self.moves() < f64::from(MIN_SAMPLES) || self.moves().is_nan() {
             return Shape::Still;
         }
 
         // A gather serves a sweep at a few times the cost, but a stream would serve random accesses at a thousand.
         let AccessProfile { motion, jumping, .. } = self.profile;
         let often_jumps = jumping.touches - jumping.repeats
-            >= f64::from(FEWEST_SAMPLES).max(JUMPING_SHARE * (motion.touches - motion.repeats));
+            >= f64::from(MIN_SAMPLES).max(JUMPING_SHARE * (motion.touches - motion.repeats));
         let motion = if often_jumps { jumping } else { motion };
         let moves = motion.touches - motion.repeats;
         let backward = motion.backward > motion.forward;
@@ -202,7 +202,7 @@ impl<'a> FarAccess<'a> {
             [motion.cursors, motion.ranges, motion.range_bytes].map(|sum| sum / motion.touches);
         // A table for each thread is as much in use, all at once, as one that they share.
         let compact = ranges <= TILE_RANGES
-            && range_bytes * f64::from(self.profile.threads.min(MOST_THREADS)) <= self.site_bytes * TILE_SITE_SHARE;
+            && range_bytes * f64::from(self.profile.threads.min(MAX_THREADS)) <= self.site_bytes * TILE_SITE_SHARE;
         // Scans of a tree's nodes step forward too, but come back to its top all the time.
         let returns = motion.disorders - motion.repeats > RETURN_SHARE * moves && !backward && !compact;
         if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {

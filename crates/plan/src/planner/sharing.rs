@@ -7,7 +7,7 @@ use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
 use super::shape::{FarAccess, Shape};
 use super::sites::Sites;
-use crate::scales::{FEWEST_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
+use crate::scales::{MIN_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Pattern, Plan, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,7 +70,7 @@ fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: u
         let (accesses, entries) = (FarAccess::all(callee, sites), callee.profile.entries.max(1) as f64);
         let share = share * (caller.calls(call) as f64 / entries).min(1.0);
         if caller.calls(call) >= owner.iterations(nest) / OWN_NEST_ITERATIONS
-            && caller.calls(call) >= FEWEST_SAMPLES.into()
+            && caller.calls(call) >= MIN_SAMPLES.into()
         {
             for access in accesses.iter().filter(|access| matches!(access.shape, Shape::Random { .. })) {
                 *picked.entry(access.site).or_default() += share * access.touches;

@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 /// glibc would unmap a larger block, and not fill it.
-const MOST_FREED_BYTES: usize = 128 << 10;
+const MAX_FREED_BYTES: usize = 128 << 10;
 
 static VALUE: AtomicI32 = AtomicI32::new(0);
 
@@ -37,7 +37,7 @@ pub(crate) unsafe fn fill_new(block: usize, bytes: usize) {
 /// Likewise.
 pub(crate) unsafe fn fill_freed(block: usize, bytes: usize) {
     // SAFETY: passed on to the caller.
-    unsafe { fill(block, if bytes < MOST_FREED_BYTES { bytes } else { 0 }, 0) }
+    unsafe { fill(block, if bytes < MAX_FREED_BYTES { bytes } else { 0 }, 0) }
 }
 
 unsafe fn fill(block: usize, bytes: usize, flipped_bits: u8) {

@@ -40,11 +40,11 @@ static SHIFTED: [Shifted; 2] =
 static ARE_SET: AtomicBool = AtomicBool::new(false);
 
 /// The lower of the program's own soft limits on its address space and its data. The kernel cannot count far memory against them.
-static MOST_BYTES: AtomicU64 = AtomicU64::new(RLIM_INFINITY);
+static MAX_BYTES: AtomicU64 = AtomicU64::new(RLIM_INFINITY);
 
 /// As this process has inherited or set it. It makes no system call.
 pub(crate) fn most_bytes() -> Option<u64> {
-    Some(MOST_BYTES.load(Relaxed)).filter(|&bytes| bytes != RLIM_INFINITY)
+    Some(MAX_BYTES.load(Relaxed)).filter(|&bytes| bytes != RLIM_INFINITY)
 }
 
 /// Another process may have set it.
@@ -146,7 +146,7 @@ pub(crate) fn around_start<T>(start: impl FnOnce() -> T) -> T {
     for ((limit, before), after) in SHIFTED.iter().zip(before).zip(farside_shelter::privately(measure)) {
         limit.2.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
     }
-    MOST_BYTES.store(lower(), Relaxed);
+    MAX_BYTES.store(lower(), Relaxed);
     ARE_SET.fetch_or(most_bytes().is_some(), Relaxed);
     result
 }
@@ -282,7 +282,7 @@ impl Change {
             Some(limit) => {
                 let old = exchange(resource, Some([more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]))?;
                 ARE_SET.store(true, Relaxed);
-                has_own_memory.then(|| MOST_BYTES.store(lower(), Relaxed));
+                has_own_memory.then(|| MAX_BYTES.store(lower(), Relaxed));
                 limit.as_the_programs(old)
             }
             None => farside_shelter::change_file_limit(|| exchange(resource, Some(self.new)))?,

@@ -26,7 +26,7 @@ use super::filters::{FORBIDS_USERFAULTFD, FORBIDS_WINDOW};
 pub(crate) const WINDOW_NAME: &CStr = c"farside-window";
 
 /// Each piece of the window costs the child two of the 65,530 mappings that Linux allows by default.
-const MOST_PIECES: usize = 16 << 10;
+const MAX_PIECES: usize = 16 << 10;
 
 /// Returns once the guardian serves this process. A later descendant has inherited its window, and the guardian knows where that is.
 /// Says whether the guardian parks a copy of the userfaultfd in the socket.
@@ -73,7 +73,7 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
     let Some(window) = (!FORBIDS_WINDOW.load(Relaxed)).then(new_window).flatten() else { return result };
     let (mut pieces, mut failure) = (0, None);
     cache.forks.visit_saved_lines(|range| {
-        if pieces < MOST_PIECES && map(window.as_fd(), &range).is_ok() {
+        if pieces < MAX_PIECES && map(window.as_fd(), &range).is_ok() {
             cache.restrictions.visit_protections(&range, |piece, protection| {
                 let protection = protection.cast_unsigned() as usize;
                 // SAFETY: it gives the pages the protection that they had.

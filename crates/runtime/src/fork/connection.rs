@@ -4,10 +4,10 @@ use std::os::fd::{BorrowedFd, FromRawFd, IntoRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use super::spares;
-use crate::job::{JOB, Job, MOST_GENERATIONS};
+use crate::job::{JOB, Job, MAX_GENERATIONS};
 
 /// By the ancestor's generation.
-static CONNECTIONS: [Connection; MOST_GENERATIONS] = [const { Connection::none() }; _];
+static CONNECTIONS: [Connection; MAX_GENERATIONS] = [const { Connection::none() }; _];
 
 pub(super) struct Connection {
     socket: AtomicI32,
@@ -77,7 +77,7 @@ impl Connection {
     }
 
     /// The numbers of all that are kept for the child.
-    pub fn all_childs() -> [i32; MOST_GENERATIONS] {
+    pub fn all_childs() -> [i32; MAX_GENERATIONS] {
         CONNECTIONS.each_ref().map(|connection| connection.childs.load(Relaxed))
     }
 }

@@ -33,7 +33,7 @@ pub(super) fn has_own_right() -> bool {
 pub(super) fn begin() {
     IS_ESTRANGED.store(true, Relaxed);
     farside_shelter::unshare_ending();
-    connection::lineage().for_each(|job| _ = job.place.commons.let_go());
+    connection::lineage().for_each(|job| _ = job.place.job_state.let_go());
     for (_, connection) in connection::servers() {
         let Some(socket) = connection.socket() else { continue };
         let _ = Message::Estranged.send(socket, None);

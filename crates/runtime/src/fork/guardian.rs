@@ -34,7 +34,7 @@ pub(super) struct Guardian {
 
 #[derive(Default)]
 struct State {
-    /// While there are any, the heap is one of the job's estates.
+    /// While there are any, the heap is one of the job's orphaned heaps.
     snapshots: usize,
     releases: u64,
     questions: u64,
@@ -49,7 +49,7 @@ pub(super) fn get() -> Option<&'static Guardian> {
 }
 
 pub(super) fn start(job: &'static Job, socket: OwnedFd) -> io::Result<&'static Guardian> {
-    let (heap, (state, answered)) = (job.place.seat.heap.load(SeqCst), Default::default());
+    let (heap, (state, answered)) = (job.place.slot.heap.load(SeqCst), Default::default());
     let guardian = GUARDIAN.get_or_init(|| Guardian { job, heap, socket, state, answered });
     std::thread::Builder::new().name("farside-forks".into()).spawn(|| guardian.listen()).map(|_| guardian)
 }
@@ -60,7 +60,7 @@ pub(super) fn hand_over_snapshot(connection: BorrowedFd) -> io::Result<()> {
     let Guardian { job, heap, socket, state, answered } = GUARDIAN.get().ok_or(io::ErrorKind::NotConnected)?;
     // Another thread's exit has come first.
     let mut state = answered.wait_while(state.lock(), |state| state.has_left);
-    if state.snapshots == 0 && !job.place.commons.estates.add(*heap, job.place.seat.guardian.load(SeqCst)) {
+    if state.snapshots == 0 && !job.place.job_state.orphaned_heaps.add(*heap, job.place.slot.guardian.load(SeqCst)) {
         return Err(io::Error::other("too many of the job's processes have left such children behind"));
     }
     state.snapshots += 1;
@@ -74,7 +74,7 @@ pub(super) fn hand_over_snapshot(connection: BorrowedFd) -> io::Result<()> {
 }
 
 pub(crate) const HOOKS: ForkHooks =
-    ForkHooks { redirect_snapshots, rescue_snapshots, has_estates, await_room_of_estates };
+    ForkHooks { redirect_snapshots, rescue_snapshots, has_orphaned_heaps, await_room_of_orphaned_heaps };
 
 fn redirect_snapshots(from: StoredLine, to: StoredLine) {
     let guardian = GUARDIAN.get().expect("it has been told of the snapshots");
@@ -102,14 +102,14 @@ fn rescue_snapshots() -> bool {
     is_done
 }
 
-fn has_estates() -> bool {
-    let commons = get().map(|guardian| guardian.job.place.commons);
-    commons.is_some_and(|commons| {
-        commons.has_spawned() && commons.estates.heaps().any(|heap| !commons.has_living_owner(heap))
+fn has_orphaned_heaps() -> bool {
+    let job_state = get().map(|guardian| guardian.job.place.job_state);
+    job_state.is_some_and(|job_state| {
+        job_state.has_spawned() && job_state.orphaned_heaps.heaps().any(|heap| !job_state.has_living_owner(heap))
     })
 }
 
-fn await_room_of_estates() {
+fn await_room_of_orphaned_heaps() {
     get().map(|guardian| guardian.ask(&Report::LacksRoom, ANSWER_TIME, || true));
 }
 
@@ -128,7 +128,7 @@ pub(crate) fn take_last_leave(may_wait: fn() -> bool, may_wait_for_a_rescue: fn(
     // Nobody would be left to free the heap, but it is not certain that the children die.
     if are_children_left && guardian.job.place.may_end_its_container() {
         guardian.ask(&Report::Rescue, RESCUE_TIME, may_wait_for_a_rescue);
-        guardian.job.place.commons.close(|seat| seat.is_far.load(SeqCst));
+        guardian.job.place.job_state.close(|slot| slot.is_far.load(SeqCst));
     }
 }
 
@@ -154,7 +154,7 @@ impl Guardian {
                 state.snapshots -= 1;
                 state.releases += 1;
                 if state.snapshots == 0 {
-                    self.job.place.commons.estates.remove(|heap, _| heap == self.heap);
+                    self.job.place.job_state.orphaned_heaps.remove(|heap, _| heap == self.heap);
                 }
             } else {
                 state.answers += 1;

@@ -251,7 +251,7 @@ pub(crate) fn leave_snapshots(lines: &std::ops::Range<usize>, take: impl FnOnce(
 /// Call it when the guardian has hung up.
 fn end_without_guardian() -> ! {
     // A guardian that lives has a truer message. The kernel closes a connection for which it has no descriptor before it knows.
-    JOB.get().inspect(|job| _ = job.place.commons.ending.wait_for(Step::Decided, farside_shelter::WINDING_UP_TIME));
+    JOB.get().inspect(|job| _ = job.place.job_state.ending.wait_for(Step::Decided, farside_shelter::WINDING_UP_TIME));
     farside_shelter::end_job(EXIT_TRY_AGAIN, forks::WITHOUT_GUARDIAN)
 }
 
@@ -304,7 +304,7 @@ pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
 
 fn prepare() {
     let Some(job) = JOB.get() else { return };
-    job.place.commons.note_spawn();
+    job.place.job_state.note_spawn();
     let here = (&raw const job).addr();
     Thread::current().inside(|| {
         // In here that spares the signals which simply end the process, as it may have to wait for the lenders.

@@ -14,7 +14,7 @@ use crate::state::thread::Thread;
 /// What a child may allocate and stay small.
 const SMALL_BYTES: usize = 8 << 20;
 /// A process has at most this many heaps, its own and those that it has inherited.
-pub(crate) const MOST_GENERATIONS: usize = 4;
+pub(crate) const MAX_GENERATIONS: usize = 4;
 
 static ALLOCATED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The id of the forked process that may become a worker.
@@ -126,7 +126,7 @@ pub(crate) fn expect_growth() {
 /// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
 pub(crate) fn become_worker() {
     let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
-    let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MOST_GENERATIONS);
+    let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MAX_GENERATIONS);
     parent.into_iter().for_each(|parent| Thread::current().inside(|| start_worker(parent)));
 }
 
@@ -140,7 +140,7 @@ fn start_worker(parent: &'static Job) {
     (parent.start_worker)(parent);
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return };
     // One is the gate's.
-    let is_unconfined = job.place.commons.filters.load(Relaxed) <= 1;
+    let is_unconfined = job.place.job_state.filters.load(Relaxed) <= 1;
     let is_safe = rings::tell(job.cache, is_unconfined) == Ok(true);
     STAYS_LOCAL.store(!is_safe || !job.place.has_far_children, Relaxed);
     if !is_safe && job.place.has_far_children {

@@ -23,7 +23,7 @@ use bytesize::ByteSize;
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
 use farside_cache::{Cache, MAX_POOL_BYTES, MIN_BUDGET_BYTES};
 use farside_heap::{Exhausted, Heap};
-use farside_launch::{Commons, Feed, Settings};
+use farside_launch::{Feed, Settings, SharedJobState};
 use farside_shelter::Latest;
 use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
@@ -33,7 +33,7 @@ use crate::state::backing::FarMemory;
 use crate::state::mode::{HEAP, Mode};
 use crate::state::thread::Thread;
 pub(crate) use growth::{
-    MOST_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_growth, forbid_workers,
+    MAX_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_growth, forbid_workers,
     is_for_far_memory, is_mapping_for_far_memory, is_small, may_become_worker, note_local_free, wake_for_addresses,
     wake_for_adoption,
 };
@@ -87,7 +87,7 @@ pub(crate) struct Hooks {
 impl Job {
     /// How much of this heap its forked children may keep local by inheriting it, and as much by reading it. Workers need the rest for theirs.
     pub(crate) fn bytes_for_forks(&self) -> usize {
-        let may_have_workers = self.place.commons.has_had_workers.load(Relaxed)
+        let may_have_workers = self.place.job_state.has_had_workers.load(Relaxed)
             || self.place.has_far_children && !self.has_forked.load(Relaxed);
         self.budget_bytes / if may_have_workers { FORKS_DIVISOR } else { 1 }
     }
@@ -110,13 +110,13 @@ pub(crate) static JOB: Latest<Job> = Latest::empty();
 pub(crate) fn start(
     settings: Settings,
     feed: Feed,
-    commons: &'static Commons,
+    job_state: &'static SharedJobState,
     hooks: Hooks,
 ) -> Result<(), Box<dyn Error>> {
     let (Hooks { tidy, before_exit, start_worker, forks }, older) = (hooks, JOB.get());
     let Settings {
         job,
-        seat,
+        slot,
         has_far_children,
         invitation,
         secret,
@@ -156,7 +156,7 @@ pub(crate) fn start(
         log: |line| post(line),
         ..farside_store::Config::new(job, secret)
     })?;
-    let place = Place::new(commons, seat, has_far_children, invitation, (members.clone(), whole.clone()));
+    let place = Place::new(job_state, slot, has_far_children, invitation, (members.clone(), whole.clone()));
     if place.is_first() {
         store.set_members(members);
         store.inherit(whole);
@@ -178,7 +178,7 @@ pub(crate) fn start(
     let cache = Cache::start(config, Arc::clone(&store))?;
 
     // What cannot be given back is sized for an even share among the processes that there are.
-    let even_bytes = (budget_bytes / (seat + 1)).max(MIN_BUDGET_BYTES);
+    let even_bytes = (budget_bytes / (slot + 1)).max(MIN_BUDGET_BYTES);
     let far = cache.addresses();
     let pool = if older.is_some() { far.start..far.start } else { map_pool(even_bytes)? };
     let config = farside_sections::Config {
@@ -283,6 +283,6 @@ pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
 /// Tells the guardian, which reads for forked children, that the lenders which it knows may all have been replaced.
 fn note_waking() {
     if let Some(job) = JOB.get() {
-        job.place.commons.enquiry.note_waking();
+        job.place.job_state.enquiry.note_waking();
     }
 }

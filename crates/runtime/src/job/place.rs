@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
-use farside_launch::{Commons, Invitation, Member, Seat};
+use farside_launch::{Invitation, Member, ProcessSlot, SharedJobState};
 use farside_shelter::Step;
 use farside_store::Whole;
 use rustix::process::{WaitId, WaitIdOptions};
@@ -21,8 +21,8 @@ const PROMPT_TIME: Duration = Duration::from_millis(50);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
 
 pub(crate) struct Place {
-    pub(crate) commons: &'static Commons,
-    pub(crate) seat: &'static Seat,
+    pub(crate) job_state: &'static SharedJobState,
+    pub(crate) slot: &'static ProcessSlot,
     pub(crate) has_far_children: bool,
     /// `None` if no child can join.
     pub(crate) invitation: Option<Invitation>,
@@ -38,21 +38,21 @@ pub(crate) struct Place {
 
 impl Place {
     pub(super) fn new(
-        commons: &'static Commons,
-        seat: usize,
+        job_state: &'static SharedJobState,
+        slot: usize,
         has_far_children: bool,
         invitation: Option<Invitation>,
         (members, whole): (Vec<Member>, Whole),
     ) -> Self {
         let resident =
             JOB.get().and_then(|_| farside_launch::memory::process_bytes(std::process::id(), "status", "RssAnon:"));
-        commons.seats[seat].inherited_bytes.store(resident.unwrap_or(0), SeqCst);
+        job_state.slots[slot].inherited_bytes.store(resident.unwrap_or(0), SeqCst);
         let (inherited_bytes, members) =
             (resident.and_then(|it| it.try_into().ok()).unwrap_or(0), Mutex::new(Some(members)));
-        let is_far = if seat == 0 { true.into() } else { OnceLock::new() };
+        let is_far = if slot == 0 { true.into() } else { OnceLock::new() };
         Self {
-            commons,
-            seat: &commons.seats[seat],
+            job_state,
+            slot: &job_state.slots[slot],
             has_far_children,
             invitation,
             inherited_bytes,
@@ -64,7 +64,7 @@ impl Place {
 
     /// Whether this is the process that `farside run` became.
     pub(crate) fn is_first(&self) -> bool {
-        std::ptr::eq(self.seat, &raw const self.commons.seats[0])
+        std::ptr::eq(self.slot, &raw const self.job_state.slots[0])
     }
 
     /// Whether it is far, once that is settled.
@@ -80,7 +80,7 @@ impl Place {
     /// Whether this is the job's only far process, and the child of a container's first, which will probably exit next and so kill all others.
     pub(crate) fn may_end_its_container(&self) -> bool {
         const HOSTS_NAMESPACE: u64 = 0xefff_fffc;
-        let is_alone = self.commons.seats.iter().skip(1).all(|seat| !seat.is_far.load(SeqCst));
+        let is_alone = self.job_state.slots.iter().skip(1).all(|slot| !slot.is_far.load(SeqCst));
         let is_contained = || rustix::fs::stat(c"/proc/self/ns/pid").is_ok_and(|it| it.st_ino != HOSTS_NAMESPACE);
         self.is_first() && is_alone && rustix::process::getppid().is_some_and(|it| it.is_init()) && is_contained()
     }
@@ -89,27 +89,27 @@ impl Place {
     /// If it is not sure, it leaves that to the agent.
     pub(super) fn end_job(&self, may_wait: fn() -> bool) -> bool {
         let has_far_others =
-            || self.commons.seats.iter().any(|it| !std::ptr::eq(it, self.seat) && it.is_far_and_alive());
-        let close = |matters: fn(&Seat) -> bool| {
-            !has_far_others() && self.leaves_no_step(may_wait) && self.commons.close(matters)
+            || self.job_state.slots.iter().any(|it| !std::ptr::eq(it, self.slot) && it.is_far_and_alive());
+        let close = |matters: fn(&ProcessSlot) -> bool| {
+            !has_far_others() && self.leaves_no_step(may_wait) && self.job_state.close(matters)
         };
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let is_last = match self.is_first() {
-            true if self.has_far_children && self.commons.has_young() => {
+            true if self.has_far_children && self.job_state.has_young() => {
                 rustix::process::waitid(WaitId::All, only_look).is_err() && close(|_| true)
             }
-            true => close(|seat| seat.is_far.load(SeqCst)),
-            false => self.is_far() && !self.commons.has_young() && close(|_| true),
+            true => close(|slot| slot.is_far.load(SeqCst)),
+            false => self.is_far() && !self.job_state.has_young() && close(|_| true),
         };
-        is_last || std::process::id() == 1 || self.is_first() && self.commons.is_closed()
+        is_last || std::process::id() == 1 || self.is_first() && self.job_state.is_closed()
     }
 
     /// Whether no other process is left that could come to need far memory.
     fn leaves_no_step(&self, may_wait: fn() -> bool) -> bool {
-        let ending = &self.commons.ending;
+        let ending = &self.job_state.ending;
         // Without an agent, new steps are local. If the container ends, nobody is left to tell the lenders.
         let is_forced = ending.status().is_some() || ending.has(Step::AgentIsGone) || self.may_end_its_container();
-        if is_forced || !self.commons.has_spawned() {
+        if is_forced || !self.job_state.has_spawned() {
             return true;
         }
         let mut deadline = Some(Instant::now() + PROMPT_TIME);
@@ -122,21 +122,21 @@ impl Place {
 impl Job {
     /// Has a child begin to use the lenders. False if it has to stay local. Call it inside the runtime.
     pub(crate) fn wake(&self) -> bool {
-        let Place { commons, seat, members, is_far, .. } = &self.place;
+        let Place { job_state, slot, members, is_far, .. } = &self.place;
         *is_far.get_or_init(|| {
-            if !commons.enter(seat) {
+            if !job_state.enter(slot) {
                 say(format_args!("{} has outlived its job, and goes on in local memory", self.program));
                 return false;
             }
-            commons.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
+            job_state.has_had_workers.fetch_or(self.older.is_some(), SeqCst);
             members.lock().take().into_iter().for_each(|members| self.store.set_members(members));
             self.store.inherit(std::mem::take(&mut self.place.whole.lock()));
             self.cache.space.pool_room.expect_further(farside_cache::copy_bytes(&local_ranges::all()));
             let start = Instant::now();
-            while seat.share_bytes.load(SeqCst) == 0 && start.elapsed() < SHARE_TIMEOUT {
+            while slot.share_bytes.load(SeqCst) == 0 && start.elapsed() < SHARE_TIMEOUT {
                 std::thread::sleep(POLL_PERIOD);
             }
-            let _ = seat.share_bytes.compare_exchange(0, MIN_BUDGET_BYTES as u64, SeqCst, SeqCst);
+            let _ = slot.share_bytes.compare_exchange(0, MIN_BUDGET_BYTES as u64, SeqCst, SeqCst);
             self.cache.await_measure();
             true
         })
@@ -151,40 +151,40 @@ impl Job {
 
 /// Tells the agent how the cache stands, and returns the share that it may use.
 pub(super) fn exchange(standing: Standing) -> Option<usize> {
-    let Job { place: Place { seat, inherited_bytes, has_far_children, .. }, cache, store, older, .. } = JOB.get()?;
+    let Job { place: Place { slot, inherited_bytes, has_far_children, .. }, cache, store, older, .. } = JOB.get()?;
     // Such a worker is outside the budget.
     if older.is_some() && !has_far_children {
         return None;
     }
     let Standing { local_bytes, file_bytes, fixed_bytes, cached_bytes, heap_bytes, is_starved, is_evicting } = standing;
-    seat.is_starved.store(is_starved, SeqCst);
+    slot.is_starved.store(is_starved, SeqCst);
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
-    seat.activity.store(activity, SeqCst);
+    slot.activity.store(activity, SeqCst);
     for (figure, bytes) in [
-        (&seat.local_bytes, local_bytes.saturating_sub(*inherited_bytes)),
-        (&seat.file_bytes, file_bytes),
-        (&seat.fixed_bytes, fixed_bytes.saturating_sub(*inherited_bytes)),
-        (&seat.cached_bytes, cached_bytes),
-        (&seat.heap_bytes, heap_bytes),
+        (&slot.local_bytes, local_bytes.saturating_sub(*inherited_bytes)),
+        (&slot.file_bytes, file_bytes),
+        (&slot.fixed_bytes, fixed_bytes.saturating_sub(*inherited_bytes)),
+        (&slot.cached_bytes, cached_bytes),
+        (&slot.heap_bytes, heap_bytes),
     ] {
         figure.store(bytes as u64, SeqCst);
     }
-    seat.idle_measures.fetch_add(u64::from(!is_evicting), SeqCst);
-    usize::try_from(seat.share_bytes.load(SeqCst))
+    slot.idle_measures.fetch_add(u64::from(!is_evicting), SeqCst);
+    usize::try_from(slot.share_bytes.load(SeqCst))
         .ok()
         .filter(|&bytes| bytes > 0)
         .map(|bytes| bytes + fixed_bytes.min(*inherited_bytes))
 }
 
 pub(super) fn ask_for_members() -> Option<Vec<Member>> {
-    JOB.get()?.place.commons.enquiry.ask()
+    JOB.get()?.place.job_state.enquiry.ask()
 }
 
 /// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.
 pub(super) fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
-    let Some(Job { place: Place { commons, seat, .. }, .. }) = JOB.get() else { return bytes };
+    let Some(Job { place: Place { job_state, slot, .. }, .. }) = JOB.get() else { return bytes };
     // As much as the job has had before is within its limit.
-    let sum = commons.count_reserved(seat, bytes, commons.peak_reserved_bytes.load(SeqCst));
-    commons.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
+    let sum = job_state.count_reserved(slot, bytes, job_state.peak_reserved_bytes.load(SeqCst));
+    job_state.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
     sum
 }

@@ -81,9 +81,9 @@ impl Job {
             }
         }
         // An agent also hangs up on a program whose `exec` has begun, and on all when the job has ended.
-        let is_usual = self.place.commons.is_closed() || self.place.seat.is_leaving.load(SeqCst);
-        if !is_usual || self.place.commons.ending.status().is_some() {
-            self.place.commons.ending.take(farside_shelter::Step::AgentIsGone);
+        let is_usual = self.place.job_state.is_closed() || self.place.slot.is_leaving.load(SeqCst);
+        if !is_usual || self.place.job_state.ending.status().is_some() {
+            self.place.job_state.ending.take(farside_shelter::Step::AgentIsGone);
         }
         if self.place.is_first() && !reporter.has_finished.load(Relaxed) {
             post(
@@ -176,7 +176,7 @@ fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
     }
     let status = status.to_le_bytes()[0];
     if job.place.is_first() {
-        job.place.commons.set_exit_status(status);
+        job.place.job_state.set_exit_status(status);
     }
     let is_heard = job.report(Some(status));
     let Some(path) = &reporter.stats_path else { return };

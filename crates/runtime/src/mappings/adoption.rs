@@ -30,7 +30,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_FACTOR: u32 = 20;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 /// Each run of adopted lines takes two of the 65,530 mappings that Linux allows by default.
-const MOST_RUNS: usize = 4096;
+const MAX_RUNS: usize = 4096;
 const READ_WRITE: c_int = PROT_READ | PROT_WRITE;
 
 static STATE: PerProcess<Mutex<State>> = PerProcess::empty();
@@ -230,7 +230,7 @@ impl State {
         for line in lines.into_iter().map(|start| start..start + LINE_BYTES) {
             let kinds = || mappings.overlapping(&line).map(|(_, kind)| kind);
             let is_plain = mappings.gaps(&line).next().is_none() && kinds().all(|it| it.protection == READ_WRITE);
-            let has_room = self.adopted.len() < MOST_RUNS || self.adopted.overlaps(&(line.start - 1..line.end + 1));
+            let has_room = self.adopted.len() < MAX_RUNS || self.adopted.overlaps(&(line.start - 1..line.end + 1));
             if is_plain && has_room {
                 self.adoption.reserve(&line)?;
                 // Whoever spares it from now on finds it committed, and takes a wire.

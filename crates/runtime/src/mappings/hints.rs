@@ -18,9 +18,9 @@ use super::far::cache;
 use crate::c_library::glibc::say;
 
 /// It insists after this many tries in a row at different addresses. Go tries 128, and then takes any.
-const MOST_TRIES: usize = 160;
+const MAX_TRIES: usize = 160;
 /// Go 1.26 may name one address this often in a row, for a reservation, before it goes on to the next.
-const MOST_REPEATS: usize = 4;
+const MAX_REPEATS: usize = 4;
 /// A mapping counts as unused if this many lines at its start are.
 const LINES_CHECKED: usize = 64;
 
@@ -55,8 +55,8 @@ pub(crate) fn map_with_hint(
     let failed = TRIES.lock().take().filter(|tries| tries.is_given_back);
     let is_alike = |tries: &&Tries| tries.hint == hint && tries.given.len() == bytes.next_multiple_of(PAGE_BYTES);
     let repeats = failed.as_ref().filter(is_alike).map_or(0, |tries| tries.repeats) + 1;
-    if repeats > if protection == libc::PROT_NONE { MOST_REPEATS } else { 1 }
-        || failed.as_ref().is_some_and(|tries| tries.in_a_row >= MOST_TRIES)
+    if repeats > if protection == libc::PROT_NONE { MAX_REPEATS } else { 1 }
+        || failed.as_ref().is_some_and(|tries| tries.in_a_row >= MAX_TRIES)
     {
         let [protection, flags] =
             [protection, flags | libc::MAP_FIXED_NOREPLACE].map(|word| word.cast_unsigned() as usize);

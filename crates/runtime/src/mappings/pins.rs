@@ -39,7 +39,7 @@ pub(super) fn is_unpinned(line: &Range<usize>) -> bool {
         bypass(&Call::new(libc::SYS_madvise, &[line.start, line.len(), advice.cast_unsigned() as usize])).is_ok()
     };
     let pauses = PAUSES.lock();
-    // A filter of the program's own might kill at a fork. The clerk's child holds none of the program's files.
+    // A filter of the program's own might kill at a fork. The descriptor thread's child holds none of the program's files.
     *pauses == 0 && !crate::job::are_workers_forbidden() && advise(libc::MADV_DOFORK) && {
         farside_shelter::privately(|| is_shared_with_a_probe(line.start)) & advise(libc::MADV_DONTFORK)
     }

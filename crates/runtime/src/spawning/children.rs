@@ -49,7 +49,7 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     if job.place.is_first() && job.is_this_process() {
         return limits::around_exec(|| exec(given));
     }
-    job.place.commons.note_spawn();
+    job.place.job_state.note_spawn();
     // SAFETY: both have been found readable.
     let extend = |invitation| unsafe {
         let is_possible = environment::is_readable(path) && environment::are_readable(given) && has_addresses();

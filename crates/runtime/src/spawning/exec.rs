@@ -53,10 +53,10 @@ unsafe fn replace(
         let turn = thread.inside(|| wind_up(job));
         // SAFETY: the caller gave a list of C strings, or null.
         let mut given = unsafe { environment::entries(environment) };
-        job.place.seat.is_seceding.store(given.any(|it| environment::value(it, HANDOVER_VARIABLE).is_some()), SeqCst);
-        job.place.seat.is_leaving.store(true, SeqCst);
+        job.place.slot.is_seceding.store(given.any(|it| environment::value(it, HANDOVER_VARIABLE).is_some()), SeqCst);
+        job.place.slot.is_leaving.store(true, SeqCst);
         let (failure, error) = (exec(environment), errno());
-        job.place.seat.is_leaving.store(false, SeqCst);
+        job.place.slot.is_leaving.store(false, SeqCst);
         drop(turn);
         set_errno(error);
         return failure;
@@ -109,7 +109,7 @@ pub(crate) fn refuse_bare(call: &Call) -> Verdict {
     let job = JOB.get().filter(|job| job.is_this_process());
     if !job.is_some_and(|job| job.place.is_first()) {
         if let Some(job) = job {
-            job.place.seat.is_leaving.store(true, SeqCst);
+            job.place.slot.is_leaving.store(true, SeqCst);
         }
         let [path, arguments, given, ..] = call.arguments.map(ptr::with_exposed_provenance::<c_char>);
         let is_by_path = call.number == libc::SYS_execve;

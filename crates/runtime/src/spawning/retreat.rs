@@ -45,7 +45,7 @@ pub(crate) fn retreat() -> bool {
         };
         let Some(ended) = may.then(end).flatten() else { return false };
         pthread::forget_threads(ended);
-        job.place.seat.is_leaving.store(true, SeqCst);
+        job.place.slot.is_leaving.store(true, SeqCst);
         IS_LEFT_BEHIND.set(own_threads::is_own_thread());
         if !IS_LEFT_BEHIND.get() {
             descriptors::close_sheltered(&[]);

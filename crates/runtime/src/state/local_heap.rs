@@ -19,9 +19,9 @@ use dlmalloc::Dlmalloc;
 use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, bypass};
 
-const MOST_SHARDS: usize = 33;
+const MAX_SHARDS: usize = 33;
 /// The last one.
-const KEYS_SHARD: usize = MOST_SHARDS - 1;
+const KEYS_SHARD: usize = MAX_SHARDS - 1;
 const SHARD_BYTES: usize = 16 << 30;
 /// Each shard keeps some free memory, so a job has one for this much of its budget.
 const BUDGET_BYTES_A_SHARD: usize = 16 << 20;
@@ -33,10 +33,10 @@ const READ_WRITE: usize = (libc::PROT_READ | libc::PROT_WRITE) as usize;
 /// Where the shards' ranges begin, or 0 outside a job. The page before has the [`Locks`].
 static BASE: AtomicUsize = AtomicUsize::new(0);
 static SHARDS_IN_USE: AtomicUsize = AtomicUsize::new(1);
-static SHARDS: [Shard; MOST_SHARDS] = {
-    let mut shards = [const { Shard::new(0) }; MOST_SHARDS];
+static SHARDS: [Shard; MAX_SHARDS] = {
+    let mut shards = [const { Shard::new(0) }; MAX_SHARDS];
     let mut index = 0;
-    while index < MOST_SHARDS {
+    while index < MAX_SHARDS {
         shards[index] = Shard::new(index);
         index += 1;
     }
@@ -67,7 +67,7 @@ struct Pages(usize);
 
 /// Reserves the shards' addresses. Call it once, before any thread starts.
 pub(crate) fn start() -> Result<(), String> {
-    let bytes = PAGE_BYTES + MOST_SHARDS * SHARD_BYTES;
+    let bytes = PAGE_BYTES + MAX_SHARDS * SHARD_BYTES;
     let reserve = || {
         let page = map(bytes, 0)?;
         // Huge pages would take memory that nobody uses. A kernel without them refuses, which is as good.
@@ -104,7 +104,7 @@ pub(crate) fn is_started() -> bool {
 
 #[inline]
 pub(crate) fn contains(address: usize) -> bool {
-    is_started() && address.wrapping_sub(BASE.load(Relaxed)) < MOST_SHARDS * SHARD_BYTES
+    is_started() && address.wrapping_sub(BASE.load(Relaxed)) < MAX_SHARDS * SHARD_BYTES
 }
 
 /// Null if the kernel has no more.

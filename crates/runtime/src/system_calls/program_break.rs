@@ -21,7 +21,7 @@ use crate::system_calls::syscalls::{make, returned};
 
 /// The reservation is this many times the budget, which is more than a heap can be; but at most a quarter of the far range.
 const BUDGET_FACTOR: usize = 512;
-const MOST_BYTES: usize = 4 << 40;
+const MAX_BYTES: usize = 4 << 40;
 
 /// The reservation, and the break in it. All are 0 until the program first asks.
 static START: AtomicUsize = AtomicUsize::new(0);
@@ -48,7 +48,7 @@ fn far_break() -> Option<Result<usize, c_int>> {
         return Some(Err(libc::ENOMEM));
     }
     if !is_reserved {
-        let bytes = job.budget_bytes.saturating_mul(BUDGET_FACTOR).next_multiple_of(LINE_BYTES).min(MOST_BYTES);
+        let bytes = job.budget_bytes.saturating_mul(BUDGET_FACTOR).next_multiple_of(LINE_BYTES).min(MAX_BYTES);
         let reserved = thread.inside(|| mappings::map(thread.tag.get(), bytes, libc::PROT_NONE));
         let Ok(start) = reserved else { return Some(reserved) };
         [(&START, start), (&END, start + bytes), (&BREAK, start)]

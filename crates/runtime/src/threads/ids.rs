@@ -21,7 +21,7 @@ use crate::threads::halting;
 use crate::threads::pthread::{is_only_thread, is_own_thread};
 
 /// The kernel's `NGROUPS_MAX`.
-const MOST_GROUPS: c_int = 65536;
+const MAX_GROUPS: c_int = 65536;
 
 /// The process that has our threads, or 0 if they cannot follow a caller.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
@@ -132,10 +132,10 @@ unsafe extern "C" fn initgroups(user: *const c_char, group: gid_t) -> c_int {
         if !has_followers() {
             return next!(c"initgroups" as unsafe extern "C" fn(*const c_char, gid_t) -> c_int)(user, group);
         }
-        let (mut groups, mut count) = (vec![0; MOST_GROUPS as usize], MOST_GROUPS);
+        let (mut groups, mut count) = (vec![0; MAX_GROUPS as usize], MAX_GROUPS);
         libc::getgrouplist(user, group, groups.as_mut_ptr(), &raw mut count);
         // As glibc does, it drops groups from the end until the kernel takes the list.
-        let counts = (1..=count.min(MOST_GROUPS).unsigned_abs() as usize).rev();
+        let counts = (1..=count.min(MAX_GROUPS).unsigned_abs() as usize).rev();
         let mut results = counts.map(|count| setgroups(count, groups.as_ptr()));
         results.find(|&result| result == 0 || errno() != libc::EINVAL).unwrap_or(-1)
     }

@@ -12,7 +12,7 @@ use super::narrow;
 /// The low half of a key.
 const RANK_BITS: u32 = 16;
 /// One sort has fewer elements than this.
-pub(crate) const MOST_ELEMENTS: usize = 1 << RANK_BITS;
+pub(crate) const MAX_ELEMENTS: usize = 1 << RANK_BITS;
 
 /// Call `count` for each element, `assign`, `position` for each key, and then `finish`.
 pub(crate) struct BySlab {
@@ -55,7 +55,7 @@ impl BySlab {
     pub fn assign(&mut self, first: usize) -> usize {
         self.groups[1..].iter_mut().fold(first, |next, (slab, start)| {
             *start = next;
-            next + self.next_keys[slab.0 as usize] as usize % MOST_ELEMENTS
+            next + self.next_keys[slab.0 as usize] as usize % MAX_ELEMENTS
         })
     }
 
@@ -69,13 +69,13 @@ impl BySlab {
     #[inline(always)]
     pub fn position(&self, key: u32) -> (Slab, usize) {
         let (slab, first) = self.groups[(key >> RANK_BITS) as usize];
-        (slab, first + key as usize % MOST_ELEMENTS)
+        (slab, first + key as usize % MAX_ELEMENTS)
     }
 
     /// Each slab with its positions. When all have been taken, the next sort can begin.
     pub fn finish(&mut self) -> impl ExactSizeIterator<Item = (Slab, Range<usize>)> {
         self.groups.drain(1..).map(|(slab, first)| {
-            (slab, first..first + std::mem::take(&mut self.next_keys[slab.0 as usize]) as usize % MOST_ELEMENTS)
+            (slab, first..first + std::mem::take(&mut self.next_keys[slab.0 as usize]) as usize % MAX_ELEMENTS)
         })
     }
 }

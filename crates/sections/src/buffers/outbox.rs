@@ -5,9 +5,9 @@ use std::ops::Range;
 use farside_abi::LINE_BYTES;
 use farside_cache::{Op, SignalMask, Slab};
 
-use super::by_slab::{BySlab, MOST_ELEMENTS};
+use super::by_slab::{BySlab, MAX_ELEMENTS};
 use super::memory::{Array, BufferMemory};
-use super::transfer::{MOST_TRIES, Settled, Transfer, settled_for_writing};
+use super::transfer::{MAX_TRIES, Settled, Transfer, settled_for_writing};
 use super::{copy, marks, narrow, span};
 use crate::counters::Counters;
 use crate::job::Job;
@@ -49,7 +49,7 @@ impl Outbox {
         marks_distance: Option<usize>,
         counters: &'static Counters,
     ) -> Option<Self> {
-        assert!(capacity < MOST_ELEMENTS, "an outbox is sorted all at once");
+        assert!(capacity < MAX_ELEMENTS, "an outbox is sorted all at once");
         let marks_bytes = if marks_distance.is_some() { capacity * width } else { 0 };
         let memory = BufferMemory::new(job, capacity * (4 + width) + 2 * marks_bytes)?;
         let offsets = memory.address();
@@ -163,7 +163,7 @@ impl Outbox {
         let mut tries = 0;
         while !positions.is_empty() {
             let is_mapped = |&line: &usize| {
-                line != 0 && (tries == MOST_TRIES || settled_for_writing(cache, line) == Settled::Mapped)
+                line != 0 && (tries == MAX_TRIES || settled_for_writing(cache, line) == Settled::Mapped)
             };
             let mapped: Vec<bool> = lines.iter().map(is_mapped).collect();
             if mapped.contains(&true) {

@@ -40,7 +40,7 @@ pub(crate) enum Settled {
 
 /// How often to look again for the home of a line that is moving. Other threads can keep it moving for ever, so after
 /// that it is used in place, which is always right.
-pub(crate) const MOST_TRIES: usize = 3;
+pub(crate) const MAX_TRIES: usize = 3;
 
 #[inline]
 pub(crate) fn settled(cache: &Cache, address: usize) -> Settled {
@@ -50,7 +50,7 @@ pub(crate) fn settled(cache: &Cache, address: usize) -> Settled {
 
 #[inline]
 pub(crate) fn settled_for_writing(cache: &Cache, address: usize) -> Settled {
-    for _ in 0..MOST_TRIES {
+    for _ in 0..MAX_TRIES {
         match cache.home(address) {
             Home::Mapped => break,
             Home::Lenders { slab, offset } => return Settled::Lenders { slab, offset },
@@ -195,7 +195,7 @@ impl Transfer {
     #[must_use]
     pub unsafe fn drain_to_lenders(&mut self, address: usize, bytes: usize, op: impl Fn(u32) -> Op) -> bool {
         let cache = self.cache;
-        for _ in (0..MOST_TRIES).take_while(|_| settled_for_writing(cache, address) != Settled::Mapped) {
+        for _ in (0..MAX_TRIES).take_while(|_| settled_for_writing(cache, address) != Settled::Mapped) {
             // Memory that nobody has allocated has no home, and nothing to remember.
             let Some((slab, offset)) = self.cache.place(address) else { return true };
             // SAFETY: the caller's.

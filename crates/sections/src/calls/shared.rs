@@ -162,9 +162,9 @@ fn wants_sector(address: usize) -> bool {
 /// It loads no sector beyond the one that has the byte. A long search goes on in place, as a sweep.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_find(start: usize, byte: c_int, bytes: usize) -> usize {
-    const MOST_SECTOR_BYTES: usize = 64 << 10;
+    const MAX_SECTOR_BYTES: usize = 64 << 10;
     let (mut piece, mut done) = ([0; SECTOR_BYTES], 0);
-    while done < bytes.min(MOST_SECTOR_BYTES) && wants_sector(start + done) {
+    while done < bytes.min(MAX_SECTOR_BYTES) && wants_sector(start + done) {
         let piece = &mut piece[..first_bytes(start + done, bytes - done)];
         // SAFETY: the program reads the first of these bytes, and they lie in one page.
         unsafe { farside_load(start + done, piece.len(), piece.as_mut_ptr()) };

@@ -8,7 +8,7 @@ use crate::buffers::{Ahead, Miss};
 use crate::handle::Side;
 
 /// A slice may read an object up to this size freely: it can cause only a few page faults there.
-const MOST_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
+const MAX_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
 
 /// What a slice reads where there is nothing.
 static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
@@ -93,7 +93,7 @@ impl Frame {
                 return self.access_pinned_ahead(address, order);
             }
             // What is scattered is only ever prefetched, which cannot fault.
-            if range.len() <= MOST_UNWATCHED_BYTES || object.is_pinned() || section.spec.kind == Kind::Scatter {
+            if range.len() <= MAX_UNWATCHED_BYTES || object.is_pinned() || section.spec.kind == Kind::Scatter {
                 in_place(range)
             } else {
                 // What the loop buffers, a guard touches only on some rare path, which the slice may have taken for granted.

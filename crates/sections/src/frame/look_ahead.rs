@@ -24,10 +24,10 @@ use crate::section::Section;
 const INTERVALS: i64 = 48;
 /// The shortest batch after which a slice works on the next. Shorter ones are still growing, or their loop ends too
 /// often.
-const FEWEST_AHEAD_ITERATIONS: usize = 4096;
+const MIN_AHEAD_ITERATIONS: usize = 4096;
 /// The shortest such batch in a nest that uses the shared cache. There one iteration may want many sectors, so batches
 /// fill sooner.
-const FEWEST_SHARING_AHEAD_ITERATIONS: usize = 512;
+const MIN_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// The length of a step, which takes about as long as a round trip.
 const STEP_ITERATIONS: usize = 4096;
 /// The batch of a slice that is not to run: longer than any loop. A miss ends it early.
@@ -103,7 +103,7 @@ impl RunningFrame<'_> {
         let frame = self.frame();
         let rounds = &frame.runaheads.slices[runahead].rounds;
         let outcome = rounds.outcome;
-        let fewest = if frame.is_sharing { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
+        let fewest = if frame.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { MIN_AHEAD_ITERATIONS };
         let goes_on = outcome.gathered && rounds.breadth() >= fewest && rounds.can_go_on();
         frame.runaheads.slices[runahead].open(outcome, if goes_on { INTERVALS } else { 1 });
         if goes_on {

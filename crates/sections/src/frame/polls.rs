@@ -14,13 +14,13 @@ use crate::mapped::pinned::PINNED;
 /// A thread begins the original version only if this many chances to switch came within this many iterations. Should the
 /// original then fault at every access, it is stopped within about a tenth of a second.
 const CHANCES: u32 = 4;
-const MOST_WAITED_ITERATIONS: usize = 4096;
+const MAX_WAITED_ITERATIONS: usize = 4096;
 
 /// One long inner loop, such as a hub's list of neighbours, must not keep the other threads from the general version.
 const LONGEST_WAIT_FOR_GENERAL: Duration = Duration::from_secs(1);
 
 /// A frame that has claimed more objects than this asks for their pins in turns.
-const MOST_RECONSIDERED: usize = 256;
+const MAX_RECONSIDERED: usize = 256;
 
 /// About what it takes to enter a frame and leave it. To time each such pair would double that.
 const ENTRY_CYCLES: u64 = 120;
@@ -76,7 +76,7 @@ impl Frame {
         // No other mode is tried meanwhile, and the planned version may be hopeless.
         let now = self.job.now();
         let waited = now - *self.departure.began.get_or_insert(now);
-        let is_late = self.departure.iterations >= MOST_WAITED_ITERATIONS
+        let is_late = self.departure.iterations >= MAX_WAITED_ITERATIONS
             || waited > CHANCES * PERIOD && self.departure.chances < 2;
         // To be caught in the general version costs a bounded factor, so the first chance will do.
         if self.meter.modes.is_general() {
@@ -170,7 +170,7 @@ impl Frame {
         if self.may_hold_stores() {
             crate::buffer_policy::look_for_debugger(now);
         }
-        let turns = self.claims.iter().count().div_ceil(MOST_RECONSIDERED) as u128;
+        let turns = self.claims.iter().count().div_ceil(MAX_RECONSIDERED) as u128;
         let due = self.claims.iter().zip(now.as_nanos() / PERIOD.as_nanos()..).filter_map(|(claim, turn)| {
             (turn % turns == 0 || claim.range == self.sections[claim.section].claimed).then_some(claim)
         });

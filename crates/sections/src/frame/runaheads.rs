@@ -18,10 +18,10 @@ const ANCHOR_ITERATIONS: usize = 64;
 /// The countdown of a slice that stands by: longer than any batch.
 const STANDBY_ITERATIONS: i64 = 1 << 50;
 /// An inner slice takes over after this many misses. That costs the outer slice its batch, which is worth a few.
-const MOST_STANDBY_MISSES: u32 = 4;
+const MAX_STANDBY_MISSES: u32 = 4;
 /// The page faults that a slice may cause in one step. One usually just spares the loop the same fault, and read-ahead
 /// keeps a sweep below this number. A slice that causes more is probably following garbage.
-const MOST_FAULTS: u64 = 16;
+const MAX_FAULTS: u64 = 16;
 /// The fuel that a slice may spend on wild reads for each iteration that it gets through: the price of four snapshots.
 const WILD_FUEL_PER_ITERATION: i64 = 2048;
 /// A slice may spend that for this many iterations in advance, since its first ones fill its views.
@@ -144,7 +144,7 @@ impl SliceState {
     pub fn hear_of_miss(&mut self) {
         if self.slot().countdown > STANDBY_ITERATIONS / 2 {
             self.standby_misses += 1;
-            if self.standby_misses >= MOST_STANDBY_MISSES {
+            if self.standby_misses >= MAX_STANDBY_MISSES {
                 self.slot().countdown = 0;
             }
         }
@@ -152,7 +152,7 @@ impl SliceState {
 
     /// Whether it has stopped standing by because of misses. It says so once.
     pub fn has_stopped_standing_by(&mut self) -> bool {
-        std::mem::take(&mut self.standby_misses) >= MOST_STANDBY_MISSES
+        std::mem::take(&mut self.standby_misses) >= MAX_STANDBY_MISSES
     }
 
     /// Puts back the iterations that an alarm has set aside. False if there were none, or if so many sectors in a row
@@ -273,7 +273,7 @@ impl Runaheads {
 
     /// Whether the running slice may read memory that is not mapped, given the job's count of faults.
     pub fn may_fault(&mut self, faults: u64) -> bool {
-        faults - *self.first_faults.get_or_insert(faults) < MOST_FAULTS
+        faults - *self.first_faults.get_or_insert(faults) < MAX_FAULTS
     }
 
     /// The group prefetch of the running slice.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use farside_abi::{GatherEntry, MAX_WIDTH, Order};
 
-use super::records::{MOST_RECORDS, Records};
+use super::records::{MAX_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
 use crate::buffers::memory::BufferMemory;
@@ -15,10 +15,10 @@ use crate::mapped::pinned::PINNED;
 
 /// The smallest capacity. A quarter of it, the least that the table holds, covers the widest access in records of one
 /// byte.
-pub(crate) const FEWEST_RECORDS: usize = 5 * MAX_WIDTH;
+pub(crate) const MIN_RECORDS: usize = 5 * MAX_WIDTH;
 /// The most bytes of records in a batch. More would not stay in the processor's cache between their arrival and their
 /// use.
-const MOST_DATA_BYTES: usize = 1280 << 10;
+const MAX_DATA_BYTES: usize = 1280 << 10;
 
 pub(crate) struct BatchBuffer {
     pub capacity: usize,
@@ -44,7 +44,7 @@ pub(crate) struct Full;
 
 impl BatchBuffer {
     fn table_records(capacity: usize) -> usize {
-        (capacity / 16).max(FEWEST_RECORDS / 4)
+        (capacity / 16).max(MIN_RECORDS / 4)
     }
 
     /// The largest batch that the budget allows each of a nest's `gathers`. A gather may have two.
@@ -53,12 +53,12 @@ impl BatchBuffer {
         const BOOKKEEPING_BYTES: usize = 26;
         let records =
             job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (2 * (BOOKKEEPING_BYTES + record_bytes));
-        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_RECORDS)
+        records.min(MAX_DATA_BYTES / record_bytes).clamp(MIN_RECORDS, MAX_RECORDS)
     }
 
     /// A capacity with an eighth or more to spare. It moves in steps, so that batches that vary a little share one.
     pub fn capacity_for(records: usize, most: usize) -> usize {
-        (records + records / 8).next_multiple_of(records.next_power_of_two().div_ceil(4)).clamp(FEWEST_RECORDS, most)
+        (records + records / 8).next_multiple_of(records.next_power_of_two().div_ceil(4)).clamp(MIN_RECORDS, most)
     }
 
     /// Whether it will do for a batch of about so many records, while the budget allows `most`.

@@ -21,7 +21,7 @@ use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 
 /// The batches that are kept for the gather. It lags the earlier loop by less than one, so it uses at most two.
-const MOST_READY: usize = 2;
+const MAX_READY: usize = 2;
 
 pub(crate) struct Forecast {
     job: &'static Job,
@@ -117,7 +117,7 @@ impl Forecast {
 
     /// Frees the batches that the gather has passed. Its trace is empty.
     pub fn reclaim(&mut self) {
-        let passed = self.next.0.max(self.ready.len().saturating_sub(MOST_READY));
+        let passed = self.next.0.max(self.ready.len().saturating_sub(MAX_READY));
         self.spare.extend(self.ready.drain(..passed));
         self.next = (0, if passed == self.next.0 { self.next.1 } else { 0 });
     }
@@ -207,7 +207,7 @@ impl Forecast {
 impl Batched for Forecast {
     fn begin_batch(&mut self, iterations: usize) {
         let old = self.set_filling(None).or_else(|| self.spare.pop());
-        if self.ready.len() > MOST_READY {
+        if self.ready.len() > MAX_READY {
             return self.spare.extend(old);
         }
         let records = (self.last.0 * iterations / self.last.1).max(iterations);

@@ -9,7 +9,7 @@ use std::ops::Range;
 use farside_abi::{MAX_WIDTH, Section};
 use farside_governor::runs::Runs;
 
-use super::batch::{BatchBuffer, FEWEST_RECORDS, Full, Source};
+use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::claimed::ClaimedLines;
 use super::double::DoubleBuffer;
 use super::forecast::Forecast;
@@ -45,7 +45,7 @@ impl OrderedGather {
             return None;
         }
         counters.set_unit_bytes(record_bytes);
-        let (batch, runs) = (BatchBuffer::new(job, record_bytes, FEWEST_RECORDS, counters)?, Runs::NONE);
+        let (batch, runs) = (BatchBuffer::new(job, record_bytes, MIN_RECORDS, counters)?, Runs::NONE);
         let (forecasts, handles): (Vec<AccessHandle>, _) =
             handles.iter().partition(|handle| handle.forecaster().is_some());
         let forecast =

@@ -9,7 +9,7 @@ use farside_cache::{Class, Gather, Home, Homes, Object, Slab};
 use rustc_hash::FxHashSet;
 
 use super::shares::Shares;
-use crate::buffers::by_slab::{BySlab, MOST_ELEMENTS};
+use crate::buffers::by_slab::{BySlab, MAX_ELEMENTS};
 use crate::buffers::outbox::{Element, Outbox};
 use crate::buffers::transfer::{Settled, Transfer, settled, straddles};
 use crate::buffers::{span, zero};
@@ -20,13 +20,13 @@ use crate::job::Job;
 const KEY_SHIFT: u32 = 32;
 /// A request is split once it is this many times the mean of its round, since a round lasts as long as its longest
 /// reply.
-const MOST_OVER_MEAN: usize = 3;
+const MAX_OVER_MEAN: usize = 3;
 /// No request is split into pieces smaller than this, which would cost more to ask for than to send.
 const SMALLEST_PIECE_BYTES: usize = 8 << 10;
 /// A sort in one pass has paid if it leaves at most one want in this many to the other kind.
-const MOST_LEFT_DIVISOR: usize = 8;
+const MAX_LEFT_DIVISOR: usize = 8;
 /// The most records in one buffer. Compiled code numbers them in 16 bits, and capacities are rounded up.
-pub(super) const MOST_RECORDS: usize = 60 << 10;
+pub(super) const MAX_RECORDS: usize = 60 << 10;
 
 pub(crate) struct Records {
     record_bytes: usize,
@@ -62,7 +62,7 @@ impl Records {
         stores: bool,
         counters: &'static Counters,
     ) -> Option<Self> {
-        assert!(capacity < MOST_ELEMENTS, "a round is sorted all at once");
+        assert!(capacity < MAX_ELEMENTS, "a round is sorted all at once");
         let outbox = || Outbox::new(job, capacity, record_bytes, Some(capacity * record_bytes), counters);
         Some(Self {
             record_bytes,
@@ -119,7 +119,7 @@ impl Records {
             if next == wants.len() {
                 break;
             }
-            if left.len() * MOST_LEFT_DIVISOR > wants.len() {
+            if left.len() * MAX_LEFT_DIVISOR > wants.len() {
                 self.shares.forget();
                 return None;
             }
@@ -241,7 +241,7 @@ impl Records {
     fn gathers_for(&self, requests: &[(Slab, Range<usize>)]) -> Vec<Gather> {
         let records: usize = requests.iter().map(|(_, positions)| positions.len()).sum();
         let mean = records.div_ceil(requests.len().max(1));
-        let most = (MOST_OVER_MEAN * mean).max(SMALLEST_PIECE_BYTES / self.record_bytes);
+        let most = (MAX_OVER_MEAN * mean).max(SMALLEST_PIECE_BYTES / self.record_bytes);
         let pieces = |&(slab, Range { start: first, end }): &(Slab, Range<usize>)| {
             (first..end).step_by(most).map(move |start| {
                 let count = most.min(end - start);

@@ -6,13 +6,13 @@ use std::ops::Range;
 use farside_cache::{Gather, Slab};
 use farside_governor::backoff::Backoff;
 
-use crate::buffers::by_slab::MOST_ELEMENTS;
+use crate::buffers::by_slab::MAX_ELEMENTS;
 use crate::buffers::narrow;
 
 /// A round is long if it has this many wants for each slab. Chance then leaves under 4% of them without a position.
 const LONG_RUN: usize = 128;
 /// The shares are those of about this many of the last wants, which is a few of the longest rounds.
-const REMEMBERED_WANTS: usize = 4 * MOST_ELEMENTS;
+const REMEMBERED_WANTS: usize = 4 * MAX_ELEMENTS;
 
 #[derive(Default)]
 pub(super) struct Shares {

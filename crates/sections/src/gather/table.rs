@@ -6,8 +6,8 @@ use crate::buffers::{span, zero};
 
 /// Cells after the last that a hash can name. Probes run on into them, which spares wrapping round.
 const TAIL_CELLS: usize = 128;
-/// The smallest table has `1 << FEWEST_BITS` cells, which are cleared in a few instructions.
-const FEWEST_BITS: u32 = 6;
+/// The smallest table has `1 << MIN_BITS` cells, which are cleared in a few instructions.
+const MIN_BITS: u32 = 6;
 /// A cell holds a record's distance from the start of far memory, and in this many bits below that its number. The
 /// first far line is never allocated, so zero is vacant.
 const NUMBER_BITS: u32 = usize::BITS - FAR_BITS;
@@ -22,7 +22,7 @@ pub(crate) struct Table {
 
 impl Table {
     fn bits_for(records: usize) -> u32 {
-        (records * 8 / 5).next_power_of_two().ilog2().max(FEWEST_BITS)
+        (records * 8 / 5).next_power_of_two().ilog2().max(MIN_BITS)
     }
 
     fn cells_bytes(bits: u32) -> usize {
@@ -39,7 +39,7 @@ impl Table {
     /// The table must own `bytes_for(capacity)` at `address`, aligned to eight.
     pub unsafe fn new(address: usize, capacity: usize) -> Self {
         let records = address + Self::cells_bytes(Self::bits_for(capacity));
-        let mut table = Self { cells: address, records, capacity, bits: FEWEST_BITS, len: 1 };
+        let mut table = Self { cells: address, records, capacity, bits: MIN_BITS, len: 1 };
         table.reset(0);
         table
     }

@@ -3,7 +3,7 @@
 //! A strand ends at that loop's header, so it follows inner loops to their ends, whatever those carry from one iteration to the next.
 
 /// Fewer strands than this leave too much to their tails.
-const FEWEST_ITERATIONS: usize = 8;
+const MIN_ITERATIONS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Boundaries {
@@ -30,7 +30,7 @@ impl Boundaries {
 
     /// Chooses the twin's next boundary, and returns that. It is at least `least`: a spine that ended early is no reason to go further in.
     pub fn end(&mut self, twin: usize, least: usize) -> usize {
-        let busy = self.crossed.iter().filter(|one| one.1 >= FEWEST_ITERATIONS);
+        let busy = self.crossed.iter().filter(|one| one.1 >= MIN_ITERATIONS);
         let level = busy.map(|one| one.0).fold(least, usize::max);
         self.chosen.push((twin, level));
         level

@@ -17,7 +17,7 @@ use farside_governor::backoff::Backoff;
 
 use super::pass::{End, Launch, Pass, Reach};
 use super::registry::{self, Recent};
-use super::windows::{MOST_PASSES, MOST_STEPS, Window};
+use super::windows::{MAX_PASSES, MAX_STEPS, Window};
 use crate::governing::meter::Stopwatch;
 use crate::job::Job;
 use crate::restrictions::{EpochWatch, Reading};
@@ -26,7 +26,7 @@ use crate::{faults, thread};
 /// The countdown of a thread that waits for misses before it runs ahead again.
 const RESTING_STEPS: i64 = 1 << 40;
 /// Each episode that does not pay doubles the misses that the next one waits for, up to this many.
-const MOST_WAITED_MISSES: i64 = 64;
+const MAX_WAITED_MISSES: i64 = 64;
 /// So many misses use up the [patience](PATIENCE_STEPS) with which a thread waits to be in a shallower frame.
 const PATIENCE_MISSES: i64 = 4;
 
@@ -205,7 +205,7 @@ impl Speculation {
         });
         // SAFETY: it is this thread's, and no access is made before the last use of the reference.
         let pace = unsafe { pace.as_mut() };
-        let real_steps = self.granted.saturating_sub(pace.countdown).saturating_sub(paid).clamp(0, MOST_STEPS);
+        let real_steps = self.granted.saturating_sub(pace.countdown).saturating_sub(paid).clamp(0, MAX_STEPS);
         let (steps, misses) = if pause.is_none() && paid == 0 && !self.has_paid {
             (RESTING_STEPS, self.waited_misses)
         } else {
@@ -222,7 +222,7 @@ impl Speculation {
                 static PAUSES: AtomicU64 = AtomicU64::new(0);
                 // A handler's own general code is not to begin another episode.
                 (pace.countdown, self.granted) = (RESTING_STEPS, RESTING_STEPS);
-                MISSES.with(|state| state.toll.set(RESTING_STEPS / MOST_WAITED_MISSES));
+                MISSES.with(|state| state.toll.set(RESTING_STEPS / MAX_WAITED_MISSES));
                 self.pause = Some(Pause(PAUSES.fetch_add(1, Relaxed)));
                 return self.pause.map(Outcome::Paused);
             }
@@ -304,9 +304,9 @@ impl Speculation {
         progress.fullness = reach.fullness.max(progress.fullness + far.fullness());
         progress.saved_misses += far.saved_misses();
         if reach.end.is_some_and(|end| end != End::Lost) {
-            progress.window_steps = reach.real_steps.min(MOST_STEPS);
+            progress.window_steps = reach.real_steps.min(MAX_STEPS);
         }
-        if progress.fullness >= 2.0 || progress.passes >= MOST_PASSES {
+        if progress.fullness >= 2.0 || progress.passes >= MAX_PASSES {
             return false;
         }
         // Only another pass can tell whether a walk's guesses were right.
@@ -330,7 +330,7 @@ impl Speculation {
             self.windows.entry(self.twin).or_default().fit(spine_steps, fullness);
         }
         self.has_paid = saved_misses.saturating_mul(miss_cycles) > cycles;
-        let misses = i64::try_from(pass_cycles / miss_cycles.max(1) / 2).unwrap_or(1).clamp(1, MOST_WAITED_MISSES);
+        let misses = i64::try_from(pass_cycles / miss_cycles.max(1) / 2).unwrap_or(1).clamp(1, MAX_WAITED_MISSES);
         if self.has_paid
             || self.pass.memory.far.pointers.is_walk_paying()
             || matches!(self.reach.end, None | Some(End::Blocked))
@@ -344,7 +344,7 @@ impl Speculation {
             return (self.reach.real_steps + slack_steps, misses);
         }
         self.pass.memory.far.set_landmark(None);
-        self.waited_misses = (2 * self.waited_misses).min(MOST_WAITED_MISSES);
+        self.waited_misses = (2 * self.waited_misses).min(MAX_WAITED_MISSES);
         (RESTING_STEPS, self.waited_misses)
     }
 }

@@ -16,9 +16,9 @@ use crate::restrictions::Reading;
 pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 
 /// Fewer sectors are not worth a message to each lender, only so that the twin need not wait for them.
-const FEWEST_EARLY_SECTORS: usize = 256;
+const MIN_EARLY_SECTORS: usize = 256;
 /// This many sweeps are followed at once.
-const MOST_SWEEPS: usize = 8;
+const MAX_SWEEPS: usize = 8;
 /// A miss may fetch its whole neighbourhood, so it takes this many sectors near earlier ones to save a miss.
 const CLUSTERED_PER_MISS: usize = 16;
 const NEIGHBOURHOODS: usize = 512;
@@ -57,7 +57,7 @@ pub(super) struct Far {
     /// The lines that sweeps will come to next.
     expected: Vec<usize>,
     /// Those that they came to last.
-    swept: [usize; MOST_SWEEPS],
+    swept: [usize; MAX_SWEEPS],
 }
 
 impl Far {
@@ -86,7 +86,7 @@ impl Far {
             awaited: 0,
             pointers: Pointers::default(),
             expected,
-            swept: [0; MOST_SWEEPS],
+            swept: [0; MAX_SWEEPS],
         }
     }
 
@@ -164,7 +164,7 @@ impl Far {
     /// One of so many strands has needed another turn for the sector that it has just lacked.
     #[inline]
     pub fn note_turn(&mut self, strands: usize) {
-        if strands < FEWEST_EARLY_SECTORS && self.crowds.note(self.last_lacked) {
+        if strands < MIN_EARLY_SECTORS && self.crowds.note(self.last_lacked) {
             let line = self.last_lacked / LINE_BYTES;
             self.wants.retain(|want| want.address() / LINE_BYTES != line);
             self.map(self.last_lacked);
@@ -280,7 +280,7 @@ impl Far {
         };
         if is_plain(next) && matches!(self.cache.home(next), Home::Lenders { .. }) {
             self.cache.pager.prefetch(next - next % LINE_BYTES, Intent::Read);
-            self.expected.truncate(MOST_SWEEPS - 1);
+            self.expected.truncate(MAX_SWEEPS - 1);
             self.expected.insert(0, next / LINE_BYTES);
         }
         // It is well into this line, so the real run has left the one before.
@@ -299,7 +299,7 @@ impl Far {
     /// Sends what is wanted, if that is worth a round. The lenders then work while the twin runs.
     #[inline]
     pub fn send_early(&mut self) {
-        if self.wants.len() >= FEWEST_EARLY_SECTORS {
+        if self.wants.len() >= MIN_EARLY_SECTORS {
             self.send();
         }
     }
@@ -350,7 +350,7 @@ impl Far {
         self.tickets[self.received..count].iter().copied().for_each(Ticket::wait);
         self.received = count;
         // The last strands of a large pass make small rounds, whichever lines they are in.
-        if self.fetched > FEWEST_EARLY_SECTORS / 8 * count {
+        if self.fetched > MIN_EARLY_SECTORS / 8 * count {
             farside_cache::take_small_trip();
         }
         crate::shared::trips::charge(self.cache);

@@ -5,7 +5,7 @@
 //! whose headers inline code that uses them.
 
 use super::addresses::WORD;
-use super::memory::{MOST_BYTES, Memory};
+use super::memory::{MAX_BYTES, Memory};
 
 /// In glibc's `FILE` and in `std::streambuf`: where the cursor is. The end of the buffered bytes comes next.
 const FILE_CURSOR: usize = 8;
@@ -27,7 +27,7 @@ const SHORT_CAPACITY: usize = 15;
 /// The first address from `start` on whose byte is not to be skipped, or else `end`.
 fn skip(memory: &mut Memory, start: usize, end: usize, is_skipped: impl Fn(u8) -> bool) -> Option<usize> {
     let mut at = start;
-    while at < end.min(start.saturating_add(MOST_BYTES)) {
+    while at < end.min(start.saturating_add(MAX_BYTES)) {
         let (word, known) = memory.bytes_at(at);
         let bytes = &word[..known.min(end - at)];
         match bytes.iter().position(|&byte| !is_skipped(byte)) {
@@ -122,7 +122,7 @@ pub(super) fn read_line(memory: &mut Memory, to: usize, room: usize, file: usize
 /// POSIX's `getline`, into the block that the program already has.
 pub(super) fn read_line_to_block(memory: &mut Memory, block: usize, file: usize) -> Option<usize> {
     let (to, start) = (memory.word(block)?, memory.word(file.wrapping_add(FILE_CURSOR))?);
-    read_line(memory, to, MOST_BYTES, file)?;
+    read_line(memory, to, MAX_BYTES, file)?;
     Some(memory.word(file.wrapping_add(FILE_CURSOR))?.wrapping_sub(start))
 }
 
@@ -136,7 +136,7 @@ fn assign(memory: &mut Memory, string: usize, from: usize, bytes: usize) -> Opti
     if bytes > if to == capacity { SHORT_CAPACITY } else { memory.word(capacity)? } {
         to = memory.allocate();
         memory.set_value(string, WORD, Some(to));
-        memory.set_value(capacity, WORD, Some(MOST_BYTES));
+        memory.set_value(capacity, WORD, Some(MAX_BYTES));
     }
     memory.set_value(string.wrapping_add(STRING_LENGTH), WORD, Some(bytes));
     put_text(memory, to, from, bytes);

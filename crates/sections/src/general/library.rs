@@ -5,7 +5,7 @@ use farside_abi::general::Library;
 
 use super::addresses::WORD;
 use super::input;
-use super::memory::{MOST_BYTES, Memory};
+use super::memory::{MAX_BYTES, Memory};
 
 #[inline]
 pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
@@ -107,7 +107,7 @@ pub(super) fn note_table(memory: &mut Memory, head: usize) -> Option<usize> {
 /// The offset and the length of each part of a range that lies in one sector.
 #[inline]
 fn pieces(start: usize, bytes: usize) -> impl Iterator<Item = (usize, usize)> {
-    let (end, mut offset) = (bytes.min(MOST_BYTES), 0);
+    let (end, mut offset) = (bytes.min(MAX_BYTES), 0);
     std::iter::from_fn(move || {
         let bytes = (SECTOR_BYTES - start.wrapping_add(offset) % SECTOR_BYTES).min(end - offset);
         offset += bytes;
@@ -132,7 +132,7 @@ fn compare(memory: &mut Memory, starts: [usize; 2], length: usize, ends_at_zero:
             return None;
         }
     }
-    (length <= MOST_BYTES).then_some(0)
+    (length <= MAX_BYTES).then_some(0)
 }
 
 /// The offset of the first such byte, if there is one.
@@ -146,15 +146,15 @@ fn find(memory: &mut Memory, start: usize, wanted: u8, length: usize) -> Option<
             None => {}
         }
     }
-    (length <= MOST_BYTES).then_some(None)
+    (length <= MAX_BYTES).then_some(None)
 }
 
 /// MurmurHash64A, which libstdc++ uses.
 fn hash(memory: &mut Memory, start: usize, length: usize, seed: usize) -> Option<usize> {
     const FACTOR: usize = 0xc6a4_a793_5bd1_e995;
     let fold = |word: usize| word ^ word >> 47;
-    let (mut hash, mut unknown) = (seed ^ length.wrapping_mul(FACTOR), u64::from(length > MOST_BYTES));
-    for offset in (0..length.min(MOST_BYTES)).step_by(size_of::<usize>()) {
+    let (mut hash, mut unknown) = (seed ^ length.wrapping_mul(FACTOR), u64::from(length > MAX_BYTES));
+    for offset in (0..length.min(MAX_BYTES)).step_by(size_of::<usize>()) {
         let (mut word, bytes) = ([0; size_of::<usize>()], (length - offset).min(size_of::<usize>()));
         unknown |= memory.read(start.wrapping_add(offset), &mut word[..bytes]);
         let word = usize::from_le_bytes(word);

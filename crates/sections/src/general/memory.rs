@@ -16,7 +16,7 @@ use crate::job::Job;
 use crate::readable::Snapshot;
 
 /// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
-pub(super) const MOST_BYTES: usize = 2048;
+pub(super) const MAX_BYTES: usize = 2048;
 /// Addresses that exist only in the overlay: a twin's local variables, and then the blocks that it allocates.
 const PRIVATE: Range<usize> = FAR_RANGE.end..FAR_RANGE.end + (1 << 40);
 const FIRST_BLOCK: usize = PRIVATE.start + (1 << 32);
@@ -216,7 +216,7 @@ impl Memory {
     pub fn lacks(&mut self, start: usize, bytes: usize) -> bool {
         let (lacked, first) = (self.far.lacked, start - start % SECTOR_BYTES);
         if FAR_RANGE.contains(&start) && bytes > 0 {
-            (first..start + bytes.min(MOST_BYTES)).step_by(SECTOR_BYTES).for_each(|at| _ = self.readable_view(at));
+            (first..start + bytes.min(MAX_BYTES)).step_by(SECTOR_BYTES).for_each(|at| _ = self.readable_view(at));
         }
         self.far.lacked != lacked
     }
@@ -231,13 +231,13 @@ impl Memory {
     #[inline]
     pub fn copy(&mut self, to: usize, from: usize, bytes: usize) {
         if self.only_shifts(to, from) {
-            self.far.want_range(from, bytes.min(MOST_BYTES), true);
-            return self.far.want_range(to + bytes.min(MOST_BYTES).saturating_sub(1), bytes.min(1), false);
+            self.far.want_range(from, bytes.min(MAX_BYTES), true);
+            return self.far.want_range(to + bytes.min(MAX_BYTES).saturating_sub(1), bytes.min(1), false);
         }
         if to.wrapping_sub(from) < bytes {
             return self.copy_backwards(to, from, bytes);
         }
-        let (end, mut done) = (bytes.min(MOST_BYTES), 0);
+        let (end, mut done) = (bytes.min(MAX_BYTES), 0);
         while done < end {
             done += self.copy_piece(to.wrapping_add(done), from.wrapping_add(done), end - done);
         }
@@ -245,7 +245,7 @@ impl Memory {
 
     #[inline(never)]
     fn copy_backwards(&mut self, to: usize, from: usize, bytes: usize) {
-        let mut left = bytes.min(MOST_BYTES);
+        let mut left = bytes.min(MAX_BYTES);
         while left > 0 {
             let in_sector = |start: usize| start.wrapping_add(left - 1) % SECTOR_BYTES + 1;
             let piece = left.min(in_sector(to)).min(in_sector(from));

@@ -30,7 +30,7 @@ use crate::restrictions::Reading;
 
 /// The spine calls the runtime after so many steps.
 const FUEL_STEPS: i64 = 64;
-pub(super) const FEWEST_STEPS: i64 = 256;
+pub(super) const MIN_STEPS: i64 = 256;
 /// About what a twin's step takes.
 const STEP_CYCLES: u64 = 64;
 /// The memory that a window is meant to take for each sector that it may fetch. One that turns out too long may take twice as much.
@@ -212,7 +212,7 @@ impl Pass {
         idle_cycles: u64,
         miss_cycles: u64,
     ) {
-        self.patient_steps = if hurries { TURN_STEPS } else { FEWEST_STEPS + 2 * FUEL_STEPS };
+        self.patient_steps = if hurries { TURN_STEPS } else { MIN_STEPS + 2 * FUEL_STEPS };
         (self.fuelled_at, self.tail_lacked, self.next_check) = (0, 0, 0);
         self.fit_memory();
         self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1));
@@ -221,7 +221,7 @@ impl Pass {
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
         (self.progress, self.fuelled_steps, self.sure_since) = ((Stopwatch::start(), 0), 0, Some(0));
         (self.forks, self.running, self.lacked_within) = (0, None, 0);
-        self.miss_steps = (miss_cycles / STEP_CYCLES).cast_signed().clamp(FEWEST_STEPS, FEWEST_STEPS * FUEL_STEPS);
+        self.miss_steps = (miss_cycles / STEP_CYCLES).cast_signed().clamp(MIN_STEPS, MIN_STEPS * FUEL_STEPS);
         (self.turn_steps, self.fruitless_steps) = (2 * self.miss_steps, 0);
         note_table(&mut self.memory, launch.list);
         let (boundary, episode) = (self.boundaries.begin(launch.twin as usize), &mut self.memory.overlay.episode);
@@ -233,7 +233,7 @@ impl Pass {
         unsafe { stacks::start(std::ptr::from_mut(self).cast(), 0, launch.entry, launch.twin, base) };
         self.begin_tail();
         self.reach.end = self.reach.end.or(self.memory.is_blocked.then_some(End::Blocked));
-        self.reach.end = self.reach.end.or((self.fruitless_steps >= FEWEST_STEPS).then_some(End::Lost));
+        self.reach.end = self.reach.end.or((self.fruitless_steps >= MIN_STEPS).then_some(End::Lost));
         self.reach.spine_steps = self.steps();
         if self.reach.end == Some(End::Window) {
             self.reach.overrun = 1.0 - self.lacked_within as f64 / self.memory.far.lacked.max(1) as f64;
@@ -518,7 +518,7 @@ impl Pass {
             TURN_STEPS
         });
         // Its guesses may have led it into a loop that never ends. If leaving that does not help, it soon hurries in any case.
-        !(hurries || is_due && self.fruitless_steps >= FEWEST_STEPS)
+        !(hurries || is_due && self.fruitless_steps >= MIN_STEPS)
     }
 
     /// Ends the spine if it has gone far enough.
@@ -529,10 +529,10 @@ impl Pass {
         }
         self.reach.end = match () {
             _ if self.memory.is_blocked => Some(End::Blocked),
-            _ if self.fruitless_steps > 4 * FEWEST_STEPS => Some(End::Lost),
+            _ if self.fruitless_steps > 4 * MIN_STEPS => Some(End::Lost),
             _ if self.fullness() >= 1.0 || !self.has_memory() => Some(End::Full),
             _ if steps > self.window_steps => Some(End::Window),
-            _ if steps > FEWEST_STEPS && self.progress.0.cycles() > self.idle_cycles => Some(End::Idle),
+            _ if steps > MIN_STEPS && self.progress.0.cycles() > self.idle_cycles => Some(End::Idle),
             _ => None,
         };
         if self.reach.end.is_some() {

@@ -22,15 +22,15 @@ pub(super) const BUSY_SECTORS: usize = 64;
 /// This many guesses cost about as much as a round trip.
 const ROUND_SECTORS: usize = 512;
 /// A B-tree's node fits in this.
-const MOST_BLOCK_BYTES: usize = 1024;
+const MAX_BLOCK_BYTES: usize = 1024;
 /// In sectors: what any pass may guess, what a round costs, and what a guess that is used earns.
 const FREE_CREDIT: usize = 128;
 const ROUND_CREDIT: usize = 16;
 pub(super) const EARNED_CREDIT: usize = 8;
 /// No balanced tree is deeper.
-const MOST_ANCESTORS: usize = 48;
+const MAX_ANCESTORS: usize = 48;
 /// A walk starts afresh when it has looked into this many blocks.
-const MOST_SCANNED: usize = 64 << 10;
+const MAX_SCANNED: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Pointers {
@@ -97,7 +97,7 @@ impl Pointers {
     }
 
     fn walk_from(&mut self, job: &Job, seed: usize, most_sectors: usize) {
-        if self.walk.as_ref().is_none_or(|walk| walk.scanned.len() > MOST_SCANNED) {
+        if self.walk.as_ref().is_none_or(|walk| walk.scanned.len() > MAX_SCANNED) {
             self.pending.clear();
             self.walk = None;
         }
@@ -216,7 +216,7 @@ fn is_missing(job: &Job, address: usize) -> bool {
 }
 
 fn small_block(job: &Job, address: usize) -> Option<Block> {
-    (job.config.block_around)(address, 0).filter(|block| block.len() <= MOST_BLOCK_BYTES)
+    (job.config.block_around)(address, 0).filter(|block| block.len() <= MAX_BLOCK_BYTES)
 }
 
 /// The small blocks that some words point to.
@@ -232,5 +232,5 @@ fn ancestors(job: &Job, block: Block) -> impl Iterator<Item = (Block, usize)> {
         let leads_back = |&word: &usize| pointer_at(job, word).is_some_and(|to| child.contains(&to));
         Some((parent.clone(), parent.step_by(WORD).find(leads_back)?))
     };
-    std::iter::successors(parent(&(block, 0)), parent).take(MOST_ANCESTORS)
+    std::iter::successors(parent(&(block, 0)), parent).take(MAX_ANCESTORS)
 }

@@ -9,12 +9,12 @@ use super::addresses::{AddressSet, WORD, is_node};
 use super::far::Far;
 
 /// A shorter list takes no more passes than the walkers take rounds.
-const FEWEST_NODES: usize = 3;
+const MIN_NODES: usize = 3;
 /// A table that is sparser, or denser, is probably no table.
-const MOST_BUCKETS_PER_NODE: usize = 16;
-const MOST_NODES_PER_BUCKET: usize = 2;
+const MAX_BUCKETS_PER_NODE: usize = 16;
+const MAX_NODES_PER_BUCKET: usize = 2;
 /// Enough for the longest run of nodes between two that buckets point to, in all but a few tables.
-const MOST_ROUNDS: usize = 12;
+const MAX_ROUNDS: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Tables {
@@ -33,8 +33,8 @@ impl Tables {
 
     /// Takes the three words around a list's head.
     pub fn note(&mut self, far: &Far, buckets: usize, count: usize, nodes: usize) {
-        if (FEWEST_NODES..=far.most_sectors().saturating_sub(self.nodes)).contains(&nodes)
-            && (nodes / MOST_NODES_PER_BUCKET..=MOST_BUCKETS_PER_NODE * nodes).contains(&count)
+        if (MIN_NODES..=far.most_sectors().saturating_sub(self.nodes)).contains(&nodes)
+            && (nodes / MAX_NODES_PER_BUCKET..=MAX_BUCKETS_PER_NODE * nodes).contains(&count)
             && is_node(buckets)
             && self.seen.insert(buckets)
         {
@@ -55,7 +55,7 @@ impl Tables {
 
     /// Fetches the nodes of the tables that the last pass has noted.
     pub fn fetch(&mut self, far: &mut Far) {
-        for _ in 0..MOST_ROUNDS {
+        for _ in 0..MAX_ROUNDS {
             self.walkers.retain_mut(|link| {
                 while let Some(node) = far.word(*link) {
                     if !is_node(node) || !self.seen.insert(node) {

@@ -2,10 +2,10 @@
 
 use farside_governor::backoff::Backoff;
 
-use super::pass::FEWEST_STEPS;
+use super::pass::MIN_STEPS;
 
-pub(super) const MOST_STEPS: i64 = 1 << 20;
-pub(super) const MOST_PASSES: u32 = 32;
+pub(super) const MAX_STEPS: i64 = 1 << 20;
+pub(super) const MAX_PASSES: u32 = 32;
 /// After so many windows that were not cut short, one pass fewer is tried.
 const STEADY_WINDOWS: u32 = 4;
 
@@ -25,12 +25,12 @@ pub(super) struct Window {
 impl Default for Window {
     fn default() -> Self {
         Self {
-            steps: FEWEST_STEPS,
+            steps: MIN_STEPS,
             passes: 1,
             steady: 0,
             hurry: Backoff::default(),
             hurries: true,
-            other_steps: FEWEST_STEPS,
+            other_steps: MIN_STEPS,
         }
     }
 }
@@ -55,9 +55,9 @@ impl Window {
         }
         if real_steps < granted / 2 {
             // Misses have cut it short, so its passes did not get deep enough, or went astray.
-            (self.passes, self.steady) = ((self.passes + 1).min(MOST_PASSES), 0);
+            (self.passes, self.steady) = ((self.passes + 1).min(MAX_PASSES), 0);
             if real_steps < granted / 8 {
-                self.steps = (self.steps / 2).max(FEWEST_STEPS);
+                self.steps = (self.steps / 2).max(MIN_STEPS);
             }
         } else if self.passes > 1 {
             // What a later pass fetches may be of no use, which shows only when it is left out.
@@ -74,6 +74,6 @@ impl Window {
     /// A window of so many steps has used this much of its room.
     #[expect(clippy::cast_possible_truncation, reason = "it is an estimate")]
     pub fn fit(&mut self, steps: i64, fullness: f64) {
-        self.steps = ((steps as f64 / fullness.max(0.5)) as i64).clamp(FEWEST_STEPS, MOST_STEPS);
+        self.steps = ((steps as f64 / fullness.max(0.5)) as i64).clamp(MIN_STEPS, MAX_STEPS);
     }
 }

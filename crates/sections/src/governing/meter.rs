@@ -20,7 +20,7 @@ const REPORT_GAP: Duration = Duration::from_millis(1);
 /// Iterations in a new mode may each take a round trip, so it starts with few.
 const FIRST_ALLOWANCE: usize = 8;
 /// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
-const MOST_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
+const MAX_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
 
 /// The general version beats a plan only if misses take this fraction of the time, or the overhead is this many times the
 /// program's own time.
@@ -271,8 +271,7 @@ impl Meter {
             THREAD.with(|thread| thread.planned_iterations.set(thread.planned_iterations.get() + iterations));
         }
         let fitting = iterations as u128 * (REPORT_GAP / 2).as_nanos() / gap.as_nanos().max(1);
-        self.allowance =
-            usize::try_from(fitting).unwrap_or(usize::MAX).min(2 * self.allowance).clamp(1, MOST_ALLOWANCE);
+        self.allowance = usize::try_from(fitting).unwrap_or(usize::MAX).min(2 * self.allowance).clamp(1, MAX_ALLOWANCE);
         now - self.began.now >= REPORT_GAP
     }
 

@@ -14,15 +14,15 @@ use std::ops::Range;
 /// A smaller object stays in the processor's caches by itself.
 const LEAST_OBJECT_BYTES: usize = 4 << 20;
 /// The objects that one batch may adopt. Each load searches their list.
-const MOST_OBJECTS: usize = 8;
+const MAX_OBJECTS: usize = 8;
 /// What a shorter batch has touched is still in the processor's cache when the loop comes.
-const FEWEST_ITERATIONS: usize = 512;
+const MIN_ITERATIONS: usize = 512;
 /// The touches that one batch may note, in 256 KiB. A longer list would itself crowd the processor's cache.
-const MOST_TOUCHES: usize = 32 << 10;
+const MAX_TOUCHES: usize = 32 << 10;
 /// The rounds that may note touches. Later ones resume too few iterations to be worth another round.
-const MOST_ROUNDS: usize = 3;
+const MAX_ROUNDS: usize = 3;
 /// A round that resumes fewer iterations notes none, for the same reason.
-const FEWEST_RESUMED: usize = 64;
+const MIN_RESUMED: usize = 64;
 /// How far ahead to prefetch: about as many misses as a processor overlaps.
 const AHEAD_TOUCHES: usize = 12;
 /// A load this near the last is taken to be of the same record.
@@ -82,7 +82,7 @@ pub(crate) struct GroupPrefetch {
 impl GroupPrefetch {
     /// Whether it will adopt pinned objects in a batch of this length. The slice must then have no view of them.
     pub fn is_for(iterations: usize) -> bool {
-        iterations >= FEWEST_ITERATIONS
+        iterations >= MIN_ITERATIONS
     }
 
     /// The slice begins a batch.
@@ -101,7 +101,7 @@ impl GroupPrefetch {
 
     /// Takes charge of the slice's loads from a pinned object, if that is worth while.
     pub fn adopt(&mut self, object: &Range<usize>) -> bool {
-        let adopts = self.is_wanted && object.len() >= LEAST_OBJECT_BYTES && self.objects.len() < MOST_OBJECTS;
+        let adopts = self.is_wanted && object.len() >= LEAST_OBJECT_BYTES && self.objects.len() < MAX_OBJECTS;
         self.objects.extend(adopts.then(|| object.clone()));
         adopts
     }
@@ -119,7 +119,7 @@ impl GroupPrefetch {
         if address.abs_diff(self.last_address) < NEAR_BYTES {
             return true;
         }
-        if !self.resume(touch) && self.is_noting && self.covered.all.len() < MOST_TOUCHES {
+        if !self.resume(touch) && self.is_noting && self.covered.all.len() < MAX_TOUCHES {
             self.covered.all.push(touch);
             return false;
         }
@@ -150,7 +150,7 @@ impl GroupPrefetch {
 
     /// The next begins, with this many iterations to resume.
     pub fn begin_round(&mut self, resumed: usize) {
-        self.is_noting = self.is_wanted && resumed >= FEWEST_RESUMED && self.covered.rounds.len() < MOST_ROUNDS;
+        self.is_noting = self.is_wanted && resumed >= MIN_RESUMED && self.covered.rounds.len() < MAX_ROUNDS;
         self.covered.all[self.resumed.clone()].iter().take(AHEAD_TOUCHES).for_each(Touch::prefetch);
     }
 

@@ -11,9 +11,9 @@ use crate::buffers::BufferMemory;
 use crate::job::Job;
 
 /// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
-const MOST_ROUNDS: usize = 64;
+const MAX_ROUNDS: usize = 64;
 /// The most suspended iterations. No gather has more records for them to wait for.
-const MOST_CONTEXTS: usize = 64 << 10;
+const MAX_CONTEXTS: usize = 64 << 10;
 
 /// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -93,7 +93,7 @@ impl Rounds {
         let context_bytes = self.descriptor().context_bytes as usize;
         let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
         let wanted_bytes = if self.descriptor().fan_out == FanOut::One { 0 } else { expected_bytes };
-        let most_bytes = (room_bytes / self.parts()).min(MOST_CONTEXTS * context_bytes);
+        let most_bytes = (room_bytes / self.parts()).min(MAX_CONTEXTS * context_bytes);
         let wanted_bytes = wanted_bytes.max(iterations * context_bytes).min(most_bytes);
         if wanted_bytes > self.part_bytes() || self.part_bytes() > PAGE_BYTES + most_bytes / 2 * 3 {
             self.memory = None;
@@ -167,7 +167,7 @@ impl Rounds {
 
     /// Whether no round can follow the one that has just ended.
     pub fn is_last(&self) -> bool {
-        self.suspended.is_empty() || self.round >= MOST_ROUNDS
+        self.suspended.is_empty() || self.round >= MAX_ROUNDS
     }
 
     /// The round's wants have been requested, if it had any.

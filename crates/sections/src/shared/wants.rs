@@ -20,7 +20,7 @@ use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 
 /// The most of a heap block that is fetched because a call is given its address. Calls rarely use all of a larger one.
-const MOST_BLOCK_BYTES: usize = 8 << 10;
+const MAX_BLOCK_BYTES: usize = 8 << 10;
 /// What is taken to be a container's header: a pointer, a length and a capacity, in any order.
 const HEADER_BYTES: usize = 3 * size_of::<usize>();
 /// After a round that wanted fewer sectors, the slice searches the cache's index itself, as another round would cost
@@ -169,14 +169,13 @@ impl Shared {
     /// Wants what a call is likely to use: the small block that it is given, and the elements if that is a container.
     #[inline(never)]
     fn guess(&mut self, argument: usize) {
-        if let Some(block) = self.block_from(argument, MOST_BLOCK_BYTES).filter(|block| block.len() < MOST_BLOCK_BYTES)
-        {
+        if let Some(block) = self.block_from(argument, MAX_BLOCK_BYTES).filter(|block| block.len() < MAX_BLOCK_BYTES) {
             self.find_range(block);
         }
         let Some(header) = self.find_at_once(argument..argument + HEADER_BYTES) else { return };
         // SAFETY: that many bytes can be read there.
         let header = unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() };
-        if let Some(block) = header.into_iter().find_map(|word| self.block_from(word, MOST_BLOCK_BYTES)) {
+        if let Some(block) = header.into_iter().find_map(|word| self.block_from(word, MAX_BLOCK_BYTES)) {
             self.find_range(block);
         }
     }

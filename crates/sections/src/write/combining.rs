@@ -26,24 +26,24 @@ use crate::job::Job;
 /// The sizes of a block, as powers of two. Blocks start large, and shrink as cursors turn out to be many.
 const SHIFTS: [u32; 7] = [18, 16, 14, 13, 12, 11, 10];
 /// Large blocks save little over those of 16 KiB, so no more than this many are worth their memory.
-const MOST_LARGE_BLOCKS: usize = 48;
+const MAX_LARGE_BLOCKS: usize = 48;
 /// A block of at least this size is large.
 const LARGE_BLOCK_BYTES: usize = 32 << 10;
 /// The table is sparse, as two cursors that share an entry take it from each other at every store.
 const ENTRIES_PER_BLOCK: usize = 16;
 /// The shortest table, which is sparse enough for all the large blocks.
-const FEWEST_ENTRIES: usize = 1024;
+const MIN_ENTRIES: usize = 1024;
 /// After this many collisions the table is lengthened. By then they have cost more than draining every block for that.
-const MOST_COLLISIONS: u32 = 1 << 14;
+const MAX_COLLISIONS: u32 = 1 << 14;
 /// Its length then, which tells apart the largest blocks of 4 GiB.
 const PARTING_ENTRIES: usize = 1 << 14;
 /// A block with this many extents drains, since each miss searches their list.
-const MOST_EXTENTS: usize = 64;
+const MAX_EXTENTS: usize = 64;
 /// Blocks are sent in groups of about the size of the largest.
 const SEND_BYTES: usize = 1 << SHIFTS[0];
 /// The most that is in flight. A cursor writes to one pair of lenders for a whole line, so it takes several lines to
 /// keep a few busy.
-const MOST_SENT_BYTES: usize = 5 << 20;
+const MAX_SENT_BYTES: usize = 5 << 20;
 
 struct Block {
     buffer: usize,
@@ -107,7 +107,7 @@ impl CombiningBuffer {
     pub fn new(job: &'static Job, kind: Kind, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
         let level = SHIFTS
             .iter()
-            .position(|shift| 1 << shift <= job.most_bytes(Use::WriteCombining) / MOST_LARGE_BLOCKS)
+            .position(|shift| 1 << shift <= job.most_bytes(Use::WriteCombining) / MAX_LARGE_BLOCKS)
             .unwrap_or(2)
             .min(2);
         let mut cursors = Self {
@@ -117,8 +117,8 @@ impl CombiningBuffer {
             has_keys: kind == Kind::Partition,
             level,
             open: FxHashMap::default(),
-            table: Array::new(job, FEWEST_ENTRIES)?,
-            owners: Array::new(job, FEWEST_ENTRIES)?,
+            table: Array::new(job, MIN_ENTRIES)?,
+            owners: Array::new(job, MIN_ENTRIES)?,
             overhang: None,
             held: Held::default(),
             holders: FxHashMap::default(),
@@ -255,7 +255,7 @@ impl CombiningBuffer {
         let next = Group::new(self.job, self.counters);
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
         self.job.cache.lane().poll();
-        while self.sent_bytes() > MOST_SENT_BYTES.min(self.most_bytes() / 4)
+        while self.sent_bytes() > MAX_SENT_BYTES.min(self.most_bytes() / 4)
             || self.sent.front().is_some_and(|group| group.transfer.is_done())
         {
             self.finish_group();
@@ -294,7 +294,7 @@ impl CombiningBuffer {
     /// parts them.
     fn note_collision(&mut self) {
         self.collisions += 1;
-        if self.collisions >= MOST_COLLISIONS && self.table.len() < PARTING_ENTRIES {
+        if self.collisions >= MAX_COLLISIONS && self.table.len() < PARTING_ENTRIES {
             self.drain_all();
             self.lengthen_table(PARTING_ENTRIES);
             self.open_slots();
@@ -314,7 +314,7 @@ impl CombiningBuffer {
     /// Makes sure of a free buffer. It may close every block, and change their size.
     fn make_room(&mut self) {
         let too_large =
-            self.block_bytes() >= LARGE_BLOCK_BYTES && self.open.len() >= MOST_LARGE_BLOCKS + self.held.len();
+            self.block_bytes() >= LARGE_BLOCK_BYTES && self.open.len() >= MAX_LARGE_BLOCKS + self.held.len();
         if !too_large && (!self.free.is_empty() || self.grow() || self.free_a_buffer()) {
             return;
         }
@@ -363,7 +363,7 @@ impl CombiningBuffer {
             self.hold(block - 1);
             self.send_held(usize::MAX);
         }
-        if self.open.get(&block).is_some_and(|open| open.extents.len() >= MOST_EXTENTS) {
+        if self.open.get(&block).is_some_and(|open| open.extents.len() >= MAX_EXTENTS) {
             self.close(block);
         }
         if !self.has_keys && ![0, block].contains(&self.owners[block & (self.table.len() - 1)][0]) {

@@ -19,9 +19,9 @@ use crate::handle::AccessHandle;
 use crate::job::Job;
 
 /// The most stores in a log: enough for a few thousand to each lender.
-const MOST_ELEMENTS: usize = 32 << 10;
+const MAX_ELEMENTS: usize = 32 << 10;
 /// The most bytes of values in a log, so that it stays in the processor's cache.
-const MOST_LOG_BYTES: usize = 1 << 20;
+const MAX_LOG_BYTES: usize = 1 << 20;
 
 /// Compiled code appends to the log without this lock.
 pub(crate) struct Scatter(Arc<Mutex<Stores>>);
@@ -40,7 +40,7 @@ impl Scatter {
     pub fn new(job: &Job, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
         let width = Log::width_of(handles)?;
         let capacity =
-            (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
+            (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MAX_LOG_BYTES / width).clamp(64, MAX_ELEMENTS);
         counters.set_unit_bytes(width);
         let outbox = Outbox::new(job, capacity, width, None, counters)?;
         let is_atomic = handles.iter().any(|handle| handle.access.effect == Effect::AtomicStore);

@@ -1,8 +1,8 @@
-//! The shipped caretaker, driven as its thread drives it. Each question and each errand takes its own time, or is lost.
+//! The shipped caretaker, driven as its thread drives it. Each question and each repair request takes its own time, or is lost.
 
 use std::time::Duration;
 
-use farside_lender::caretaker::{Caretaker, Condition, Errand, PATIENCE, SILENCE, Stock, Task};
+use farside_lender::caretaker::{Caretaker, Condition, PATIENCE, RepairRequest, SILENCE, Stock, Task};
 use farside_wire::{LenderId, Member};
 
 use super::lender::{Lender, Memory};
@@ -19,12 +19,12 @@ pub struct Rounds {
     pub caretaker: Caretaker,
     round: Option<Round>,
     /// On their way to other lenders. They may arrive after their sender's death.
-    errands: Vec<(Duration, usize, Errand)>,
+    repair_requests: Vec<(Duration, usize, RepairRequest)>,
 }
 
 impl Rounds {
     pub fn new(id: LenderId) -> Self {
-        Self { caretaker: Caretaker::new(id), round: None, errands: Vec::new() }
+        Self { caretaker: Caretaker::new(id), round: None, repair_requests: Vec::new() }
     }
 
     pub fn step(&mut self, own: usize, lenders: &mut [Lender], network: &mut Network) {
@@ -33,9 +33,9 @@ impl Rounds {
             let apart_until = network.caretakers_apart_until([to.machine, from.machine]);
             to.is_alive && now >= to.paused_until && (to.member.id == from.member.id || now >= apart_until)
         };
-        for (_, to, errand) in self.errands.extract_if(.., |(due, ..)| *due <= now) {
+        for (_, to, repair_request) in self.repair_requests.extract_if(.., |(due, ..)| *due <= now) {
             if passes(&lenders[to], &lenders[own], network) {
-                run(errand, &mut lenders[to], network);
+                run(repair_request, &mut lenders[to], network);
             }
         }
         if !passes(&lenders[own], &lenders[own], network) {
@@ -58,12 +58,13 @@ impl Rounds {
             !answers && asked.is_alive
         });
         let Some(round) = self.round.take_if(|round| round.awaited.is_empty() || now >= round.ends_at) else { return };
-        for (id, errands) in self.caretaker.end_round(&round.stocks, now) {
+        for (id, repair_requests) in self.caretaker.end_round(&round.stocks, now) {
             let (to, due) = (index_of(id), arrival(network));
             if to == own {
-                errands.into_iter().for_each(|errand| run(errand, &mut lenders[own], network));
+                repair_requests.into_iter().for_each(|repair_request| run(repair_request, &mut lenders[own], network));
             } else {
-                self.errands.extend(errands.into_iter().map(|errand| (due, to, errand)));
+                self.repair_requests
+                    .extend(repair_requests.into_iter().map(|repair_request| (due, to, repair_request)));
             }
         }
     }
@@ -77,13 +78,13 @@ fn arrival(network: &mut Network) -> Duration {
     if network.one_in(40) { network.later() } else { network.now + Duration::from_millis(network.rng.u64(..30)) }
 }
 
-fn run(errand: Errand, lender: &mut Lender, network: &mut Network) {
+fn run(repair_request: RepairRequest, lender: &mut Lender, network: &mut Network) {
     let before = lender.ledger.stock(JOB);
-    if let Some((order, copy)) = lender.ledger.run_errand(errand, |_| Some(Memory::default())) {
+    if let Some((order, copy)) = lender.ledger.run_repair_request(repair_request, |_| Some(Memory::default())) {
         lender.start_pull(None, order, copy, network.now);
         network.count("clone ordered");
     }
-    match errand.task {
+    match repair_request.task {
         Task::Drop(slab, _) if !lender.ledger.holds(JOB, slab) => {
             let was_filling = before.copies.iter().any(|it| it.slab == slab && it.condition == Condition::Filling);
             network.count(if was_filling { "half-made copy dropped" } else { "copy dropped by its lender" });

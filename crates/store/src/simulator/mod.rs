@@ -28,7 +28,7 @@ use std::panic::{RefUnwindSafe, catch_unwind};
 use world::World;
 
 /// A thread plays no further seed after so many have failed.
-const MOST_FAILURES: usize = 3;
+const MAX_FAILURES: usize = 3;
 
 /// How often each kind of event happened.
 type Tally = BTreeMap<&'static str, u64>;
@@ -52,7 +52,7 @@ fn untallied(seed: u64, play: fn(u64)) -> Tally {
 }
 
 fn run_each(seeds: Range<u64>, play: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
-    let (tally, failed) = sweep(seeds, MOST_FAILURES, play);
+    let (tally, failed) = sweep(seeds, MAX_FAILURES, play);
     assert!(failed.is_empty(), "seed {} failed, of {failed:?}", failed.first().unwrap());
     tally
 }
@@ -224,7 +224,7 @@ fn slabs_that_were_freed_while_their_lender_was_away_do_not_come_back() {
 #[test]
 fn slabs_that_were_freed_while_all_lenders_moved_go_once_the_job_has_found_the_newcomers() {
     let tally = run_each(0..4, |seed| World::new(seed).run_freeing_while_all_lenders_move());
-    assert!(tally.contains_key("release missed") && tally.contains_key("deputy read the directory"), "{tally:#?}");
+    assert!(tally.contains_key("release missed") && tally.contains_key("fallback read the directory"), "{tally:#?}");
 }
 
 #[test]

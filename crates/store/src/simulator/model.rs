@@ -7,7 +7,7 @@ use crate::protocol::{Part, Payload, Slab};
 
 pub const CELLS: usize = 6;
 /// The most reads in a round.
-pub const MOST_PARTS: usize = 4;
+pub const MAX_PARTS: usize = 4;
 
 /// Who wrote a cell, and their how-manyth write to it this was. Never written, it is all zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,7 +43,7 @@ pub struct Frame {
     /// What a write sets. A read reads all cells.
     pub writes: Option<[Option<Value>; CELLS]>,
     /// If it is a bundle, each read's token, slab and epoch.
-    pub parts: Option<[Option<(u64, SlabId, Epoch)>; MOST_PARTS]>,
+    pub parts: Option<[Option<(u64, SlabId, Epoch)>; MAX_PARTS]>,
 }
 
 impl Frame {

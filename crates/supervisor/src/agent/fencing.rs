@@ -11,7 +11,7 @@ use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord};
 use farside_wire::{LenderId, Secret};
 
 use super::{permit, standstill};
-use farside_cluster::roll_call::{Caller, Presence};
+use farside_cluster::liveness_probe::{Caller, Presence};
 use farside_cluster::{cluster, jobs};
 
 /// A job that hears of the order has ended within this time. Until then the rerun asks only etcd, and says nothing.

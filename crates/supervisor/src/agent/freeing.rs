@@ -9,7 +9,7 @@ use std::{io, thread};
 use farside_cluster::directory::Directory;
 use farside_wire::{JobId, LenderId, Member, Secret};
 
-use crate::os::notebook::{Key, Notebook};
+use crate::os::checkpoint::{Checkpoint, Key};
 use farside_cluster::cluster::QUERY_TIMEOUT;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -22,7 +22,7 @@ const REPORT_TIME: Duration = Duration::from_secs(3600);
 #[derive(Clone)]
 pub struct Freer {
     secret: Secret,
-    notebook: Notebook,
+    checkpoint: Checkpoint,
     /// Each has one thread that works it off, unless it is empty.
     backlogs: Arc<Mutex<BTreeMap<LenderId, Backlog>>>,
     progress: Arc<Condvar>,
@@ -45,18 +45,18 @@ impl Backlog {
 struct Ended {
     heap: JobId,
     at: Instant,
-    notebook: Notebook,
+    checkpoint: Checkpoint,
 }
 
 impl Drop for Ended {
     fn drop(&mut self) {
-        self.notebook.erase(Key::Unfreed(self.heap));
+        self.checkpoint.erase(Key::Unfreed(self.heap));
     }
 }
 
 impl Freer {
-    pub fn new(secret: Secret, notebook: Notebook) -> Self {
-        Self { secret, notebook, backlogs: Arc::default(), progress: Arc::default() }
+    pub fn new(secret: Secret, checkpoint: Checkpoint) -> Self {
+        Self { secret, checkpoint, backlogs: Arc::default(), progress: Arc::default() }
     }
 
     fn backlogs(&self) -> MutexGuard<'_, BTreeMap<LenderId, Backlog>> {
@@ -84,8 +84,8 @@ impl Freer {
 
     /// It does not wait.
     pub fn free_heap(&self, heap: JobId, members: &[Member]) {
-        self.notebook.write(Key::Unfreed(heap), &(), &[]);
-        let ended = Arc::new(Ended { heap, at: Instant::now(), notebook: self.notebook.clone() });
+        self.checkpoint.write(Key::Unfreed(heap), &(), &[]);
+        let ended = Arc::new(Ended { heap, at: Instant::now(), checkpoint: self.checkpoint.clone() });
         for member in members {
             let mut backlogs = self.backlogs();
             let heaps = &mut backlogs.entry(member.id).or_default().heaps;
@@ -161,7 +161,7 @@ mod tests {
         vacant.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = vacant.local_addr().unwrap().as_socket().unwrap();
         let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
-        let freer = Freer::new(Secret::from_bytes(b"secret"), Notebook::default());
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Checkpoint::default());
         freer.free_heap(JobId(1), &[member]);
         while !freer.is_refused_by(LenderId(1)) {
             thread::sleep(RETRY_PAUSE);
@@ -176,7 +176,7 @@ mod tests {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = silent.local_addr().unwrap();
         let members = [Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false }];
-        let freer = Freer::new(Secret::from_bytes(b"secret"), Notebook::default());
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Checkpoint::default());
         freer.free_heap(JobId(1), &members);
         freer.wait();
         freer.free_heap(JobId(2), &members);

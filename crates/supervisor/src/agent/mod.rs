@@ -1,7 +1,7 @@
 //! A job's agent: the process that speaks to the directory for it.
 //!
 //! It is the gatekeeper's child, in another session than the job's, and holds none of the job's descriptors but its standard error. So it renews the lease while
-//! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](crate::gatekeeper::succession).
+//! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](crate::gatekeeper::restart).
 
 pub mod budget;
 pub(crate) mod cancellation;
@@ -43,8 +43,8 @@ use self::replacing::Vigil;
 use self::standstill::Standstill;
 use self::tree::{Audience, Locals, Tree};
 use self::watch::Watch;
+use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::os::mark::Mark;
-use crate::os::notebook::{Key, Notebook, Pages};
 use crate::os::processes::{await_any, handle_of, has_ended, resume_on_news};
 use farside_cluster::admission::listing::Listing;
 use farside_cluster::admission::{self, Turn, Waiter};
@@ -52,7 +52,7 @@ use farside_cluster::admission::{self, Turn, Waiter};
 use farside_cluster::bridge::Bridge;
 use farside_cluster::transient::{is_transient, transient};
 use farside_cluster::values::show_size;
-use farside_cluster::{cluster, host, roll_call};
+use farside_cluster::{cluster, host, liveness_probe};
 
 /// What `farside run` asks of the agent. It goes over a socket, so the secret is on no command line.
 #[derive(Serialize, Deserialize)]
@@ -92,7 +92,7 @@ enum Verdict {
 /// The files that come with a request.
 pub struct Files {
     /// The memory that the job's processes share.
-    pub commons: OwnedFd,
+    pub job_state: OwnedFd,
     /// The agent's end of the first process's socket.
     pub socket: OwnedFd,
     /// Where children call.
@@ -101,10 +101,10 @@ pub struct Files {
 
 impl Request {
     /// What the first agent starts from. The caller is to become the job.
-    pub fn into_pages(self, Files { commons, socket, door }: Files) -> Result<Pages> {
+    pub fn into_pages(self, Files { job_state, socket, door }: Files) -> Result<Pages> {
         let (process, mut pages) =
             (handle_of(self.record.pid).context("cannot watch the job's process")?, Pages::default());
-        pages.insert(Key::Request, &self, [commons, socket, process].into_iter().chain(door).collect())?;
+        pages.insert(Key::Request, &self, [job_state, socket, process].into_iter().chain(door).collect())?;
         Ok(pages)
     }
 }
@@ -140,13 +140,13 @@ pub fn serve() -> Result<()> {
     let mut pages = Pages::receive(&parent).unwrap_or_default();
     let (request, mut files) = pages.take(Key::Request).context("an agent is started only by `farside run`")?;
     let is_successor = pages.has(Key::Admission);
-    let mut agent = Agent::new(pages.read(Key::Admission).unwrap_or(request), &pages, Notebook::new(parent))?;
+    let mut agent = Agent::new(pages.read(Key::Admission).unwrap_or(request), &pages, Checkpoint::new(parent))?;
     // The files are closed at the job's end.
-    if let (Some(commons), Some(socket), Some(process)) = (files.next(), files.next(), files.next()) {
+    if let (Some(job_state), Some(socket), Some(process)) = (files.next(), files.next(), files.next()) {
         let (link, process) = (Link::from(socket), Arc::new(process));
         resume_on_news(&link);
         let was_admitted = is_successor && !agent.request.record.is_waiting;
-        match agent.prepare(&link, &process, (commons, files.next()), &mut pages, is_successor) {
+        match agent.prepare(&link, &process, (job_state, files.next()), &mut pages, is_successor) {
             Ok((tree, listing)) => agent.serve(tree, &listing, &link),
             Err(error) if was_admitted => return Err(error),
             Err(error) => {
@@ -156,10 +156,10 @@ pub fn serve() -> Result<()> {
             }
         }
     } else {
-        agent.notebook.write(Key::Serving, &(), &[]);
+        agent.checkpoint.write(Key::Serving, &(), &[]);
         agent.report_end(pages.read(Key::Ended).flatten());
     }
-    agent.notebook.write(Key::Done, &(), &[]);
+    agent.checkpoint.write(Key::Done, &(), &[]);
     // Threads still watch the directory, so that must not be dropped.
     std::process::exit(0)
 }
@@ -172,7 +172,7 @@ fn identity(file: &OwnedFd) -> Option<(u64, u64)> {
 struct Agent {
     request: Request,
     directory: Arc<Directory>,
-    notebook: Notebook,
+    checkpoint: Checkpoint,
     watch: Watch,
     audience: Audience,
     freer: Freer,
@@ -190,22 +190,22 @@ struct Agent {
 }
 
 impl Agent {
-    fn new(request: Request, pages: &Pages, notebook: Notebook) -> Result<Self> {
-        let (audience, secret) = (Audience::new(pages, notebook.clone()), &request.settings.secret);
+    fn new(request: Request, pages: &Pages, checkpoint: Checkpoint) -> Result<Self> {
+        let (audience, secret) = (Audience::new(pages, checkpoint.clone()), &request.settings.secret);
         let (everyone, hearer, keeps_lines) =
             (audience.clone(), audience.clone(), request.settings.stats_path.is_some());
         let watch = Watch::new(
             request.max_thrashing,
             keeps_lines,
             move |event| everyone.tell_all(event),
-            move |seat, it| hearer.set_outlook(seat, it),
+            move |slot, it| hearer.set_outlook(slot, it),
         );
-        watch.keep_figures(pages, notebook.clone());
+        watch.keep_figures(pages, checkpoint.clone());
         let age = Duration::from_secs(host::unix_seconds().saturating_sub(request.record.submitted_at));
         let waited = if pages.has(Key::Admission) { age } else { Duration::ZERO };
         Ok(Self {
             directory: Arc::new(Directory::new(request.cluster.clone(), secret.clone())?),
-            freer: Freer::new(secret.clone(), notebook.clone()),
+            freer: Freer::new(secret.clone(), checkpoint.clone()),
             permit: Permit::new(request.record.id, secret.clone(), audience.clone()),
             has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
             metrics: None,
@@ -214,7 +214,7 @@ impl Agent {
             deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout.saturating_sub(waited)),
             is_listed: false,
             request,
-            notebook,
+            checkpoint,
             watch,
             audience,
         })
@@ -225,13 +225,13 @@ impl Agent {
         &mut self,
         link: &Link,
         process: &Arc<OwnedFd>,
-        (commons, door): (OwnedFd, Option<OwnedFd>),
+        (job_state, door): (OwnedFd, Option<OwnedFd>),
         pages: &mut Pages,
         is_successor: bool,
     ) -> Result<(Tree, Listing)> {
         let JobRecord { id, pid, .. } = self.request.record;
         self.audience.add_process(pid, Arc::clone(process));
-        let locals = Locals::new(self.audience.clone(), Mark::of(id), pages, self.notebook.clone());
+        let locals = Locals::new(self.audience.clone(), Mark::of(id), pages, self.checkpoint.clone());
         let (listing, replaced) = if is_successor {
             // The gatekeeper keeps no copy of that, lest a reader wait for its end while the gatekeeper is stopped.
             self.audience.set_standard_error(
@@ -242,7 +242,7 @@ impl Agent {
             (self.take_over(pages), Vec::new())
         } else {
             let standard_error = passing::receive(link)?;
-            self.notebook.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
+            self.checkpoint.write(Key::StandardError, &standard_error.as_ref().and_then(identity), &[]);
             self.audience.set_standard_error(standard_error);
             locals.leave_out_the_callers();
             self.directory.set_deadline(self.deadline);
@@ -276,9 +276,9 @@ impl Agent {
                 Arc::clone(&locals),
                 self.watch.clone(),
                 self.freer.clone(),
-                self.notebook.clone(),
+                self.checkpoint.clone(),
             );
-            Tree::new(settings, (pid, Arc::clone(process)), commons, door, parts)
+            Tree::new(settings, (pid, Arc::clone(process)), job_state, door, parts)
         });
         let mut tree = tree.inspect_err(|_| {
             listing.lock().end();
@@ -286,25 +286,25 @@ impl Agent {
         })?;
         self.directory.set_deadline(None);
         tree.take_over(pages);
-        vigil.keep(tree.commons());
+        vigil.keep(tree.job_state());
         Arc::clone(&self.permit).renew_at_lenders();
         let standstill = Standstill {
             permit: Arc::clone(&self.permit),
-            commons: tree.commons(),
+            job_state: tree.job_state(),
             first_pid: pid,
             unreachable_timeout: self.request.settings.unreachable_timeout,
             cancelled,
             locals,
             audience: self.audience.clone(),
             watch: self.watch.clone(),
-            notebook: self.notebook.clone(),
+            checkpoint: self.checkpoint.clone(),
         };
         standstill.enforce(pages.read(Key::Standstill));
         if is_successor {
             self.audience.say("this job's agent has ended, and another has taken its place".to_owned());
         }
-        self.notebook.write(Key::Admission, &self.request, &[]);
-        self.notebook.write(Key::Serving, &(), &[]);
+        self.checkpoint.write(Key::Admission, &self.request, &[]);
+        self.checkpoint.write(Key::Serving, &(), &[]);
         Ok((tree, listing))
     }
 
@@ -420,9 +420,9 @@ impl Agent {
             secret: self.request.settings.secret.clone(),
             members: Arc::new(move || listed.members()),
         };
-        let open = || members.iter().find_map(|it| roll_call::listen(it.address).ok());
+        let open = || members.iter().find_map(|it| liveness_probe::listen(it.address).ok());
         let Some(port) = inherited.map(TcpListener::from).or_else(open) else { return };
-        self.notebook.write(Key::Port, &(), &[port.as_fd()]);
+        self.checkpoint.write(Key::Port, &(), &[port.as_fd()]);
         self.port = port.try_clone().ok();
         self.request.record.agent_address = port.local_addr().ok().filter(|_| bridge.serve(port).is_ok());
     }
@@ -437,15 +437,15 @@ impl Agent {
     ) -> Result<()> {
         if self.request.record.is_waiting {
             self.directory.set_deadline(self.deadline);
-            self.notebook.write(Key::Admission, &self.request, &[]);
-            self.notebook.write(Key::Serving, &(), &[]);
+            self.checkpoint.write(Key::Admission, &self.request, &[]);
+            self.checkpoint.write(Key::Serving, &(), &[]);
         }
         let (size, mut last_reason) = (show_size(self.request.record.reserved_bytes), None);
         let mut waiter = Waiter::new(self.request.settings.unreachable_timeout);
         while self.request.record.is_waiting {
             let place = listing.record().place;
             if std::mem::replace(&mut self.request.record.place, place) != place {
-                self.notebook.write(Key::Admission, &self.request, &[]);
+                self.checkpoint.write(Key::Admission, &self.request, &[]);
             }
             let Request { record, settings, .. } = &mut self.request;
             vigil.check()?;
@@ -493,7 +493,7 @@ impl Agent {
         if !self.has_begun.load(Ordering::Relaxed) {
             let _ = link.send(&Verdict::Admitted);
         }
-        listing.publish_activity(tree.commons(), self.watch.scraper());
+        listing.publish_activity(tree.job_state(), self.watch.scraper());
         let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
         thread::spawn(move || {
             loop {
@@ -521,7 +521,7 @@ impl Agent {
             .has_begun
             .load(Ordering::Relaxed)
             .then(|| self.watch.outcome().of(&self.request.record, status, host::unix_seconds()));
-        self.notebook.write(Key::Ended, &entry, &[]);
+        self.checkpoint.write(Key::Ended, &entry, &[]);
         self.permit.surrender();
         self.close_ports();
         listing.lock().end();

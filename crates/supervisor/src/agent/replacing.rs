@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_UNREACHABLE;
 use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord, Jobs, LEASE_TIME, printable};
-use farside_launch::Commons;
+use farside_launch::SharedJobState;
 use farside_wire::{JobId, Member, Secret};
 
 use super::fencing::Fence;
@@ -180,14 +180,14 @@ impl Vigil {
     }
 
     /// For a job that runs: starts a thread that ends it, if it is not to go on.
-    pub fn keep(mut self, commons: &'static Commons) {
+    pub fn keep(mut self, job_state: &'static SharedJobState) {
         std::thread::spawn(move || {
             while !self.permit.is_surrendered() {
                 match self.look() {
                     Some(Fate::Replaced(by)) => return self.permit.revoke(by),
                     // A job that has ended posts the notice of its exit itself.
-                    Some(Fate::Forgotten) if commons.is_closed() => {}
-                    Some(Fate::Forgotten) => _ = commons.ending.decide(EXIT_UNREACHABLE, FORGOTTEN),
+                    Some(Fate::Forgotten) if job_state.is_closed() => {}
+                    Some(Fate::Forgotten) => _ = job_state.ending.decide(EXIT_UNREACHABLE, FORGOTTEN),
                     None => {}
                 }
                 std::thread::sleep(VIGIL_PERIOD);

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_UNREACHABLE;
-use farside_launch::Commons;
+use farside_launch::SharedJobState;
 use rustix::process::Signal;
 
 use super::cancellation::Reason;
@@ -19,8 +19,8 @@ use super::tree::{Audience, Locals};
 use super::watch::Watch;
 use super::watch::stopping::state;
 use super::watch::tracing::{next_stop, thread_file, threads, trace};
+use crate::os::checkpoint::{Checkpoint, Key};
 use crate::os::family;
-use crate::os::notebook::{Key, Notebook};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// The job is stopped at so many looks in a row without a permit. An agent that has just woken or taken over needs a moment to get one.
@@ -33,14 +33,14 @@ const GOING_ON: &str = "this job has not been replaced, and goes on";
 
 pub struct Standstill {
     pub permit: Arc<Permit>,
-    pub commons: &'static Commons,
+    pub job_state: &'static SharedJobState,
     pub first_pid: u32,
     pub unreachable_timeout: Duration,
     pub cancelled: Reason,
     pub locals: Arc<Locals>,
     pub audience: Audience,
     pub watch: Watch,
-    pub notebook: Notebook,
+    pub checkpoint: Checkpoint,
 }
 
 /// What one standstill holds.
@@ -69,7 +69,7 @@ impl Standstill {
 
     /// Whoever ends the job then stops, continues and kills its processes.
     fn is_job_ending(&self) -> bool {
-        self.permit.is_surrendered() || self.commons.ending.status().is_some()
+        self.permit.is_surrendered() || self.job_state.ending.status().is_some()
     }
 
     /// Keeps the job stopped until it has a permit again, or is to end.
@@ -103,7 +103,7 @@ impl Standstill {
         // Children first, so that no parent finds one stopped.
         held.stopped.reverse();
         family::signal(&held.stopped, Signal::CONT);
-        self.notebook.erase(Key::Standstill);
+        self.checkpoint.erase(Key::Standstill);
     }
 
     /// Holds every process, however fast they fork. It is repeated, as one that cannot be traced may be continued by anybody.
@@ -117,7 +117,7 @@ impl Standstill {
             let new = Vec::from_iter(all.iter().copied().filter(|pid| runs(pid) && !held.stopped.contains(pid)));
             if !new.is_empty() {
                 held.stopped.extend(&new);
-                self.notebook.write(Key::Standstill, &held.stopped, &[]);
+                self.checkpoint.write(Key::Standstill, &held.stopped, &[]);
             }
             let traced_before = held.traced.len();
             for &pid in &all {
@@ -136,7 +136,7 @@ impl Standstill {
             "far memory has been unreachable for longer than --unreachable-timeout, and so has etcd. The lenders are {}",
             lenders.join(", ")
         );
-        self.commons.ending.decide(EXIT_UNREACHABLE, why);
+        self.job_state.ending.decide(EXIT_UNREACHABLE, why);
     }
 }
 

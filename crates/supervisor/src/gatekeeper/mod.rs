@@ -1,7 +1,7 @@
-//! Putting the job behind the gate, and the process that keeps it. That process also [starts the job's agents](self::succession).
+//! Putting the job behind the gate, and the process that keeps it. That process also [starts the job's agents](self::restart).
 
-pub(crate) mod deputy;
-pub(crate) mod succession;
+pub(crate) mod fallback;
+pub(crate) mod restart;
 
 use std::fs::File;
 use std::io;
@@ -18,9 +18,9 @@ use farside_shelter::passing;
 use rustix::process::{PTracer, Pid, set_ptracer};
 
 use super::agent::Request;
+use crate::os::checkpoint::{Key, Pages};
 use crate::os::detached::spawn_detached;
 use crate::os::mark::Mark;
-use crate::os::notebook::{Key, Pages};
 
 const ENDED: &str = "the job's gatekeeper has ended";
 
@@ -72,10 +72,10 @@ pub fn keep() -> Result<()> {
         let outcome = invitation.as_ref().and_then(|invitation| persist(|| sync_for(&syncer, invitation)).ok());
         outcome.ok_or(libc::ENOTSUP)?.map_err(|(errno, _)| errno)
     };
-    let succession = succession::start(request, pages)?;
+    let restart = restart::start(request, pages)?;
     // The socket of a `farside run` that has been refused may be reset.
     let served = gatekeeper::serve(link, |thread| mark.renew_on(thread), save);
-    let _ = succession.join();
+    let _ = restart.join();
     Ok(served?)
 }
 

@@ -9,14 +9,14 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use farside_launch::Enquiry;
-use farside_lender::caretaker::{Errand, Held, Stock, Task};
+use farside_lender::caretaker::{Held, RepairRequest, Stock, Task};
 use farside_lender::{Reader, list_members, visit};
 use farside_store::Unreachable;
 use farside_wire::{Holder, JobId, LenderId, Secret, SlabId, Whereabouts};
 use parking_lot::Mutex;
 
 /// A thread keeps so many connections.
-const MOST_CONNECTIONS: usize = 64;
+const MAX_CONNECTIONS: usize = 64;
 
 pub(crate) type Connections = HashMap<(JobId, LenderId), Reader>;
 
@@ -44,7 +44,7 @@ struct Lender {
     host: Option<String>,
     /// Unless it has answered since.
     failed_at: Option<Instant>,
-    /// It has said that it knows the members only by hearsay, as it does without etcd.
+    /// It has said that it knows the members only by gossip, as it does without etcd.
     lacks_list: bool,
 }
 
@@ -123,7 +123,7 @@ impl Copies {
         let reader = connections.remove(&(self.heap, holder.lender)).map_or_else(connect, Ok);
         match reader.and_then(|mut reader| reader.read(slab, holder.epoch, offset, into).map(|()| reader)) {
             Ok(reader) => {
-                if connections.len() >= MOST_CONNECTIONS {
+                if connections.len() >= MAX_CONNECTIONS {
                     connections.extract_if(|_, _| true).next();
                 }
                 connections.insert((self.heap, holder.lender), reader);
@@ -164,10 +164,10 @@ impl Copies {
     pub fn release_all_but(&self, slabs: &BTreeSet<SlabId>, patience: Duration) {
         let bounds = Vec::from_iter([0].into_iter().chain(slabs.iter().map(|slab| slab.serial())).chain([u64::MAX]));
         let runs = bounds.windows(2).map(|it| (it[0] + 1, it[1])).filter(|(start, end)| start < end);
-        let errands =
-            Vec::from_iter(runs.map(|(start, end)| Errand { job: self.heap, task: Task::Release(start, end) }));
+        let repair_requests =
+            Vec::from_iter(runs.map(|(start, end)| RepairRequest { job: self.heap, task: Task::Release(start, end) }));
         self.meet_members(|_, _| true, patience);
-        self.ask(|_, _| true, |lender, address| visit(lender, address, &self.secret, &errands, patience));
+        self.ask(|_, _| true, |lender, address| visit(lender, address, &self.secret, &repair_requests, patience));
     }
 
     /// Keeps up with the members, lest all that are known have gone when a copy is sought. It asks one, if that knows.
@@ -189,7 +189,7 @@ impl Copies {
         }
     }
 
-    /// Learns of the lenders that the chosen ones list, and says whether any has a current list. If not, the job's deputy reads the directory.
+    /// Learns of the lenders that the chosen ones list, and says whether any has a current list. If not, the job's fallback reads the directory.
     fn meet_members(&self, is_chosen: impl Fn(LenderId, &Lender) -> bool, patience: Duration) -> bool {
         let wakings = self.enquiry.wakings();
         let answers =
@@ -219,7 +219,7 @@ impl Copies {
         is_chosen: impl Fn(LenderId, &Lender) -> bool,
         patience: Duration,
     ) -> Vec<(LenderId, SocketAddr, Stock)> {
-        let question = [Errand { job: self.heap, task: Task::TakeStock }];
+        let question = [RepairRequest { job: self.heap, task: Task::TakeStock }];
         let stocks = self.ask(is_chosen, |lender, address| {
             visit(lender, address, &self.secret, &question, patience)?.pop().ok_or(io::ErrorKind::InvalidData.into())
         });

@@ -12,7 +12,7 @@ use super::userfault::{Event, Filling, Userfault};
 
 /// A fault gets this much, aligned. One that continues a sweep gets twice as much as the last, up to the second size.
 const CHUNK_BYTES: usize = 8 * PAGE_BYTES;
-pub(crate) const MOST_READ_BYTES: usize = 8 * CHUNK_BYTES;
+pub(crate) const MAX_READ_BYTES: usize = 8 * CHUNK_BYTES;
 
 /// Why a child cannot go on.
 pub(crate) struct Ending(pub String);
@@ -148,7 +148,7 @@ impl Memory {
             if !is_at_hand || !self.parts(&self.windowed, &chunk).into_iter().all(map) {
                 let bytes = if start == self.last_read.end { 2 * self.last_read.len() } else { CHUNK_BYTES };
                 let line_end = (start + 1).next_multiple_of(LINE_BYTES);
-                self.last_read = start..line_end.min(start + bytes.min(MOST_READ_BYTES));
+                self.last_read = start..line_end.min(start + bytes.min(MAX_READ_BYTES));
                 return Ok(Some(self.last_read.clone()));
             }
         }

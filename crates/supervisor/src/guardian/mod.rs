@@ -31,7 +31,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_REFUSED;
-use farside_launch::{Commons, Settings, forks};
+use farside_launch::{Settings, SharedJobState, forks};
 use farside_shelter::{Kept, Poller, Step, WINDING_UP_TIME};
 use farside_store::Unreachable;
 use farside_store::waking::LEAST_ABSENCE;
@@ -55,7 +55,7 @@ const TURN: usize = 64;
 
 struct Guardian {
     settings: Settings,
-    commons: &'static Commons,
+    job_state: &'static SharedJobState,
     poller: Poller,
     readers: Readers<Outcome>,
     has_agent: bool,
@@ -183,14 +183,14 @@ fn keep_socket(socket: Option<OwnedFd>) -> Result<Kept, Ending> {
 }
 
 /// The guardian's whole life. The `agent` sends it a socket for each heap. It returns when all of those are done with.
-pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -> io::Result<()> {
+pub fn serve(settings: Settings, job_state: &'static SharedJobState, agent: BorrowedFd) -> io::Result<()> {
     // Each descendant takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let (heaps, descendants, syncs, trims, lacking_room, next_number, ending_since) = Default::default();
     let mut guardian = Guardian {
         settings,
-        commons,
+        job_state,
         poller: Poller::new()?,
         readers: Readers::new()?,
         has_agent: true,
@@ -203,7 +203,7 @@ pub fn serve(settings: Settings, commons: &'static Commons, agent: BorrowedFd) -
         trims,
         lacking_room,
         next_number,
-        buffer: vec![0; forks::MOST_REPORT_BYTES],
+        buffer: vec![0; forks::MAX_REPORT_BYTES],
         ending_since,
         has_told_of_waiting: false,
     };
@@ -227,7 +227,7 @@ impl Guardian {
             // Without a pause it has no descendants. Then a parent's store tells of the waking.
             let gap = std::mem::replace(&mut woke_at, Instant::now()).elapsed();
             if pause.is_some() && gap >= LEAST_ABSENCE {
-                self.commons.enquiry.note_waking();
+                self.job_state.enquiry.note_waking();
             }
             for key in events.drain(..).map(|event: epoll::Event| event.data.u64()) {
                 self.hear(Source::with_key(key), agent);
@@ -271,7 +271,7 @@ impl Guardian {
             Outcome::Trimmed(ended) => {
                 self.trims -= 1;
                 self.heaps.retain(|&heap, _| Some(heap) != ended);
-                self.commons.estates.remove(|heap, _| Some(heap) == ended);
+                self.job_state.orphaned_heaps.remove(|heap, _| Some(heap) == ended);
             }
         }
     }
@@ -289,13 +289,13 @@ impl Guardian {
 
     fn note_end_of_rescues(&self) {
         if !self.heaps.values().any(|(heap, _)| heap.borrow().has_rescued()) {
-            let _ = self.commons.estates.rescuer.compare_exchange(std::process::id(), 0, SeqCst, SeqCst);
+            let _ = self.job_state.orphaned_heaps.rescuer.compare_exchange(std::process::id(), 0, SeqCst, SeqCst);
         }
     }
 
     /// When Farside ends the job, orphans end with it, even those that its agent cannot find. No other process may see that.
     fn follow_ending(&mut self) {
-        let ending = &self.commons.ending;
+        let ending = &self.job_state.ending;
         let mut is_overdue = || self.ending_since.get_or_insert_with(Instant::now).elapsed() > WINDING_UP_TIME;
         if ending.has(Step::Decided) && (is_overdue() || ending.has(Step::OthersAreStopped)) {
             let is_orphan = |one: &&Descendant| one.snapshot.borrow().origin().0.borrow().socket.is_none();
@@ -310,7 +310,7 @@ impl Guardian {
     }
 
     fn end_job(&self, status: i32, why: impl Display) {
-        let ending = &self.commons.ending;
+        let ending = &self.job_state.ending;
         if ending.decide(status, why) {
             if self.descendants.values().any(|one| one.tell(ending.message())) {
                 ending.take(Step::Printed);

@@ -30,7 +30,7 @@ impl Guardian {
                         && self.poller.add(&socket, Source::Parent(number).key(), EventFlags::IN).is_ok()
                     {
                         let (id, secret) = (self.settings.job.heap(number), self.settings.secret.clone());
-                        let heap = Heap::new(number, Copies::new(id, secret, &self.commons.enquiry), socket);
+                        let heap = Heap::new(number, Copies::new(id, secret, &self.job_state.enquiry), socket);
                         self.heaps.insert(number, (Rc::new(RefCell::new(heap)), None));
                     }
                 }
@@ -96,12 +96,12 @@ impl Guardian {
 
     /// Frees what no snapshot needs of the heaps whose processes have gone. It tries once: the agent sees to it in the end. Says whether to call again soon.
     pub(crate) fn tend_heaps(&mut self) -> bool {
-        let (commons, mut is_unsettled) = (self.commons, false);
+        let (job_state, mut is_unsettled) = (self.job_state, false);
         self.heaps.retain(|&number, (heap, _)| {
             let heap = &mut *heap.borrow_mut();
             is_unsettled |= !heap.flush();
             if heap.has_snapshots()
-                && commons.estates.has(number)
+                && job_state.orphaned_heaps.has(number)
                 && heap.followed_at.take_if(|at| at.elapsed() >= MEMBERS_PERIOD).is_some()
             {
                 let copies = Arc::clone(&heap.copies);
@@ -115,17 +115,17 @@ impl Guardian {
                 return true;
             }
             // The agent frees any other.
-            if !commons.estates.has(number) {
+            if !job_state.orphaned_heaps.has(number) {
                 return heap.has_snapshots();
             }
             // A process may close its socket and go on.
-            if commons.has_living_owner(number) {
+            if job_state.has_living_owner(number) {
                 is_unsettled = true;
                 return true;
             }
             let (slabs, copies, is_last) = (heap.slabs(None), Arc::clone(&heap.copies), !heap.has_snapshots());
             let left_before = std::mem::replace(&mut heap.left_bytes, copies.retain(&slabs));
-            commons.estates.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
+            job_state.orphaned_heaps.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
             self.readers.start(move |_| {
                 Effort::default().make(|patience| copies.release_all_but(&slabs, 4 * patience));
                 Outcome::Trimmed(is_last.then_some(number))

@@ -12,18 +12,18 @@ use rustix::event::EventfdFlags;
 use super::copies::{Connections, Copies};
 use super::heap::Place;
 
-const MOST_READERS: usize = 16;
+const MAX_READERS: usize = 16;
 /// A reader closes its connections after so long without work. It is longer than the pause between two
 /// [signs of life](super::copies::Copies::stay_connected).
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How long a lender may be silent in a first try. That doubles in each of the next few.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
-const MOST_DOUBLINGS: u32 = 4;
+const MAX_DOUBLINGS: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A try waits for the lenders at most about so many times.
 const WAITS_IN_A_TRY: u32 = 4;
 /// One try may span a suspension, and the next may only learn of the present members.
-const FEWEST_TRIES: u32 = 3;
+const MIN_TRIES: u32 = 3;
 
 type Channel<T> = (Sender<T>, Receiver<T>);
 type Work<T> = Box<dyn FnOnce(&mut Connections) -> T + Send>;
@@ -46,7 +46,7 @@ impl<T: Send + 'static> Readers<T> {
     }
 
     pub fn start(&mut self, work: impl FnOnce(&mut Connections) -> T + Send + 'static) {
-        if self.threads.len() < MOST_READERS && self.threads.iter().all(|(_, load)| *load > 0) {
+        if self.threads.len() < MAX_READERS && self.threads.iter().all(|(_, load)| *load > 0) {
             let _ = self.add_thread();
         }
         let (thread, load) = self.threads.iter_mut().min_by_key(|(_, load)| *load).expect("there is one");
@@ -88,7 +88,7 @@ pub(crate) struct Effort {
 impl Effort {
     /// Makes the next try, which is told how long a lender may be silent.
     pub fn make<T>(&mut self, next: impl FnOnce(Duration) -> T) -> T {
-        let (began, patience) = (Instant::now(), FIRST_PATIENCE * (1 << self.tries.min(MOST_DOUBLINGS)));
+        let (began, patience) = (Instant::now(), FIRST_PATIENCE * (1 << self.tries.min(MAX_DOUBLINGS)));
         if self.tries > 1 {
             std::thread::sleep(RETRY_PAUSE);
         }
@@ -117,6 +117,6 @@ impl Effort {
     }
 
     pub fn has_outlasted(self, timeout: Duration) -> bool {
-        self.tries >= FEWEST_TRIES && self.waited >= timeout
+        self.tries >= MIN_TRIES && self.waited >= timeout
     }
 }

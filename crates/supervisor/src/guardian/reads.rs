@@ -92,7 +92,7 @@ impl Guardian {
 
     fn deliver(&self, read: Read, bytes: &[u8]) -> Result<(), Ending> {
         let budget_bytes = usize::try_from(self.settings.local_memory_bytes).unwrap_or(usize::MAX);
-        let has_workers = self.commons.has_had_workers.load(std::sync::atomic::Ordering::Relaxed);
+        let has_workers = self.job_state.has_had_workers.load(std::sync::atomic::Ordering::Relaxed);
         let even_bytes = budget_bytes / if has_workers { WINDOWS_DIVISOR } else { 1 } / self.descendants.len().max(1);
         let window_bytes = even_bytes.min(budget_bytes / 2).max(LEAST_WINDOW_BYTES);
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };

@@ -54,7 +54,7 @@ impl Guardian {
         }
         let Some(&(_, place)) = rescue.lines.last().filter(|_| is_possible) else {
             if is_possible {
-                self.commons.estates.rescuer.store(std::process::id(), SeqCst);
+                self.job_state.orphaned_heaps.rescuer.store(std::process::id(), SeqCst);
                 heap.free_the_parent(unborn.as_ref().map(|snapshot| snapshot.borrow().fork));
             }
             return heap.tell(Message::Done);

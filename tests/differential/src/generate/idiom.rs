@@ -4,7 +4,7 @@ use super::layout::{Role, View};
 use super::phase::Phase;
 
 /// Each trip may cost a fault.
-const MOST_TRIPS: u64 = 30_000;
+const MAX_TRIPS: u64 = 30_000;
 /// A partition's stores onto one word among so many bytes come every few dozen trips.
 const NEAR_BYTES: u64 = 512;
 
@@ -17,7 +17,7 @@ impl Phase<'_> {
     /// `out[ends[key]++] = row`. The cursors may start so close together that they run into each other.
     fn partition(&mut self) -> Option<()> {
         let view = self.view(|role| role == Role::Blocks)?;
-        let (cursors, limit) = (self.pick(&[30, 64, 700]), (view.extent / 2).min(MOST_TRIPS / self.threads));
+        let (cursors, limit) = (self.pick(&[30, 64, 700]), (view.extent / 2).min(MAX_TRIPS / self.threads));
         let apart = (view.extent - limit) / cursors;
         let spacing = self.pick(&[apart, apart, apart, limit / cursors / 2, 0]).min(apart);
         self.deal(&view, [cursors, spacing, limit], None);
@@ -72,7 +72,7 @@ impl Phase<'_> {
         self.line(format!("sum += peek(pointer({start}), {bytes});"));
         let seed = self.rng.u16(..);
         let length = self.bind("length", &format!("mix(salt + round + {seed}) % {longest}"));
-        self.counted(MOST_TRIPS / 16 / self.threads, |phase| {
+        self.counted(MAX_TRIPS / 16 / self.threads, |phase| {
             let from = phase.bind("from", &format!("mix({} + salt) % {room}", phase.innermost()));
             let to = if phase.one_in(3) {
                 format!("{from} + mix({from}) % {longest}")
@@ -88,7 +88,7 @@ impl Phase<'_> {
     fn relaxation(&mut self) -> Option<()> {
         let view = self.view(Role::is_owned)?;
         let (odds, allocates) = (self.pick(&[2, 10, 300]), self.one_in(3));
-        self.counted(view.extent.min(4 * MOST_TRIPS), |phase| {
+        self.counted(view.extent.min(4 * MAX_TRIPS), |phase| {
             let counter = phase.counter().name;
             let field = phase.field(&view, &phase.record_at(&view, &counter));
             let change = phase.dialect.cast(&format!("mix({counter} + round + salt) % {odds} == 0"), field.bits);
@@ -102,7 +102,7 @@ impl Phase<'_> {
 
     /// Batches whose stages hand row numbers on in a short array.
     fn stages(&mut self) -> Option<()> {
-        let (batch, limit) = (self.pick(&[16, 64, 700]), MOST_TRIPS / 4 / self.threads);
+        let (batch, limit) = (self.pick(&[16, 64, 700]), MAX_TRIPS / 4 / self.threads);
         let views = (0..self.rng.usize(1..=2)).map(|_| self.view(Role::is_readable)).collect::<Option<Vec<_>>>()?;
         let (rows, size) = (self.name("rows"), self.bind("size", &format!("{batch} - salt % 4")));
         self.declarations.push(self.dialect.declare_zeros(&rows, batch));
@@ -128,14 +128,14 @@ impl Phase<'_> {
 
     /// Walks along long linked lists. Each has its own copy of the loops, and so its own plan.
     pub fn long_lists(&mut self) {
-        for count in [300, MOST_TRIPS / 8, MOST_TRIPS / 4].map(|count| count / self.threads) {
+        for count in [300, MAX_TRIPS / 8, MAX_TRIPS / 4].map(|count| count / self.threads) {
             self.line(format!("sum += wander({count} - salt % 4, salt + thread);"));
         }
     }
 
     /// Takes pthread mutexes that lie among the data.
     pub fn locked_counts(&mut self) {
-        self.line(format!("count_under_locks({} - salt % 4, salt + thread);", MOST_TRIPS / 8 / self.threads));
+        self.line(format!("count_under_locks({} - salt % 4, salt + thread);", MAX_TRIPS / 8 / self.threads));
     }
 
     pub fn innermost(&self) -> String {

@@ -4,7 +4,7 @@ use super::layout::{Role, View};
 use super::phase::Phase;
 
 /// Each trip may cost a few faults.
-const MOST_TRIPS: u64 = 8_000;
+const MAX_TRIPS: u64 = 8_000;
 
 impl Phase<'_> {
     /// One of them, if a view suits it.
@@ -18,7 +18,7 @@ impl Phase<'_> {
         let (batch, rows) = (self.pick(&[64, 256]), self.name("rows"));
         self.declarations.push(self.dialect.declare_zeros(&rows, batch));
         let size = self.bind("size", &format!("{batch} - salt % 4"));
-        self.counted(MOST_TRIPS / batch + 8, |phase| {
+        self.counted(MAX_TRIPS / batch + 8, |phase| {
             let (number, found) = (phase.innermost(), phase.bind("found", "0"));
             phase.count(&format!("{number} * {size}"), &format!("({number} + 1) * {size}"), u64::MAX, |phase| {
                 let row = phase.innermost();
@@ -64,7 +64,7 @@ impl Phase<'_> {
             self.line(format!("{start} = {};", self.dialect.cast(&address, 64)));
             self.line(format!("{room} = {};", bytes - 7));
         }
-        self.counted(MOST_TRIPS, |phase| {
+        self.counted(MAX_TRIPS, |phase| {
             let counter = phase.innermost();
             let which = phase.bind("which", &format!("mix({counter} + round) % {count}"));
             let [start, room] = [&starts, &rooms].map(|name| phase.dialect.element(name, &which));
@@ -79,7 +79,7 @@ impl Phase<'_> {
         let (longest, bytes) = (self.pick(&[20, 150, 1500]), view.extent * self.arrays[view.array].record_bytes());
         let start = self.dialect.address(&self.record_at(&view, "0"), 0);
         let start = self.bind("start", &self.dialect.cast(&start, 64));
-        self.counted(MOST_TRIPS / 4 / self.threads, |phase| {
+        self.counted(MAX_TRIPS / 4 / self.threads, |phase| {
             let counter = phase.innermost();
             // So near each other, now and then, that the copy overlaps itself.
             let from = phase.bind("from", &format!("{counter} * salt % {}", bytes - 2 * longest));

@@ -6,7 +6,7 @@ use super::dialect::Dialect;
 use super::layout::{Array, Role, View, pick};
 
 /// The fewest records that an owner may have. Statements count on some room.
-const FEWEST_RECORDS: u64 = 64;
+const MIN_RECORDS: u64 = 64;
 
 /// A loop's counter, which stays below `limit`.
 #[derive(Clone)]
@@ -221,7 +221,7 @@ impl Phase<'_> {
                 start = format!("view{number}");
             }
             let length = self.arrays[array].length;
-            let is_too_short = roles[array].is_owned() && length / self.threads < FEWEST_RECORDS;
+            let is_too_short = roles[array].is_owned() && length / self.threads < MIN_RECORDS;
             let role = if is_too_short { Role::Shared } else { roles[array] };
             let extent = length / if role.is_owned() { self.threads } else { 1 };
             self.views.push(View { array, role, start, extent });

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use farside_cluster::directory::{JobState, JobWatch};
 use farside_wire::JobId;
 
-use farside_cluster::roll_call::{Caller, Presence};
+use farside_cluster::liveness_probe::{Caller, Presence};
 
 /// The lenders act one after another, each after this long.
 const TURN_TIME: Duration = Duration::from_secs(1);

@@ -28,9 +28,9 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use farside_cluster::cluster::{self, ClusterOptions};
+use farside_cluster::liveness_probe::Calls;
 use farside_cluster::monitoring::health;
 use farside_cluster::monitoring::metrics::{self, LenderMetrics};
-use farside_cluster::roll_call::Calls;
 use farside_cluster::values::{self, show_size};
 use farside_cluster::{host, placement, variables};
 use goodbyes::Goodbyes;

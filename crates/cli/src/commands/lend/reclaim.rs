@@ -4,7 +4,7 @@
 //! Otherwise there are two grounds: etcd has the notice of the job's exit, or the job has said goodbye and closed its connections.
 //!
 //! A job is *abandoned* if for a whole grace it had no lease and no connection here while etcd was in reach, and was not
-//! [found alive](farside_cluster::roll_call). It may still be alive, so it keeps its memory until someone would be refused for want of it.
+//! [found alive](farside_cluster::liveness_probe). It may still be alive, so it keeps its memory until someone would be refused for want of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

@@ -68,8 +68,9 @@ impl Family {
 
     /// Gives the processes that jobs have left behind some time to finish, unless the playground is told to stop.
     pub fn await_orphans(&mut self) -> Result<()> {
-        let is_a_jobs =
-            |pid: u32| farside_launch::Commons::is_mapped_by(pid) && !farside_supervisor::os::family::runs_farside(pid);
+        let is_a_jobs = |pid: u32| {
+            farside_launch::SharedJobState::is_mapped_by(pid) && !farside_supervisor::os::family::runs_farside(pid)
+        };
         let began = Instant::now();
         while !self.is_stopping && children().iter().any(|pid| is_a_jobs(pid.as_raw_pid().cast_unsigned())) {
             if began.elapsed() >= ORPHANS_TIME {

@@ -29,7 +29,7 @@ use summary::Summary;
 use take::Take;
 
 /// By default a far run is stopped at this slowdown, but not before that time.
-const MOST_SLOWDOWN: f64 = 10.0;
+const MAX_SLOWDOWN: f64 = 10.0;
 const LEAST_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Children as small as a shell and its tools fit beside any budget.
 const HARMLESS_CHILDREN_BYTES: u64 = 32 << 20;
@@ -102,7 +102,7 @@ pub fn run(options: &Options) -> Result<i32> {
     eprintln!("farside: running the job with all its memory local");
     let local = run_locally("local")?;
     let limit =
-        options.time_limit.unwrap_or(LEAST_TIME_LIMIT.max(Duration::from_secs_f64(MOST_SLOWDOWN * local.seconds)));
+        options.time_limit.unwrap_or(LEAST_TIME_LIMIT.max(Duration::from_secs_f64(MAX_SLOWDOWN * local.seconds)));
     let cluster = PrivateCluster::start(&options.lenders, &local)?;
     let (mut points, mut stats, mut reserved_bytes, mut difference) = (Vec::new(), Stats::default(), 0, None);
     for budget_bytes in options.local_memory.map_or_else(|| local.needs().budgets(), |bytes| vec![bytes]) {

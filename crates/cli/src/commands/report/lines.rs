@@ -10,7 +10,7 @@ use super::figures::{cell, escape, percent, show_time};
 /// In the order of `Overhead::parts`.
 const PARTS: [&str; 5] = ["page faults", "misses", "waiting for lenders", "looking ahead", "in the runtime"];
 /// The statistics file has them all.
-const MOST_ROWS: usize = 25;
+const MAX_ROWS: usize = 25;
 
 pub fn table(html: &mut String, stats: &Stats) -> Result {
     writeln!(html, "<h2>Costs by source line</h2>")?;
@@ -25,7 +25,7 @@ pub fn table(html: &mut String, stats: &Stats) -> Result {
     let header =
         "<th>Source<th class=n>Faults<th class=n>Misses<th class=n>Fetch rounds<th class=n>Time<th class=plot>";
     writeln!(html, "<div class=\"scroll\"><table><tr>{header}")?;
-    for line in stats.lines.iter().take(MOST_ROWS) {
+    for line in stats.lines.iter().take(MAX_ROWS) {
         write!(html, "<tr><td><code>{}</code>", escape(&line.site))?;
         for count in [line.faults, line.misses, line.fetch_rounds] {
             cell(html, (count > 0).then(|| count.to_string()))?;
@@ -36,8 +36,8 @@ pub fn table(html: &mut String, stats: &Stats) -> Result {
         bar(html, &line.overhead.parts(), longest)?;
     }
     html.push_str("</table></div><p class=\"note\">");
-    if stats.lines.len() > MOST_ROWS {
-        writeln!(html, "{} cheaper lines are not shown.", stats.lines.len() - MOST_ROWS)?;
+    if stats.lines.len() > MAX_ROWS {
+        writeln!(html, "{} cheaper lines are not shown.", stats.lines.len() - MAX_ROWS)?;
     }
     writeln!(
         html,

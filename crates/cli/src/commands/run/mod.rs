@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use farside_cluster::directory::{JobRecord, whole_name};
-use farside_launch::{Commons, Door, Governing, Handover, Link, PRELOAD_VARIABLE, Settings, Stats, Without};
+use farside_launch::{Door, Governing, Handover, Link, PRELOAD_VARIABLE, Settings, SharedJobState, Stats, Without};
 
 use farside_cluster::cluster::{self, ClusterOptions};
 use farside_cluster::{host, values};
@@ -169,7 +169,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let (stats_path, stats_stream) = options.stats.as_deref().map(prepare).transpose()?.unzip();
     let mut settings = Settings {
         job: farside_cluster::directory::new_job_id()?,
-        seat: 0,
+        slot: 0,
         has_far_children: options.children == Children::Far,
         invitation: None,
         secret: cluster::secret()?,
@@ -231,9 +231,9 @@ pub fn run(options: Options) -> Result<Infallible> {
     let door = Some(Door::open(&runtime_path, &keeper.runtime)).filter(|it| it.is_ok() || settings.has_far_children);
     let door = door.transpose().context("cannot open a socket for the job's children. Try --children local")?;
     settings.invitation = door.as_ref().map(|door| door.invitation.clone());
-    let commons = Commons::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
+    let job_state = SharedJobState::create().context("cannot make a file in memory. Raise `ulimit -f`")?;
     let (ours, theirs) = UnixStream::pair()?;
-    let files = agent::Files { commons, socket: theirs.into(), door: door.map(|door| door.listener.into()) };
+    let files = agent::Files { job_state, socket: theirs.into(), door: door.map(|door| door.listener.into()) };
     let request = agent::Request {
         cluster,
         settings,

@@ -9,7 +9,7 @@ use farside_launch::Stats;
 use rustix::fs::OFlags;
 
 /// As many as the kernel follows.
-const MOST_LINKS: usize = 40;
+const MAX_LINKS: usize = 40;
 
 /// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.
 ///
@@ -17,7 +17,7 @@ const MOST_LINKS: usize = 40;
 pub fn prepare(path: &Path, first: &Stats) -> io::Result<(PathBuf, Option<OwnedFd>)> {
     let path = std::path::absolute(path)?;
     let links = std::iter::successors(Some(path.clone()), |it| Some(it.parent()?.join(it.read_link().ok()?)));
-    let descriptor = links.take(MOST_LINKS).find(|it| it.starts_with("/proc") || it.starts_with("/dev/fd"));
+    let descriptor = links.take(MAX_LINKS).find(|it| it.starts_with("/proc") || it.starts_with("/dev/fd"));
     let number = descriptor.as_ref().and_then(|it| it.file_name()?.to_str()?.parse::<u16>().ok()).map(RawFd::from);
     let mut own = number.into_iter().chain([libc::STDOUT_FILENO, libc::STDERR_FILENO]);
     if let Some(stream) = own.find_map(|number| copy_if_it_writes_to(number, &path)) {

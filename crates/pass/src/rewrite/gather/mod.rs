@@ -16,7 +16,7 @@ use std::ops::Range;
 /// Since each record has a fixed cost, a list is best covered by two or three records.
 const USUAL_LINE_BYTES: u64 = SMALL_RECORD_BYTES as u64;
 /// A shorter loop is a probe of a hash table, and a longer one no search.
-const SEARCH_TRIPS: Range<u64> = 6..list_ranking::FEWEST_TRIPS;
+const SEARCH_TRIPS: Range<u64> = 6..list_ranking::MIN_TRIPS;
 
 /// The sections for the records of one object, which the nest only reads.
 pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Member>>) -> Vec<Section> {
@@ -115,7 +115,7 @@ fn is_walk(loops: &Loops, advice: &Advice, record: &[Member]) -> bool {
             .filter(|root| root.is_phi())
             .zip(around.latch())
             .and_then(|(node, latch)| node.incoming_from(latch));
-        advice.runs(around).trip_count() >= list_ranking::FEWEST_TRIPS && next.is_some_and(Value::is_load)
+        advice.runs(around).trip_count() >= list_ranking::MIN_TRIPS && next.is_some_and(Value::is_load)
     })
 }
 

@@ -10,8 +10,8 @@ use crate::rewrite::{advice::Advice, checks::Layout};
 use std::collections::{BTreeSet, HashSet};
 
 /// A shorter loop is a probe of a hash table, which uses very little of its block.
-const FEWEST_TRIPS: u64 = 3;
-const FEWEST_LOOPS: usize = 2;
+const MIN_TRIPS: u64 = 3;
+const MIN_LOOPS: usize = 2;
 
 /// A block that a slice asks for whole.
 pub struct Whole {
@@ -45,9 +45,8 @@ pub fn take(
         };
         let companions = targets.iter().filter(|target| pointer_of(target) == Some(pointer));
         let inner = companions.filter_map(|target| innermost(target.instruction));
-        let long =
-            inner.filter(|inner| inner.id != region.covered.id && advice.runs(inner).trip_count() >= FEWEST_TRIPS);
-        if long.map(|inner| inner.id).collect::<BTreeSet<_>>().len() >= FEWEST_LOOPS {
+        let long = inner.filter(|inner| inner.id != region.covered.id && advice.runs(inner).trip_count() >= MIN_TRIPS);
+        if long.map(|inner| inner.id).collect::<BTreeSet<_>>().len() >= MIN_LOOPS {
             blocks.push(Whole { pointer, access, check: usize::MAX });
         }
     }

@@ -24,11 +24,11 @@ use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
 
 /// Each value that is tried as the reason why a slice must wait costs an analysis of the whole loop.
-const MOST_SUSPECTS: usize = 32;
+const MAX_SUSPECTS: usize = 32;
 /// A loop gets a slice of its own if it makes at least this many accesses each time it is entered.
 const FULL_BATCH: u64 = 512;
 /// An inner loop that averages fewer iterations is not expected ever to run long, as it would over a hub's edges.
-const FEWEST_HUB_TRIPS: u64 = 2;
+const MIN_HUB_TRIPS: u64 = 2;
 
 /// What one slice is to do: the loop that it replays, and what it asks for there.
 pub struct SliceSpec<'a> {
@@ -191,7 +191,7 @@ impl<'a> Chooser<'a, '_> {
     /// The loop from which to predict a section's hottest access, and whether it runs on from one entry to the next.
     /// Sectors also serve what cannot be predicted and need not be, such as a block that has just been allocated.
     fn loop_for(&self, section: &Section) -> Option<(&'a Loop, bool)> {
-        const MOST_TRIES: usize = 12;
+        const MAX_TRIES: usize = 12;
         let hottest = section.hottest().filter(|_| section.wants_runahead())?;
         // A rehash may make most of the accesses, but its slice only takes over for a while from that of the loop around it.
         let is_aside = |member: &Member| is_on_detour(self.loops, self.advice, self.nest, member.access.instruction);
@@ -205,7 +205,7 @@ impl<'a> Chooser<'a, '_> {
         members.sort_by_key(|member| {
             (!member.access.reads(), is_in_walk(member) || is_aside(member), std::cmp::Reverse(member.planned.count))
         });
-        members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
+        members.into_iter().take(MAX_TRIES).find_map(|member| self.loop_to_predict(member))
     }
 
     /// A gather belongs to one slice. So if one section's addresses come from another, both go to the outer of their loops,
@@ -325,7 +325,7 @@ impl<'a> Chooser<'a, '_> {
         if self.is_skipped_by_outer(inner) && outer.region.covered.contains(inner.header) {
             return self.spec(inner, gathers, false).filter(|_| inner.preheader.is_some());
         }
-        if !outer.targets.iter().any(is_own) || self.advice.runs(inner).trip_count() < FEWEST_HUB_TRIPS {
+        if !outer.targets.iter().any(is_own) || self.advice.runs(inner).trip_count() < MIN_HUB_TRIPS {
             return None;
         }
         let spec =
@@ -445,7 +445,7 @@ impl<'a> Chooser<'a, '_> {
         if stuck.is_empty() {
             return Some(whole);
         }
-        if stuck.len() > MOST_SUSPECTS {
+        if stuck.len() > MAX_SUSPECTS {
             return without(&stuck);
         }
         // Leave out as little state as possible. A growing table's address, for example, depends on gathered values

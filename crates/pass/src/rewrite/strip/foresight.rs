@@ -12,7 +12,7 @@ use crate::rewrite::{fast_paths::call, shared};
 use farside_abi::{Kind, PAGE_BYTES};
 
 /// The fewest iterations ahead, however short the views or long the loop.
-pub const FEWEST_AHEAD: u64 = 48;
+pub const MIN_AHEAD: u64 = 48;
 
 /// Whether a value depends on a load that `is_swept`; none if it cannot be computed ahead of time.
 pub fn follows_sweeps(inner: &Loop, value: Value, is_swept: &dyn Fn(Value) -> bool, depth: u32) -> Option<bool> {
@@ -94,7 +94,7 @@ impl Sweep {
         let stride = induction::stride(unit, inner, &Linear::of(unit, address))?;
         let kind = index.map_or(Kind::Guard, |index| nest.kind(index));
         // The first iterations of each page go without, as do those of each run if the next need not go on from there.
-        let is_long = |iterations: u64| iterations >= 4 * FEWEST_AHEAD;
+        let is_long = |iterations: u64| iterations >= 4 * MIN_AHEAD;
         let suits = is_long((PAGE_BYTES as u64).checked_div(stride.unsigned_abs())?)
             && (matches!(kind, Kind::Stream | Kind::Fields) || is_long(nest.advice.runs(inner).trip_count()))
             && matches!(kind, Kind::Guard | Kind::Tile | Kind::Stream | Kind::Fields)
@@ -106,7 +106,7 @@ impl Sweep {
     fn load_later(&self, nest: &Checked, load: Value) -> Value {
         let builder = Builder::after(load);
         let (unit, now) = (builder.unit(), load.operand(0));
-        let steps = |bytes: i64| unit.i64(FEWEST_AHEAD.wrapping_mul(bytes.cast_unsigned()));
+        let steps = |bytes: i64| unit.i64(MIN_AHEAD.wrapping_mul(bytes.cast_unsigned()));
         let distance = self.fields.map_or(steps(self.stride), |index| {
             let pitch = call(&builder, "farside.pitch", &[nest.frame.slot(&builder, index)]);
             builder.binary(Opcode::LLVMMul, pitch, steps(self.stride.signum()))

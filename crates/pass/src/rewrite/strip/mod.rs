@@ -31,9 +31,9 @@ use std::collections::HashMap;
 use track::{LastSeen, Track};
 
 /// A longer loop spends too little of its time on checks to be worth a third version.
-const MOST_INSTRUCTIONS: usize = 300;
+const MAX_INSTRUCTIONS: usize = 300;
 /// Nor does one with fewer iterations for each entry.
-const FEWEST_TRIPS: u64 = 6;
+const MIN_TRIPS: u64 = 6;
 /// The alias scope of cursors' tables and buffers.
 const APPENDS: &str = "farside.appends";
 
@@ -56,8 +56,8 @@ pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: D
     let suits = |inner: &&Loop| {
         let instructions = inner.instructions();
         inner.latch().is_some_and(|latch| latch.terminator().opcode() == Some(Opcode::LLVMBr))
-            && advice.runs(inner).trip_count() >= FEWEST_TRIPS
-            && instructions.len() <= MOST_INSTRUCTIONS
+            && advice.runs(inner).trip_count() >= MIN_TRIPS
+            && instructions.len() <= MAX_INSTRUCTIONS
             && instructions.into_iter().all(is_simple)
     };
     // The quick copy has no poll, so nothing may go round within it.

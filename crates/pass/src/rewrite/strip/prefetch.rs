@@ -3,7 +3,7 @@
 //! A view in place says nothing of what is readable. So there the copy reads ahead only within the page that it is in.
 
 use super::Quick;
-use super::foresight::{FEWEST_AHEAD, follows_sweeps, recompute};
+use super::foresight::{MIN_AHEAD, follows_sweeps, recompute};
 use crate::analysis::address::DEPTH_LIMIT;
 use crate::analysis::{access::Access, induction};
 use crate::ir::{Builder, Value};
@@ -45,12 +45,12 @@ fn distance(quick: &Quick, start: &Builder) -> Value {
     let layout = quick.nest.layout;
     let mut checks = quick.checks.iter().map(|&(_, index)| &layout.checks[index]);
     if checks.any(|check| check.stores && layout.sections[check.section].wants_runahead()) {
-        return start.unit().i64(FEWEST_AHEAD);
+        return start.unit().i64(MIN_AHEAD);
     }
     let wanted = start.unit().i64((AHEAD_INSTRUCTIONS / quick.inner.instructions().len()) as u64);
     let reaches = quick.checks.iter().filter_map(|(_, index)| quick.tracks.get(index)?.reach(start));
     let least = reaches.fold(wanted, |least, reach| call(start, "farside.least", &[least, reach]));
-    call(start, "farside.greatest", &[least, start.unit().i64(FEWEST_AHEAD)])
+    call(start, "farside.greatest", &[least, start.unit().i64(MIN_AHEAD)])
 }
 
 /// The check whose track a load follows, and the load's distance from it.

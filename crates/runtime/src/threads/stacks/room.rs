@@ -1,11 +1,11 @@
 //! Tells a function that may recurse whether its stack has room for its tuned frame. If not, it runs its plain copy.
 //!
 //! A stack that we have enlarged has room at its top, for at most as much as we have added. Below that, the program still has all that it
-//! asked for. Any other stack has only what the program asked for, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks,
+//! asked for. Any other stack has only what the program asked for, so a thread may have only [`MAX_COUNTED`] tuned frames on such stacks,
 //! and a recursion there runs plain copies from its second level on.
 //!
 //! A program may also measure its own depth against a limit that we cannot know. So even in that room, tuned frames lie only in the first
-//! [`SHALLOW_BYTES`], and [`MOST_DEEP`] more below. What tuning adds to a stack does not grow with a recursion's depth.
+//! [`SHALLOW_BYTES`], and [`MAX_DEEP`] more below. What tuning adds to a stack does not grow with a recursion's depth.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -24,12 +24,12 @@ use crate::c_library::glibc::next;
 pub(crate) type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 
 /// Enough for the calls that lead from a fiber's start to its loops.
-const MOST_COUNTED: usize = 8;
+const MAX_COUNTED: usize = 8;
 
 /// Enough for a recursion that halves its work.
 const SHALLOW_BYTES: usize = 64 << 10;
 /// Enough for code that runs below a large local array, or below an interpreter.
-const MOST_DEEP: usize = 64;
+const MAX_DEEP: usize = 64;
 
 /// The main thread is given its room in such steps, each only if the program has not lowered its limit.
 const STEP_BYTES: usize = 64 << 10;
@@ -48,9 +48,9 @@ thread_local! {
     static FLOOR: Cell<usize> = const { Cell::new(0) };
     /// The places and the functions of its tuned frames elsewhere, or zeros. One that is left by a jump or an exception keeps its entry, which then
     /// serves only a frame at the same place.
-    static COUNTED: [Cell<(usize, usize)>; MOST_COUNTED] = const { [const { Cell::new((0, 0)) }; _] };
+    static COUNTED: [Cell<(usize, usize)>; MAX_COUNTED] = const { [const { Cell::new((0, 0)) }; _] };
     /// The depths in the room at which the deep tuned frames began, in rising order, and how many those are. Some may have ended.
-    static DEEP: ([Cell<u32>; MOST_DEEP], Cell<usize>) = const { ([const { Cell::new(0) }; _], Cell::new(0)) };
+    static DEEP: ([Cell<u32>; MAX_DEEP], Cell<usize>) = const { ([const { Cell::new(0) }; _], Cell::new(0)) };
 }
 
 /// What a new thread is told. It is not on the heap, as a thread that frees anything makes glibc reserve an arena.

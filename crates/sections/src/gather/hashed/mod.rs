@@ -19,14 +19,14 @@ use farside_governor::runs::Runs;
 
 use self::set::HashedSet;
 use super::double::DoubleBuffer;
-use super::records::MOST_RECORDS;
+use super::records::MAX_RECORDS;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
 
 /// The smallest set. It holds the widest access several times over, even in records of one byte.
-const FEWEST_RECORDS: usize = 4 * MAX_WIDTH;
+const MIN_RECORDS: usize = 4 * MAX_WIDTH;
 /// Slices leave room for a few misses, each of which would otherwise empty the set.
 const SPARE_RECORDS: usize = 128;
 /// A round that wants at most this fraction of its batch's records costs little more than its round trip.
@@ -34,9 +34,9 @@ const SMALL_ROUND_DIVISOR: usize = 4;
 /// Such a round also fetches this much after each record that continues a run, to spare a long probe further rounds.
 const ONWARD_BYTES: usize = 256;
 /// The largest set of a gather that stores. Its marks and its outbox must fit in the processor's cache too.
-const MOST_STORED_RECORDS: usize = 16 << 10;
+const MAX_STORED_RECORDS: usize = 16 << 10;
 /// The most bytes in a set. More would not stay in the processor's cache between their arrival and their use.
-const MOST_DATA_BYTES: usize = 2 << 20;
+const MAX_DATA_BYTES: usize = 2 << 20;
 
 pub(crate) struct HashedGather {
     job: &'static Job,
@@ -90,7 +90,7 @@ impl HashedGather {
             handles: handles.to_vec(),
             record_bytes,
             stores,
-            set: DoubleBuffer::new(HashedSet::new(job, record_bytes, stores, FEWEST_RECORDS, counters)?),
+            set: DoubleBuffer::new(HashedSet::new(job, record_bytes, stores, MIN_RECORDS, counters)?),
             former: None,
             demand: Demand::default(),
             runs: Runs::NONE,
@@ -116,8 +116,8 @@ impl HashedGather {
         let bytes = self.job.most_bytes(purpose) / if self.stores { 1 } else { 2 };
         let records = bytes / HashedSet::bytes_per_record(self.record_bytes, self.stores);
         records
-            .min(MOST_DATA_BYTES / self.record_bytes)
-            .clamp(FEWEST_RECORDS, if self.stores { MOST_STORED_RECORDS } else { MOST_RECORDS })
+            .min(MAX_DATA_BYTES / self.record_bytes)
+            .clamp(MIN_RECORDS, if self.stores { MAX_STORED_RECORDS } else { MAX_RECORDS })
     }
 
     /// Empties a set that has too little room for `records`. Each time that it does, the set grows if it may.

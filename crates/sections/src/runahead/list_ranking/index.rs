@@ -17,7 +17,7 @@ use crate::buffers::{BufferMemory, narrow, span};
 use crate::job::Job;
 
 /// With fewer nodes in a cell, a walk along the splitters would cost as much as one along the list.
-const FEWEST_CELL_SLOTS: usize = 8;
+const MIN_CELL_SLOTS: usize = 8;
 /// An index takes at most this fraction of the budget. Beyond that its cells grow.
 const BUDGET_DIVISOR: usize = 16;
 /// A walker gives up after this many cells' worth of nodes. About one sublist in ten million is longer.
@@ -109,7 +109,7 @@ impl SplitterIndex {
     /// An empty index of this many bytes of nodes.
     pub fn begin(job: &Job, layout: NodeLayout, bytes: usize) -> Option<Arc<Self>> {
         let most_cells = (job.cache.budget_bytes() / BUDGET_DIVISOR / size_of::<u32>()).clamp(1, i32::MAX as usize);
-        let cell_bytes = (FEWEST_CELL_SLOTS * layout.slot_bytes).max(bytes / most_cells).next_power_of_two();
+        let cell_bytes = (MIN_CELL_SLOTS * layout.slot_bytes).max(bytes / most_cells).next_power_of_two();
         let (cells, [unbegun, sublists, steps]) = (bytes.div_ceil(cell_bytes), Default::default());
         let (table, block_around) = (BufferMemory::zeroed(job, cells * size_of::<u32>())?, job.config.block_around);
         let index = Arc::new(Self { layout, block_around, cell_bytes, cells, table, unbegun, sublists, steps });

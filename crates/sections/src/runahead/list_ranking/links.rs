@@ -5,7 +5,7 @@
 use farside_abi::FAR_RANGE;
 use farside_cache::{Gather, Intent, Slab};
 
-use crate::buffers::by_slab::{BySlab, MOST_ELEMENTS};
+use crate::buffers::by_slab::{BySlab, MAX_ELEMENTS};
 use crate::buffers::transfer::{Settled, Transfer, settled};
 use crate::buffers::{narrow, span};
 use crate::counters::Counters;
@@ -44,7 +44,7 @@ impl Links {
 
     /// Replaces the address of each link by that of the next. Says whether that took a round trip.
     pub fn follow(&mut self, walkers: &mut [usize]) -> bool {
-        assert!(walkers.len() < MOST_ELEMENTS, "all walkers are sorted at once");
+        assert!(walkers.len() < MAX_ELEMENTS, "all walkers are sorted at once");
         self.away.clear();
         for (index, walker) in walkers.iter_mut().enumerate() {
             match self.locate(*walker) {

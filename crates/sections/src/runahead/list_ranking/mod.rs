@@ -29,9 +29,9 @@ use crate::job::Job;
 /// of its own.
 const SLOTS_PER_WASTED_ROUND: usize = 8 << 10;
 /// No index takes fewer round trips to make than about this.
-const FEWEST_WASTED_ROUNDS: usize = 128;
+const MIN_WASTED_ROUNDS: usize = 128;
 /// A round trip that brings fewer links than this counts as wasted.
-const FEWEST_ROUND_LINKS: usize = 8;
+const MIN_ROUND_LINKS: usize = 8;
 /// This many links that were found without waste cancel one wasted round trip, so that rare changes never add up to a
 /// new index.
 const FORGIVING_LINKS: usize = 256;
@@ -39,9 +39,9 @@ const FORGIVING_LINKS: usize = 256;
 /// wrong.
 const GROWTH: usize = 8;
 /// They start from this many, which cost no more than one.
-const FEWEST_SUBLISTS: usize = 32;
+const MIN_SUBLISTS: usize = 32;
 /// They end at this many, where the round trip is a small part of a request's cost.
-const MOST_SUBLISTS: usize = 16 << 10;
+const MAX_SUBLISTS: usize = 16 << 10;
 /// How many links are found at once, as far as the budget allows: from 128 KiB to 2 MiB of addresses.
 const BATCH_LINKS: std::ops::Range<usize> = 16 << 10..256 << 10;
 /// The links that are kept behind the slice. It starts again from where the loop is, which is at most a batch back.
@@ -82,7 +82,7 @@ impl ListRanking {
             links: Links::new(job, section.stride as isize, counters),
             index: None,
             wasted_rounds: 0,
-            sublists: FEWEST_SUBLISTS,
+            sublists: MIN_SUBLISTS,
             order: Array::new(job, REMEMBERED_LINKS + batch)?,
             len: 0,
             at: 0,
@@ -128,7 +128,7 @@ impl ListRanking {
         let stopwatch = meter::Stopwatch::start();
         let walked = self.index.clone().and_then(|index| self.walk_sublists(&index, last));
         let rounds = walked.unwrap_or_else(|| self.step(last));
-        let wasted_rounds = rounds.saturating_sub((self.len - before) / FEWEST_ROUND_LINKS);
+        let wasted_rounds = rounds.saturating_sub((self.len - before) / MIN_ROUND_LINKS);
         if wasted_rounds > 0 {
             self.counters.missed();
             drop(meter::MissWatch(stopwatch));
@@ -179,9 +179,9 @@ impl ListRanking {
             numbers.truncate(kept);
         }
         let last = numbers.first().copied().unwrap_or(last);
-        self.sublists = (GROWTH * (last + 1)).clamp(FEWEST_SUBLISTS, MOST_SUBLISTS);
+        self.sublists = (GROWTH * (last + 1)).clamp(MIN_SUBLISTS, MAX_SUBLISTS);
         if matches!(goals[last], Onward::End) {
-            self.sublists = MOST_SUBLISTS;
+            self.sublists = MAX_SUBLISTS;
         }
         self.join(logged, &mut lengths[..=last]);
         Some(rounds)
@@ -206,7 +206,7 @@ impl ListRanking {
         let Some((layout, bytes)) = NodeLayout::of(self.job, &self.order[first..=self.at]) else { return };
         let is_own = |other: &Arc<SplitterIndex>| self.index.as_ref().is_some_and(|own| Arc::ptr_eq(own, other));
         let newer = SplitterIndex::newest(layout).filter(|newest| !is_own(newest));
-        let is_due = self.wasted_rounds >= FEWEST_WASTED_ROUNDS.max(layout.slots(bytes) / SLOTS_PER_WASTED_ROUND);
+        let is_due = self.wasted_rounds >= MIN_WASTED_ROUNDS.max(layout.slots(bytes) / SLOTS_PER_WASTED_ROUND);
         if newer.is_some() || is_due {
             (self.index, self.wasted_rounds) = (None, 0);
             self.index = newer.or_else(|| SplitterIndex::begin(self.job, layout, bytes));

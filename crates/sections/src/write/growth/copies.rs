@@ -20,7 +20,7 @@ use crate::gather::records::Records;
 use crate::job::Job;
 
 /// The most images of a batch. More would not stay in the processor's cache.
-const MOST_IMAGES: usize = 8 << 10;
+const MAX_IMAGES: usize = 8 << 10;
 /// The index is sparse, since most stores look for an image in vain.
 const BUCKETS_PER_IMAGE: usize = 8;
 
@@ -71,7 +71,7 @@ fn first_bytes(address: usize, bytes: usize) -> usize {
 impl Copies {
     pub fn new(job: &Job, bytes: usize, counters: &'static Counters) -> Option<Self> {
         // The reply and the outbox take about twice as much as an image. A copy needs at least four.
-        let capacity: usize = 1 << (bytes / (3 * size_of::<Image>())).clamp(4, MOST_IMAGES).ilog2();
+        let capacity: usize = 1 << (bytes / (3 * size_of::<Image>())).clamp(4, MAX_IMAGES).ilog2();
         let memory = BufferMemory::new(job, Records::bytes_for(capacity, SECTOR_BYTES, false))?;
         Some(Self {
             cache: job.cache,

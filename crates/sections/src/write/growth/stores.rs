@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use farside_abi::{FAR_BASE, FAR_BITS, GrowthHead, GrowthState, LINE_BYTES};
 
-use crate::buffers::by_slab::MOST_ELEMENTS;
+use crate::buffers::by_slab::MAX_ELEMENTS;
 use crate::buffers::memory::{Array, BufferMemory};
 use crate::buffers::outbox::{Element, Outbox};
 use crate::buffers::span;
@@ -39,7 +39,7 @@ impl Stores {
         let widest = handles.iter().map(|handle| handle.width()).max()?;
         let entry_bytes = GrowthHead::entry_bytes(widest);
         // The outbox has about as much for each store as the log, and marks double both.
-        let capacity = (bytes / (4 * entry_bytes)).clamp(1, MOST_ELEMENTS / 2);
+        let capacity = (bytes / (4 * entry_bytes)).clamp(1, MAX_ELEMENTS / 2);
         let log_bytes = capacity * entry_bytes;
         let marks_distance = handles.iter().any(|handle| handle.width() < widest).then_some(log_bytes);
         let mut stores = Self {

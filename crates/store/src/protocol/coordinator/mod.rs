@@ -288,7 +288,7 @@ impl Coordinator {
                 self.heard_members = is_current.then(|| members.clone());
                 None
             }
-            Outcome::Hearsay(ref members) => {
+            Outcome::Gossip(ref members) => {
                 self.heard_members = self.heard_members.take().or_else(|| peers.listed_with_newcomers(members));
                 None
             }

@@ -27,7 +27,7 @@ const LAGS_TO_DOUBT: u32 = 2;
 /// It gets another chance after this long without a lag.
 const SLOW_FOR: Duration = Duration::from_secs(300);
 /// At most this many are slow at a time, and at most one lender in this many.
-const MOST_SLOW: usize = 4;
+const MAX_SLOW: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -83,7 +83,7 @@ impl Pace {
         let (lagging, mut found) = (lagging(&self.recent, self.own_delay), Vec::new());
         self.own_delay -= self.own_delay / 4;
         let time_of = |peer: Peer| waits.get(&peer).map_or(Duration::ZERO, |wait| wait.time);
-        let most_slow = MOST_SLOW.min(peers.iter().filter(|(_, lender)| lender.is_up()).count() / MOST_SLOW);
+        let most_slow = MAX_SLOW.min(peers.iter().filter(|(_, lender)| lender.is_up()).count() / MAX_SLOW);
         self.slow.retain(|&peer, &mut at| peers.now < at + SLOW_FOR && !peers[peer].seems_dead());
         for peer in (0..).map(Peer).take(peers.iter().count()) {
             // One long wait must not count again in the periods after it.

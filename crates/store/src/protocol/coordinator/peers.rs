@@ -120,10 +120,10 @@ pub(super) struct Lender {
     was_refused: bool,
     /// When it was last taken to be up.
     pub suspected_at: Duration,
-    /// Answers that are due at once, which a pull's is not. For each, the latest roll call before its command was sent.
+    /// Answers that are due at once, which a pull's is not. For each, the latest liveness probe before its command was sent.
     awaited: VecDeque<u64>,
-    /// The latest roll call since which it was asked something, and has answered.
-    answered_roll_call: u64,
+    /// The latest liveness probe since which it was asked something, and has answered.
+    answered_liveness_probe: u64,
     /// When it last answered.
     pub answered_at: Duration,
     /// When it last answered, or began to be awaited.
@@ -172,7 +172,7 @@ impl Lender {
             was_refused: false,
             suspected_at: Duration::ZERO,
             awaited: VecDeque::new(),
-            answered_roll_call: 0,
+            answered_liveness_probe: 0,
             answered_at: Duration::ZERO,
             quiet_since: Duration::ZERO,
             retry_at: Duration::ZERO,
@@ -268,8 +268,8 @@ pub(super) struct Peers {
     ticket: u64,
     /// That of the latest slab.
     pub serial: u64,
-    roll_call: u64,
-    /// The roll call that began with the job's goodbye.
+    liveness_probe: u64,
+    /// The liveness probe that began with the job's goodbye.
     goodbye: Option<u64>,
     pub slowest_answer: Duration,
     least_patience: Duration,
@@ -313,7 +313,7 @@ impl Peers {
             session,
             ticket,
             serial: 0,
-            roll_call: 0,
+            liveness_probe: 0,
             goodbye: None,
             slowest_answer,
             least_patience,
@@ -475,13 +475,13 @@ impl Peers {
         if !self[peer].has_session {
             self.connect(peer);
         }
-        let (now, roll_call) = (self.now, self.roll_call);
+        let (now, liveness_probe) = (self.now, self.liveness_probe);
         let lender = &mut self[peer];
         if !matches!(command, Command::Pull(_)) {
             if lender.awaited.is_empty() {
                 lender.quiet_since = now;
             }
-            lender.awaited.push_back(roll_call);
+            lender.awaited.push_back(liveness_probe);
         }
         self.actions.push_back(Action::Send(peer, command));
     }
@@ -505,18 +505,18 @@ impl Peers {
         self.publish();
     }
 
-    /// Only answers to commands that are sent from now on count for the roll call with this number.
-    pub fn next_roll_call(&mut self) -> u64 {
-        self.roll_call += 1;
-        self.roll_call
+    /// Only answers to commands that are sent from now on count for the liveness probe with this number.
+    pub fn next_liveness_probe(&mut self) -> u64 {
+        self.liveness_probe += 1;
+        self.liveness_probe
     }
 
     /// Whether each lender that holds copies, and is taken to be up, has answered. It asks those that were not asked yet.
-    pub fn have_holders_answered(&mut self, roll_call: u64) -> bool {
-        let is_missing = |it: &Lender| it.is_up() && it.copies > 0 && it.answered_roll_call < roll_call;
+    pub fn have_holders_answered(&mut self, liveness_probe: u64) -> bool {
+        let is_missing = |it: &Lender| it.is_up() && it.copies > 0 && it.answered_liveness_probe < liveness_probe;
         let missing: Vec<Peer> = self.iter().filter(|(_, lender)| is_missing(lender)).map(|(peer, _)| peer).collect();
         for &peer in &missing {
-            if self[peer].awaited.back().is_none_or(|&asked_after| asked_after < roll_call) {
+            if self[peer].awaited.back().is_none_or(|&asked_after| asked_after < liveness_probe) {
                 self.send(peer, Command::Ping);
             }
         }
@@ -525,7 +525,7 @@ impl Peers {
 
     /// Tells the lenders that it has sessions with.
     pub fn say_goodbye(&mut self) {
-        self.goodbye = Some(self.next_roll_call());
+        self.goodbye = Some(self.next_liveness_probe());
         for peer in (0..).map(Peer).take(self.lenders.len()) {
             if self[peer].has_session {
                 self.send(peer, Command::Goodbye);
@@ -534,11 +534,11 @@ impl Peers {
     }
 
     /// The listed lenders, and those of an old or partial list that the job has never heard of. `None` if there are no such.
-    pub fn listed_with_newcomers(&self, hearsay: &[Member]) -> Option<Vec<Member>> {
+    pub fn listed_with_newcomers(&self, gossip: &[Member]) -> Option<Vec<Member>> {
         let is_known = |new: &Member| {
             self.lenders.iter().any(|it| it.member.id == new.id || (it.member.address == new.address && it.is_up()))
         };
-        let new = Vec::from_iter(hearsay.iter().filter(|it| !is_known(it)));
+        let new = Vec::from_iter(gossip.iter().filter(|it| !is_known(it)));
         let listed = self.lenders.iter().filter(|it| it.is_listed).map(|it| &it.member);
         let old = listed.filter(|old| new.iter().all(|new| new.address != old.address));
         (!new.is_empty()).then(|| old.chain(new.iter().copied()).cloned().collect())
@@ -601,8 +601,8 @@ impl Peers {
         let lender = &mut self.lenders[peer.index()];
         if !answer.outcome.may_come_late() {
             // The news may be that a copy has gone.
-            let roll_call = lender.awaited.pop_front().filter(|_| !answer.room.has_news);
-            lender.answered_roll_call = roll_call.unwrap_or(lender.answered_roll_call);
+            let liveness_probe = lender.awaited.pop_front().filter(|_| !answer.room.has_news);
+            lender.answered_liveness_probe = liveness_probe.unwrap_or(lender.answered_liveness_probe);
             self.slowest_answer = self.slowest_answer.max(self.now - lender.quiet_since);
         }
         lender.frees.pop_front_if(|oldest| match answer.outcome {

@@ -16,7 +16,7 @@ use crate::protocol::view::{Peer, Slab};
 /// Room that was vacated for a copy is not promised again for this long.
 const VACATED_FOR: Duration = Duration::from_millis(300);
 /// A lender is told of so many others, which fit in one command.
-const MOST_SHARERS: usize = 512;
+const MAX_SHARERS: usize = 512;
 
 /// The size of the copies that are to come to each lender, and for which promises are in the way.
 pub(super) type Wanted = BTreeMap<Peer, u64>;
@@ -115,7 +115,7 @@ impl Coordinator {
             }
         }
         for (peer, shares) in shares {
-            self.peers.send(peer, Command::Shares(shares.into_iter().take(MOST_SHARERS).collect()));
+            self.peers.send(peer, Command::Shares(shares.into_iter().take(MAX_SHARERS).collect()));
         }
     }
 }

@@ -25,7 +25,7 @@ use crate::protocol::view::{Peer, Slab};
 
 /// A lender whose books show room may be short of something else. After so many refusals it is not asked again.
 /// A few prove nothing, since jobs that race for the last room read the same books.
-const MOST_SURPRISES: u32 = 32;
+const MAX_SURPRISES: u32 = 32;
 /// Room is made for at least this long, however short the unreachable timeout.
 const LEAST_EFFORT: Duration = Duration::from_secs(60);
 
@@ -119,7 +119,7 @@ impl Reservation {
     }
 
     pub fn is_barred(&self, peer: Peer) -> bool {
-        self.surprises.get(&peer) >= Some(&MOST_SURPRISES)
+        self.surprises.get(&peer) >= Some(&MAX_SURPRISES)
     }
 
     /// Whether enough time has gone into making room for it.

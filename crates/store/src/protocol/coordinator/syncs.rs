@@ -1,8 +1,8 @@
 //! Syncs: finding out that every slab has two complete copies, on evidence that is no older than the question.
 //!
-//! What the job believes of a lender may be a heartbeat old. So once no slab is known to lack a copy, a *roll call* asks every
+//! What the job believes of a lender may be a heartbeat old. So once no slab is known to lack a copy, a *liveness probe* asks every
 //! lender that holds any. An answer on the job's session proves that the lender still has them all. If a slab loses a copy
-//! meanwhile, the roll call is held again after its repair.
+//! meanwhile, the liveness probe is held again after its repair.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::protocol::outcome::Unreachable;
 struct Pending {
     ticket: u64,
     began: Duration,
-    roll_call: Option<u64>,
+    liveness_probe: Option<u64>,
 }
 
 #[derive(Default)]
@@ -27,14 +27,14 @@ impl Syncs {
     }
 
     pub fn begin(&mut self, ticket: u64, now: Duration) {
-        self.pending.push(Pending { ticket, began: now, roll_call: None });
+        self.pending.push(Pending { ticket, began: now, liveness_probe: None });
     }
 
     /// No slab is known to have fewer than two copies in reach.
     pub fn call_the_roll(&mut self, peers: &mut Peers) {
         self.pending.retain_mut(|sync| {
-            let roll_call = *sync.roll_call.get_or_insert_with(|| peers.next_roll_call());
-            let is_done = peers.have_holders_answered(roll_call);
+            let liveness_probe = *sync.liveness_probe.get_or_insert_with(|| peers.next_liveness_probe());
+            let is_done = peers.have_holders_answered(liveness_probe);
             self.ended.extend(is_done.then_some((sync.ticket, Ok(()))));
             !is_done
         });
@@ -47,7 +47,7 @@ impl Syncs {
     /// Some slab lacks a copy. `stuck` tells of one for which nothing could be done for the whole timeout.
     pub fn await_repair(&mut self, now: Duration, timeout: Duration, stuck: impl Fn() -> Option<Unreachable>) {
         self.pending.retain_mut(|sync| {
-            sync.roll_call = None;
+            sync.liveness_probe = None;
             let Some(error) = (now - sync.began >= timeout).then(&stuck).flatten() else { return true };
             self.ended.push((sync.ticket, Err(error)));
             false

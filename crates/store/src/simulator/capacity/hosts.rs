@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_lender::caretaker::{Errand, Held, Task};
+use farside_lender::caretaker::{Held, RepairRequest, Task};
 use farside_wire::SLAB_UNIT_BYTES;
 
 use super::Cluster;
@@ -98,7 +98,7 @@ fn a_sync_fails_if_the_lenders_have_dropped_their_copies_and_then_forgotten_the_
         ledger.silent_jobs(Duration::ZERO, Duration::ZERO);
         for Held { slab, epoch, .. } in ledger.stock(job).copies {
             for task in [Task::Mark(slab, epoch, true), Task::Doom(slab, epoch, true), Task::Drop(slab, epoch)] {
-                ledger.run_errand(Errand { job, task }, |_| None);
+                ledger.run_repair_request(RepairRequest { job, task }, |_| None);
             }
         }
         assert_eq!(ledger.reclaim(job), 0);

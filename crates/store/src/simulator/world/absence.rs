@@ -497,7 +497,7 @@ impl World {
         if let Some(members) = self.control.coordinator.poll_members() {
             self.control.coordinator.handle_members(members);
         }
-        self.run_deputy();
+        self.run_fallback();
         let rounds = &mut self.absence.as_mut().unwrap().rounds;
         rounds.extend(self.lenders[rounds.len()..].iter().map(|lender| Rounds::new(lender.member.id)));
         for (index, rounds) in rounds.iter_mut().enumerate() {
@@ -517,13 +517,13 @@ impl World {
         }
     }
 
-    /// Lenders that crash at will can leave a job without an agent nobody to call. Its deputy then reads the directory for it.
+    /// Lenders that crash at will can leave a job without an agent nobody to call. Its fallback then reads the directory for it.
     /// It does so here only as a last resort, so that it covers for no failure to find a successor.
-    fn run_deputy(&mut self) {
+    fn run_fallback(&mut self) {
         let is_alone = || !self.view.read().contacts.iter().any(|contact| contact.is_up);
         let is_last_resort = self.is_reckless && self.network.now >= RECOVERY_LIMIT / 2 && is_alone();
         if is_last_resort && self.control.coordinator.poll_lack_of_lenders() == Some(true) {
-            self.network.count("deputy read the directory");
+            self.network.count("fallback read the directory");
             self.control.coordinator.handle_members(self.members());
         }
     }

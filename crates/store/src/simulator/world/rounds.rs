@@ -5,7 +5,7 @@ use farside_wire::{Epoch, SlabId};
 use super::{Frame, Submitted, World};
 use crate::protocol::Completion;
 use crate::simulator::Tally;
-use crate::simulator::model::MOST_PARTS;
+use crate::simulator::model::MAX_PARTS;
 
 impl World {
     /// The usual story, but for its reads.
@@ -17,7 +17,7 @@ impl World {
     /// Each read has a token of its own, under which it is checked. The round has the first one's.
     pub(super) fn submit_round(&mut self, channel: usize, first_model: usize) {
         let (live, rng, first_token) = (self.live_models(), &mut self.network.rng, self.last_token + 1);
-        let others = (1..rng.usize(1..=MOST_PARTS)).map(|_| live[rng.usize(..live.len())]).collect::<Vec<_>>();
+        let others = (1..rng.usize(1..=MAX_PARTS)).map(|_| live[rng.usize(..live.len())]).collect::<Vec<_>>();
         let mut gathers = Vec::new();
         for model in others.into_iter().chain([first_model]) {
             self.last_token += 1;

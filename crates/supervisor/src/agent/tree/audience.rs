@@ -13,14 +13,14 @@ use farside_wire::{Member, Outlook, Whole, can_repair_any_loss};
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::agent::freeing::Freer;
-use crate::os::notebook::{Key, Notebook, Pages};
+use crate::os::checkpoint::{Checkpoint, Key, Pages};
 
 #[derive(Clone)]
 pub struct Audience(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    notebook: Notebook,
+    checkpoint: Checkpoint,
     /// The order that is being obeyed, and when to kill, by the monotonic clock.
     cancellation: Option<(Cancellation, Duration)>,
     /// That of the first process, while it lives.
@@ -30,9 +30,9 @@ struct State {
     unlisted: Vec<Member>,
     /// That of the foremost program, which hears of lenders even while etcd is out of reach.
     outlook: Outlook,
-    /// The programs that use the lenders, by seat.
+    /// The programs that use the lenders, by process slot.
     listeners: BTreeMap<usize, mpsc::Sender<Event>>,
-    /// All that have a seat, by process id.
+    /// All that have a process slot, by process id.
     processes: BTreeMap<u32, Arc<OwnedFd>>,
 }
 
@@ -48,15 +48,15 @@ impl State {
     }
 
     fn note_members(&self) {
-        self.notebook.write(Key::Members, &(&self.members, &self.unlisted, &self.outlook), &[]);
+        self.checkpoint.write(Key::Members, &(&self.members, &self.unlisted, &self.outlook), &[]);
     }
 }
 
 impl Audience {
-    pub fn new(pages: &Pages, notebook: Notebook) -> Self {
+    pub fn new(pages: &Pages, checkpoint: Checkpoint) -> Self {
         let (members, unlisted, outlook) = pages.read(Key::Members).unwrap_or_default();
         Self(Arc::new(Mutex::new(State {
-            notebook,
+            checkpoint,
             members,
             unlisted,
             outlook,
@@ -78,9 +78,9 @@ impl Audience {
     }
 
     /// Only the foremost program is believed, since a child may have given up its rights.
-    pub fn set_outlook(&self, seat: usize, outlook: Outlook) {
+    pub fn set_outlook(&self, slot: usize, outlook: Outlook) {
         let mut state = self.state();
-        if state.listeners.keys().all(|&other| other >= seat) && !outlook.lenders.is_empty() {
+        if state.listeners.keys().all(|&other| other >= slot) && !outlook.lenders.is_empty() {
             state.outlook = outlook;
             state.note_members();
         }
@@ -109,7 +109,7 @@ impl Audience {
     }
 
     /// A stopped program reads nothing, so each has a thread to write to it. It hears of the members and of its due, unless they are as `known`.
-    pub(super) fn add_listener(&self, seat: usize, link: Arc<Link>, known: &(Vec<Member>, Whole), freer: &Freer) {
+    pub(super) fn add_listener(&self, slot: usize, link: Arc<Link>, known: &(Vec<Member>, Whole), freer: &Freer) {
         let ((listener, events), mut state) = (mpsc::channel(), self.state());
         std::thread::spawn(move || events.iter().try_for_each(|event| link.send(&event)));
         let members = state.likely_members(freer);
@@ -117,7 +117,7 @@ impl Audience {
             let _ = listener.send(Event::Members(members));
             let _ = listener.send(Event::Whole(state.outlook.whole.clone()));
         }
-        state.listeners.insert(seat, listener);
+        state.listeners.insert(slot, listener);
     }
 
     pub fn add_process(&self, pid: u32, process: Arc<OwnedFd>) {
@@ -125,9 +125,9 @@ impl Audience {
     }
 
     /// Forgets a program, and its process too if that is named.
-    pub(super) fn remove(&self, seat: usize, pid: Option<u32>) {
+    pub(super) fn remove(&self, slot: usize, pid: Option<u32>) {
         let mut state = self.state();
-        state.listeners.remove(&seat);
+        state.listeners.remove(&slot);
         pid.map(|pid| state.processes.remove(&pid));
     }
 
@@ -137,7 +137,7 @@ impl Audience {
 
     pub fn note_cancellation(&self, order: Cancellation, kill_at: Duration) {
         let state = &mut *self.state();
-        state.notebook.write(Key::Cancellation, state.cancellation.insert((order, kill_at)), &[]);
+        state.checkpoint.write(Key::Cancellation, state.cancellation.insert((order, kill_at)), &[]);
     }
 
     pub fn cancellation(&self) -> Option<(Cancellation, Duration)> {

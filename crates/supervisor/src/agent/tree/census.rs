@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use farside_launch::memory::process_sizes;
-use farside_launch::{Commons, Seat};
+use farside_launch::{ProcessSlot, SharedJobState};
 
 use super::audience::Audience;
 use super::locals::Locals;
@@ -17,18 +17,18 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A look is followed by a pause of this many times as long.
 const PAUSE_FACTOR: u32 = 20;
 
-/// One process with a seat. A *part* divides each page among those that map it.
+/// One process with a process slot. A *part* divides each page among those that map it.
 #[derive(Clone, Copy)]
 struct Sizes {
     /// Of files and shared memory.
     mapped_bytes: u64,
     mapped_part_bytes: u64,
     anonymous_part_bytes: u64,
-    /// What its seat leaves out of that.
+    /// What its process slot leaves out of that.
     inherited_part_bytes: u64,
 }
 
-/// What the seats' figures get wrong.
+/// What the process slots' figures get wrong.
 pub(super) struct Sharing {
     /// Of files that several have mapped, all counts but the first.
     pub repeated_bytes: u64,
@@ -37,17 +37,17 @@ pub(super) struct Sharing {
 }
 
 pub(super) struct Census {
-    commons: &'static Commons,
+    job_state: &'static SharedJobState,
     /// At the last look, by process id.
     sizes: Mutex<BTreeMap<u32, Sizes>>,
 }
 
 impl Sizes {
-    fn of(seat: &Seat) -> Option<(u32, Self)> {
-        let pid = Some(seat.pid.load(SeqCst)).filter(|&pid| pid != 0)?;
+    fn of(slot: &ProcessSlot) -> Option<(u32, Self)> {
+        let pid = Some(slot.pid.load(SeqCst)).filter(|&pid| pid != 0)?;
         let [resident, anonymous, part, anonymous_part_bytes] =
             process_sizes(pid, "smaps_rollup", ["Rss:", "Anonymous:", "Pss:", "Pss_Anon:"])?;
-        let counted_bytes = anonymous.saturating_sub(seat.inherited_bytes.load(SeqCst));
+        let counted_bytes = anonymous.saturating_sub(slot.inherited_bytes.load(SeqCst));
         let sizes = Self {
             mapped_bytes: resident.saturating_sub(anonymous),
             mapped_part_bytes: part.saturating_sub(anonymous_part_bytes),
@@ -59,8 +59,8 @@ impl Sizes {
 }
 
 impl Census {
-    pub fn new(commons: &'static Commons) -> Arc<Self> {
-        Arc::new(Self { commons, sizes: Mutex::default() })
+    pub fn new(job_state: &'static SharedJobState) -> Arc<Self> {
+        Arc::new(Self { job_state, sizes: Mutex::default() })
     }
 
     fn sizes(&self) -> MutexGuard<'_, BTreeMap<u32, Sizes>> {
@@ -73,10 +73,10 @@ impl Census {
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
-                let (start, seats) = (Instant::now(), &self.commons.seats);
+                let (start, slots) = (Instant::now(), &self.job_state.slots);
                 // A lone process shares nothing, and speaks for itself.
-                let is_alone = seats[1..].iter().all(|seat| seat.pid.load(SeqCst) == 0) && locals.bytes() == 0;
-                let sizes: BTreeMap<_, _> = seats.iter().filter(|_| !is_alone).filter_map(Sizes::of).collect();
+                let is_alone = slots[1..].iter().all(|slot| slot.pid.load(SeqCst) == 0) && locals.bytes() == 0;
+                let sizes: BTreeMap<_, _> = slots.iter().filter(|_| !is_alone).filter_map(Sizes::of).collect();
                 let parts = sizes.values().map(|it| it.mapped_part_bytes + it.anonymous_part_bytes);
                 let bytes = parts.sum::<u64>() + locals.bytes();
                 if bytes.min(before_bytes) > budget_bytes && !std::mem::replace(&mut has_said, true) {
@@ -93,15 +93,15 @@ impl Census {
         });
     }
 
-    /// Among those that have a seat now.
+    /// Among those that have a process slot now.
     pub fn sharing(&self) -> Sharing {
-        let (sizes, seats) = (self.sizes(), &self.commons.seats);
-        let seated = || seats.iter().filter_map(|seat| sizes.get(&seat.pid.load(SeqCst)));
+        let (sizes, slots) = (self.sizes(), &self.job_state.slots);
+        let seated = || slots.iter().filter_map(|slot| sizes.get(&slot.pid.load(SeqCst)));
         let sum = |size: fn(&Sizes) -> u64| seated().map(size).sum::<u64>();
         // Processes outside the job may have taken parts too.
         let once_bytes = seated().map(|it| it.mapped_bytes).fold(sum(|it| it.mapped_part_bytes), u64::max);
         // The parent has a part only until it evicts those pages, which frees nothing.
-        let inherited = seats.iter().map(|seat| seat.inherited_bytes.load(SeqCst));
+        let inherited = slots.iter().map(|slot| slot.inherited_bytes.load(SeqCst));
         Sharing {
             repeated_bytes: sum(|it| it.mapped_bytes).saturating_sub(once_bytes),
             inherited_bytes: inherited.fold(sum(|it| it.inherited_part_bytes), u64::max),

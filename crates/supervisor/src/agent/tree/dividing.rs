@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_governor::processes::{Claim, divide};
-use farside_launch::Seat;
+use farside_launch::ProcessSlot;
 use farside_launch::memory::process_bytes;
 
 use super::{Program, Tree};
@@ -37,22 +37,22 @@ impl RoomWait {
 
     /// Whether a process that is over its share may yet make room.
     fn has_hope_for(&mut self, program: &Program) -> bool {
-        let measures = program.seat.idle_measures.load(SeqCst);
+        let measures = program.slot.idle_measures.load(SeqCst);
         let first = *self.first_measures.entry(program.pid).or_insert(measures);
-        let could_fit = program.seat.fixed_bytes.load(SeqCst) < program.seat.share_bytes.load(SeqCst);
+        let could_fit = program.slot.fixed_bytes.load(SeqCst) < program.slot.share_bytes.load(SeqCst);
         could_fit && measures.saturating_sub(first) < MAX_IDLE_MEASURES && self.began.elapsed() < ROOM_TIMEOUT
     }
 }
 
 impl Program {
     fn is_over_its_share(&self) -> bool {
-        let share_bytes = self.seat.share_bytes.load(SeqCst);
+        let share_bytes = self.slot.share_bytes.load(SeqCst);
         // Its own measure is old if its threads have been kept from the cores.
         let resident_bytes = || {
             let bytes = process_bytes(self.pid, "status", "VmRSS:").unwrap_or(0);
-            bytes.saturating_sub(self.seat.inherited_bytes.load(SeqCst))
+            bytes.saturating_sub(self.slot.inherited_bytes.load(SeqCst))
         };
-        share_bytes > 0 && self.seat.local_bytes.load(SeqCst).max(resident_bytes()) > share_bytes
+        share_bytes > 0 && self.slot.local_bytes.load(SeqCst).max(resident_bytes()) > share_bytes
     }
 }
 
@@ -60,7 +60,7 @@ impl Tree {
     /// Whether a child waits for room: to start, or for its first share.
     pub(super) fn is_room_awaited(&self) -> bool {
         !self.joiners.is_empty()
-            || self.programs.values().any(|it| it.first_members.is_none() && it.seat.share_bytes.load(SeqCst) == 0)
+            || self.programs.values().any(|it| it.first_members.is_none() && it.slot.share_bytes.load(SeqCst) == 0)
     }
 
     /// Sets the shares, and says whether the children that wait to start may do so.
@@ -96,26 +96,33 @@ impl Tree {
             (others_bytes.min(self.locals.further_bytes()), Vec::new(), Vec::new());
         // What the small children are not charged, as the others have it too.
         let mut common_bytes = 0;
-        for Program { seat, activity, first_members, .. } in self.programs.values_mut() {
-            let Seat { share_bytes, fixed_bytes, cached_bytes, heap_bytes, activity: count, local_bytes: size, .. } =
-                seat;
+        for Program { slot, activity, first_members, .. } in self.programs.values_mut() {
+            let ProcessSlot {
+                share_bytes,
+                fixed_bytes,
+                cached_bytes,
+                heap_bytes,
+                activity: count,
+                local_bytes: size,
+                ..
+            } = slot;
             let [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size] =
                 [share_bytes, fixed_bytes, cached_bytes, heap_bytes, count, size].map(|figure| figure.load(SeqCst));
             local_bytes += size;
-            if activity.0 != count || share_bytes == 0 && seat.is_far.load(SeqCst) {
+            if activity.0 != count || share_bytes == 0 && slot.is_far.load(SeqCst) {
                 *activity = (count, Instant::now());
             }
             let is_busy = activity.1.elapsed() < BUSY_TIME;
             if first_members.is_some() {
-                let own_bytes = size.saturating_sub(seat.file_bytes.load(SeqCst).min(COMMON_CODE_BYTES));
+                let own_bytes = size.saturating_sub(slot.file_bytes.load(SeqCst).min(COMMON_CODE_BYTES));
                 others_bytes += own_bytes;
                 common_bytes += size - own_bytes;
                 // Most children stay tiny, so they have one such allowance between them.
                 spare_bytes = spare_bytes.max(if is_busy { START_BYTES.saturating_sub(size) } else { 0 });
             } else {
-                let is_starved = seat.is_starved.load(SeqCst);
+                let is_starved = slot.is_starved.load(SeqCst);
                 claims.push(Claim { share_bytes, fixed_bytes, cached_bytes, heap_bytes, is_busy, is_starved });
-                far.push(*seat);
+                far.push(*slot);
             }
         }
         let sharing = self.census.sharing();
@@ -124,13 +131,13 @@ impl Tree {
         let shares = divide(self.settings.local_memory_bytes, others_bytes + spare_bytes, repeated_bytes, &claims);
         far.iter()
             .zip(shares)
-            .filter(|(seat, _)| may_grow || seat.share_bytes.load(SeqCst) > 0)
-            .for_each(|(seat, bytes)| seat.share_bytes.store(bytes, SeqCst));
+            .filter(|(slot, _)| may_grow || slot.share_bytes.load(SeqCst) > 0)
+            .for_each(|(slot, bytes)| slot.share_bytes.store(bytes, SeqCst));
         if self.programs.len() > 1 || others_bytes > 0 {
             let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
             let local_bytes =
                 local_bytes.saturating_sub(sharing.repeated_bytes.saturating_sub(sharing.inherited_bytes));
-            self.watch.note_sums(local_bytes, heap_bytes, self.commons.peak_reserved_bytes.load(SeqCst));
+            self.watch.note_sums(local_bytes, heap_bytes, self.job_state.peak_reserved_bytes.load(SeqCst));
         }
     }
 }

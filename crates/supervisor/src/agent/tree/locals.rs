@@ -1,4 +1,4 @@
-//! The job's processes that have no seat: static programs and the like. They are measured from outside, and count against its budget.
+//! The job's processes that have no process slot: static programs and the like. They are measured from outside, and count against its budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
@@ -6,16 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use farside_launch::Commons;
+use farside_launch::SharedJobState;
 use farside_launch::memory::{process_bytes, process_sizes};
 use rustix::process::{Pid, Signal, kill_process_group, test_kill_process};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
 use crate::agent::watch::stopping::is_stopped;
+use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::os::family::{self, family_of};
 use crate::os::mark::Mark;
-use crate::os::notebook::{Key, Notebook, Pages};
 use crate::os::processes::{handle_of, has_ended};
 use farside_cluster::values::show_size;
 
@@ -43,17 +43,17 @@ pub struct Locals {
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>, Outsider)>>,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
-    notebook: Notebook,
+    checkpoint: Checkpoint,
 }
 
 impl Locals {
-    pub fn new(audience: Audience, mark: Mark, pages: &mut Pages, notebook: Notebook) -> Arc<Self> {
+    pub fn new(audience: Audience, mark: Mark, pages: &mut Pages, checkpoint: Checkpoint) -> Arc<Self> {
         let seceded = pages.keys().into_iter().filter_map(|key| match key {
             Key::Seceded(pid) => pages.take(key).and_then(|(why, mut files)| Some((pid, Arc::new(files.next()?), why))),
             _ => None,
         });
         let (bytes, further_bytes) = Default::default();
-        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes, further_bytes, notebook })
+        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes, further_bytes, checkpoint })
     }
 
     /// Call it before the program starts.
@@ -65,7 +65,7 @@ impl Locals {
 
     /// Leaves a process and its descendants out of the job.
     pub(super) fn leave_out(&self, pid: u32, process: Arc<OwnedFd>, why: Outsider) {
-        self.notebook.write(Key::Seceded(pid), &why, &[process.as_fd()]);
+        self.checkpoint.write(Key::Seceded(pid), &why, &[process.as_fd()]);
         self.seceded().push((pid, process, why));
     }
 
@@ -149,7 +149,7 @@ impl Locals {
         find().or_else(find)
     }
 
-    /// With those that have seats, and those of inner jobs.
+    /// With those that have process slots, and those of inner jobs.
     fn all(&self) -> Vec<u32> {
         [self.audience.pids(), self.find_with_orphans()].concat()
     }
@@ -166,10 +166,10 @@ impl Locals {
         self.find(family::all().filter(|&pid| Mark::all_on(pid).any(|it| marks.contains(&it))), true)
     }
 
-    /// Those of `known` that belong here, and all that descend from them or from a process with a seat.
+    /// Those of `known` that belong here, and all that descend from them or from a process with a process slot.
     fn find(&self, known: impl IntoIterator<Item = u32>, with_inner_jobs: bool) -> Vec<u32> {
         for (pid, ..) in self.seceded().extract_if(.., |(_, process, _)| has_ended(process, Some(Duration::ZERO))) {
-            self.notebook.erase(Key::Seceded(pid));
+            self.checkpoint.erase(Key::Seceded(pid));
         }
         // The first process of a container adopts its own agent.
         let belongs = |pid| {
@@ -183,13 +183,13 @@ impl Locals {
     }
 
     /// Starts the thread that measures them.
-    pub fn watch(self: Arc<Self>, commons: &'static Commons, budget_bytes: u64) {
+    pub fn watch(self: Arc<Self>, job_state: &'static SharedJobState, budget_bytes: u64) {
         let (mut before, mut named, mut pause) = (BTreeMap::<_, [_; 2]>::new(), BTreeSet::new(), SHORTEST_PAUSE);
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
                 let (start, pids) =
-                    (Instant::now(), if commons.has_spawned() { self.find([], false) } else { Vec::new() });
+                    (Instant::now(), if job_state.has_spawned() { self.find([], false) } else { Vec::new() });
                 let size = |pid| {
                     let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
@@ -235,8 +235,8 @@ mod tests {
         children[0].kill().unwrap();
         has_ended(&handle_of(stopped[0]).unwrap(), None);
         let (mut pages, mark) = (Pages::default(), Mark::of(farside_cluster::directory::new_job_id().unwrap()));
-        let audience = Audience::new(&pages, Notebook::default());
-        Locals::new(audience, mark, &mut pages, Notebook::default()).stop_all_but(Vec::new, &mut stopped);
+        let audience = Audience::new(&pages, Checkpoint::default());
+        Locals::new(audience, mark, &mut pages, Checkpoint::default()).stop_all_but(Vec::new, &mut stopped);
         children[1].kill().unwrap();
         assert_eq!(stopped, [children[1].id()]);
         children.iter_mut().for_each(|child| _ = child.wait());

@@ -1,6 +1,6 @@
-//! A job's processes, as its agent keeps them: it gives each program a seat and a heap, moves the budget among them, and frees what they leave.
+//! A job's processes, as its agent keeps them: it gives each program a process slot and a heap, moves the budget among them, and frees what they leave.
 //!
-//! The job ends with the last of its processes, whether or not that has a seat.
+//! The job ends with the last of its processes, whether or not that has a process slot.
 
 mod audience;
 mod census;
@@ -19,14 +19,14 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use farside_launch::{Commons, Door, Link, Seat, Settings, Wish};
+use farside_launch::{Door, Link, ProcessSlot, Settings, SharedJobState, Wish};
 use farside_wire::{JobId, Member, Whole};
 use rustix::event::{PollFd, PollFlags};
 
 use super::freeing::Freer;
 use super::guardian::Guardian;
 use super::watch::Watch;
-use crate::os::notebook::{Key, Notebook, Pages};
+use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::os::processes::{await_any, handle_of, has_ended, resume_on_news};
 pub use audience::Audience;
 use census::Census;
@@ -40,18 +40,18 @@ const DIVIDING_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
 /// How often it is divided while a child waits for room.
 const WAITING_PERIOD: Duration = Duration::from_millis(2);
-const FIRST_SEAT: usize = 0;
+const FIRST_SLOT: usize = 0;
 
 /// What one process is running.
 struct Program {
     pid: u32,
     process: Arc<OwnedFd>,
     link: Arc<Link>,
-    seat: &'static Seat,
+    slot: &'static ProcessSlot,
     heap: JobId,
     /// The lenders that it was told of; `None` once it uses them.
     first_members: Option<(Vec<Member>, Whole)>,
-    /// The seat's count, and when that last changed.
+    /// The process slot's count, and when that last changed.
     activity: (u64, Instant),
 }
 
@@ -59,8 +59,8 @@ impl Program {
     fn has_ended(&self) -> bool {
         let has_hung_up = || await_any(&mut [PollFd::new(&self.link, PollFlags::RDHUP)], Some(Duration::ZERO));
         // One that has a heap might merely have closed its descriptors.
-        let may_have_left = self.seat.is_leaving.load(SeqCst)
-            || self.seat.local_bytes.load(SeqCst) == 0 && !self.seat.is_far.load(SeqCst);
+        let may_have_left = self.slot.is_leaving.load(SeqCst)
+            || self.slot.local_bytes.load(SeqCst) == 0 && !self.slot.is_far.load(SeqCst);
         has_ended(&self.process, Some(Duration::ZERO)) || may_have_left && has_hung_up()
     }
 }
@@ -72,7 +72,7 @@ struct Joiner {
     link: Link,
 }
 
-/// Stands in for a link that has closed with its agent. It never hangs up, so the program keeps its seat until it ends or calls again.
+/// Stands in for a link that has closed with its agent. It never hangs up, so the program keeps its process slot until it ends or calls again.
 fn silent_socket() -> Option<OwnedFd> {
     let (ours, theirs) = UnixStream::pair().ok()?;
     std::mem::forget(theirs);
@@ -83,18 +83,18 @@ pub struct Tree {
     settings: Settings,
     /// The process that `farside run` becomes.
     first: (u32, Arc<OwnedFd>),
-    commons: &'static Commons,
-    commons_file: OwnedFd,
+    job_state: &'static SharedJobState,
+    job_state_file: OwnedFd,
     /// `None` if no child can join.
     door: Option<Door>,
     callers: Vec<UnixStream>,
     joiners: Vec<Joiner>,
-    /// By seat.
+    /// By process slot.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
     /// `None` if all were within their shares at the last look.
     room_wait: Option<RoomWait>,
-    notebook: Notebook,
+    checkpoint: Checkpoint,
     audience: Audience,
     locals: Arc<Locals>,
     census: Arc<Census>,
@@ -110,32 +110,32 @@ impl Tree {
     pub fn new(
         settings: Settings,
         first: (u32, Arc<OwnedFd>),
-        commons_file: OwnedFd,
+        job_state_file: OwnedFd,
         door: Option<Door>,
-        (audience, locals, watch, freer, notebook): (Audience, Arc<Locals>, Watch, Freer, Notebook),
+        (audience, locals, watch, freer, checkpoint): (Audience, Arc<Locals>, Watch, Freer, Checkpoint),
     ) -> Result<Self> {
-        let commons = Commons::map(&commons_file)?;
+        let job_state = SharedJobState::map(&job_state_file)?;
         door.iter().for_each(|door| resume_on_news(&door.listener));
-        Arc::clone(&locals).watch(commons, settings.local_memory_bytes);
-        let census = Census::new(commons);
+        Arc::clone(&locals).watch(job_state, settings.local_memory_bytes);
+        let census = Census::new(job_state);
         if settings.has_far_children {
             Arc::clone(&census).watch(Arc::clone(&locals), audience.clone(), settings.local_memory_bytes);
         }
-        quota::watch(&settings, audience.clone(), &commons.ending);
-        let ender = Ender::start(&commons.ending, first.clone(), Arc::clone(&locals));
+        quota::watch(&settings, audience.clone(), &job_state.ending);
+        let ender = Ender::start(&job_state.ending, first.clone(), Arc::clone(&locals));
         let (callers, programs, heaps) = Default::default();
         Ok(Self {
             settings,
             first,
-            commons,
-            commons_file,
+            job_state,
+            job_state_file,
             door,
             callers,
             joiners: Vec::new(),
             programs,
             heaps,
             room_wait: None,
-            notebook,
+            checkpoint,
             audience,
             locals,
             census,
@@ -143,12 +143,12 @@ impl Tree {
             watch,
             ender,
             freer,
-            guardian: Guardian::new(commons),
+            guardian: Guardian::new(job_state),
         })
     }
 
-    pub fn commons(&self) -> &'static Commons {
-        self.commons
+    pub fn job_state(&self) -> &'static SharedJobState {
+        self.job_state
     }
 
     /// Goes on where an earlier agent has left off, if there was one.
@@ -160,20 +160,20 @@ impl Tree {
                 self.free_heaps();
             } else if let Key::Proxy(heap) = key {
                 self.freer.free_heap(heap, &self.audience.members());
-                self.notebook.erase(key);
-            } else if let Key::Seat(index) = key
+                self.checkpoint.erase(key);
+            } else if let Key::ProcessSlot(index) = key
                 && let Some(((pid, heap), mut files)) = pages.take(key)
                 && let Some(process) = files.next().or_else(|| handle_of(pid).ok()).map(Arc::new)
                 && let Some(link) = files.next().or_else(silent_socket)
             {
                 self.audience.add_process(pid, Arc::clone(&process));
-                let (seat, link) = (&self.commons.seats[index], Arc::new(link.into()));
+                let (slot, link) = (&self.job_state.slots[index], Arc::new(link.into()));
                 let (first_members, activity) = (Some(Default::default()), (0, Instant::now()));
-                self.programs.insert(index, Program { pid, process, link, seat, heap, first_members, activity });
+                self.programs.insert(index, Program { pid, process, link, slot, heap, first_members, activity });
             }
         }
-        if !self.programs.contains_key(&FIRST_SEAT) && has_ended(&self.first.1, Some(Duration::ZERO)) {
-            self.audience.remove(FIRST_SEAT, Some(self.first.0));
+        if !self.programs.contains_key(&FIRST_SLOT) && has_ended(&self.first.1, Some(Duration::ZERO)) {
+            self.audience.remove(FIRST_SLOT, Some(self.first.0));
         }
         self.follow_far_programs();
     }
@@ -190,12 +190,12 @@ impl Tree {
                 Some(Ok(Some((link, standard_error)))) => {
                     self.audience.set_standard_error(standard_error);
                     // The new program may need the old one's room at once.
-                    self.retire(FIRST_SEAT);
+                    self.retire(FIRST_SLOT);
                     self.freer.wait();
                     while self.guardian.is_busy() {
                         std::thread::sleep(DIVIDING_PERIOD);
                     }
-                    self.welcome(FIRST_SEAT, pid, Arc::clone(&process), link);
+                    self.welcome(FIRST_SLOT, pid, Arc::clone(&process), link);
                 }
                 Some(Err(_)) => is_open = false,
                 _ => self.turn(call.into_iter().chain([PollFd::new(&*process, PollFlags::IN)]).collect()),
@@ -210,17 +210,18 @@ impl Tree {
     /// Then serves those that it has left, until the last has ended.
     /// Returns the status with which Farside has ended the job, or else that of the first process's exit.
     pub fn serve_the_rest(&mut self) -> Option<u8> {
-        // One process without a seat is enough to hold the job, so the machine's are searched only when that has ended.
+        // One process without a process slot is enough to hold the job, so the machine's are searched only when that has ended.
         let mut leftover = None;
         loop {
             let has_others = self.programs.values().any(|program| !program.has_ended());
             leftover.take_if(|process| has_ended(process, Some(Duration::ZERO)));
-            if !has_others && leftover.is_none() && self.commons.has_spawned() {
+            if !has_others && leftover.is_none() && self.job_state.has_spawned() {
                 leftover = self.locals.any_left();
             }
-            let expects_more = self.settings.has_far_children && self.commons.has_young() && !self.commons.is_closed();
+            let expects_more =
+                self.settings.has_far_children && self.job_state.has_young() && !self.job_state.is_closed();
             let is_held = has_others || leftover.is_some() || expects_more;
-            if !is_held && self.commons.close(|_| false) {
+            if !is_held && self.job_state.close(|_| false) {
                 break;
             }
             self.turn(Vec::new());
@@ -228,8 +229,8 @@ impl Tree {
         // Those that call from now on are local.
         (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
         self.joiners.clear();
-        self.programs.keys().for_each(|&seat| self.watch.end(seat));
-        self.ender.finish().and_then(|status| status.try_into().ok()).or(self.commons.exit_status())
+        self.programs.keys().for_each(|&slot| self.watch.end(slot));
+        self.ender.finish().and_then(|status| status.try_into().ok()).or(self.job_state.exit_status())
     }
 
     /// Waits for one of the `events`, for news of a child or for the next division, and deals with the last two.
@@ -238,12 +239,12 @@ impl Tree {
         events.extend(self.door.iter().map(|door| PollFd::new(&door.listener, PollFlags::IN)));
         events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
         events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
-        let is_alone = self.programs.keys().eq(&[FIRST_SEAT]) && self.locals.bytes() == 0;
+        let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && self.locals.bytes() == 0;
         let period = if is_alone { IDLE_PERIOD } else { DIVIDING_PERIOD };
         await_any(&mut events, Some(if self.is_room_awaited() { WAITING_PERIOD } else { period }));
 
-        let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&seat, _)| seat).collect();
-        ended.into_iter().for_each(|seat| self.retire(seat));
+        let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&slot, _)| slot).collect();
+        ended.into_iter().for_each(|slot| self.retire(slot));
         self.proxy.iter_mut().for_each(|proxy| proxy.tidy(self.audience.members()));
         self.answer_callers();
         self.guardian.end_job_if_killed();
@@ -268,8 +269,8 @@ impl Tree {
                 self.sync_for(pid, link, wish);
                 continue;
             }
-            if let Some((&seat, _)) = self.programs.iter().find(|(_, program)| program.pid == pid) {
-                self.retire(seat);
+            if let Some((&slot, _)) = self.programs.iter().find(|(_, program)| program.pid == pid) {
+                self.retire(slot);
             }
             if let Ok(process) = handle_of(pid) {
                 self.joiners.push(Joiner { pid, process: Arc::new(process), link });
@@ -279,10 +280,10 @@ impl Tree {
 
     fn admit_joiners(&mut self) {
         for Joiner { pid, process, link } in std::mem::take(&mut self.joiners) {
-            let free = (FIRST_SEAT + 1..self.commons.seats.len()).find(|seat| !self.programs.contains_key(seat));
+            let free = (FIRST_SLOT + 1..self.job_state.slots.len()).find(|slot| !self.programs.contains_key(slot));
             // Half of the numbers are left for the first process, which cannot be local.
-            if let Some(seat) = free.filter(|_| self.heaps < JobId::HEAPS / 2) {
-                self.welcome(seat, pid, process, link);
+            if let Some(slot) = free.filter(|_| self.heaps < JobId::HEAPS / 2) {
+                self.welcome(slot, pid, process, link);
             }
         }
     }
@@ -290,14 +291,14 @@ impl Tree {
     fn sync_for(&mut self, pid: u32, link: Link, wish: Wish) {
         if self.proxy.is_none() {
             self.heaps += 1;
-            self.notebook.write(Key::Heaps, &self.heaps, &[]);
+            self.checkpoint.write(Key::Heaps, &self.heaps, &[]);
             let heap = self.settings.job.heap(self.heaps);
-            self.notebook.write(Key::Proxy(heap), &(), &[]);
+            self.checkpoint.write(Key::Proxy(heap), &(), &[]);
             // It may need the room of an earlier agent's.
             self.freer.wait();
-            self.proxy = Proxy::new(heap, &self.settings, self.commons, &self.audience).ok();
+            self.proxy = Proxy::new(heap, &self.settings, self.job_state, &self.audience).ok();
         }
-        if let Some(proxy) = self.proxy.as_mut().filter(|_| !self.commons.is_closed()) {
+        if let Some(proxy) = self.proxy.as_mut().filter(|_| !self.job_state.is_closed()) {
             proxy.serve(pid, link, wish);
         }
     }
@@ -306,63 +307,63 @@ impl Tree {
     fn welcome(&mut self, index: usize, pid: u32, process: Arc<OwnedFd>, link: Link) {
         // No number is used twice, as its key may have been kept.
         self.heaps += 1;
-        self.notebook.write(Key::Heaps, &self.heaps, &[]);
-        let Ok((guardian, guardians_id)) = self.guardian.introduce(self.heaps, &self.settings, &self.commons_file)
+        self.checkpoint.write(Key::Heaps, &self.heaps, &[]);
+        let Ok((guardian, guardians_id)) = self.guardian.introduce(self.heaps, &self.settings, &self.job_state_file)
         else {
             return;
         };
         let heap = self.settings.job.heap(self.heaps);
         // Any process may give up its rights later.
         let secret = self.settings.secret.for_heap(heap);
-        let (seat, members) = (&self.commons.seats[index], self.audience.likely_members(&self.freer));
-        self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd()]);
-        seat.pid.store(pid, SeqCst);
-        seat.heap.store(self.heaps, SeqCst);
-        seat.guardian.store(guardians_id, SeqCst);
-        seat.is_far.store(index == FIRST_SEAT, SeqCst);
+        let (slot, members) = (&self.job_state.slots[index], self.audience.likely_members(&self.freer));
+        self.checkpoint.write(Key::ProcessSlot(index), &(pid, heap), &[process.as_fd()]);
+        slot.pid.store(pid, SeqCst);
+        slot.heap.store(self.heaps, SeqCst);
+        slot.guardian.store(guardians_id, SeqCst);
+        slot.is_far.store(index == FIRST_SLOT, SeqCst);
         let settings =
-            Settings { job: heap, seat: index, secret, members, whole: self.audience.whole(), ..self.settings.clone() };
+            Settings { job: heap, slot: index, secret, members, whole: self.audience.whole(), ..self.settings.clone() };
         // If this fails, the process is about to end.
-        let _ = farside_launch::send_admission(&link, &settings, &self.commons_file, guardian);
+        let _ = farside_launch::send_admission(&link, &settings, &self.job_state_file, guardian);
         // Only now: a program whose answer is cut short must see its link close.
-        self.notebook.write(Key::Seat(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
+        self.checkpoint.write(Key::ProcessSlot(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
         self.audience.add_process(pid, Arc::clone(&process));
         let (link, first_members, activity) =
             (Arc::new(link), Some((settings.members, settings.whole)), (0, Instant::now()));
-        self.programs.insert(index, Program { pid, process, link, seat, heap, first_members, activity });
-        if index == FIRST_SEAT {
+        self.programs.insert(index, Program { pid, process, link, slot, heap, first_members, activity });
+        if index == FIRST_SLOT {
             self.follow_far_programs();
         }
     }
 
     /// Begins to watch those that have just come to use the lenders.
     fn follow_far_programs(&mut self) {
-        for (&seat, program) in &mut self.programs {
-            if let Some(members) = program.first_members.take_if(|_| program.seat.is_far.load(SeqCst)) {
-                self.audience.add_listener(seat, Arc::clone(&program.link), &members, &self.freer);
-                self.watch.begin(seat, &program.link, program.pid);
+        for (&slot, program) in &mut self.programs {
+            if let Some(members) = program.first_members.take_if(|_| program.slot.is_far.load(SeqCst)) {
+                self.audience.add_listener(slot, Arc::clone(&program.link), &members, &self.freer);
+                self.watch.begin(slot, &program.link, program.pid);
             }
         }
     }
 
     /// A program has ended, by an exit or an `exec`.
     fn retire(&mut self, index: usize) {
-        let Some(Program { pid, process, seat, heap, .. }) = self.programs.remove(&index) else { return };
-        if seat.is_seceding.load(SeqCst) {
+        let Some(Program { pid, process, slot, heap, .. }) = self.programs.remove(&index) else { return };
+        if slot.is_seceding.load(SeqCst) {
             self.locals.leave_out(pid, process, locals::Outsider::InnerJob);
         }
         // Between two of its programs, the first process is still the job's.
-        let stays = index == FIRST_SEAT && !has_ended(&self.first.1, Some(Duration::ZERO));
+        let stays = index == FIRST_SLOT && !has_ended(&self.first.1, Some(Duration::ZERO));
         self.audience.remove(index, Some(pid).filter(|_| !stays));
         self.watch.end(index);
-        let job_goes_on = index != FIRST_SEAT || stays || self.commons.has_spawned() && !self.commons.is_closed();
-        if seat.is_far.load(SeqCst) && job_goes_on {
-            self.notebook.write(Key::Unfreed(heap), &(), &[]);
+        let job_goes_on = index != FIRST_SLOT || stays || self.job_state.has_spawned() && !self.job_state.is_closed();
+        if slot.is_far.load(SeqCst) && job_goes_on {
+            self.checkpoint.write(Key::Unfreed(heap), &(), &[]);
             self.guardian.bequeath(heap);
             self.free_heaps();
         }
-        seat.clear(if stays { pid } else { 0 });
-        self.notebook.erase(Key::Seat(index));
+        slot.clear(if stays { pid } else { 0 });
+        self.checkpoint.erase(Key::ProcessSlot(index));
     }
 
     fn free_heaps(&mut self) {

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use farside_abi::LINE_BYTES;
 use farside_launch::proxy::{Outcome, PIECE_BYTES, receive_piece};
-use farside_launch::{Commons, Link, Settings, Wish};
+use farside_launch::{Link, Settings, SharedJobState, Wish};
 use farside_store::{Class, Config, Op, Placement, Refused, Request, Slab, Store};
 use farside_wire::{JobId, Member};
 
 use super::audience::Audience;
 use crate::os::processes::{handle_of, has_ended};
 
-static COMMONS: OnceLock<&'static Commons> = OnceLock::new();
+static JOB_STATE: OnceLock<&'static SharedJobState> = OnceLock::new();
 
 pub(super) struct Proxy {
     heap: Arc<Heap>,
@@ -49,15 +49,20 @@ struct HeapCopy {
 }
 
 fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
-    let commons = COMMONS.wait();
-    let sum = commons.count_reserved(&commons.proxy, bytes, commons.peak_reserved_bytes.load(SeqCst));
-    commons.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
+    let job_state = JOB_STATE.wait();
+    let sum = job_state.count_reserved(&job_state.proxy, bytes, job_state.peak_reserved_bytes.load(SeqCst));
+    job_state.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
     sum
 }
 
 impl Proxy {
-    pub fn new(heap: JobId, settings: &Settings, commons: &'static Commons, audience: &Audience) -> io::Result<Self> {
-        COMMONS.get_or_init(|| commons).proxy.clear(std::process::id());
+    pub fn new(
+        heap: JobId,
+        settings: &Settings,
+        job_state: &'static SharedJobState,
+        audience: &Audience,
+    ) -> io::Result<Self> {
+        JOB_STATE.get_or_init(|| job_state).proxy.clear(std::process::id());
         let store = Store::new(Config {
             unreachable_timeout: settings.unreachable_timeout,
             awaits_second_host: settings.awaits_second_host,

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use farside_launch::{Cost, Event, Findings, Hold, LineStats, Link, Report, Stats};
 use farside_wire::Outlook;
 
-use crate::os::notebook::{Key, Notebook, Pages};
+use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use children::Children;
 use outcome::Outcome;
 use stacks::Program;
@@ -36,7 +36,7 @@ const STOP_PERIOD: Duration = Duration::from_millis(200);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stall counts once it has lasted this long, and is over when no report has shown it for as long.
 const STALL_TIME: Duration = REPORT_PERIOD.saturating_mul(4);
-const MOST_WAITING_SCRAPES: usize = 8;
+const MAX_WAITING_SCRAPES: usize = 8;
 const GIVING_UP: &str =
     "this job has thrashed for longer than --max-thrashing, and ends here. Try it with more --local-memory";
 
@@ -46,7 +46,7 @@ enum Message {
     Scrape(Sender<Stats>),
 }
 
-/// Watches each of the job's programs that uses the lenders. They are known by their seats, and the first process has seat 0.
+/// Watches each of the job's programs that uses the lenders. They are known by their process slots, and the first process has process slot 0.
 #[derive(Clone)]
 pub struct Watch {
     state: Arc<Mutex<State>>,
@@ -54,7 +54,7 @@ pub struct Watch {
     /// The job writes statistics. Otherwise lines matter only while it may be thrashing.
     keeps_lines: bool,
     tell_all: Arc<dyn Fn(&Event) + Send + Sync>,
-    /// Is given each new outlook, after its seat.
+    /// Is given each new outlook, after its process slot.
     hear: Arc<dyn Fn(usize, Outlook) + Send + Sync>,
 }
 
@@ -114,7 +114,7 @@ impl Watch {
     }
 
     /// Takes over the figures of an earlier agent, and starts a thread that notes them for the next.
-    pub fn keep_figures(&self, pages: &Pages, notebook: Notebook) {
+    pub fn keep_figures(&self, pages: &Pages, checkpoint: Checkpoint) {
         let (mut noted, watch): ((Outcome, Stats, Findings), _) =
             (pages.read(Key::Figures).unwrap_or_default(), self.clone());
         let state = &mut *self.state();
@@ -126,7 +126,7 @@ impl Watch {
                 if (state.outcome, &state.children.ended, &state.findings) != (noted.0, &noted.1, &noted.2) {
                     noted = (state.outcome, state.children.ended.clone(), state.findings.clone());
                     drop(state);
-                    notebook.write(Key::Figures, &noted, &[]);
+                    checkpoint.write(Key::Figures, &noted, &[]);
                 }
             }
         });
@@ -167,7 +167,7 @@ impl Watch {
     }
 
     /// Call it once a program's settings have been sent, for nothing may precede those on the socket.
-    pub fn begin(&self, seat: usize, link: &Arc<Link>, pid: u32) {
+    pub fn begin(&self, slot: usize, link: &Arc<Link>, pid: u32) {
         let ((messages, inbox), [reader, writer, link]) = (mpsc::channel(), [link; 3].map(Arc::clone));
         let (sender, watch) = (messages.clone(), self.clone());
         let ((holds, hold), hear) = (mpsc::channel(), Arc::clone(&self.hear));
@@ -175,28 +175,28 @@ impl Watch {
         let reader = thread::spawn(move || {
             let reports = std::iter::from_fn(|| reader.receive::<Box<Report>>().ok());
             let reports = reports.filter(|report| report.hold.clone().map(|hold| holds.send(hold)).is_none());
-            let reports = reports.inspect(|report| report.outlook.iter().for_each(|it| hear(seat, it.clone())));
+            let reports = reports.inspect(|report| report.outlook.iter().for_each(|it| hear(slot, it.clone())));
             let reports = reports.inspect(|report| _ = sender.send(Message::Report(Box::clone(report))));
             // An answer to a question can follow the report of the exit.
             reports.max_by_key(|report| report.exit_status.is_some()).unwrap_or_default()
         });
-        self.state().watched.insert(seat, Watched { link, messages, reader });
-        let findings = if seat == 0 { self.state().findings.clone() } else { Findings::default() };
+        self.state().watched.insert(slot, Watched { link, messages, reader });
+        let findings = if slot == 0 { self.state().findings.clone() } else { Findings::default() };
         thread::spawn(move || {
-            serve(&watch, seat == 0, &writer, &inbox, Analyst { findings, ..Analyst::new(pid, watch.keeps_lines) });
+            serve(&watch, slot == 0, &writer, &inbox, Analyst { findings, ..Analyst::new(pid, watch.keeps_lines) });
             watch.state().children.end(thread::current().id());
         });
     }
 
     /// Call it when a program has ended.
-    pub fn end(&self, seat: usize) {
-        let Some(Watched { link, reader, .. }) = self.state().watched.remove(&seat) else { return };
+    pub fn end(&self, slot: usize) {
+        let Some(Watched { link, reader, .. }) = self.state().watched.remove(&slot) else { return };
         // A child may hold the other end. What has been sent can still be read.
         let _ = rustix::net::shutdown(&link, rustix::net::Shutdown::Both);
         let last = reader.join().unwrap_or_default();
         let state = &mut *self.state();
         state.outcome = state.outcome.with_peaks(&last.stats);
-        if seat == 0 {
+        if slot == 0 {
             state.findings = Findings::default();
             let Stats { peak_local_bytes, peak_far_bytes, peak_reserved_bytes, .. } = last.stats;
             state.children.note_peaks(peak_local_bytes, peak_far_bytes, peak_reserved_bytes);
@@ -255,7 +255,7 @@ fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message
             }
             Ok(Message::Scrape(sender)) => {
                 // Those that a stopped job left unanswered have given up.
-                scrapes.drain(..scrapes.len().saturating_sub(MOST_WAITING_SCRAPES));
+                scrapes.drain(..scrapes.len().saturating_sub(MAX_WAITING_SCRAPES));
                 scrapes.push(sender);
             }
             Err(RecvTimeoutError::Timeout) => {}

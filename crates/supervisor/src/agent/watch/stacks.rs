@@ -13,7 +13,7 @@ use farside_plan::Location;
 use super::image::{Image, Step};
 use super::python::{Place, Script};
 
-const MOST_FRAMES: usize = 128;
+const MAX_FRAMES: usize = 128;
 
 /// A range of the job's addresses that holds code from a file.
 struct Mapping {
@@ -78,7 +78,7 @@ impl Program {
     /// The frames, innermost first, as far as the copy of the stack goes.
     fn unwind(&mut self, sample: &Sample) -> Vec<Rc<Code>> {
         let (mut frames, mut registers) = (Vec::new(), Some(sample.registers));
-        while let Some(now) = registers.filter(|_| frames.len() < MOST_FRAMES) {
+        while let Some(now) = registers.filter(|_| frames.len() < MAX_FRAMES) {
             let code = self.code(now.instruction);
             registers = match code.as_ref().and_then(|code| code.step) {
                 Some(Step::Outermost) => None,

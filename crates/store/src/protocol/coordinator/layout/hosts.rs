@@ -10,7 +10,7 @@ use super::{COPIES_PER_ROUND, Layout, SLABS_PER_ROUND, Spot, signed};
 use crate::protocol::view::Peer;
 
 /// Only so many of the tightest conditions are weighed.
-const MOST_CONDITIONS: usize = 32;
+const MAX_CONDITIONS: usize = 32;
 
 /// What a lender shares with another host must fit outside both.
 #[derive(Clone, Copy)]
@@ -122,7 +122,7 @@ impl Layout {
         };
         let mut conditions = Vec::from_iter(sums.into_iter().map(condition));
         conditions.sort_by_key(|it| -it.excess_bytes);
-        conditions.truncate(MOST_CONDITIONS);
+        conditions.truncate(MAX_CONDITIONS);
         conditions
     }
 

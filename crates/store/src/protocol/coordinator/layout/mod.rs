@@ -29,8 +29,8 @@ const STEEPNESSES: [i64; 3] = [32, 128, 512];
 /// Only so many of the lightest lenders are tried for each copy.
 const CANDIDATES: usize = 5;
 /// Wishes are placed again, each given all the others, in up to so many passes and about so many placements.
-const MOST_PASSES: usize = 4;
-const MOST_PLACEMENTS: usize = 2048;
+const MAX_PASSES: usize = 4;
+const MAX_PLACEMENTS: usize = 2048;
 /// A round looks at so many slabs, and moves so many copies.
 const SLABS_PER_ROUND: usize = 512;
 pub(super) const COPIES_PER_ROUND: usize = 16;
@@ -405,7 +405,7 @@ impl Layout {
     /// Adds new slabs, whether they fit or not. `None` if there are too few lenders.
     fn wish(&mut self, sizes: &[u64], rng: &mut fastrand::Rng) -> Option<Vec<Spot<usize>>> {
         let mut spots = vec![None; sizes.len()];
-        for _ in 0..(MOST_PLACEMENTS / sizes.len().max(1)).clamp(1, MOST_PASSES) {
+        for _ in 0..(MAX_PLACEMENTS / sizes.len().max(1)).clamp(1, MAX_PASSES) {
             for (spot, &bytes) in spots.iter_mut().zip(sizes) {
                 let bytes = signed(bytes);
                 spot.iter().for_each(|&old| self.add(old, -bytes));

@@ -31,7 +31,7 @@ enum Standing {
 
 /// One lender, while a band is drawn.
 #[derive(Clone, Copy)]
-struct Seat {
+struct ProcessSlot {
     is_open: bool,
     /// Other jobs cannot use what is held for this one, so it takes that before what they could.
     is_held: bool,
@@ -84,34 +84,34 @@ impl Layout {
     }
 
     fn next_band(&self, bytes: i64, placement: &Placement, rng: &mut fastrand::Rng) -> Option<Vec<[usize; 2]>> {
-        let mut seats = self.seats(bytes, placement)?;
+        let mut slots = self.slots(bytes, placement)?;
         let lenders = self.shelves.iter().filter(|shelf| shelf.takes_copies).count();
-        if 2 * seats.iter().filter(|seat| seat.is_open).count() <= lenders {
+        if 2 * slots.iter().filter(|slot| slot.is_open).count() <= lenders {
             return None;
         }
         let lasts = |&pair: &[usize; 2]| {
             // Neither can stand by for the other, so a pair that shared ever more would leave too much to be set aside.
             let shared_bytes = signed(placement.shared_bytes(pair.map(|lender| self.shelves[lender].peer)));
-            let is_any_held = seats.iter().any(|seat| seat.is_held);
+            let is_any_held = slots.iter().any(|slot| slot.is_held);
             shared_bytes < PAIR_BYTES
                 && pair.iter().all(|&lender| {
-                    let Seat { is_open, is_held, standing, .. } = seats[lender];
+                    let ProcessSlot { is_open, is_held, standing, .. } = slots[lender];
                     let has_room = standing != Standing::Full && self.shelves[lender].room_bytes() > shared_bytes;
                     is_open && is_held == is_any_held && has_room
                 })
         };
         let kept: Vec<_> = placement.band().iter().map(|pair| pair.map(|it| self.shelf_of(it))).filter(lasts).collect();
-        kept.as_flattened().iter().for_each(|&lender| self.seat(lender, &mut seats));
+        kept.as_flattened().iter().for_each(|&lender| self.slot(lender, &mut slots));
         let pairs = placement.pairs(lenders);
         let (mut best, mut least_flaws) = (None, (usize::MAX, usize::MAX));
-        let old_lenders = seats.iter().filter(|seat| !seat.is_new && seat.standing != Standing::Full).count();
+        let old_lenders = slots.iter().filter(|slot| !slot.is_new && slot.standing != Standing::Full).count();
         for _ in 0..DRAWS {
-            let (mut band, mut taken) = (kept.clone(), seats.clone());
+            let (mut band, mut taken) = (kept.clone(), slots.clone());
             while band.len() < pairs {
                 band.push(self.draw_pair(&mut taken, placement, rng)?);
             }
-            let repeats = taken.iter().map(|seat| seat.uses * seat.uses.saturating_sub(1)).sum();
-            let flaws = (repeats, seats.iter().zip(&taken).filter(|(then, now)| then.is_new && !now.is_new).count());
+            let repeats = taken.iter().map(|slot| slot.uses * slot.uses.saturating_sub(1)).sum();
+            let flaws = (repeats, slots.iter().zip(&taken).filter(|(then, now)| then.is_new && !now.is_new).count());
             if flaws < least_flaws {
                 (best, least_flaws) = (Some(band), flaws);
             }
@@ -123,12 +123,12 @@ impl Layout {
     }
 
     /// By shelf. `None` if no lender takes copies.
-    fn seats(&self, bytes: i64, placement: &Placement) -> Option<Vec<Seat>> {
+    fn slots(&self, bytes: i64, placement: &Placement) -> Option<Vec<ProcessSlot>> {
         let mut emptiness: Vec<f64> =
             self.shelves.iter().filter(|it| it.takes_copies).map(|it| it.emptiness()).collect();
         emptiness.sort_unstable_by(f64::total_cmp);
         let median = *emptiness.get(emptiness.len() / 2)?;
-        let seat = |lender: usize| {
+        let slot = |lender: usize| {
             let shelf = &self.shelves[lender];
             let standing = match shelf.emptiness() / median {
                 ..0.5 => Standing::Full,
@@ -137,56 +137,61 @@ impl Layout {
                 _ => Standing::Roomy,
             };
             let (is_open, is_held) = (self.is_open(lender, bytes), shelf.held_bytes >= bytes);
-            Seat { is_open, is_held, standing, is_new: true, neighbours: 0, uses: 0 }
+            ProcessSlot { is_open, is_held, standing, is_new: true, neighbours: 0, uses: 0 }
         };
-        let mut seats: Vec<Seat> = (0..self.shelves.len()).map(seat).collect();
-        placement.lenders().for_each(|peer| self.seat(self.shelf_of(peer), &mut seats));
-        seats.iter_mut().for_each(|seat| seat.uses = 0);
-        Some(seats)
+        let mut slots: Vec<ProcessSlot> = (0..self.shelves.len()).map(slot).collect();
+        placement.lenders().for_each(|peer| self.slot(self.shelf_of(peer), &mut slots));
+        slots.iter_mut().for_each(|slot| slot.uses = 0);
+        Some(slots)
     }
 
-    fn seat(&self, lender: usize, seats: &mut [Seat]) {
-        seats[lender].uses += 1;
-        if std::mem::take(&mut seats[lender].is_new) {
-            self.shelves[lender].partners.iter().for_each(|&partner| seats[partner].neighbours += 1);
+    fn slot(&self, lender: usize, slots: &mut [ProcessSlot]) {
+        slots[lender].uses += 1;
+        if std::mem::take(&mut slots[lender].is_new) {
+            self.shelves[lender].partners.iter().for_each(|&partner| slots[partner].neighbours += 1);
         }
     }
 
-    fn draw_pair(&self, seats: &mut [Seat], placement: &Placement, rng: &mut fastrand::Rng) -> Option<[usize; 2]> {
-        let first = (0..seats.len()).filter(|&lender| seats[lender].is_open).min_by_key(|&lender| {
-            let seat = seats[lender];
+    fn draw_pair(
+        &self,
+        slots: &mut [ProcessSlot],
+        placement: &Placement,
+        rng: &mut fastrand::Rng,
+    ) -> Option<[usize; 2]> {
+        let first = (0..slots.len()).filter(|&lender| slots[lender].is_open).min_by_key(|&lender| {
+            let slot = slots[lender];
             // Of the object's own lenders, the one with the least choice chooses first.
             (
-                !seat.is_held,
-                seat.rank(),
-                (!seat.is_new).then_some(seat.neighbours),
-                seat.is_new.then_some(seat.standing),
+                !slot.is_held,
+                slot.rank(),
+                (!slot.is_new).then_some(slot.neighbours),
+                slot.is_new.then_some(slot.standing),
                 rng.u32(..),
             )
         })?;
-        self.seat(first, seats);
-        let others = (0..seats.len()).filter(|&lender| seats[lender].is_open && !self.share_a_host(first, lender));
+        self.slot(first, slots);
+        let others = (0..slots.len()).filter(|&lender| slots[lender].is_open && !self.share_a_host(first, lender));
         // Among many lenders, an empty one would be the favourite of all its partners.
-        let evens_out = 2 * self.shelves[first].partners.len() >= seats.len();
+        let evens_out = 2 * self.shelves[first].partners.len() >= slots.len();
         let second = others.min_by_key(|&lender| {
-            let (seat, pair) = (seats[lender], [first, lender]);
+            let (slot, pair) = (slots[lender], [first, lender]);
             let shared_bytes = signed(placement.shared_bytes(pair.map(|it| self.shelves[it].peer)));
-            let is_unfit = (!seat.is_held, !self.are_partners(pair), seat.standing == Standing::Full);
+            let is_unfit = (!slot.is_held, !self.are_partners(pair), slot.standing == Standing::Full);
             (
                 is_unfit,
                 shared_bytes / PAIR_BYTES,
-                seat.rank(),
+                slot.rank(),
                 shared_bytes,
-                evens_out.then_some(seat.standing),
+                evens_out.then_some(slot.standing),
                 rng.u32(..),
             )
         })?;
-        self.seat(second, seats);
+        self.slot(second, slots);
         Some([first, second])
     }
 }
 
-impl Seat {
+impl ProcessSlot {
     /// The object's own lenders come before new ones, and then those beside them, which can be paired with them in more ways.
     fn rank(self) -> impl Ord {
         let as_new = (self.standing.max(Standing::Ordinary), Reverse(self.neighbours));

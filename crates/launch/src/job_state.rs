@@ -1,6 +1,6 @@
 //! The memory that a job's processes share with each other and with their agent.
 //!
-//! Each has a [`Seat`], where it says what memory it has, and reads how much of the budget it may have. Any of them may be stopped or
+//! Each has a [`ProcessSlot`], where it says what memory it has, and reads how much of the budget it may have. Any of them may be stopped or
 //! killed at any moment, so there is no lock; and nothing that must be exact waits for the agent.
 
 use std::io;
@@ -14,21 +14,21 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Enquiry, Estates};
+use crate::{Enquiry, OrphanedHeaps};
 
 /// Any further processes are local.
-const SEATS: usize = 256;
+const SLOTS: usize = 256;
 /// A child that is left behind at once has this long to start and to grow, before its job ends without it.
 const YOUTH: Duration = Duration::from_secs(1);
 
-const NAME: &str = "farside-commons";
+const NAME: &str = "farside-job-state";
 
 const OPEN: u32 = 0;
 const CLOSED: u32 = u32::MAX;
 
 /// All zeros is its first value.
 #[repr(C)]
-pub struct Commons {
+pub struct SharedJobState {
     /// How the job ends, if Farside ends it.
     pub ending: Ending,
     /// The status with which the first process has exited, plus one.
@@ -44,20 +44,20 @@ pub struct Commons {
     /// The most that the heaps have had on lenders together.
     pub peak_reserved_bytes: AtomicU64,
     /// The first is that of the process which `farside run` became.
-    pub seats: [Seat; SEATS],
+    pub slots: [ProcessSlot; SLOTS],
     /// The agent's, for the heap in which it [saves](crate::proxy) those of local children.
-    pub proxy: Seat,
+    pub proxy: ProcessSlot,
     /// Where a process asks for the lenders.
     pub enquiry: Enquiry,
     /// The heaps that forked children read.
-    pub estates: Estates,
+    pub orphaned_heaps: OrphanedHeaps,
 }
 
 /// One program's place. The agent writes the first four fields, and clears all when it has ended.
 #[repr(C)]
 #[derive(Default)]
-pub struct Seat {
-    /// 0 if the seat is free.
+pub struct ProcessSlot {
+    /// 0 if the process slot is free.
     pub pid: AtomicU32,
     /// The number of its heap, or 0. It is set after `pid`, and cleared before.
     pub heap: AtomicU32,
@@ -93,7 +93,7 @@ pub struct Seat {
     pub activity: AtomicU64,
 }
 
-impl Commons {
+impl SharedJobState {
     /// Makes the file for a new job.
     pub fn create() -> io::Result<OwnedFd> {
         // The kernel would send a fatal signal.
@@ -139,20 +139,20 @@ impl Commons {
     }
 
     /// Lets a process use the lenders. False if the job has ended, so that they would take its memory away.
-    pub fn enter(&self, seat: &Seat) -> bool {
-        seat.is_far.store(true, SeqCst);
+    pub fn enter(&self, slot: &ProcessSlot) -> bool {
+        slot.is_far.store(true, SeqCst);
         let is_open = self.door.fetch_update(SeqCst, SeqCst, |door| (door != CLOSED).then_some(OPEN)).is_ok();
-        seat.is_far.store(is_open, SeqCst);
+        slot.is_far.store(is_open, SeqCst);
         is_open
     }
 
-    /// Ends the job, unless another living process has a seat that `matters`, or there is an estate. Says whether it has ended.
-    pub fn close(&self, matters: impl Fn(&Seat) -> bool) -> bool {
+    /// Ends the job, unless another living process has a process slot that `matters`, or there is an orphaned heap. Says whether it has ended.
+    pub fn close(&self, matters: impl Fn(&ProcessSlot) -> bool) -> bool {
         let own = std::process::id();
-        let is_in_the_way = |seat: &Seat| matters(seat) && seat.pid.load(SeqCst) != own && seat.is_alive();
+        let is_in_the_way = |slot: &ProcessSlot| matters(slot) && slot.pid.load(SeqCst) != own && slot.is_alive();
         self.door.fetch_update(SeqCst, SeqCst, |door| (door != CLOSED).then_some(own)).is_err()
-            || !self.seats.iter().any(is_in_the_way)
-                && self.estates.is_empty()
+            || !self.slots.iter().any(is_in_the_way)
+                && self.orphaned_heaps.is_empty()
                 && self.door.compare_exchange(own, CLOSED, SeqCst, SeqCst).is_ok()
     }
 
@@ -163,11 +163,11 @@ impl Commons {
 
     /// Notes what one heap has on the lenders or is about to ask for, and returns the sum of all. Of two that race, one sees the other's.
     ///
-    /// A process that has been waited for does not count, as its parent may run before the agent has cleared its seat.
+    /// A process that has been waited for does not count, as its parent may run before the agent has cleared its process slot.
     /// To find those out takes system calls, which are saved if the sum is at most `harmless_bytes` anyway.
-    pub fn count_reserved(&self, seat: &Seat, bytes: u64, harmless_bytes: u64) -> u64 {
-        seat.reserved_bytes.store(bytes, SeqCst);
-        self.sum_reserved(seat, harmless_bytes)
+    pub fn count_reserved(&self, slot: &ProcessSlot, bytes: u64, harmless_bytes: u64) -> u64 {
+        slot.reserved_bytes.store(bytes, SeqCst);
+        self.sum_reserved(slot, harmless_bytes)
     }
 
     /// What the job's heaps have on the lenders or are about to ask for, as its agent sees it.
@@ -175,28 +175,28 @@ impl Commons {
         self.sum_reserved(&self.proxy, 0)
     }
 
-    /// The sum of [`Self::count_reserved`]. `seat` is the caller's own, and so known to be alive.
-    fn sum_reserved(&self, seat: &Seat, harmless_bytes: u64) -> u64 {
+    /// The sum of [`Self::count_reserved`]. `slot` is the caller's own, and so known to be alive.
+    fn sum_reserved(&self, slot: &ProcessSlot, harmless_bytes: u64) -> u64 {
         let heaps = || {
-            self.seats
+            self.slots
                 .iter()
                 .chain([&self.proxy])
-                .map(|seat| (seat, seat.reserved_bytes.load(SeqCst)))
+                .map(|slot| (slot, slot.reserved_bytes.load(SeqCst)))
                 .filter(|it| it.1 > 0)
         };
-        let left_bytes = self.estates.left_bytes.load(SeqCst);
+        let left_bytes = self.orphaned_heaps.left_bytes.load(SeqCst);
         match left_bytes + heaps().map(|it| it.1).sum::<u64>() {
             sum if sum <= harmless_bytes => sum,
             _ => {
                 left_bytes
-                    + heaps().filter(|it| std::ptr::eq(it.0, seat) || it.0.is_alive()).map(|it| it.1).sum::<u64>()
+                    + heaps().filter(|it| std::ptr::eq(it.0, slot) || it.0.is_alive()).map(|it| it.1).sum::<u64>()
             }
         }
     }
 
     /// Whether the program that has the heap with this number may still be running.
     pub fn has_living_owner(&self, heap: u32) -> bool {
-        self.seats.iter().any(|seat| seat.heap.load(SeqCst) == heap && seat.is_alive())
+        self.slots.iter().any(|slot| slot.heap.load(SeqCst) == heap && slot.is_alive())
     }
 
     /// Call it before a fork, and before a child's `exec`.
@@ -215,7 +215,7 @@ impl Commons {
     }
 }
 
-impl Seat {
+impl ProcessSlot {
     /// Clears it for the process with this id; 0 makes it free.
     pub fn clear(&self, next_pid: u32) {
         let Self {
@@ -279,24 +279,24 @@ mod tests {
 
     #[test]
     fn the_heap_of_a_process_that_has_been_waited_for_counts_no_more() {
-        let commons = Commons::map(Commons::create().unwrap()).unwrap();
+        let job_state = SharedJobState::map(SharedJobState::create().unwrap()).unwrap();
         let mut step = std::process::Command::new("cat").stdin(std::process::Stdio::piped()).spawn().unwrap();
-        commons.seats[1].pid.store(step.id(), SeqCst);
-        commons.count_reserved(&commons.seats[1], 100, 0);
-        assert_eq!(commons.count_reserved(&commons.seats[0], 60, 0), 160);
+        job_state.slots[1].pid.store(step.id(), SeqCst);
+        job_state.count_reserved(&job_state.slots[1], 100, 0);
+        assert_eq!(job_state.count_reserved(&job_state.slots[0], 60, 0), 160);
         step.wait().unwrap();
-        assert_eq!(commons.count_reserved(&commons.seats[0], 60, 0), 60);
+        assert_eq!(job_state.count_reserved(&job_state.slots[0], 60, 0), 60);
     }
 
     #[test]
     fn a_job_never_ends_under_a_process_that_has_entered() {
         for _ in 0..2000 {
-            let commons = Commons::map(Commons::create().unwrap()).unwrap();
-            commons.seats[1].pid.store(1, SeqCst);
-            let entering = std::thread::spawn(|| commons.enter(&commons.seats[1]));
-            let has_ended = commons.close(|seat| (seat.is_far.load(SeqCst), std::hint::spin_loop()).0);
+            let job_state = SharedJobState::map(SharedJobState::create().unwrap()).unwrap();
+            job_state.slots[1].pid.store(1, SeqCst);
+            let entering = std::thread::spawn(|| job_state.enter(&job_state.slots[1]));
+            let has_ended = job_state.close(|slot| (slot.is_far.load(SeqCst), std::hint::spin_loop()).0);
             assert!(!(has_ended & entering.join().unwrap()));
-            assert_ne!(commons.enter(&commons.seats[2]), has_ended);
+            assert_ne!(job_state.enter(&job_state.slots[2]), has_ended);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Lets a thread keep more files than the limit on open files allows, as it must if it has some for each forked child.
 //!
 //! That limit is on the numbers in one descriptor table, and every thread can have a table of its own. So a file for which
-//! the keeping thread has no room goes to an *annex*: a thread that only holds files, and lends a copy for each use.
+//! the keeping thread has no room goes to an *overflow table*: a thread that only holds files, and lends a copy for each use.
 //!
 //! The keeping thread must not share its table with a program.
 
@@ -15,19 +15,19 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
-use crate::clerk::use_private_descriptors;
+use crate::descriptor_thread::use_private_descriptors;
 use crate::passing;
 
 /// No file is kept at a lower number. So there is always room to receive or open one, even if the limit is lowered.
 const FLOOR: RawFd = 16;
 
 thread_local! {
-    static ANNEXES: RefCell<Option<Annexes>> = const { RefCell::new(None) };
+    static OVERFLOW_TABLES: RefCell<Option<OverflowTables>> = const { RefCell::new(None) };
 }
 
-/// A file that the calling thread keeps, in its own table or in an annex.
+/// A file that the calling thread keeps, in its own table or in an overflow table.
 pub struct Kept {
-    annex: Option<usize>,
+    overflow_table: Option<usize>,
     number: RawFd,
     _of_this_thread: PhantomData<*const ()>,
 }
@@ -35,18 +35,18 @@ pub struct Kept {
 impl Kept {
     /// Fails only if no thread can be started, or the user has too many files on their way in sockets.
     pub fn new(file: OwnedFd) -> io::Result<Self> {
-        let (annex, number) = match rustix::io::fcntl_dupfd_cloexec(&file, FLOOR) {
+        let (overflow_table, number) = match rustix::io::fcntl_dupfd_cloexec(&file, FLOOR) {
             Ok(copy) => (None, copy.into_raw_fd()),
-            Err(_) => with_annexes(|annexes| annexes.store(file.as_fd()))?,
+            Err(_) => with_overflow_tables(|overflow_tables| overflow_tables.store(file.as_fd()))?,
         };
         close(file.into_raw_fd());
-        Ok(Self { annex, number, _of_this_thread: PhantomData })
+        Ok(Self { overflow_table, number, _of_this_thread: PhantomData })
     }
 
     /// Calls `work` with a descriptor of the file.
     pub fn with<T>(&self, work: impl FnOnce(BorrowedFd) -> T) -> io::Result<T> {
-        let Some(index) = self.annex else { return Ok(work(borrow(self.number))) };
-        let copy = with_annexes(|annexes| annexes.fetch(index, self.number))?.into_raw_fd();
+        let Some(index) = self.overflow_table else { return Ok(work(borrow(self.number))) };
+        let copy = with_overflow_tables(|overflow_tables| overflow_tables.fetch(index, self.number))?.into_raw_fd();
         let result = work(borrow(copy));
         close(copy);
         Ok(result)
@@ -55,10 +55,10 @@ impl Kept {
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        let Some(index) = self.annex else { return close(self.number) };
-        let _ = with_annexes(|annexes| {
-            annexes.all[index].is_full = false;
-            annexes.all[index].ask(Order::Close(self.number))
+        let Some(index) = self.overflow_table else { return close(self.number) };
+        let _ = with_overflow_tables(|overflow_tables| {
+            overflow_tables.all[index].is_full = false;
+            overflow_tables.all[index].ask(Order::Close(self.number))
         });
     }
 }
@@ -101,13 +101,13 @@ impl AsFd for Poller {
     }
 }
 
-struct Annexes {
-    /// Files travel between these. Each annex has the second.
+struct OverflowTables {
+    /// Files travel between these. Each overflow table has the second.
     sockets: (OwnedFd, OwnedFd),
-    all: Vec<Annex>,
+    all: Vec<OverflowTable>,
 }
 
-struct Annex {
+struct OverflowTable {
     orders: Sender<Order>,
     /// The number of the file that an order concerned.
     answers: Receiver<io::Result<RawFd>>,
@@ -120,23 +120,23 @@ enum Order {
     Close(RawFd),
 }
 
-fn with_annexes<T>(work: impl FnOnce(&mut Annexes) -> io::Result<T>) -> io::Result<T> {
-    ANNEXES.with_borrow_mut(|annexes| match annexes {
-        Some(annexes) => work(annexes),
+fn with_overflow_tables<T>(work: impl FnOnce(&mut OverflowTables) -> io::Result<T>) -> io::Result<T> {
+    OVERFLOW_TABLES.with_borrow_mut(|overflow_tables| match overflow_tables {
+        Some(overflow_tables) => work(overflow_tables),
         None => {
             let sockets =
                 rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-            work(annexes.insert(Annexes { sockets, all: Vec::new() }))
+            work(overflow_tables.insert(OverflowTables { sockets, all: Vec::new() }))
         }
     })
 }
 
-impl Annexes {
+impl OverflowTables {
     fn store(&mut self, file: BorrowedFd) -> io::Result<(Option<usize>, RawFd)> {
         loop {
-            let with_room = self.all.iter().position(|annex| !annex.is_full);
+            let with_room = self.all.iter().position(|overflow_table| !overflow_table.is_full);
             if with_room.is_none() {
-                self.all.push(Annex::start(self.sockets.1.as_raw_fd())?);
+                self.all.push(OverflowTable::start(self.sockets.1.as_raw_fd())?);
             }
             let index = with_room.unwrap_or(self.all.len() - 1);
             passing::send(&self.sockets.0, file)?;
@@ -153,7 +153,7 @@ impl Annexes {
     }
 }
 
-impl Annex {
+impl OverflowTable {
     fn start(socket: RawFd) -> io::Result<Self> {
         let ((orders, to_obey), (to_answer, answers)) = (mpsc::channel(), mpsc::channel());
         let obey = move |order| match order {
@@ -161,7 +161,7 @@ impl Annex {
             Order::Send(number) => passing::send(borrow(socket), borrow(number)).map(|()| number),
             Order::Close(number) => Ok((close(number), number).1),
         };
-        std::thread::Builder::new().name("farside-annex".into()).stack_size(128 << 10).spawn(move || {
+        std::thread::Builder::new().name("farside-table".into()).stack_size(128 << 10).spawn(move || {
             // SAFETY: this thread uses only that socket, and the files that it receives.
             let started = unsafe { use_private_descriptors(&[socket]) }.map(|()| socket);
             std::iter::once(started).chain(to_obey.into_iter().map(obey)).try_for_each(|answer| to_answer.send(answer))

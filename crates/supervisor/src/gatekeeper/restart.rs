@@ -1,6 +1,6 @@
 //! Starts a job's agent, and another whenever that dies. It is a thread of the gatekeeper's.
 //!
-//! It keeps the agent's [notes](crate::os::notebook), and with them a copy of each socket to the job. So no program notices the change:
+//! It keeps the agent's [notes](crate::os::checkpoint), and with them a copy of each socket to the job. So no program notices the change:
 //! what it sends meanwhile waits for the successor.
 
 use std::io;
@@ -12,33 +12,33 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farside_launch::{Commons, Link};
+use farside_launch::{Link, SharedJobState};
 
-use super::deputy::Deputy;
+use super::fallback::Fallback;
 use crate::agent::Request;
+use crate::os::checkpoint::{Key, Pages};
 use crate::os::mark::Mark;
-use crate::os::notebook::{Key, Pages};
 
 /// Before each successor, for each one before it that has failed to take over.
 const PAUSE: Duration = Duration::from_millis(100);
 /// After so many such failures in a row, which take about a minute, the job goes on without an agent.
-const MOST_FAILURES: u32 = 35;
+const MAX_FAILURES: u32 = 35;
 
 /// The thread ends with the job.
 pub fn start(request: Request, pages: Pages) -> Result<JoinHandle<()>> {
-    let commons = Commons::map(pages.files().next().context("there are no commons")?)?;
-    commons.ending.describe_job(request.record.pid, Mark::of(request.record.id).value());
+    let job_state = SharedJobState::map(pages.files().next().context("there is no shared job state")?)?;
+    job_state.ending.describe_job(request.record.pid, Mark::of(request.record.id).value());
     let (files, (unshared, is_unshared)) = (Vec::from_iter(pages.files().map(AsRawFd::as_raw_fd)), mpsc::channel());
     let kept = [&[libc::STDIN_FILENO, libc::STDOUT_FILENO, libc::STDERR_FILENO], &files[..]].concat();
-    let thread = thread::Builder::new().name("succession".into()).spawn(move || {
+    let thread = thread::Builder::new().name("restart".into()).spawn(move || {
         // SAFETY: apart from those, it uses only descriptors that it opens itself.
         let _ = unshared.send(unsafe { farside_shelter::use_private_descriptors(&kept) }.is_ok());
         let Request { cluster, settings, record, is_agent_replaced, .. } = request;
-        let deputy = Arc::new(Deputy::new(cluster, settings.secret, &record, commons));
-        let duties = Arc::clone(&deputy).start();
-        keep_an_agent(pages, &deputy, is_agent_replaced);
+        let fallback = Arc::new(Fallback::new(cluster, settings.secret, &record, job_state));
+        let duties = Arc::clone(&fallback).start();
+        keep_an_agent(pages, &fallback, is_agent_replaced);
         if let Ok(duties) = duties {
-            deputy.go_on_alone(duties);
+            fallback.go_on_alone(duties);
         }
     })?;
     if is_unshared.recv()? {
@@ -49,11 +49,11 @@ pub fn start(request: Request, pages: Pages) -> Result<JoinHandle<()>> {
 }
 
 /// The job's sockets close when this returns.
-fn keep_an_agent(mut pages: Pages, deputy: &Deputy, is_replaced: bool) {
+fn keep_an_agent(mut pages: Pages, fallback: &Fallback, is_replaced: bool) {
     let mut failures = 0;
-    while failures < MOST_FAILURES {
+    while failures < MAX_FAILURES {
         // The pages show how far it got.
-        let _ = follow_an_agent(&mut pages, deputy);
+        let _ = follow_an_agent(&mut pages, fallback);
         if pages.has(Key::Done) || !pages.has(Key::Admission) || !is_replaced {
             return;
         }
@@ -63,10 +63,10 @@ fn keep_an_agent(mut pages: Pages, deputy: &Deputy, is_replaced: bool) {
 }
 
 /// Starts one, and takes its notes until it has ended.
-fn follow_an_agent(pages: &mut Pages, deputy: &Deputy) -> io::Result<()> {
+fn follow_an_agent(pages: &mut Pages, fallback: &Fallback) -> io::Result<()> {
     let (ours, theirs) = UnixStream::pair()?;
     let mut agent = crate::os::tools::ourselves().arg("agent").stdin(OwnedFd::from(theirs)).process_group(0).spawn()?;
-    deputy.stand_in_for(agent.id());
+    fallback.stand_in_for(agent.id());
     let link = Link::new(ours);
     if pages.send(&link).is_ok() {
         while let Ok(key) = pages.receive_one(&link) {

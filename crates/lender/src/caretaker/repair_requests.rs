@@ -10,14 +10,14 @@ use crate::slack::Promise;
 
 /// A question or an order about one job. A lender that hears from that job touches only frozen copies, and makes no promise.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Errand {
+pub struct RepairRequest {
     /// The job.
     pub job: JobId,
     /// What to do.
     pub task: Task,
 }
 
-/// What an [`Errand`] asks for. One that names an epoch does nothing to a copy that is in another.
+/// What an [`RepairRequest`] asks for. One that names an epoch does nothing to a copy that is in another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Asks for the lender's [`Stock`].

@@ -1,4 +1,4 @@
-//! The agent's deputy: it does what a job cannot do without, while its agent is dead or stopped.
+//! The agent's fallback: it does what a job cannot do without, while its agent is dead or stopped.
 //!
 //! It reads the directory for a process that has lost its lenders, and frees the heaps of processes that have ended. Neither does harm beside
 //! a working agent, so it need not know how that is. For what only an agent can do, it continues one that is stopped.
@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use farside_cluster::directory::{Cluster, Directory, JobRecord};
-use farside_launch::{Commons, Seat};
+use farside_launch::{ProcessSlot, SharedJobState};
 use farside_wire::{JobId, Member, Secret};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
@@ -20,7 +20,7 @@ use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::agent::freeing::Freer;
 use crate::agent::watch::stopping;
-use crate::os::notebook::Notebook;
+use crate::os::checkpoint::Checkpoint;
 use crate::os::processes::{await_any, handle_of, has_ended};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -29,26 +29,26 @@ const HEAD_START: Duration = Duration::from_millis(50);
 /// An answer is withdrawn after this long, lest a later question get it.
 const ANSWER_LIFE: Duration = Duration::from_secs(5);
 
-pub struct Deputy {
+pub struct Fallback {
     cluster: Cluster,
     secret: Secret,
     job: JobId,
     /// The id of the job's first process.
     pid: u32,
-    commons: &'static Commons,
+    job_state: &'static SharedJobState,
     agent: Mutex<Option<(u32, OwnedFd)>>,
     /// No further agent will be started.
     is_alone: AtomicBool,
 }
 
-impl Deputy {
-    pub fn new(cluster: Cluster, secret: Secret, job: &JobRecord, commons: &'static Commons) -> Self {
+impl Fallback {
+    pub fn new(cluster: Cluster, secret: Secret, job: &JobRecord, job_state: &'static SharedJobState) -> Self {
         Self {
             cluster,
             secret,
             job: job.id,
             pid: job.pid,
-            commons,
+            job_state,
             agent: Mutex::default(),
             is_alone: AtomicBool::new(false),
         }
@@ -56,7 +56,7 @@ impl Deputy {
 
     /// The thread ends with the job.
     pub fn start(self: Arc<Self>) -> std::io::Result<JoinHandle<()>> {
-        thread::Builder::new().name("deputy".into()).spawn(move || serve(&self, self.commons))
+        thread::Builder::new().name("fallback".into()).spawn(move || serve(&self, self.job_state))
     }
 
     /// `agent` is a child of this process.
@@ -78,41 +78,41 @@ impl Deputy {
     /// Continues the agent if the job is to end, or if a process cannot stop without it. `was_stuck` says the latter of the last look.
     fn rouse_agent(&self, was_stuck: &mut bool) {
         let Some((pid, agent)) = &*self.agent.lock().unwrap_or_else(PoisonError::into_inner) else { return };
-        let is_stuck = |seat: &Seat| seat.is_far.load(SeqCst) && stopping::is_incomplete(seat.pid.load(SeqCst));
-        let is_stuck = stopping::is_stopped(*pid) && self.commons.seats.iter().any(is_stuck);
-        if std::mem::replace(was_stuck, is_stuck) && is_stuck || self.commons.ending.status().is_some() {
+        let is_stuck = |slot: &ProcessSlot| slot.is_far.load(SeqCst) && stopping::is_incomplete(slot.pid.load(SeqCst));
+        let is_stuck = stopping::is_stopped(*pid) && self.job_state.slots.iter().any(is_stuck);
+        if std::mem::replace(was_stuck, is_stuck) && is_stuck || self.job_state.ending.status().is_some() {
             let _ = pidfd_send_signal(agent, Signal::CONT);
         }
     }
 }
 
-fn serve(deputy: &Deputy, commons: &Commons) {
-    let freer = Freer::new(deputy.secret.clone(), Notebook::default());
+fn serve(fallback: &Fallback, job_state: &SharedJobState) {
+    let freer = Freer::new(fallback.secret.clone(), Checkpoint::default());
     let (mut freed, mut answered_at, mut was_stuck) = (BTreeSet::new(), None, false);
-    let mut first = handle_of(deputy.pid).ok();
+    let mut first = handle_of(fallback.pid).ok();
     loop {
         first.take_if(|first| has_ended(first, Some(Duration::ZERO)));
-        let (living, ended) = heaps(deputy.job, commons);
-        // While there is an agent, a script without a seat may start further steps.
-        let is_idle = first.is_none() && living.is_empty() && commons.estates.is_empty();
-        let is_over = commons.is_closed() || is_idle && deputy.is_alone.load(SeqCst);
-        deputy.rouse_agent(&mut was_stuck);
+        let (living, ended) = heaps(fallback.job, job_state);
+        // While there is an agent, a script without a process slot may start further steps.
+        let is_idle = first.is_none() && living.is_empty() && job_state.orphaned_heaps.is_empty();
+        let is_over = job_state.is_closed() || is_idle && fallback.is_alone.load(SeqCst);
+        fallback.rouse_agent(&mut was_stuck);
         if is_over {
             return;
         }
-        if commons.enquiry.take_question()
-            && let Some(mut lenders) = deputy.lenders()
+        if job_state.enquiry.take_question()
+            && let Some(mut lenders) = fallback.lenders()
         {
             fastrand::shuffle(&mut lenders);
-            commons.enquiry.answer(&lenders);
+            job_state.enquiry.answer(&lenders);
             answered_at = Some(Instant::now());
         } else if answered_at.take_if(|at| at.elapsed() > ANSWER_LIFE).is_some() {
-            commons.enquiry.withdraw_answer();
+            job_state.enquiry.withdraw_answer();
         }
         if !ended.is_subset(&freed) {
             thread::sleep(HEAD_START);
-            let left = &(&ended & &heaps(deputy.job, commons).1) - &freed;
-            if let Some(lenders) = left.first().and_then(|_| deputy.lenders()) {
+            let left = &(&ended & &heaps(fallback.job, job_state).1) - &freed;
+            if let Some(lenders) = left.first().and_then(|_| fallback.lenders()) {
                 left.iter().for_each(|&heap| freer.free_heap(heap, &lenders));
                 freed = ended;
             }
@@ -127,17 +127,17 @@ fn serve(deputy: &Deputy, commons: &Commons) {
     }
 }
 
-/// Of the processes that have seats: the living, and the far heaps of the ended. Those cease to count towards the job's limit.
-fn heaps(job: JobId, commons: &Commons) -> (Vec<OwnedFd>, BTreeSet<JobId>) {
+/// Of the processes that have process slots: the living, and the far heaps of the ended. Those cease to count towards the job's limit.
+fn heaps(job: JobId, job_state: &SharedJobState) -> (Vec<OwnedFd>, BTreeSet<JobId>) {
     let (mut living, mut ended) = (Vec::new(), BTreeSet::new());
-    for Seat { heap, pid, is_far, reserved_bytes, .. } in &commons.seats {
+    for ProcessSlot { heap, pid, is_far, reserved_bytes, .. } in &job_state.slots {
         let number = heap.load(SeqCst);
         match handle_of(pid.load(SeqCst)) {
             Ok(process) if !has_ended(&process, Some(Duration::ZERO)) => living.push(process),
-            // No number is used twice, so the seat has not changed hands meanwhile.
+            // No number is used twice, so the process slot has not changed hands meanwhile.
             Ok(_) | Err(Errno::SRCH) if is_far.load(SeqCst) && number != 0 && heap.load(SeqCst) == number => {
                 reserved_bytes.store(0, SeqCst);
-                ended.extend((!commons.estates.has(number)).then(|| job.heap(number)));
+                ended.extend((!job_state.orphaned_heaps.has(number)).then(|| job.heap(number)));
             }
             _ => {}
         }

@@ -1,7 +1,7 @@
-//! What an agent leaves to its successor: pages of JSON, some with open files. [Its parent](crate::gatekeeper::succession) keeps them.
+//! What an agent leaves to its successor: pages of JSON, some with open files. [Its parent](crate::gatekeeper::restart) keeps them.
 //!
 //! An agent may be killed between any two writes, so it notes each fact before anybody else can come to depend on it.
-//! The commons would not do for this, as every process of the job can write there.
+//! The shared job state would not do for this, as every process of the job can write there.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,11 +21,11 @@ use super::processes::await_any;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
-    /// What `farside run` has asked for, with the commons, the first process's socket, that process and the door.
+    /// What `farside run` has asked for, with the shared job state, the first process's socket, that process and the door.
     Request,
     /// The same as it stood when the job was listed, had found its place in the queue, or left that.
     Admission,
-    /// With the socket at which lenders [call](farside_cluster::roll_call). It is a suspended job's only sign of life, so it outlasts each agent.
+    /// With the socket at which lenders [call](farside_cluster::liveness_probe). It is a suspended job's only sign of life, so it outlasts each agent.
     Port,
     /// The present agent has taken up its work.
     Serving,
@@ -35,7 +35,7 @@ pub enum Key {
     /// How many numbers of heaps have been given out.
     Heaps,
     /// The program there, with its process and its link.
-    Seat(usize),
+    ProcessSlot(usize),
     /// An ended heap of which some lender has not heard.
     Unfreed(JobId),
     /// The heap in which an agent saves those of local children. It ends with that agent.
@@ -130,9 +130,9 @@ impl Pages {
 
 /// Where an agent writes. The default keeps nothing, and nor does one whose keeper has died.
 #[derive(Clone, Default)]
-pub struct Notebook(Option<Arc<Mutex<Link>>>);
+pub struct Checkpoint(Option<Arc<Mutex<Link>>>);
 
-impl Notebook {
+impl Checkpoint {
     pub fn new(keeper: Link) -> Self {
         Self(Some(Arc::new(Mutex::new(keeper))))
     }

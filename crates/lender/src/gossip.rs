@@ -13,7 +13,7 @@ use farside_wire::handshake::Role;
 use farside_wire::{JobId, LenderId, Member, Orders, Secret, control};
 use serde::{Deserialize, Serialize};
 
-use crate::caretaker::{Errand, PATIENCE, Stock};
+use crate::caretaker::{PATIENCE, RepairRequest, Stock};
 use crate::dial::dial;
 use crate::report::receive;
 use crate::reruns::Fate;
@@ -22,14 +22,14 @@ use crate::state::{Absentee, State};
 /// The rest between a lender's calls, for each lender that there is and for at least ten.
 const REST: Duration = Duration::from_millis(100);
 /// After each rest it calls so many that answer, and so many that are mute.
-const MOST_CALLS: usize = 16;
+const MAX_CALLS: usize = 16;
 /// So many fit in a message, even with the longest names of hosts.
 const LENDERS_PER_WORD: usize = 48;
 
 /// What one lender's caretaker says to another lender. Each is answered with a [`Stock`], or with `None`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Word {
-    Errand(Errand),
+    RepairRequest(RepairRequest),
     Orders(Orders),
     /// Some of the lenders, and whether they are the last.
     Lenders(Vec<Member>, bool),
@@ -68,16 +68,16 @@ pub(crate) fn spawn(state: &Arc<State>) -> io::Result<()> {
             std::thread::sleep(rest);
         }
     };
-    std::thread::Builder::new().name("lender-hearsay".into()).spawn(run).map(drop)
+    std::thread::Builder::new().name("lender-gossip".into()).spawn(run).map(drop)
 }
 
 /// Whom the caretaker visits, given the `listed` members: none if the directory is out of reach, and no other lender has called.
 pub(crate) fn lenders(state: &State, listed: &[Member]) -> Vec<Member> {
-    let mut hearsay = state.hearsay.lock();
+    let mut gossip = state.gossip.lock();
     if listed.is_empty() {
-        return hearsay.clone();
+        return gossip.clone();
     }
-    hearsay.clear();
+    gossip.clear();
     let absentees = state.absentees.lock();
     let back = BTreeSet::from_iter(listed.iter().map(|member| member.id).filter(|id| absentees.contains_key(id)));
     let answering = absentees.values().filter(|it| !it.is_mute && !back.contains(&it.member.id));
@@ -105,7 +105,7 @@ impl Rota {
         let (called, waiting) = absentees.split_at(absentees.partition_point(|it| it.member.id <= self.last));
         let all = waiting.iter().chain(called).filter(|it| it.is_mute == self.is_mute);
         self.due_at = now + rest(answering + all.clone().filter(|it| it.is_mute).count());
-        let chosen = Vec::from_iter(all.take(MOST_CALLS).cloned());
+        let chosen = Vec::from_iter(all.take(MAX_CALLS).cloned());
         self.last = chosen.last().map_or(self.last, |it| it.member.id);
         chosen
     }

@@ -1,25 +1,25 @@
-//! The heaps that forked children still read. Such an *estate* outlasts its process, and the job lasts as long.
+//! The heaps that forked children still read. Such an *orphaned heap* outlasts its process, and the job lasts as long.
 //!
 //! A process lists its heap before a fork, and strikes it out when the last snapshot has been released. If the process has gone
 //! by then, the job's guardian strikes it out, and the agent sees to it that the heap is freed.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
-/// One for each seat, and three times as many whose processes have gone.
+/// One for each process slot, and three times as many whose processes have gone.
 const MOST: usize = 1024;
 
 /// All zeros is its first value.
 #[repr(C)]
-pub struct Estates {
+pub struct OrphanedHeaps {
     /// Each is 0, or has the number of a heap in its low half, and its guardian's process id in the high one.
     places: [AtomicU64; MOST],
     /// What those without a process have on the lenders, counting one copy.
     pub left_bytes: AtomicU64,
-    /// The process id of a guardian that has snapshots in its own memory, or 0. Those are no estates, but die with it.
+    /// The process id of a guardian that has snapshots in its own memory, or 0. Those are no orphaned heaps, but die with it.
     pub rescuer: AtomicU32,
 }
 
-impl Estates {
+impl OrphanedHeaps {
     /// False if there are too many.
     pub fn add(&self, heap: u32, guardian: u32) -> bool {
         let entry = u64::from(guardian) << u32::BITS | u64::from(heap);

@@ -1,9 +1,9 @@
-//! The clerk: a thread with a descriptor table of its own, which opens files for the rest of the runtime.
+//! The descriptor thread: a thread with a descriptor table of its own, which opens files for the rest of the runtime.
 //!
 //! The kernel gives a new descriptor the lowest free number. The program may be counting on that number, as in
 //! `close(1); dup(file)`, or be about to `dup2` onto it. So once the program runs, the runtime makes no descriptor in the
 //! program's table, not even for a moment. A file that is needed only briefly is used [`privately`]. One that lasts is
-//! [made](make) by the clerk, and a [`Courier`] puts it at a sheltered number.
+//! [made](make) by the descriptor thread, and a [`Courier`] puts it at a sheltered number.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -15,49 +15,54 @@ use rustix::thread::Pid;
 
 use crate::{sheltered_copy, try_shelter};
 
-/// Carries a file from the clerk's table to a chosen number in the program's. A process cannot do that by itself.
+/// Carries a file from the descriptor thread's table to a chosen number in the program's. A process cannot do that by itself.
 pub trait Courier: Sync {
     /// The socket that it uses, in both tables.
     fn socket(&self) -> BorrowedFd<'_>;
-    /// Takes a copy of `file`. The clerk calls it.
+    /// Takes a copy of `file`. The descriptor thread calls it.
     fn collect(&self, file: BorrowedFd) -> io::Result<()>;
     /// Replaces `place`, in the calling thread's table, by the file that it collected last.
     fn deliver(&self, place: BorrowedFd) -> io::Result<()>;
 }
 
-type Errand = Box<dyn FnOnce() + Send>;
+type Task = Box<dyn FnOnce() + Send>;
 
-struct Clerk {
-    /// A forked child has no clerk.
+struct DescriptorThread {
+    /// A forked child has no descriptor thread.
     process: u32,
     thread: Pid,
-    errands: SyncSender<Errand>,
+    tasks: SyncSender<Task>,
     /// It carries one file at a time.
     courier: Mutex<&'static dyn Courier>,
 }
 
-static CLERK: PerProcess<Clerk> = PerProcess::empty();
-/// The descriptors that the clerk is to have too. Until there is a clerk, whoever does its work holds this for reading.
+static DESCRIPTOR_THREAD: PerProcess<DescriptorThread> = PerProcess::empty();
+/// The descriptors that the descriptor thread is to have too. Until there is a descriptor thread, whoever does its work holds this for reading.
 static SHARED: PerProcess<RwLock<Vec<RawFd>>> = PerProcess::empty();
 
-/// Lets errands use `file`, under the same number. Call it before [`appoint_clerk`]. The clerk never closes its copy.
-pub fn share_with_clerk(file: impl AsFd) {
+/// Lets tasks use `file`, under the same number. Call it before [`appoint_descriptor_thread`]. The descriptor thread never closes its copy.
+pub fn share_with_descriptor_thread(file: impl AsFd) {
     SHARED.write().unwrap_or_else(PoisonError::into_inner).push(file.as_fd().as_raw_fd());
 }
 
-/// Starts the clerk. Call it once, just before the program's own code runs.
-pub fn appoint_clerk(courier: &'static dyn Courier) -> io::Result<()> {
+/// Starts the descriptor thread. Call it once, just before the program's own code runs.
+pub fn appoint_descriptor_thread(courier: &'static dyn Courier) -> io::Result<()> {
     let mut shared = SHARED.write().unwrap_or_else(PoisonError::into_inner);
     shared.push(courier.socket().as_raw_fd());
-    let (kept, (errands, to_do), (started, has_started)) =
-        (shared.clone(), mpsc::sync_channel::<Errand>(1), mpsc::sync_channel(1));
-    std::thread::Builder::new().name("farside-clerk".into()).spawn(move || {
-        // SAFETY: errands use only those descriptors, and the ones that they open.
+    let (kept, (tasks, to_do), (started, has_started)) =
+        (shared.clone(), mpsc::sync_channel::<Task>(1), mpsc::sync_channel(1));
+    std::thread::Builder::new().name("farside-files".into()).spawn(move || {
+        // SAFETY: tasks use only those descriptors, and the ones that they open.
         let _ = started.send(unsafe { use_private_descriptors(&kept) }.map(|()| rustix::thread::gettid()));
-        to_do.into_iter().for_each(|errand| errand());
+        to_do.into_iter().for_each(|task| task());
     })?;
     let thread = has_started.recv().map_err(io::Error::other)??;
-    CLERK.get_or_init(|| Clerk { process: crate::process_mark(), thread, errands, courier: Mutex::new(courier) });
+    DESCRIPTOR_THREAD.get_or_init(|| DescriptorThread {
+        process: crate::process_mark(),
+        thread,
+        tasks,
+        courier: Mutex::new(courier),
+    });
     Ok(())
 }
 
@@ -84,18 +89,20 @@ pub unsafe fn use_private_descriptors(kept: &[RawFd]) -> io::Result<()> {
     close(first, u32::MAX)
 }
 
-/// Calls `work` with the clerk, if this process has one and the caller is another thread.
-fn with_clerk<T>(work: impl FnOnce(Option<&Clerk>) -> T) -> T {
-    let _not_appointed_meanwhile = CLERK.get().is_none().then(|| SHARED.read());
-    work(CLERK.get().filter(|clerk| clerk.process == crate::process_mark() && clerk.thread != rustix::thread::gettid()))
+/// Calls `work` with the descriptor thread, if this process has one and the caller is another thread.
+fn with_descriptor_thread<T>(work: impl FnOnce(Option<&DescriptorThread>) -> T) -> T {
+    let _not_appointed_meanwhile = DESCRIPTOR_THREAD.get().is_none().then(|| SHARED.read());
+    work(DESCRIPTOR_THREAD.get().filter(|descriptor_thread| {
+        descriptor_thread.process == crate::process_mark() && descriptor_thread.thread != rustix::thread::gettid()
+    }))
 }
 
 /// Runs `work`, which opens files and closes them again, without touching the program's descriptors.
 ///
-/// Faults may be waiting for the clerk. So `work` must not touch far memory, nor wait for the program.
+/// Faults may be waiting for the descriptor thread. So `work` must not touch far memory, nor wait for the program.
 pub fn privately<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    with_clerk(|clerk| match clerk {
-        Some(clerk) => clerk.run(work),
+    with_descriptor_thread(|descriptor_thread| match descriptor_thread {
+        Some(descriptor_thread) => descriptor_thread.run(work),
         None => work(),
     })
 }
@@ -110,11 +117,11 @@ fn make_or_replace(
     open: impl FnOnce() -> io::Result<OwnedFd> + Send,
     spare: fn() -> Option<OwnedFd>,
 ) -> io::Result<OwnedFd> {
-    with_clerk(|clerk| {
-        let Some(clerk) = clerk else { return try_shelter(open()?) };
-        let turn = clerk.courier.lock().unwrap_or_else(PoisonError::into_inner);
+    with_descriptor_thread(|descriptor_thread| {
+        let Some(descriptor_thread) = descriptor_thread else { return try_shelter(open()?) };
+        let turn = descriptor_thread.courier.lock().unwrap_or_else(PoisonError::into_inner);
         let (courier, place) = (*turn, spare().map_or_else(|| reserve(*turn), Ok)?);
-        clerk.run(|| courier.collect(open()?.as_fd()))?;
+        descriptor_thread.run(|| courier.collect(open()?.as_fd()))?;
         let _raised = crate::Raised::default();
         courier.deliver(place.as_fd()).map(|()| place)
     })
@@ -125,7 +132,7 @@ pub fn make_pair(
     open: impl FnOnce() -> io::Result<(OwnedFd, OwnedFd)> + Send,
     spare: fn() -> Option<OwnedFd>,
 ) -> io::Result<(OwnedFd, OwnedFd)> {
-    // The second waits in the clerk's table, and only the clerk may close it.
+    // The second waits in the descriptor thread's table, and only the descriptor thread may close it.
     let mut waiting = None;
     let first = make_or_replace(|| open().map(|(first, second)| (first, waiting = Some(second)).0), spare);
     let pair = first.and_then(|first| {
@@ -142,13 +149,13 @@ fn reserve(courier: &dyn Courier) -> io::Result<OwnedFd> {
     sheltered_copy(&courier.socket())?.ok_or(rustix::io::Errno::MFILE.into())
 }
 
-impl Clerk {
+impl DescriptorThread {
     fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         let (done, result) = mpsc::sync_channel(1);
-        let errand: Box<dyn FnOnce() + Send + '_> = Box::new(move || drop(done.send(work())));
+        let task: Box<dyn FnOnce() + Send + '_> = Box::new(move || drop(done.send(work())));
         // SAFETY: what `work` borrows outlives it, since this function waits for its result.
-        let errand = unsafe { std::mem::transmute::<Box<dyn FnOnce() + Send + '_>, Errand>(errand) };
-        self.errands.send(errand).expect("the clerk never ends");
-        result.recv().expect("the clerk never ends")
+        let task = unsafe { std::mem::transmute::<Box<dyn FnOnce() + Send + '_>, Task>(task) };
+        self.tasks.send(task).expect("the descriptor thread never ends");
+        result.recv().expect("the descriptor thread never ends")
     }
 }
