@@ -51,6 +51,8 @@ Tuning costs more, as more is compiled twice: `join` took 90 user seconds for 71
 ## Wrong turns
 
 - The entry lost all its attributes, among them our mark on a library's function that is weak only during tuning. The check of the second link refused the library.
+- A parallel region of OpenMP is an entry, and its copy counted as a second copy of its loop, so no chunks were lengthened. Only the generated programs' count of rewrites showed it.
+  Ignoring the copy would have been wrong: a team's first thread may be on a fiber, and all must agree on the length. Both now get it. The table above was measured before that.
 - At `-O0` one tuned case took 1,696 bytes for 160. The frames were right: tuning had removed an earlier call of `memset`, so the loader bound it on the fiber.
 
 ## What is left

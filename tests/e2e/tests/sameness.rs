@@ -243,6 +243,16 @@ fn a_chunk_of_a_dynamic_loop_may_wait_for_the_next() {
 }
 
 #[test]
+fn a_team_that_starts_on_a_fiber_agrees_on_its_longer_chunks() {
+    for level in ["-O1", "-O2"] {
+        let program = Program::compile("same/team_on_fiber.c", &["-fopenmp", level]);
+        let tuned = program.tune(&[]);
+        assert!(command("nm").arg("-D").arg(&tuned).success().contains("__kmpc_bound_num_threads"), "none is longer");
+        assert_eq!(command(&tuned).arg("fiber").success(), program.stock_output(&["fiber"]));
+    }
+}
+
+#[test]
 fn a_function_knows_its_caller_and_defines_its_names_once() {
     for variant in [
         "-DCALLER",

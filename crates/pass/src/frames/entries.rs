@@ -49,6 +49,11 @@ pub(super) fn pair(entry: Function, copy: Function) {
     entry.set_string_attribute(FALLS_BACK_TO, &copy.name());
 }
 
+/// The first name of an entry's copy.
+pub(super) fn name_of_copy(entry: Function) -> Option<String> {
+    Some(entry.string_attribute(FALLS_BACK_TO)).filter(|name| !name.is_empty())
+}
+
 /// Makes each entry among the `functions` choose. `copies` are by their first names. A caller that `is_tuned` has passed a choice already.
 pub(super) fn add_choices(
     functions: &[Function],
@@ -57,7 +62,7 @@ pub(super) fn add_choices(
 ) {
     // One that no longer escapes is called only by tuned code, and may have another signature by now.
     for &entry in functions.iter().filter(|function| function.may_escape()) {
-        let copy = Some(entry.string_attribute(FALLS_BACK_TO)).filter(|name| !name.is_empty());
+        let copy = name_of_copy(entry);
         let Some(&plain) = copy.and_then(|name| copies.get(&name)).filter(|plain| plain.ty() == entry.ty()) else {
             continue;
         };

@@ -78,6 +78,12 @@ pub fn is_copy(function: Function) -> bool {
     !function.string_attribute(IS_COPY).is_empty()
 }
 
+/// What runs in a function's place on a stack that the program provides, if it is an [entry](entries).
+pub fn copy_of_entry(function: Function) -> Option<Function> {
+    let name = entries::name_of_copy(function)?;
+    function.unit().definitions().into_iter().find(|copy| copy.string_attribute(IS_COPY) == name)
+}
+
 /// Has [`add_choices`] choose between a function and this copy of it.
 pub fn pair(function: Function, copy: Function) {
     function.set_string_attribute(HAS_COPY, &copy.name());

@@ -4,11 +4,12 @@
 //! its stores. Any thread may get any chunk, so one that gets several neighbours at once follows a schedule that the
 //! program has allowed, unless a chunk may wait for the next, which an idle thread must then be free to take.
 //! A team's threads must agree on the length, which therefore depends only on what they all pass in;
-//! and they must all run the same copy of the loop.
+//! and they must all run the same copy of the loop. A team's first thread may be on a fiber, so the region's plain copy gets the same length.
 
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::known::{Known, TEAM_SIZE};
 use crate::analysis::{loops::Loop, loops::Loops};
+use crate::frames::plain;
 use crate::ir::{Builder, Function, Opcode, Ordering, Predicate, Value};
 use crate::rewrite::advice::Advice;
 use crate::rewrite::fast_paths::call;
@@ -75,15 +76,32 @@ fn is_region(function: Function) -> bool {
 /// from another file may have one in a module that we cannot see.
 fn is_only_copy(begin: Value, function: Function) -> bool {
     let frames = begin.source_frames();
-    let is_twin = |call: Value| call != begin && is_begin(&call) && call.source_frames().first() == frames.first();
-    let reachable = function.unit().definitions().into_iter().filter(|&other| other == function || !is_region(other));
+    let regions: Vec<_> = function.unit().definitions().into_iter().filter(|&other| is_region(other)).collect();
+    let copies: Vec<_> = regions.iter().filter_map(|&region| plain::copy_of_entry(region)).collect();
+    let mut reachable = function.unit().definitions();
+    reachable.retain(|other| *other == function || !regions.contains(other) && !copies.contains(other));
     is_region(function)
         && frames.iter().all(|frame| frame.file == frames[0].file)
-        && !reachable.flat_map(Function::instructions).any(is_twin)
+        && reachable.into_iter().all(|other| twins(begin, other).is_empty())
+        && plain::copy_of_entry(function).is_none_or(|copy| twins(begin, copy).len() == 1)
+}
+
+/// The other calls in `function` that begin the same loop of the source.
+fn twins(begin: Value, function: Function) -> Vec<Value> {
+    let frames = begin.source_frames();
+    let is_twin = |call: &Value| *call != begin && is_begin(call) && call.source_frames().first() == frames.first();
+    function.instructions().into_iter().filter(is_twin).collect()
 }
 
 /// Multiplies the length of the chunks by at most `factor`.
 pub fn lengthen(begin: Value, factor: u64) {
+    let copy = begin.block().and_then(|block| plain::copy_of_entry(block.function()));
+    for call in copy.into_iter().flat_map(|copy| twins(begin, copy)).chain([begin]) {
+        lengthen_at(call, factor);
+    }
+}
+
+fn lengthen_at(begin: Value, factor: u64) {
     let (builder, chunk) = (Builder::before(begin), begin.operand(CHUNK));
     let unit = builder.unit();
     let least = |left, right| call(&builder, "farside.least", &[left, right]);
