@@ -77,6 +77,14 @@ fn a_hook_on_munmap_hears_of_replaced_pages_before_malloc_reuses_them() {
 }
 
 #[test]
+fn a_hook_on_munmap_hears_of_the_heaps_that_glibc_gives_back() {
+    let program = Program::compile("advice/registrations.c", &[]);
+    for arguments in [["160", "65536", "thread"], ["4", "12288", "trimming"]] {
+        assert_eq!(command(&program.far).args(arguments).success(), "0 stale\n", "{arguments:?}");
+    }
+}
+
+#[test]
 fn a_heap_may_go_on_from_the_programs_data() {
     let program = Program::compile("advice/known_break.c", &["-no-pie"]);
     ["brk", "sbrk"].into_iter().for_each(|way| check_program(&program, &[way]));
@@ -185,6 +193,7 @@ fn madv_dontfork_follows_memory_through_mremap_and_realloc() {
         "file_out_of_large",
         "realloc_of_each_size",
         "realloc_beside_forks",
+        "realloc_in_a_small_child",
     ];
     for way in ways {
         assert_eq!(program.stock_output(&[way]), "done\n");

@@ -57,11 +57,13 @@ static void file_out_of_large(void) {
 }
 
 // All of the block's pages get the advice, so glibc's `realloc` carries it along by `mremap`.
-static char *secret_block(size_t bytes) {
-    char *block = malloc(bytes), *first_page = (char *)((long)block & -PAGE);
+static char *withhold(char *block, size_t bytes) {
+    char *first_page = (char *)((long)block & -PAGE);
     CHECK(!madvise(first_page, block + malloc_usable_size(block) - first_page, MADV_DONTFORK));
     return memset(block, SECRET, bytes);
 }
+
+static char *secret_block(size_t bytes) { return withhold(malloc(bytes), bytes); }
 
 static void realloc_of_each_size(void) {
     CHECK(mallopt(M_MMAP_THRESHOLD, 128 << 10));
@@ -70,6 +72,23 @@ static void realloc_of_each_size(void) {
     CHECK((block = realloc(block, 100)) && *block == SECRET && !seen_by_a_child(block));
     free(block);
     for (size_t bytes = 100; bytes < 4 * MIB; bytes *= 2) CHECK(seen_by_a_child(memset(malloc(bytes), SECRET, bytes)));
+}
+
+// Such a child's new blocks are glibc's, with or without a mapping of their own.
+static void realloc_in_a_small_child(void) {
+    int status;
+    crowd();
+    CHECK(mallopt(M_MMAP_THRESHOLD, 128 << 10));
+    char *blocks[] = {malloc(MIB / 4), malloc(MIB / 4), malloc(MIB / 4)};
+    if (fork()) return CHECK(wait(&status) > 0 && !status);
+    for (int index = 0; index < 3; index++) {
+        char *block = realloc(withhold(blocks[index], MIB / 4), index == 2 ? 100 : MIB / 2);
+        CHECK(block && *block == SECRET && !seen_by_a_child(block));
+        free(block);
+        CHECK(seen_by_a_child(memset(malloc(MIB / 2), SECRET, MIB / 2)) && seen_by_a_child(memset(malloc(100), SECRET, 100)));
+        CHECK(mallopt(M_MMAP_THRESHOLD, 4 * MIB));
+    }
+    _exit(0);
 }
 
 static char *volatile lowest, *volatile highest;
@@ -100,5 +119,6 @@ static void realloc_beside_forks(void) {
 int main(int count, char **arguments) {
 #define CASE(name) if (!strcmp(arguments[1], #name)) name(), puts("done");
     CASE(small_into_large) CASE(inherited_file_into_own) CASE(file_out_of_large) CASE(realloc_of_each_size) CASE(realloc_beside_forks)
+    CASE(realloc_in_a_small_child)
     fflush(stdout), _exit(0);
 }

@@ -1,8 +1,11 @@
-// registrations MIB BLOCK_BYTES: keeps a cache of registered pages as an MPI library does, which a hook on `munmap` invalidates.
+// registrations MIB BLOCK_BYTES [WAY]: keeps a cache of registered pages as an MPI library does, which a hook on `munmap` invalidates.
 // Prints how many pages were still in that cache when `malloc` handed them out again, although they had been replaced by new ones.
+// The way `thread` allocates in a second thread, and `trimming` asks glibc to trim its heap.
 #define _GNU_SOURCE
 #include "positions.h"
 #include <dlfcn.h>
+#include <malloc.h>
+#include <pthread.h>
 #include <sys/syscall.h>
 
 enum { MAX_BLOCKS = 8192 };
@@ -24,10 +27,7 @@ static void hook(const char *name, void *target) {
     memcpy(entry, jump, sizeof jump);
 }
 
-int main(int argument_count, char **arguments) {
-    block_bytes = atol(arguments[2]), count = atol(arguments[1]) * MIB / block_bytes;
-    CHECK(count <= MAX_BLOCKS);
-    hook("munmap", on_munmap);
+static void *count_stale_pages(void *unused) {
     long stale = 0;
     for (int round = 0; round < 3; round++) {
         for (long i = 0; i < count; i++) {
@@ -41,4 +41,16 @@ int main(int argument_count, char **arguments) {
         for (long i = 0; i < count; i++) free(blocks[i]);
     }
     printf("%ld stale\n", stale);
+    return NULL;
+}
+
+int main(int argument_count, char **arguments) {
+    const char *way = arguments[3] ?: "";
+    block_bytes = atol(arguments[2]), count = atol(arguments[1]) * MIB / block_bytes;
+    CHECK(count <= MAX_BLOCKS);
+    hook("munmap", on_munmap);
+    if (!strcmp(way, "trimming")) free(blocks[0] = malloc(block_bytes)), CHECK(mallopt(M_TRIM_THRESHOLD, 128 << 10));
+    if (strcmp(way, "thread")) return count_stale_pages(NULL) != NULL;
+    pthread_t thread;
+    CHECK(!pthread_create(&thread, NULL, count_stale_pages, NULL) && !pthread_join(thread, NULL));
 }

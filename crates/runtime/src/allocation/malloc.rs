@@ -253,15 +253,22 @@ unsafe fn move_with_advice(block: Block, bytes: usize, caller: Caller) -> Option
         if all_advice.is_empty() {
             return None;
         }
-        let moved = malloc(bytes.max(LARGE_BYTES), caller);
-        if let Some(heap) = heap_of(moved.addr()) {
-            let new = moved.addr()..moved.addr() + heap.usable_bytes(moved.addr());
-            let withhold = || all_advice.iter().try_for_each(|&advice| mappings::withhold(&new, advice));
-            if Thread::current().inside(withhold).is_err() {
-                free(moved, caller);
-                glibc::set_errno(libc::ENOMEM);
-                return Some(ptr::null_mut());
-            }
+        let mut moved = malloc(bytes.max(LARGE_BYTES), caller);
+        let is_glibcs = heap_of(moved.addr()).is_none() && !local_heap::contains(moved.addr());
+        // It must share no page with another block, and its advice must go with it.
+        if is_glibcs && !glibc::has_own_mapping(moved) {
+            free(moved, caller);
+            moved = noted(glibc::malloc_with_own_mapping(bytes.max(LARGE_BYTES)), bytes);
+        }
+        if moved.is_null() {
+            return Some(moved);
+        }
+        let new = moved.addr() - moved.addr() % PAGE_BYTES..moved.addr() + usable_bytes(moved, caller);
+        let withhold = || all_advice.iter().try_for_each(|&advice| mappings::withhold(&new, advice));
+        if !local_heap::contains(moved.addr()) && Thread::current().inside(withhold).is_err() {
+            free(moved, caller);
+            glibc::set_errno(libc::ENOMEM);
+            return Some(ptr::null_mut());
         }
         Some(move_to(moved, block, bytes, caller))
     }
@@ -320,7 +327,10 @@ extern "C" fn mallopt(option: c_int, value: c_int) -> c_int {
         perturbation::set(value);
     }
     // SAFETY: that is its signature.
-    glibc::undisturbed(|| unsafe { next!(c"mallopt" as unsafe extern "C" fn(c_int, c_int) -> c_int)(option, value) })
+    let set = || unsafe { next!(c"mallopt" as unsafe extern "C" fn(c_int, c_int) -> c_int)(option, value) };
+    let is_set = glibc::undisturbed(set);
+    hooks::note_new_option();
+    is_set
 }
 
 /// These add the process's own far heap to glibc's figures. An object counts as a block that has its own mapping.

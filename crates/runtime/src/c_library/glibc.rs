@@ -152,3 +152,45 @@ pub(crate) unsafe fn has_own_mapping(block: *mut c_void) -> bool {
     // SAFETY: passed on to the caller.
     !block.is_null() && unsafe { block.cast::<usize>().sub(1).read() } & IS_MMAPPED != 0
 }
+
+/// Whether a block lies in a thread's second heap, or a later one. glibc unmaps those once they are empty, whatever it is told.
+///
+/// # Safety
+/// As for [`has_own_mapping`].
+pub(crate) unsafe fn is_in_later_heap(block: *mut c_void) -> bool {
+    /// In the word before a block.
+    const NON_MAIN_ARENA: usize = 4;
+    const HEAP_BYTES: usize = 64 << 20;
+    // A first heap is never unmapped.
+    thread_local!(static FIRST_HEAP: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    let heap = block.addr() - block.addr() % HEAP_BYTES;
+    // SAFETY: passed on to the caller.
+    if block.is_null() || unsafe { block.cast::<usize>().sub(1).read() } & NON_MAIN_ARENA == 0 {
+        return false;
+    }
+    // A heap begins with the address of its arena, which lies in the first. Heaps of huge pages have another size, so the read may fail.
+    let mut arena = [0; size_of::<usize>()];
+    if heap != FIRST_HEAP.get()
+        && read_memory(heap, &mut arena).is_some()
+        && (heap..heap + farside_abi::PAGE_BYTES).contains(&usize::from_ne_bytes(arena))
+    {
+        FIRST_HEAP.set(heap);
+    }
+    heap != FIRST_HEAP.get()
+}
+
+/// A new block that [has its own mapping](has_own_mapping), or null.
+pub(crate) fn malloc_with_own_mapping(bytes: usize) -> *mut c_void {
+    /// glibc's threshold never rises so far. It shrinks such a block by `mremap`.
+    const ALWAYS_MAPPED_BYTES: usize = 64 << 20;
+    let large = malloc(bytes.max(ALWAYS_MAPPED_BYTES));
+    // SAFETY: the block is new, or null.
+    unsafe {
+        let block = if has_own_mapping(large) { realloc(large, bytes) } else { std::ptr::null_mut() };
+        if block.is_null() {
+            free(large);
+            set_errno(libc::ENOMEM);
+        }
+        block
+    }
+}

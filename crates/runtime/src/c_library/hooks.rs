@@ -18,6 +18,9 @@ unsafe extern "C" {
     fn __real_munmap(address: usize, bytes: usize) -> c_int;
 }
 
+/// Whether glibc has been told not to trim its heaps.
+static KEEPS_PAGES: AtomicBool = AtomicBool::new(false);
+
 /// Calls the hook for the pages that `bytes` touch. The address is not a page's, so the `munmap` that the hook goes on to make just fails.
 #[cold]
 fn call_hook(bytes: Range<usize>) {
@@ -61,7 +64,6 @@ pub(crate) fn report_backlog() {
 /// `block` is a live one of glibc's, or null.
 #[inline]
 pub(crate) unsafe fn report_glibc_block(block: *mut c_void) {
-    static KEEPS_PAGES: AtomicBool = AtomicBool::new(false);
     if !is_hooked() {
         return;
     }
@@ -73,10 +75,15 @@ pub(crate) unsafe fn report_glibc_block(block: *mut c_void) {
             glibc::undisturbed(|| set_option(libc::M_TRIM_THRESHOLD, -1));
             KEEPS_PAGES.store(true, Relaxed);
         }
-        if glibc::has_own_mapping(block) {
+        if glibc::has_own_mapping(block) || glibc::is_in_later_heap(block) {
             report_block(block.addr(), || glibc::usable_bytes(block));
         }
     }
+}
+
+/// Call it after the program's `mallopt`, which may have let glibc trim again.
+pub(crate) fn note_new_option() {
+    KEEPS_PAGES.store(false, Relaxed);
 }
 
 /// Call it after `malloc_trim`, which may have dropped any free page of glibc's.

@@ -74,7 +74,7 @@ pub(crate) fn withholding_advice(block: &Range<usize>) -> Vec<c_int> {
         .collect()
 }
 
-/// Gives one of those kinds of advice to the pages of a block, which is far or in the pool.
+/// Gives one of those kinds of advice to the pages of a block, which has them to itself.
 pub(crate) fn withhold(block: &Range<usize>, advice: c_int) -> Result<(), c_int> {
     if FAR_RANGE.contains(&block.start) {
         crate::state::withheld::advise(block.clone(), advice);
