@@ -85,6 +85,14 @@ fn a_hook_on_munmap_hears_of_the_heaps_that_glibc_gives_back() {
 }
 
 #[test]
+fn a_hook_on_munmap_may_allocate_and_free() {
+    let (program, cluster) = (Program::compile("advice/registrations.c", &[]), Cluster::start(4, "256MiB"));
+    for mut job in jobs(&cluster, &program, &["32", "65536", "allocating"]) {
+        assert_eq!(job.success(), "0 stale\n");
+    }
+}
+
+#[test]
 fn a_heap_may_go_on_from_the_programs_data() {
     let program = Program::compile("advice/known_break.c", &["-no-pie"]);
     ["brk", "sbrk"].into_iter().for_each(|way| check_program(&program, &[way]));

@@ -1,6 +1,6 @@
 // registrations MIB BLOCK_BYTES [WAY]: keeps a cache of registered pages as an MPI library does, which a hook on `munmap` invalidates.
 // Prints how many pages were still in that cache when `malloc` handed them out again, although they had been replaced by new ones.
-// The way `thread` allocates in a second thread, and `trimming` asks glibc to trim its heap.
+// The way `thread` allocates in a second thread, and `trimming` asks glibc to trim its heap. With `allocating` the hook allocates too.
 #define _GNU_SOURCE
 #include "positions.h"
 #include <dlfcn.h>
@@ -12,9 +12,11 @@ enum { MAX_BLOCKS = 8192 };
 static char *blocks[MAX_BLOCKS];
 // A whole page of each block, until the hook hears of it.
 static char *volatile registered[MAX_BLOCKS];
-static long count, block_bytes;
+static long count, block_bytes, hooks_bytes;
 
 static long on_munmap(char *start, long bytes) {
+    char *volatile note = hooks_bytes ? malloc(hooks_bytes) : NULL;
+    free(note);
     for (long i = 0; i < count; i++)
         if (registered[i] + PAGE > start && registered[i] < start + bytes) registered[i] = NULL;
     return syscall(SYS_munmap, start, bytes);
@@ -48,6 +50,7 @@ int main(int argument_count, char **arguments) {
     const char *way = arguments[3] ?: "";
     block_bytes = atol(arguments[2]), count = atol(arguments[1]) * MIB / block_bytes;
     CHECK(count <= MAX_BLOCKS);
+    if (!strcmp(way, "allocating")) hooks_bytes = 40000;
     hook("munmap", on_munmap);
     if (!strcmp(way, "trimming")) free(blocks[0] = malloc(block_bytes)), CHECK(mallopt(M_TRIM_THRESHOLD, 128 << 10));
     if (strcmp(way, "thread")) return count_stale_pages(NULL) != NULL;

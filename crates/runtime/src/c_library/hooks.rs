@@ -21,6 +21,11 @@ unsafe extern "C" {
 /// Whether glibc has been told not to trim its heaps.
 static KEEPS_PAGES: AtomicBool = AtomicBool::new(false);
 
+thread_local! {
+    /// The hook may allocate and free. It is not called again for that, which might never end.
+    static IS_REPORTING: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Calls the hook for the pages that `bytes` touch. The address is not a page's, so the `munmap` that the hook goes on to make just fails.
 #[cold]
 fn call_hook(bytes: Range<usize>) {
@@ -32,8 +37,9 @@ fn call_hook(bytes: Range<usize>) {
 
 /// Call it before a block is resized or freed that may take its pages with it.
 pub(crate) fn report_block(block: usize, bytes: impl FnOnce() -> usize) {
-    if is_hooked() {
+    if is_hooked() && !IS_REPORTING.replace(true) {
         call_hook(block..block + bytes());
+        IS_REPORTING.set(false);
     }
 }
 
@@ -41,8 +47,6 @@ pub(crate) fn report_block(block: usize, bytes: impl FnOnce() -> usize) {
 ///
 /// A range stays listed until the hook has returned, so no thread goes on before that, and none has to wait for another's hook.
 pub(crate) fn report_backlog() {
-    thread_local!(static IS_REPORTING: Cell<bool> = const { Cell::new(false) });
-    // The hook may allocate.
     if !is_hooked() || IS_REPORTING.replace(true) {
         return;
     }
