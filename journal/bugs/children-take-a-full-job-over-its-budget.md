@@ -21,3 +21,5 @@ On crowded cores a parent can take longer than that to evict, so the test ran al
 - **A wrong guess:** that every measure could count, as evictions would block the measuring thread. They do not, so that version also gave up after a second.
 - **A first test passed without the fix:** a parent that has been paging has enough clean lines to drop. `a_step_waits_for_room_that_takes_seconds_to_make` has one whose lines are all dirty.
 - **What is left:** a child waits only 5 s for its first share, and then takes the least budget.
+
+**Attempts to break the wait for room.** A parent with 300 MiB in a budget of 128 ran six steps of 60 MiB, while one lender or all four were paused for 10 s. Every answer was right. With all four paused, the first step took 10.7 s.

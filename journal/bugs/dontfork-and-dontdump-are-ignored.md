@@ -25,4 +25,6 @@ The first guess for `realloc` was a race with `fork`, and a lock against that ch
 
 - **Test:** `madv_dontfork_follows_memory_through_mremap_and_realloc` in `advice.rs`.
 - **Cost:** a move of a local mapping to a far address reads `smaps`, and so fails with `EFAULT` without `/proc`. Following the advice as it is given would stop every descendant's `MADV_DONTFORK` at the gate.
-- **What is left,** by reading: a small forked child that gives an inherited block the advice, and then reallocates it, gets a block of glibc's without it.
+- **Attempts to break it:** a small forked child that gave an inherited block the advice, and then reallocated it, got a block of glibc's without it, and its own child read the bytes.
+  The new block now gets the advice too. It needs a mapping of its own for that, or the advice would reach its neighbours and outlast it. No call of glibc's asks for one, so a block of 64 MiB is taken and shrunk.
+  Where that gives none, as under `M_MMAP_MAX` 0, `realloc` fails with `ENOMEM`. The same test has the case, seen to fail without the fix.

@@ -28,4 +28,15 @@ That test also found a worse bug. If a hook ends in a jump to `syscall`, its `mu
 | Calling the hook as the pages are dropped | The heap holds its locks then, and a hook may allocate |
 | Never dropping an arena's pages under a hook | An MPI job would never give back the lenders' memory of its small blocks |
 
-- **What is left,** by reading: glibc unmaps a thread's second heap of 64 MiB whatever it is told. Only a process that stays local, or runs outside a job with the runtime linked in, has one.
+## Attempts to break it
+
+| Attempt | What happened | Fix |
+|---|---|---|
+| A thread allocates and frees 160 MiB, outside a job | glibc unmaps a thread's later heaps of 64 MiB whatever it is told: 3,074 stale pages | Each `free` in such a heap is reported. That costs a system call, but only under a hook, and beyond a thread's first 64 MiB |
+| The program sets `M_TRIM_THRESHOLD` after its first `free` | glibc trimmed again: 660 stale pages in a step | The threshold is set again after each `mallopt` |
+| The hook allocates and frees 40,000 bytes | It was called for its own block, until the stack or the lenders were full | It is not called while it runs for a report |
+
+The tests are `a_hook_on_munmap_hears_of_the_heaps_that_glibc_gives_back` and `a_hook_on_munmap_may_allocate_and_free`. Each case was seen to fail without its fix.
+Hooks that allocate 64 or 12,000 bytes were right in four threads, over 15,000 calls each. A hook that takes a lock which is also held around `malloc` hangs, as it does under glibc alone.
+
+**What is left,** by reading: under `glibc.malloc.hugetlb=2` heaps have another size, so a later one that lies just behind a first one can pass for that.

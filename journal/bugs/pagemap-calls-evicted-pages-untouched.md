@@ -32,3 +32,6 @@
   No filter can read a path. Making the job undumpable would refuse other users, but not root, and would take core dumps and debuggers away.
   Those get the kernel's own answer, so only a marker in the page table could mend them. That was tried on Linux 7.3, with `UFFD_FEATURE_WP_UNPOPULATED`. A marker does show as swapped. But neither `UFFDIO_MOVE` nor `MADV_DONTNEED`
   leaves one behind, even for a write-protected page, so each evicted page would still pass for untouched for a moment. And a move onto a marker fails with `EEXIST`, so every fetch would be a copy, and every evicted line would keep its page table.
+- **Attempts to break it:** 8,192 evicted pages were read in 15 ways, and none called a page untouched. At 902e5cdf six of those ways called all of them so.
+  After `chroot`, in a local program that has inherited the descriptor, and in a step that reads it at its position, the read now fails with `EBADF`. After `setuid` it fails with `EACCES`, though it was right at 902e5cdf.
+  A descriptor that is opened again through `/proc/self/fd` is one for `oom_score_adj`, so a read of far memory's entries finds the end of the file. That too was right at 902e5cdf.

@@ -16,3 +16,4 @@
 |---|---|
 | Keeping each verdict, for a call that comes again | A program may really make the same call twice, and nothing tells the two apart |
 | Refusing such kernels, or a warning in `farside doctor` | That is every release from 6.8 to 6.16 but the later 6.12s |
+- **Attempts to break it:** six threads made 1,126 rounds of bare `mmap`, `mremap` and `munmap` under 24,000 signals, and were stopped every 50 ms. None lost a mapping or a byte. That was on Linux 7.3, which has the kernel's fix.

@@ -34,3 +34,7 @@ The markers were unsound on later kernels too, by reading. The cache counted on 
 - **Test:** `many_holes_fault_on_a_kernel_without_guard_markers`, which was an expected failure. It now also checks the signal and its address, after an eviction and beside a locked page. Without the fix it counted 3,810 readable holes in four rounds.
   Debian's 6.12.107, under qemu's emulation, gave that count too, and 0 with the fix.
 - **Cost:** the first such hole ends [pass-through](../../crates/cache/src/lines/passthrough.rs), since the kernel would fill it. A line that has one arrives by a copy, as it did with markers.
+
+**Attempts to break the fences of many holes.** Four to eight threads unmapped, mapped, touched, locked, protected and moved single pages among 5,400 to 8,000 holes, in 128 MiB under a budget of 96, and checked each against a model.
+That was done beside forks and syncs, in a worker, and by bare instructions under a timer and `SIGSTOP`. Some 200,000 operations in ten runs gave no wrong byte and no readable hole.
+A bare `mmap` with `MAP_FIXED_NOREPLACE` into a hole fails with `EEXIST`, as it did at 902e5cdf. The C library's succeeds.
