@@ -18,18 +18,24 @@ pub(super) const ON_ANY_STACK: &str = "farside-on-any-stack";
 /// An entry has the name of its plain copy in this attribute.
 const FALLS_BACK_TO: &str = "farside-falls-back-to";
 
-/// It is assembly so that it takes no stack at all. No calling convention passes or preserves anything in `r11`.
-const CHOICE: &str = "
-    .weak farside_own_stack
-    movq farside_own_stack@GOTPCREL(%rip), %r11
-    testq %r11, %r11
-    jz ${1:c}
-    movq (%r11), %r11
-    cmpq %fs:(%r11), %rsp
-    jb ${1:c}
-    cmpq %fs:8(%r11), %rsp
-    jb ${0:c}
-    jmp ${1:c}";
+/// The code of an `entry`. It is assembly so that it takes no stack at all.
+fn choice(entry: Function) -> String {
+    // Only `preserve_none` passes an argument in `r11`, and it has none in `r10`. No convention preserves `r11`.
+    let spare = if entry.preserves_no_register() { "%r10" } else { "%r11" };
+    format!(
+        "
+        .weak farside_own_stack
+        movq farside_own_stack@GOTPCREL(%rip), {spare}
+        testq {spare}, {spare}
+        jz ${{1:c}}
+        movq ({spare}), {spare}
+        cmpq %fs:({spare}), %rsp
+        jb ${{1:c}}
+        cmpq %fs:8({spare}), %rsp
+        jb ${{0:c}}
+        jmp ${{1:c}}"
+    )
+}
 
 /// Whether a function may run on a stack that the program provides.
 pub(super) fn may_run_on_any_stack(function: Function) -> bool {
@@ -77,7 +83,7 @@ pub(super) fn add_choices(
         entry.forget_promises();
         entry.add_attribute("naked");
         let builder = Builder::at_end(entry.add_block("entry"));
-        builder.assembly(CHOICE, "s,s", entry.unit().void(), &[tuned.as_value(), plain.as_value()]);
+        builder.assembly(&choice(entry), "s,s", entry.unit().void(), &[tuned.as_value(), plain.as_value()]);
         builder.unreachable();
     }
 }

@@ -87,6 +87,12 @@ impl Function {
         }
     }
 
+    /// Whether its calling convention is `preserve_none`.
+    pub fn preserves_no_register(self) -> bool {
+        const PRESERVE_NONE: u32 = 21;
+        ffi!(LLVMGetFunctionCallConv(self.0)) == PRESERVE_NONE
+    }
+
     /// Whether its caller puts a copy of some record on the stack for it.
     pub fn takes_a_record(self) -> bool {
         self.signature_has("byval")
