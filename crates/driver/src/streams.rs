@@ -7,6 +7,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::toolchain;
 
@@ -35,7 +36,7 @@ impl Streams {
             sources.extend(STANDARD_INPUT.into_iter().filter(|name| phases.contains(&format!(": input, \"{name}\""))));
         }
         let spooled = (!sources.is_empty()).then(spool_standard_input).transpose();
-        let spooled = spooled.context("cannot copy standard input to a temporary file")?;
+        let spooled = spooled.context("cannot copy standard input")?;
 
         // An option may have a path joined on, as `-Wl,--version-script=/dev/fd/63` has.
         let names_pipe = |argument: &OsString| argument.to_string_lossy().split([',', '=']).any(is_pipe);
@@ -50,8 +51,9 @@ impl Streams {
     }
 }
 
+/// The copy is in memory, as clang needs no folder for temporary files to compile a pipe.
 fn spool_standard_input() -> std::io::Result<File> {
-    let mut file = tempfile::tempfile()?;
+    let mut file = File::from(memfd_create("farside-source", MemfdFlags::CLOEXEC)?);
     std::io::copy(&mut std::io::stdin(), &mut file)?;
     rustix::stdio::dup2_stdin(&file)?;
     Ok(file)

@@ -781,6 +781,14 @@ fn a_table_in_a_coroutine() {
 }
 
 #[test]
+fn a_piped_source_compiles_without_a_folder_for_temporary_files() {
+    same_as_stock(
+        "echo __clang_major__ | TMPDIR=/nonexistent $CC -E -P -
+         echo 'int main(void) {}' | TMPDIR=/nonexistent $CC -O2 -xc -c - -o job.o; $CC job.o -o job; ./job",
+    );
+}
+
+#[test]
 fn a_coroutine_that_is_compiled_through_pipes_has_the_stock_table() {
     same_as_stock(
         "job() { $CXX coroutine.o -o job 2>&1; ./job; tune ./job; ./job; rm coroutine.o; }
