@@ -19,6 +19,7 @@ use super::sections::{Member, Section, is_random};
 use crate::analysis::access::{Access, Direction, MutexCall, strings_read};
 use crate::analysis::address::{Linear, may_be_far, split_offset};
 use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::known::Known;
 use crate::analysis::{induction, loops::Loop};
 use crate::frames;
 use crate::ir::{Block, Builder, Function, Opcode, Value};
@@ -180,10 +181,12 @@ fn move_out(marked: Value) -> Option<Function> {
     Some(helper)
 }
 
-/// Whether a call compares ranges that may be longer than a sector. It mostly stops in the first, so they are not copied whole.
-fn is_long_comparison(call: Value) -> bool {
+/// Whether a call compares ranges that get no copies on our stack. Long ones mostly differ in their first sector. And where the program
+/// uses more than the sign, as `nobuiltin` says, glibc's value would depend on where that stack lies in its page.
+fn is_compared_by_runtime(call: Value) -> bool {
     let is_long = |access: &Access| !access.writes() && access.bytes().is_none_or(|bytes| bytes > SECTOR_BYTES as u64);
     matches!(&Access::of(call)[..], [left, right] if is_long(left) && is_long(right))
+        || Known::called_by(call) == Some(Known::Compare) && call.call_attribute("nobuiltin").is_some()
 }
 
 /// The room that a call or an atomic needs for a copy of an operand.
@@ -191,7 +194,7 @@ fn scratch_bytes(instruction: Value) -> u64 {
     let needed = |access: &Access| match access.bytes() {
         _ if access.is_atomic() => 2 * size_of::<u64>() as u64,
         Some(bytes) if access.is_narrow() => bytes,
-        _ if super::copies::is_plain_intrinsic(instruction) || is_long_comparison(instruction) => 0,
+        _ if super::copies::is_plain_intrinsic(instruction) || is_compared_by_runtime(instruction) => 0,
         _ => MAX_WIDTH as u64,
     };
     let for_strings = if Reader::of(instruction).is_none() { 0 } else { MAX_WIDTH as u64 };
@@ -310,7 +313,7 @@ fn translate_call(instruction: Value, scratch: [Value; 2], defines: Defines) {
         let chosen = call(&builder, name, &[instruction.operand(0), callee.as_value()]);
         return instruction.set_operand(instruction.operands().len() - 1, chosen);
     }
-    if is_long_comparison(instruction) {
+    if is_compared_by_runtime(instruction) {
         let chosen =
             call(&builder, "farside.comparer", &[instruction.operand(0), instruction.operand(1), callee.as_value()]);
         ["memory", "nosync"].into_iter().for_each(|promise| instruction.remove_call_attribute(promise));
