@@ -57,6 +57,12 @@ fn all_versions_of_a_loop_choose_alike_between_two_nans() {
 }
 
 #[test]
+fn a_fused_subtraction_gives_a_nan_the_stock_builds_sign_in_every_version() {
+    let program = Program::compile("same/missing_values.c", &["-march=native"]);
+    assert_same_as_stock(&program, &["1000003"], &["2000003"]);
+}
+
+#[test]
 fn comparisons_return_the_stock_builds_values() {
     let other = root().join("tests/programs/same/differences_other.c");
     for flag in ["-O0", "-O2", "-Os", "-flto=thin"] {
@@ -359,6 +365,12 @@ fn tuned_loops_need_no_more_of_any_stack_that_the_program_provides() {
         let program = Program::compile("same/provided_stacks.c", &[flag, "-Wl,-z,now"]);
         assert_levels_are_no_larger(&program.stock, &program.tune(&[]));
     }
+}
+
+#[test]
+fn a_tuned_function_gets_all_its_arguments_in_every_calling_convention() {
+    let program = Program::compile("same/conventions.c", &[]);
+    assert_eq!(command(program.tune(&[])).success(), program.stock_output(&[]));
 }
 
 #[test]

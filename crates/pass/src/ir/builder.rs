@@ -124,6 +124,11 @@ impl Builder {
         Value(ffi!(LLVMBuildCall2(self.0, signature.0, assembly, raw.as_mut_ptr(), count(raw.len()), UNNAMED)))
     }
 
+    /// A floating-point number with its sign bit flipped, even if it is a NaN.
+    pub fn negate(&self, number: Value) -> Value {
+        Value(ffi!(LLVMBuildFNeg(self.0, number.0, UNNAMED)))
+    }
+
     /// Reserves stack space.
     pub fn alloca(&self, ty: Type) -> Value {
         Value(ffi!(LLVMBuildAlloca(self.0, ty.0, UNNAMED)))

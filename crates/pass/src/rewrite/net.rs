@@ -83,6 +83,7 @@ fn rewrite_each(
     plan: &Plan,
     defines: Defines,
 ) -> Result<Vec<Remark>, Spoilt> {
+    crate::settle::note_negations(unit);
     fast_paths::link(unit);
     let twins = Twins::new(unit, plan, defines);
     let (mut remarks, mut too_large) = (Vec::new(), Vec::new());

@@ -18,7 +18,7 @@ use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
 use crate::ir::{Function, Value};
 use crate::module::Module;
 pub use folded::{folded_by_link, has_open_calls, replay, with_folded_calls};
-pub use operand_order::HAS_VERSIONS;
+pub use operand_order::{HAS_VERSIONS, note_negations};
 pub use private::{has_floats, make_copies_private};
 pub use threads::asks_for_thread;
 

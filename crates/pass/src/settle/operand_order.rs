@@ -17,6 +17,8 @@ pub const HAS_VERSIONS: &str = "farside-has-versions";
 const PLACEHOLDER: &str = "llvm.farside.";
 /// A function that calls every vector form, so that no pass drops their declarations before the vectoriser needs them.
 const ANCHOR: &str = "farside.vector_forms";
+/// The notes on a fused operation that say, for each operand that is a negation, whether the instruction takes that in.
+const TAKES_NEGATION: [&str; 3] = ["farside-negates-0", "farside-negates-1", "farside-negates-2"];
 const LANES: [u32; 4] = [2, 4, 8, 16];
 
 /// How the names start of processors that have AVX and FMA. rustc does not list the features that a named one implies.
@@ -74,7 +76,8 @@ fn in_versions(unit: Unit) -> Vec<Function> {
     unit.definitions().into_iter().filter(|function| found.contains(function)).collect()
 }
 
-/// The stem of the instruction for an operation whose first two operands may both be NaNs and may be swapped; and all its operands.
+/// The stem of the instruction for an operation whose first two operands may both be NaNs and may be swapped, or which is
+/// fused and has a negated operand; and all its operands.
 fn instruction_for(operation: Value) -> Option<(&'static str, Vec<Value>)> {
     if !operation.ty().element().unwrap_or(operation.ty()).is_float() {
         return None;
@@ -83,23 +86,45 @@ fn instruction_for(operation: Value) -> Option<(&'static str, Vec<Value>)> {
     let (mnemonic, operands) = match operation.opcode()? {
         Opcode::LLVMFAdd => ("add", operation.operands()),
         Opcode::LLVMFMul => ("mul", operation.operands()),
-        Opcode::LLVMCall if target.has_fma && operation.callee()?.name().starts_with("llvm.fma.") => fused(operation),
+        Opcode::LLVMCall if target.has_fma && is_fused(operation) => fused(operation),
         _ => return None,
     };
     let is_open = operands[0] != operands[1] && operands[..2].iter().all(|&operand| may_be_nan(operand, operation));
-    (is_open && target.has_sse).then_some((mnemonic, operands))
+    ((is_open || has_negations(operation)) && target.has_sse).then_some((mnemonic, operands))
 }
 
-/// The code generator makes negations part of a fused instruction, where they leave the sign of a NaN alone.
+fn is_fused(operation: Value) -> bool {
+    operation.callee().is_some_and(|callee| callee.name().starts_with("llvm.fma."))
+}
+
+/// Notes which negations belong to a fused instruction, which leaves the sign of a NaN alone. The code generator takes in those of the
+/// same block. Call it before any rewriting, which splits blocks and passes operands through memory.
+pub fn note_negations(unit: Unit) {
+    for call in unit.definitions().into_iter().flat_map(Function::instructions).filter(|&one| is_fused(one)) {
+        for (key, operand) in TAKES_NEGATION.into_iter().zip(call.arguments()) {
+            if operand.opcode() == Some(Opcode::LLVMFNeg) {
+                call.set_call_note(key, &(operand.block() == call.block()).to_string());
+            }
+        }
+    }
+}
+
+fn has_negations(operation: Value) -> bool {
+    is_fused(operation) && TAKES_NEGATION.into_iter().any(|key| operation.call_note(key).is_some())
+}
+
+/// The stem of a fused instruction, and its operands without the negations that it takes in.
 fn fused(call: Value) -> (&'static str, Vec<Value>) {
-    let is_negated = |at| call.operand(at).opcode() == Some(Opcode::LLVMFNeg);
-    let mnemonic = match (is_negated(0) != is_negated(1), is_negated(2)) {
+    let is_negated = TAKES_NEGATION.map(|key| call.call_note(key).is_some_and(|note| note == "true"));
+    let mnemonic = match (is_negated[0] != is_negated[1], is_negated[2]) {
         (false, false) => "fmadd231",
         (false, true) => "fmsub231",
         (true, false) => "fnmadd231",
         (true, true) => "fnmsub231",
     };
-    (mnemonic, (0..3).map(|at| if is_negated(at) { call.operand(at).operand(0) } else { call.operand(at) }).collect())
+    // LLVM cancels the two negations.
+    let restore = |(operand, is_negated)| if is_negated { Builder::before(call).negate(operand) } else { operand };
+    (mnemonic, call.arguments().into_iter().zip(is_negated).map(restore).collect())
 }
 
 fn placeholder(unit: Unit, mnemonic: &str, ty: Type, operands: usize) -> Function {
