@@ -661,3 +661,25 @@ None has had a second reader yet.
 ## A background subshell
 
 `background-subshell-leaves-its-job` is now `every_step_of_a_background_subshell…`, with the same sizes and both forms. Its second step waits for its input in place of 10 s, and it also demands that the job is still listed.
+
+## A second reading, at af9df4fd
+
+By reading all changes to tests since 902e5cdf, against the first forms in the history.
+
+| Test | Verdict |
+|---|---|
+| The short checker and its proxy | Back. A block or a tap recalls the relays before it returns, and a tap sees the same connections |
+| `job-given-up` | Back, and stricter: it checks that the agents have lived |
+| `the_script_gets_that_room…`, the lone lender, silent lenders, both tests of resizes, workers without `mbind` | Back: the same loads and bounds |
+| `tiny_children_push_out…`, `a_step_starts_only_once…`, `what_a_worker_discards…`, `an_idle_orphan…`, `the_next_step_knows…`, `a_failed_renewal…`, `attached.c`, the bare `MREMAP_DONTUNMAP` | Back |
+| Five cases of `qsort`; `overwrites.c` | **Still eased:** the first loads are only expected failures of the soak |
+| `runahead-fault-ends-job` | Sound. The old one could not show its bug, and the loop, the budget and the demand are the same |
+| The simulator's deputy | Sound, as a real job has one, and the check is the same. But it is **easier** for the five seeds: they pass because the model changed, and this deputy always reaches etcd |
+| `workers_that_cannot_be_served` | The old premise is gone, and the old load must now succeed. As strict about one message from three workers. **Narrower:** its cause is that of `worker_that_cannot_fork` |
+| `child_has_no_thread_or_file_of_ours`; `fork complain` | **Eased,** with the product: the child keeps two capabilities, as without them it can no longer fork. So no test has a far grandchild without rights. It cannot be put back |
+| Four tests of reruns | The old ones demanded the bug. **Narrower:** `…takes_the_memory_and_the_place…` runs with one agent only |
+| The end-to-end tests' `Status` | **Eased** in three places: a `null` passes a demand that a sum is *at least* some size, twice in `repair.rs` and once in `suspension.rs` |
+| Tests with fibers | As strict with `FARSIDE_TUNED_FIBERS=true`. The generated programs and `chains.rs` never run without it, which is the default |
+| `comparisons_return_the_stock_builds_values` | The old one was wrong, and half as many keys is **lighter.** It still failed by chance: at `-Os`, 5 of 240 general runs compared copies on the stack, and got only signs. Such calls now go to the runtime's aligned copies, and 1,400 of 1,400 runs agreed |
+| Reproducers that became tests: limits at an `exec`, many holes, another user's child, a fiber's depth, a waking child, a background subshell, the 17 seeds | As strict |
+| Jobs that outlast their first process | No older test was changed for that |

@@ -62,3 +62,12 @@ Tuning costs more, as more is compiled twice: `join` took 90 user seconds for 71
 - In Rust and under `-flto`, a copy is inlined like the stock build's function, and not the same.
 - A fiber that is switched by hand, and whose stack is a local variable, passes for the thread's own stack.
 - A guard on the depth that tuning cannot see still trips earlier on the thread's own stack.
+
+## Attempts to break it
+
+- **A wrong answer, mended:** `preserve_none` passes its eleventh argument in `r11`, which the entry overwrote: the function got -1456 for 11. Such an entry now uses `r10`.
+  The test is `a_tuned_function_gets_all_its_arguments_in_every_calling_convention`, whose program was seen to differ without this.
+- Seven other conventions, variable arguments, vectors, clones, aliases, exceptions, coroutines and computed `goto` gave the stock output.
+- Loops stayed tuned under OpenMP, `thrd_create`, and on threads with stacks of 16 KiB to 4 GiB. On a fiber and on a given stack they were right.
+- **Slower, not mended:** three cases on ordinary stacks run untuned, which 902e5cdf tuned. A `SIGEV_THREAD` thread learns no bounds. And a thread's bounds stay cut after a local array has been a fiber's stack, or one for signals.
+  A million reads took 100 s on crowded cores, as on a fiber.

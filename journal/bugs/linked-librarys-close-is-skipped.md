@@ -24,3 +24,5 @@ Now [one type](../../crates/runtime/src/c_library/symbols/hash_table.rs) reads e
 - A System V table lists a library's imports too, which a GNU table does not. Without a filter, every library that merely calls `close` would seem to define it.
 
 **Test:** `wrappers_are_called_in_a_library_with_only_a_system_v_hash_table`; seen to fail without the fix.
+
+**Attempts to break it:** wrappers of `read`, `fork`, `pthread_create`, `thrd_create` and `qsort` were all called, with each style of table, in stock programs and ours.

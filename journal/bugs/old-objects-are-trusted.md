@@ -11,3 +11,4 @@
 - **Test:** `the_bitcode_of_another_releases_object_is_never_compiled` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** after each upgrade, objects are untuned until they are compiled again.
 - **What is left:** archives in the system's folders are not looked at. Tuning never compiles them, but a link with `-flto` does.
+- **Attempts to break it:** objects of 902e5cdf, alone, in a thin archive and joined by `ld -r`, gave the warning and the right output; with `-flto`, the error. New ones were not mistaken after `-frecord-command-line`, `-r` or `strip -g`.

@@ -25,3 +25,6 @@ A command that named a pipe was never run again, so `farside-c++ -x c++ -c - < c
 
 A pipe that is joined to an option, as in `-Wl,--version-script=/dev/fd/63`, now counts too. The test is `a_coroutine_that_is_compiled_through_pipes…`; seen to fail without the fix.
 Asking clang costs one more start of it, for commands with a dash.
+
+**Attempts to break the copy of a pipe:** of 22 commands with pipes, 19 did what clang does. One compiled `/dev/stdin` from a file's offset, where clang starts again.
+Two failed without a folder for temporary files, which 902e5cdf had not needed. The copy is now in memory: `a_piped_source_compiles_without_a_folder_for_temporary_files`.

@@ -1,6 +1,6 @@
 # A tuned job printed `nan` for `-nan`, and differently in each run
 
-**Status:** mended in part. Runs repeat. The difference from the stock build is open: `tests/bugs/tuned-nan-has-another-sign`.
+**Status:** mended in part. Runs [mostly](#attempts-to-break-it) repeat. The difference from the stock build is open: `tests/bugs/tuned-nan-has-another-sign`.
 
 - **Found by:** a test from outside.
 - **How it showed:** in `out[i] = a[i] + b[i]`, with `NAN` in one column and `0.0 / 0.0` in the other, about 2,100 of 4,000,000 rows differed from the stock build's. The count changed from run to run.
@@ -28,3 +28,18 @@
   | `o[i] += k * a[x[i]]` | 0.51, 0.91, 0.94 | 0.95, 0.96, 0.86 |
 
 - **What is left:** by reading, the order is not fixed in atomic sums, under `-frounding-math`, or for `_Float16` and `__float128`. x87 chooses by value, so `long double` needs nothing.
+
+## Attempts to break it
+
+Random programs of ten loops each ran locally, as planned and in the general version. Four of twelve differed, all with FMA. Two causes were new with the fix, and showed with **one** kind of NaN:
+
+| Loop, in 2,000,003 rows | Rows with `-nan`: stock and 902e5cdf | With the fix | Cause |
+|---|---|---|---|
+| `1 - b[x] * a[i]` | 0 | 106 to 172, as planned | A resumed iteration loads the negation from the stack, so it was not fused |
+| `a[i] * a[x] - k` | 2,000,003 | 0, even locally | The stock build negates `k` before the loop, and it was fused |
+
+Each fused operation now notes, before any rewriting, which negations lie in its block. To note that before inlining would be closer to the stock build, but LLVM may swap the operands meanwhile.
+The test is `a_fused_subtraction_gives_a_nan_the_stock_builds_sign…`, whose program was seen to differ without this.
+
+**Still open, cause unknown:** one of 25 programs then differed, even between two planned runs. Its loops were `o[i] += fmin(a[i], 2) + (a[i] + c[i])` and one more that adds to memory, with both kinds of NaN, under `-march=native -flto=thin`.
+Without NaNs it gave the stock output. The first loop alone did not show it.
