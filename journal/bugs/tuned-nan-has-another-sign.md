@@ -41,5 +41,6 @@ Random programs of ten loops each ran locally, as planned and in the general ver
 Each fused operation now notes, before any rewriting, which negations lie in its block. To note that before inlining would be closer to the stock build, but LLVM may swap the operands meanwhile.
 The test is `a_fused_subtraction_gives_a_nan_the_stock_builds_sign…`, whose program was seen to differ without this.
 
-**Still open, cause unknown:** one of 25 programs then differed, even between two planned runs. Its loops were `o[i] += fmin(a[i], 2) + (a[i] + c[i])` and one more that adds to memory, with both kinds of NaN, under `-march=native -flto=thin`.
-Without NaNs it gave the stock output. The first loop alone did not show it.
+**Still open:** one of 25 programs then differed, even between two planned runs: `tests/bugs/tuned-nan-differs-between-versions`. It needs both kinds of NaN.
+Under `-flto` the loop is vectorised before tuning. Canonicalising then swaps a sum's operands in the vector body but not in its tail, before the order is fixed. Probably the version decides which rows each of those gets.
+Fixing the order before canonicalising would cure that, but hides the sums from the analyses. It was not tried.
