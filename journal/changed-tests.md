@@ -683,3 +683,11 @@ By reading all changes to tests since 902e5cdf, against the first forms in the h
 | `comparisons_return_the_stock_builds_values` | The old one was wrong, and half as many keys is **lighter.** It still failed by chance: at `-Os`, 5 of 240 general runs compared copies on the stack, and got only signs. Such calls now go to the runtime's aligned copies, and 1,400 of 1,400 runs agreed |
 | Reproducers that became tests: limits at an `exec`, many holes, another user's child, a fiber's depth, a waking child, a background subshell, the 17 seeds | As strict |
 | Jobs that outlast their first process | No older test was changed for that |
+
+## The control that looked for the cluster's key in the first process
+
+`no_child_has_the_clusters_key` is now `no_process_of_a_job_has_the_clusters_key`. **A second reader's verdict: the change is sound, and the test is as strict as before.**
+
+- The outside reproducer of [that bug](bugs/confined-child-is-given-the-secret.md) stops at its control, which demands the key in the first process. With a key that the program plants as the control, it finds that one copy, and none in its five children or in the first process, before or after `setuid`. At 902e5cdf the same search finds the key in the first process.
+- The project's test keeps its four children, adds two first processes, and has a planted key for its control.
+- Unlike the reproducer, it never used `setuid` or Landlock: it searches children that keep their rights. Its control lies in static data, so it no longer proves that the search reaches the runtime's own pages.

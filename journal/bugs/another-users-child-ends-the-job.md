@@ -59,3 +59,10 @@ Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or r
 - **Not chosen:** a limit at each lender. Slabs lie unevenly, so each would have to allow the whole limit, and a job could take that from every one of them.
 - **Test:** `a_job_ends_if_its_keys_are_used_far_beyond_its_quota`.
 - **What is left:** the slack; the 30 s; and room that is only promised, or in copies that are never completed, which the lenders do not report by size.
+
+## Attempts to break it
+
+- **A change of user by `syscall(SYS_setresuid)` is unseen too,** not only one by a bare instruction. That child received both the device and its own userfaultfd.
+- Where no code can be changed, such a child's `fork` kills it, with two messages. The second names the wrong cause.
+- Python pools and executors whose workers become `nobody` gave the stock answers, also with `subprocess`. In such a worker `os.fork` and `preexec_fn` raise `PermissionError`, with Farside's message.
+- No false end for the quota: 102 steps of 96 MiB under `--reserve 128MiB`, in two jobs of 100 s, while six lenders were paused in turn for 2 or 8 s and repairs ran. Partitions were not tried.

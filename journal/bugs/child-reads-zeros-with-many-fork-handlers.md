@@ -37,3 +37,8 @@
 - **Tests:** three in `workers.rs`, with `c_library` in their names. Each one's program was seen to go wrong, or not to be refused, before. No glibc before 2.32 was at hand.
 - **Cost:** a program is refused that loads such a copy and never forks through it. The gatekeeper reads one file of `/proc` at the start of each program.
 - **What is left:** a small child that cannot be traced loads a copy unseen. That copy's child crashes at its first use of the heap, or can read zeros if another thread is forking just then.
+
+## Attempts to break it
+
+- **What is left does show.** With `PTRACE_TRACEME` in the child of `second_library.c`, 87 children went wrong, and 97 if it had inherited the table. Each of its two threads forks 100. The stock program had none.
+- **A cure, not yet tested:** the gatekeeper refuses that `mmap` to a served child, and any other child with such a copy stays local.

@@ -28,3 +28,8 @@
 - **Test:** `crates/cache/tests/newborn_child.rs`, with the numbers above.
 - **What is left, by reading:** the collapse is still missed if the run that was on its way was the line's last missing one.
   And a child without `/proc` takes a locked line for collapsed if that had all its pages, and was just about to drop clean ones that hold only zeros. That can end a sound job with 78.
+
+## Attempts to break it
+
+- **A child can still be left with zeros.** With four threads that write every page of each line in turn, 1 of 300 children of `newborn_child.rs` failed, in a single run. That fits the case of the last run, but the cause was not confirmed.
+- **A cure, not yet tested:** while a line's last run is being mapped, its record names that run's last byte that is not zero. The child looks there.

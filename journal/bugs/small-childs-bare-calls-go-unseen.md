@@ -45,3 +45,9 @@ but a traced child's bare `mremap` then failed or ended the job. It passed the t
 
 - **Test:** `pools.rs`: `a_small_childs_bare_calls_on_far_memory_change_neither_its_stack_nor_its_registers` and `a_traced_childs_bare_mremap…`. Before the fix their program had 2,177 wrong bytes, 2,183 when traced, and ended with 78 when it had blocked its signals.
 - **Cost:** a thread for each such call, and two stops for each system call that it takes. Not timed. Each fork makes one more `prctl`.
+
+## Attempts to break it
+
+- 300 children that looped over a bare `mremap` and `mlock` were killed, terminated, stopped or signalled at random moments. Every status and byte was right, and none ran while stopped.
+- Under `strace -f`, inside or outside the job, `mremap` was refused with its message, and nothing was wrong.
+- With gdb as the job's first process, and `follow-fork-mode child`, the run did not end within 25 s on a busy machine. The cause was not sought.
