@@ -58,6 +58,7 @@ are frozen: rewording a document takes none off the list. Only the verdicts chan
 | AY | After the last changes for speed: as A, and as AV. No answer was wrong. `copies-part-again` failed, and so did one new scenario, which had killed both copies by mistake. | 178488d | 52107, 52201, 52202 | 49 clusters, 172 faults, 9,592 answers |
 | AZ | The short checker, the further checks, all tours, and 294 faults of the long checker's 1,000. Nothing was broken. | 178488d | 52301-52304 | 71 clusters, 721 faults, 185,060 operations |
 | BA | After a fix to `qsort`: as A, the short checker, and two new scenarios, with the mistaken one corrected. Only `copies-part-again` failed. | 8072341 | 53107, 53301, 52201-52204 | 58 clusters, 235 faults, 29,245 answers |
+| BB | As A, with all its scenarios. Three had findings, [below](#run-bb). | about 3e481348 | 52711 | 57 clusters, 285 faults, 12,652 answers |
 
 AA to AE did not break 1 to 5, 10 to 12, 14 to 50, 52, 53, 56, 61 or 62, as far as their scenarios reach; the open bugs in the verdicts stand. They did not check 13, speed, the tools of 51 to 65, or alerts.
 Other testers broke 3 in the [new sorts](sorts.md), and 28 by [a partition's wider window](bugs/partition-exceeds-budget-when-lenders-go.md). Both were mended by eb14cb4; these runs had missed them.
@@ -302,3 +303,16 @@ Three entries of the last table are **restored**: 66, and for a lender that is o
 | 92 | In two seeds of the simulator a slow lender still has copies after 30 s. | tests/bugs |
 
 The limits were split into several pages, and the README's known issues cut to five. Compared by the sentence, one limit that still holds was lost, and is back: behind such a firewall, reads can wait for a repair whose source is away.
+
+## Run BB
+
+No answer was wrong, and 54 of 57 scenarios held. The machine was crowded at first, with a load of 105. Nothing was run again.
+
+| Scenario | Finding | Judgement |
+|---|---|---|
+| `family` | 10: a sync of all workers failed with `ENOMEM`. Later the job ended with 78, for want of room for the old bytes of a line that a child may read. | The heaps had grown to 874 MiB on five lenders of 448, above the 779 of the sizing rule. So the refusals were true. That such a write ends the job stands as a finding. Whether the workers' syncs, which now take room, made the difference was not tried. |
+| `sorts-and-appends` | 49: a `qsort` of 64-byte rows had no answer after 180 s, while the lenders moved 5 GiB in 15 s. | [An open bug](bugs/qsort-of-wide-rows-crawls.md). |
+| `jobs-given-up` | 18: a request had no answer after 125 s. | The scenario stops the old job, and continues it only once its rerun has started. `--replaces` now waits for a suspended job, and said so. The scenario needs a replacement that is as strict. |
+
+The judge crashed on a `null` sum in `child-syncs-alone`. A copy that adds `null` as 0 to its two estimates of the heap, and is otherwise the same, found nothing there.
+The run was before the status [began to ask agents](bugs/status-counts-unseen-data-as-safe.md#attempts-to-break-it).

@@ -1,6 +1,6 @@
 # Lenders in containers on one machine passed for separate hosts
 
-**Status:** mended, except under runtimes that hide the kernel's boot id.
+**Status:** mended, except under runtimes that hide the kernel's boot id, and for [mixed settings in an emptied etcd](#attempts-to-break-it).
 
 - **Found by:** a test from outside.
 - **How it showed:** two machines ran two lenders each, in containers and without `--host`. One machine died with both copies of some slabs, and the job ended with status 69.
@@ -23,3 +23,8 @@ That check reads etcd once, after the lender is listed. It misses a neighbour th
 
 **What is left,** by reading: LXC and systemd-nspawn mount a boot id of their own over the kernel's, and a virtual machine has its own kernel. Those still need `--host`.
 Virtual machines that were resumed from one snapshot share a boot id, and count as one host, which is the safe mistake.
+
+## Attempts to break it
+
+A lender with `--host` set to its machine's name was paused, etcd was emptied, and a neighbour without `--host` joined. The first was listed again, and both stayed up as two hosts; `farside doctor` said that all data has copies on two hosts.
+Before the fix they were one host. It is **open**: the check should also run whenever the roster changes.

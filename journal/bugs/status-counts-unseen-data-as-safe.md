@@ -1,6 +1,6 @@
 # `farside status --json` called data safe that it had not seen
 
-**Status:** mended, but for the cases at the end.
+**Status:** mended, but for [a job whose agent does not answer](#what-is-left).
 
 - **Found by:** a test from outside.
 - **How it showed:** one of two lenders died, and `under_replicated_bytes` was 160 MiB. The other was paused, and the figure fell to 0. Scripts wait for that 0 before they restart the next lender.
@@ -19,8 +19,30 @@
 
 `farside drain` needed no change: it ends on the drained lender's own report. A job's metrics come from the job, which knows all its slabs, and the port answers 503 while its first process is stopped.
 
-**What is left,** by reading. Each needs a slab without a standby that answers:
+## Attempts to break it
 
-- it was allocated since the agent's last look, and the two silent hosts have both its copies;
+That first fix left three cases, each with a slab whose standby does not answer either. All three gave a wrong figure when they were tried, and are now tests in the same file:
+
+- the slab was allocated since the agent last listed the size, which can be long ago if the job is cut off from etcd;
 - it had lost one copy already, the only silent host has the other, and two other hosts answer;
-- its lenders are in no roster, as etcd has lost its data, and either two other hosts answer or its job is not listed again either.
+- its lenders are in no roster, as etcd has lost its data.
+
+The cause was the listed size's age: it could be neither trusted nor always compared. So the agent now tells the present size at its port, to whoever has the secret.
+It is asked whenever a lender is silent, fewer than two hosts answer, or the listed size exceeds what the lenders show. It is asked before and after the lenders, and the larger size counts.
+A job that seems to miss something gets three such looks. An empty roster gives `null`.
+
+| Option | Against it |
+|---|---|
+| Ask every agent, always | A firewall, or a suspended job, would cost each status 3 s. Calls also pile up in a stopped agent's queue. |
+| Ask the job for its own count of such slabs | A stopped first process does not answer, while its agent does. |
+| **Ask the agents of the jobs that are in doubt** | An allocation that waits counts as missing while a lender is silent, which is the safe side. |
+
+## What is left
+
+If the agent does not answer, as when the whole job is suspended, there is only the listed size.
+
+- It lacks what the job allocated in its last 10 s. And it is not compared while all listed lenders answer, so it misses lenders that were restarted empty, or that etcd has lost.
+  With both lenders restarted empty, that gave 0 for 64 MiB without any copy.
+- What the job freed in those 10 s counts as missing for as long as a lender is silent. `farside drain --forget` of a dead lender ends that.
+
+The cure is for heartbeats to carry the size, with the next version of the protocol.

@@ -1,11 +1,13 @@
 //! An agent connects lenders that cannot call each other, so that they can still repair the data of a job that is stopped.
 //!
 //! It only passes bytes on, and only to a listed lender. The two prove the secret to each other, and under TLS the agent sees nothing.
+//! At the same port it answers two questions: whether the job lives, and how large it is.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use farside_launch::SharedJobState;
 use farside_lender::{BRIDGE_PASS_BYTES, bridge_pass};
 use farside_wire::{JobId, Member, Secret};
 use socket2::{SockRef, TcpKeepalive};
@@ -30,6 +32,12 @@ pub fn answer(job: JobId) -> [u8; 8] {
     job.0.to_le_bytes()
 }
 
+/// What asks a job's agent for the size of the job's slabs. Only those who have the secret may know that.
+pub fn size_question(job: JobId, secret: &Secret) -> [u8; BRIDGE_PASS_BYTES] {
+    let signature = secret.sign(b"size", &job.0.to_le_bytes());
+    std::array::from_fn(|index| signature.as_bytes()[index])
+}
+
 /// What an agent needs to connect one lender to another.
 #[derive(Clone)]
 pub struct Bridge {
@@ -39,6 +47,8 @@ pub struct Bridge {
     pub secret: Secret,
     /// Gives the cluster's present lenders, the only ones to which callers are connected.
     pub members: Arc<dyn Fn() -> Vec<Member> + Send + Sync>,
+    /// Has the job's size. It is set once the agent serves the job.
+    pub job_state: Arc<OnceLock<&'static SharedJobState>>,
 }
 
 impl Bridge {
@@ -67,6 +77,8 @@ impl Bridge {
         timeout(QUERY_TIMEOUT, caller.read_exact(&mut pass)).await??;
         if pass == *QUESTION {
             return caller.write_all(&answer(self.job)).await;
+        } else if pass == size_question(self.job, &self.secret) {
+            return caller.write_u64_le(self.job_state.get().ok_or(io::ErrorKind::NotFound)?.reserved_bytes()).await;
         }
         let meant = (self.members)().into_iter().find(|member| bridge_pass(member.id, &self.secret) == pass);
         let address = meant.ok_or(io::ErrorKind::PermissionDenied)?.address;

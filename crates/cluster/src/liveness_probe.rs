@@ -10,7 +10,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use crate::directory::JobRecord;
-use farside_wire::JobId;
+use farside_wire::{JobId, Secret};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::bridge::{self, QUESTION};
@@ -49,6 +49,13 @@ pub fn call(job: &JobRecord) -> Presence {
     Caller::default().call(job.id, job.agent_address)
 }
 
+/// Asks a job's agent for the present size of the job's slabs, counting one copy, and those that it is asking for.
+pub fn ask_size(job: &JobRecord, secret: &Secret) -> Option<u64> {
+    let mut answer = [0; size_of::<u64>()];
+    dial(job.agent_address?, &bridge::size_question(job.id, secret)).ok()?.read_exact(&mut answer).ok()?;
+    Some(u64::from_le_bytes(answer))
+}
+
 /// For calls to one agent, again and again. It holds on to one that is left waiting, as each new one would stay in the agent's queue.
 #[derive(Default)]
 pub struct Caller {
@@ -58,7 +65,7 @@ pub struct Caller {
 impl Caller {
     /// Calls the agent of `job` at the address `agent`, and says what is known of it.
     pub fn call(&mut self, job: JobId, agent: Option<SocketAddr>) -> Presence {
-        let Some(stream) = self.waiting.take().or_else(|| dial(agent?).ok()) else {
+        let Some(stream) = self.waiting.take().or_else(|| dial(agent?, QUESTION).ok()) else {
             return Presence::Unknown;
         };
         match hear(&stream, job) {
@@ -74,12 +81,12 @@ impl Caller {
     }
 }
 
-fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+fn dial(address: SocketAddr, question: &[u8]) -> io::Result<TcpStream> {
     let mut stream = TcpStream::connect_timeout(&address, crate::cluster::QUERY_TIMEOUT)?;
     socket2::SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
     stream.set_read_timeout(Some(crate::cluster::QUERY_TIMEOUT))?;
     // If the agent has hung up already, the answer shows that.
-    let _ = stream.write_all(QUESTION);
+    let _ = stream.write_all(question);
     Ok(stream)
 }
 
@@ -162,7 +169,8 @@ mod tests {
     #[test]
     fn a_running_agent_shows_that_its_own_job_lives_and_no_other() {
         let secret = farside_wire::Secret::from_bytes(b"secret");
-        let bridge = bridge::Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new) };
+        let bridge =
+            bridge::Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new), job_state: <_>::default() };
         let listener = listen(([127, 0, 0, 1], 1).into()).unwrap();
         let address = listener.local_addr().unwrap();
         bridge.serve(listener).unwrap();

@@ -1,57 +1,102 @@
 //! How much of the cluster's data is at risk, as `status`, `doctor` and a lender's readiness judge it.
 //!
 //! Lenders report only what they hold or keep room for. A slab whose lenders are all silent is in no report, so its absence
-//! proves nothing. What is missing shows only beside the size that each job's agent has listed.
+//! proves nothing. What is missing shows only beside each job's size, which its agent tells when asked, and lists now and then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::directory::JobRecord;
 use farside_lender::Report;
 use farside_wire::{JobId, Member, Risks, Secret, SlabId, are_two_hosts};
 
-use crate::cluster;
+use crate::directory::{JobRecord, Jobs};
+use crate::{cluster, liveness_probe};
+
+/// How often a job that seems to miss something is compared with the reports. It may have grown or shrunk meanwhile.
+const LOOKS: usize = 3;
 
 /// Judges the data of the `jobs` by the `reports` of those lenders of the `roster` that have answered, which may be asked again.
 /// `None` if nothing is known to be at risk, but some data may be out of sight.
 pub fn assess<'a>(
     roster: impl IntoIterator<Item = &'a Member>,
     reports: &[(&Member, &Report)],
-    jobs: impl IntoIterator<Item = &'a JobRecord>,
+    jobs: &Jobs,
     secret: &Secret,
 ) -> Option<Risks> {
-    let answering = || reports.iter().map(|&(member, _)| member);
-    let hosts = || answering().map(|member| member.host.as_str());
-    let silent = Vec::from_iter(roster.into_iter().filter(|member| answering().all(|it| it.id != member.id)));
-    if reports.is_empty() && !silent.is_empty() {
+    // An empty roster may be one that etcd has lost.
+    if reports.is_empty() {
         return None;
     }
+    let answering = || reports.iter().map(|&(member, _)| member);
+    let hosts = || answering().map(|member| member.host.as_str());
+    let ask_again =
+        || -> Option<Vec<_>> { cluster::query_all(answering(), secret).into_iter().map(Result::ok).collect() };
     let mut risks = Report::risks(hosts().zip(reports.iter().map(|&(_, report)| report)), || {
-        hosts().zip(cluster::query_all(answering(), secret)).map(|(host, answer)| Some((host, answer.ok()?))).collect()
+        Some(hosts().zip(ask_again()?).collect())
     });
 
-    // One silent host cannot hide both copies of a slab. The listed sizes are then left alone: they lag by some seconds, in
-    // which memory that a job has freed would pass for missing.
-    if are_two_hosts(hosts()) && !are_two_hosts(silent.iter().map(|member| member.host.as_str())) {
-        return Some(risks);
-    }
-    let seen = seen_bytes_by_job(reports);
+    // Even then a job may use lenders that the roster lacks. But that takes a sign, as listed sizes lag by some seconds, in which
+    // memory that a job has freed would pass for missing.
+    let seems_whole =
+        are_two_hosts(hosts()) && roster.into_iter().all(|member| answering().any(|it| it.id == member.id));
+    let seen = seen_bytes_by_job(reports.iter().map(|&(_, report)| report));
+    let seen_bytes = |job: &JobRecord| seen.get(&job.id).copied().unwrap_or(0);
+    let is_doubted = |job: &&JobRecord| !job.is_waiting && (!seems_whole || job.far_bytes > Some(seen_bytes(job)));
+    // Each call would stay in the queue of a suspended job's agent.
+    let seems_awake = |job: &&JobRecord| reports.iter().all(|(_, report)| !report.silent.contains(&job.id));
+    let awake = jobs.leased.iter().chain(jobs.lapsed.iter().filter(seems_awake));
+    let missing = missing_bytes_by_job(awake.filter(is_doubted).collect(), ask_again, secret);
+
     let mut is_any_size_unknown = false;
-    for job in jobs.into_iter().filter(|job| !job.is_waiting) {
-        let seen_bytes = seen.get(&job.id).copied().unwrap_or(0);
-        match job.far_bytes {
-            Some(far_bytes) => risks.under_replicated_bytes += far_bytes.saturating_sub(seen_bytes),
-            None => is_any_size_unknown |= seen_bytes == 0,
+    for job in jobs.leased.iter().chain(&jobs.lapsed).filter(is_doubted) {
+        match (missing.get(&job.id), job.far_bytes) {
+            (Some(bytes), _) => risks.under_replicated_bytes += bytes,
+            (None, _) if seems_whole => {}
+            (None, Some(far_bytes)) => risks.under_replicated_bytes += far_bytes.saturating_sub(seen_bytes(job)),
+            (None, None) => is_any_size_unknown |= seen_bytes(job) == 0,
         }
     }
     (risks.under_replicated_bytes > 0 || !is_any_size_unknown).then_some(risks)
 }
 
-/// The total size of each job's slabs of which some report has a copy, or a promise of room.
-fn seen_bytes_by_job(reports: &[(&Member, &Report)]) -> BTreeMap<JobId, u64> {
+/// By how much the present size of each job whose agent answers exceeds what the lenders show of it.
+fn missing_bytes_by_job(
+    mut jobs: Vec<&JobRecord>,
+    ask_lenders: impl Fn() -> Option<Vec<Report>>,
+    secret: &Secret,
+) -> BTreeMap<JobId, u64> {
+    let ask_agents = |jobs: &[&JobRecord]| -> BTreeMap<JobId, u64> {
+        let ask = |job: &JobRecord| Some((job.id, liveness_probe::ask_size(job, secret)?));
+        cluster::ask_all(jobs.iter().copied(), ask).into_iter().flatten().collect()
+    };
+    let (mut missing, mut before) = (BTreeMap::new(), ask_agents(&jobs));
+    jobs.retain(|job| before.contains_key(&job.id));
+    for _ in 0..LOOKS {
+        if jobs.is_empty() {
+            break;
+        }
+        // A lender that has fallen silent meanwhile has put the earlier reports in doubt too.
+        let seen = seen_bytes_by_job(&ask_lenders().unwrap_or_default());
+        let after = ask_agents(&jobs);
+        for (job, &bytes) in &after {
+            // With the larger size, neither a new slab nor a freed one can stand in for one that is missing.
+            missing.insert(*job, bytes.max(before[job]).saturating_sub(seen.get(job).copied().unwrap_or(0)));
+        }
+        jobs.retain(|job| after.contains_key(&job.id) && missing[&job.id] > 0);
+        before = after;
+    }
+    missing
+}
+
+/// The total size of each job's slabs that [`Report::risks`] judges: by a copy, or by a promise for a pair that is out of reach.
+fn seen_bytes_by_job<'a>(reports: impl IntoIterator<Item = &'a Report>) -> BTreeMap<JobId, u64> {
+    let reports = Vec::from_iter(reports);
+    let in_reach = BTreeSet::from_iter(reports.iter().map(|report| report.id));
     let mut slabs = BTreeMap::<(JobId, SlabId), u64>::new();
-    for (_, report) in reports {
+    for report in reports {
         slabs.extend(report.copies.iter().map(|copy| ((copy.job, copy.slab), copy.bytes)));
-        slabs.extend(report.promises.iter().map(|&(heap, slab, promise)| ((heap, slab), promise.bytes)));
+        let promises = report.promises.iter();
+        let judged = promises.filter(|(.., it)| !in_reach.contains(&it.against) && !in_reach.contains(&it.partner));
+        slabs.extend(judged.map(|&(heap, slab, promise)| ((heap, slab), promise.bytes)));
     }
     let mut sums = BTreeMap::new();
     for ((heap, _), bytes) in slabs {

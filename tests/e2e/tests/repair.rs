@@ -67,7 +67,8 @@ fn a_job_still_gets_the_memory_that_it_would_have_had_without_the_loss() {
     ledger.run(&["allocate 64", "write"]);
     cluster.kill(0);
     ledger.run(&["write", "allocate 56", "write", "check"]);
-    assert!(cluster.status().no_standby_bytes > 0, "three such lenders cannot also keep room for a second loss");
+    let no_standby_bytes = cluster.status().no_standby_bytes;
+    assert!((1..u64::MAX).contains(&no_standby_bytes), "three such lenders cannot also keep room for a second loss");
 }
 
 #[test]
@@ -88,7 +89,7 @@ fn without_a_second_host_writes_wait_and_everyone_is_told_why() {
                 let said = cluster.farside(&[command]).finish().stdout;
                 assert!(said.contains("every lender in service is on a,"), "{said}");
             }
-            assert!(cluster.status().under_replicated_bytes >= 96 << 20 && !writer.is_finished());
+            assert!((96 << 20..u64::MAX).contains(&cluster.status().under_replicated_bytes) && !writer.is_finished());
             if is_killed {
                 cluster.add_lender_on("b", "128MiB");
             } else {

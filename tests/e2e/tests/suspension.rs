@@ -122,7 +122,7 @@ fn a_lender_that_has_nowhere_to_move_its_copies_exits_with_an_error_and_status_c
     for lender in 0..2 {
         assert_eq!(cluster.stop(lender), 1);
         cluster.process(lender).wait_for_output("of copies unmoved");
-        assert!(cluster.status().under_replicated_bytes >= HEAP_BYTES);
+        assert!((HEAP_BYTES..u64::MAX).contains(&cluster.status().under_replicated_bytes));
         cluster.restart(lender);
         cluster.wait_for_repair();
     }

@@ -12,7 +12,11 @@ fn sums(cluster: &Cluster) -> [Value; 3] {
 
 /// A job with [`HEAP_BYTES`] on the lenders, whose agent has listed that.
 fn listed_job(cluster: &Cluster) -> Ledger {
-    let job = Ledger::filled(cluster, &[]);
+    listed_job_with(cluster, &[])
+}
+
+fn listed_job_with(cluster: &Cluster, options: &[&str]) -> Ledger {
+    let job = Ledger::filled(cluster, options);
     wait_until("its size to be listed", || {
         cluster.directory().jobs().unwrap().leased.iter().any(|job| job.far_bytes >= Some(HEAP_BYTES))
     });
@@ -63,4 +67,65 @@ fn nothing_awaits_repair_once_two_deaths_in_turn_have_been_repaired() {
     }
     assert_eq!(sums(&cluster)[0], 0);
     job.run(&["check"]);
+}
+
+fn add_two_empty_hosts(cluster: &mut Cluster) {
+    for _ in 0..2 {
+        cluster.add_lender();
+    }
+}
+
+#[test]
+fn last_copies_on_the_only_silent_host_count_although_two_hosts_answer() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let job = listed_job(&cluster);
+    job.process.signal(Signal::STOP);
+    cluster.pause(1);
+    cluster.restart(0);
+    cluster.add_lender();
+    assert!(sums(&cluster)[0].as_u64() >= Some(HEAP_BYTES));
+}
+
+#[test]
+fn data_that_is_newer_than_its_jobs_listed_size_counts() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    // The job's entry stays as it was before the job grew.
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job = Ledger::start(&cluster, &[&through_proxy]);
+    job.run(&["check"]);
+    wait_until("its size to be listed", || {
+        cluster.directory().jobs().unwrap().leased.iter().any(|job| job.far_bytes.is_some())
+    });
+    etcd.set_cut(true);
+    job.run(&["allocate 96", "write"]);
+    job.process.signal(Signal::STOP);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    add_two_empty_hosts(&mut cluster);
+    assert!(sums(&cluster)[0].as_u64() >= Some(HEAP_BYTES));
+}
+
+#[test]
+fn data_on_lenders_that_etcd_has_lost_counts_although_two_new_hosts_answer() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let job = listed_job(&cluster);
+    job.process.signal(Signal::STOP);
+    (0..2).for_each(|lender| cluster.pause(lender));
+    cluster.wipe_etcd();
+    assert_eq!(sums(&cluster), [Value::Null, Value::Null, Value::Null]);
+    add_two_empty_hosts(&mut cluster);
+    wait_until("the job to be listed again", || !cluster.directory().jobs().unwrap().leased.is_empty());
+    assert!(sums(&cluster)[0].as_u64() >= Some(HEAP_BYTES));
+}
+
+#[test]
+fn memory_that_a_job_has_freed_since_its_size_was_listed_awaits_no_repair() {
+    let cluster = Cluster::start(4, "192MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job = listed_job_with(&cluster, &[&through_proxy]);
+    // The job's entry stays as it was before the job shrank.
+    etcd.set_cut(true);
+    job.run(&["free"]);
+    cluster.kill(0);
+    wait_until("its memory to be freed", || cluster.status().used_bytes() < HEAP_BYTES);
+    cluster.wait_for_repair();
 }

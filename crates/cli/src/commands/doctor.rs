@@ -276,7 +276,7 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     examination.note("TLS", encryption(reports.len(), &in_the_clear))?;
     placement::rack_at_risk(&reports).into_iter().try_for_each(|text| examination.note("racks", Warning(text)))?;
     let jobs = match jobs::list(&directory, &secret) {
-        Ok(jobs) => jobs::all(jobs),
+        Ok(jobs) => jobs,
         Err(error) => return examination.note("etcd", Failure(format!("{:#}", cluster::with_cure(error)))),
     };
     data_at_risk(risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &secret))

@@ -131,7 +131,7 @@ impl Status {
         let members = directory.members().map_err(cluster::with_cure)?;
         let answers = cluster::query_all(roster.iter().map(|record| &record.member), secret);
         // Silent lenders take seconds, in which the jobs' listed sizes catch up.
-        let Jobs { leased, lapsed, .. } = jobs::list(directory, secret).map_err(cluster::with_cure)?;
+        let jobs = jobs::list(directory, secret).map_err(cluster::with_cure)?;
         if answers.iter().all(Result::is_err) {
             let mut errors =
                 roster.iter().zip(&answers).filter_map(|(record, answer)| Some((record, answer.as_ref().err()?)));
@@ -142,7 +142,8 @@ impl Status {
         let answered = roster.iter().zip(&answers).filter_map(|(it, answer)| Some((&it.member, answer.as_ref().ok()?)));
         let same_host_bytes = Report::same_host_bytes(answered.clone().map(|(it, report)| (it.host.as_str(), report)));
         let answered: Vec<_> = answered.collect();
-        let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, leased.iter().chain(&lapsed), secret);
+        let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, &jobs, secret);
+        let Jobs { leased, lapsed, .. } = jobs;
         let rack_warning = placement::rack_at_risk(&answered);
         let lenders = roster
             .into_iter()

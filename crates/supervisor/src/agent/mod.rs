@@ -20,14 +20,14 @@ pub(crate) mod watch;
 use std::collections::BTreeMap;
 use std::net::{Shutdown, SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use farside_cluster::directory::{Cluster, Directory, EndedJob, JobRecord};
-use farside_launch::{Door, Link, Settings};
+use farside_launch::{Door, Link, Settings, SharedJobState};
 use farside_shelter::passing;
 use farside_wire::{JobId, LenderId, Member};
 use rustix::event::{PollFd, PollFlags};
@@ -181,6 +181,8 @@ struct Agent {
     metrics: Option<Port>,
     /// Where the job shows that it lives.
     port: Option<TcpListener>,
+    /// For the answers at that port, which opens first.
+    job_state: Arc<OnceLock<&'static SharedJobState>>,
     /// What each lender has agreed to hold, if this agent has asked them.
     held: BTreeMap<LenderId, u64>,
     /// The end of `--reserve-timeout`.
@@ -210,6 +212,7 @@ impl Agent {
             has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
             metrics: None,
             port: None,
+            job_state: Arc::default(),
             held: BTreeMap::new(),
             deadline: request.reserve_timeout.map(|timeout| Instant::now() + timeout.saturating_sub(waited)),
             is_listed: false,
@@ -287,6 +290,7 @@ impl Agent {
         self.directory.set_deadline(None);
         tree.take_over(pages);
         vigil.keep(tree.job_state());
+        self.job_state.get_or_init(|| tree.job_state());
         Arc::clone(&self.permit).renew_at_lenders();
         let standstill = Standstill {
             permit: Arc::clone(&self.permit),
@@ -419,6 +423,7 @@ impl Agent {
             job: self.request.record.id,
             secret: self.request.settings.secret.clone(),
             members: Arc::new(move || listed.members()),
+            job_state: Arc::clone(&self.job_state),
         };
         let open = || members.iter().find_map(|it| liveness_probe::listen(it.address).ok());
         let Some(port) = inherited.map(TcpListener::from).or_else(open) else { return };
