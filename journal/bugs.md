@@ -57,7 +57,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A restored etcd revived a replaced job](bugs/restored-etcd-revives-a-replaced-job.md)
 - [`cancel` missed a step with a `farside run` of its own](bugs/cancel-misses-a-nested-run.md)
 - [A cancelled pipeline published a partial result](bugs/cancel-publishes-partial-results.md)
-- [A background step outlived its job](bugs/background-subshell-leaves-its-job.md)
+- [A background step outlived its job](bugs/background-subshell-leaves-its-job.md) \*
 - [A lone lender in an emptied etcd was ready](bugs/lone-lender-in-an-emptied-etcd-is-ready.md)
 - [A rerun went on beside a job that etcd had lost](bugs/rerun-goes-on-beside-an-unlisted-job.md)
 - [`drain --forget` with a wrong secret removed a living lender](bugs/forget-with-a-wrong-secret-unlists-a-living-lender.md)

@@ -1,6 +1,6 @@
 # A background step outlived its job
 
-**Status:** mended.
+**Status:** mended in part: see the attempts below.
 
 - **Found by:** two tests from outside.
 - **How it showed:** a launcher ran `( step; step ) &` and exited. The second step was local and unlisted, and ran on beside the rerun. Under a hard `ulimit -x`, a rerun missed even an orphan of a job that still ran.
@@ -29,3 +29,14 @@ lenders now [announce an exit](../../crates/cli/src/commands/lend/goodbyes.rs) o
 ## What is left
 
 An orphan is missed if it has lost both marks and then starts no dynamically linked program, or if it is another user's and the job is not root's, as after `sudo`. So is any under another namespace's `/proc`.
+
+## Attempts to break it
+
+- **A script that submitted its own rerun lost it without a word. Mended.** `( sleep 3; farside run --replaces OWN-NAME ... ) &` ran at 902e5cdf. Now the old job still lived, and its agent killed the rerun as one of its steps.
+  So the agent first reads the notes of its reruns, and spares whoever wears such a job's mark. The first version hung, as the rerun could be the very process that held the old job open.
+  If etcd takes over 2 s just then, or the agent dies, the rerun is still killed. The test is `a_rerun_that_a_job_has_submitted_itself…`.
+- **A job that a script submits waits for ever for that script's reservation. Open.** Both forms that we tried ran at 902e5cdf. It says that it waits, and `--replaces` is a way out.
+  A waiting `farside run` could be left out of the job, but a rerun would then miss it, and a subshell around it would still hold the job. Giving the reservation back while only inner jobs are left is untried.
+- **A subshell outlives its agent and gatekeeper. Open.** With both killed, it has no thread of ours to end it and no connection to show life, so its rerun starts after 17 s beside it.
+  A first process or a step that had been started by `exec` ended in the same case. So did all four forms when only the gatekeeper was killed.
+- **What held:** `farside cancel` ended six kinds of orphan within 4 s: after `setsid`, `su` and `env -i`, with `SIGTERM` ignored or trapped, and a chain of forks. 32 statuses of 32 were right. A daemon held neither the caller's pipe nor its `flock`.

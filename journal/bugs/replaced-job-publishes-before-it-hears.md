@@ -35,3 +35,12 @@
 - A job that is cut off together with a lender on another machine runs on. The rerun says how many lenders it could not tell.
 - A job whose agent is stopped or gone does not stand still. Its rerun waits while it is connected.
 - Where the agent may not trace a process, as a step under Yama, somebody's `SIGCONT` lets that run for 250 ms.
+
+## Attempts to break it
+
+- **A job without an account stands still in an outage of etcd alone. Open.** It has only small background steps left, and no `--reserve`, so the lenders know nothing of it. After a suspension or its agent's death they cannot renew its permit.
+  It says nothing, as its first process has gone, and goes on when etcd returns. An empty hold would give it an account; that is untried. Six other kinds of job ran on through both faults.
+- Seven kinds of job, among them nested ones and ones with 120 MiB of checked data, all ran on through 25 s without etcd. They stood still three times and went on, once with their agents killed meanwhile.
+- So did six jobs that fork, `exec`, pipe or use job control all the time, six times. None ran while it should stand, and all answers and statuses were right.
+- 15 reruns met jobs that were alive or dead, or had a killed or stopped agent. None ran beside its job. The dead jobs' reruns had started and ended within 21 s. [One further case](background-subshell-leaves-its-job.md#attempts-to-break-it) failed.
+- All these outages were stopped or killed processes on one machine, not partitions.

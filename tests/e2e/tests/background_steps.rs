@@ -73,6 +73,21 @@ fn a_job_ends_with_its_last_background_step() {
     wait_until("the job's end", || cluster.status().jobs.is_empty() && cluster.agents().is_empty());
 }
 
+/// The cluster has room for only one of the two reservations.
+#[test]
+fn a_rerun_that_a_job_has_submitted_itself_outlives_that_job() {
+    const RUN: &str = "farside run --local-memory=96MiB --reserve=150MiB --name=nightly --replaces=nightly";
+    let rerun = format!("{RUN} bash -c 'sleep 3; echo the rerun has ended'");
+    for form in ["( sleep 2; RERUN; echo published ) &", "( sleep 2; exec RERUN ) &", "nohup RERUN & sleep 900"] {
+        let script = form.replace("RERUN", &rerun);
+        let cluster = Cluster::start(2, "256MiB");
+        let job = cluster.command("bash").args(["-c", &format!(r#"exec {RUN} bash -c "$0""#), &script]).start();
+        wait_until("the script's end", || !job.is_running());
+        wait_until("both jobs' ends", || cluster.agents().is_empty());
+        assert_eq!(job.stdout(), "the rerun has ended\n", "{}", job.stderr());
+    }
+}
+
 /// The script says goodbye to the lenders, as it expects the container to end with it.
 #[test]
 fn a_background_step_keeps_its_job_in_a_container_that_outlives_the_script() {

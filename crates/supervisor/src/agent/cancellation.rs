@@ -3,7 +3,7 @@
 //! The kernel keeps signals from a container's first process if they come from inside, as the agent's do, unless it has a
 //! handler. That goes even for SIGKILL. So the job is also told to end itself.
 
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::permit::Permit;
+use super::replacing;
+pub use super::standstill::Reason;
 use super::tree::{Audience, Locals};
 use crate::os::mark::Mark;
 
@@ -23,9 +25,6 @@ const KILLING_INTERVAL: Duration = Duration::from_secs(1);
 const NOTICE_TIME: Duration = Duration::from_millis(200);
 /// The longest that a slow etcd delays the signal.
 const CONFIRMING_TIME: Duration = Duration::from_secs(2);
-
-/// Why the job is to end, once it has been told.
-pub type Reason = Arc<OnceLock<String>>;
 
 /// Starts a thread that ends the job, when an operator or a rerun asks for that.
 pub fn obey(
@@ -38,15 +37,16 @@ pub fn obey(
     let JobRecord { id: job, pid, .. } = *record;
     let (mut watch, reason) = (directory.watch_cancellation(job), Reason::default());
     let shared_reason = Arc::clone(&reason);
-    let signal = move |signal| locals.signal_with_the_others(pid, signal);
+    let record = record.clone();
     thread::spawn(move || {
+        let signal = |signal| locals.signal_with_the_others(pid, signal);
         let (mut obeyed, mut kill_at) = audience.cancellation().unzip();
         while kill_at.is_none_or(|at| now() < at) {
             watch.wait(POLL_INTERVAL);
             let order = permit.revocation().cloned().or_else(|| watch.cancellation(job));
             let Some(order) = order.filter(|order| obeyed.as_ref() != Some(order)) else { continue };
             audience.note_cancellation(order.clone(), kill_at.unwrap_or(now().saturating_add(order.grace)));
-            confirm(&directory, job, &order);
+            confirm(&directory, &record, &order, &locals);
             if kill_at.is_none() {
                 let line = format!("{} has cancelled this job", order.by);
                 // The job may be stopped, and be killed before it runs again.
@@ -94,8 +94,21 @@ fn pass_on(directory: &Directory, job: JobId, pid: u32, order: &Cancellation) {
 }
 
 /// Comes before any signal, since the end of the job may be the end of its container, and so of the agent.
-fn confirm(directory: &Arc<Directory>, job: JobId, order: &Cancellation) {
+/// It also takes the job's reruns out of the signals' way.
+fn confirm(directory: &Arc<Directory>, job: &JobRecord, order: &Cancellation, locals: &Arc<Locals>) {
+    let (job, locals) = (job.clone(), Arc::clone(locals));
     let (directory, order, (done, is_done)) = (Arc::clone(directory), order.clone(), mpsc::channel());
-    thread::spawn(move || done.send(directory.confirm_cancellation(job, &order).is_ok()));
+    thread::spawn(move || {
+        let _ = directory.confirm_cancellation(job.id, &order);
+        let reruns = [&job.name, &job.id.to_string()].map(|wanted| directory.reruns(wanted).unwrap_or_default());
+        // One that has taken over the first process cannot outlive that.
+        for rerun in reruns.concat().iter().filter(|it| it.pid != job.pid && replacing::is_meant(&job, it)) {
+            let mark = Mark::of(rerun.id);
+            if mark.is_on(rerun.pid) {
+                locals.leave_out_rerun(mark);
+            }
+        }
+        done.send(())
+    });
     let _ = is_done.recv_timeout(CONFIRMING_TIME);
 }

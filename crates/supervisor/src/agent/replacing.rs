@@ -90,7 +90,7 @@ pub fn add_rivals(old: &mut Vec<JobRecord>, new: &JobRecord, directory: &Directo
 }
 
 /// Whether `new` names the `job`, by its id or its name, and has the same owner.
-fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
+pub fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
     is_named(job, new)
         && printable(&job.owner) == printable(&new.owner)
         && job

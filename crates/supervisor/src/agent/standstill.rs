@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::c_int;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,6 @@ use farside_abi::EXIT_UNREACHABLE;
 use farside_launch::SharedJobState;
 use rustix::process::Signal;
 
-use super::cancellation::Reason;
 use super::permit::Permit;
 use super::tree::{Audience, Locals};
 use super::watch::Watch;
@@ -30,6 +29,9 @@ pub const MAX_DELAY: Duration = PERIOD.saturating_mul(MAX_LOOKS);
 
 const STANDING: &str = "this job hears neither etcd nor a lender, so a rerun could replace it. It stands still until it hears that none has";
 const GOING_ON: &str = "this job has not been replaced, and goes on";
+
+/// Why the job is to end, once it has been told.
+pub type Reason = Arc<OnceLock<String>>;
 
 pub struct Standstill {
     pub permit: Arc<Permit>,

@@ -41,6 +41,8 @@ pub struct Locals {
     audience: Audience,
     mark: Mark,
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>, Outsider)>>,
+    /// The marks of the job's own reruns, if steps of it have started any.
+    reruns: Mutex<Vec<Mark>>,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
     checkpoint: Checkpoint,
@@ -52,8 +54,16 @@ impl Locals {
             Key::Seceded(pid) => pages.take(key).and_then(|(why, mut files)| Some((pid, Arc::new(files.next()?), why))),
             _ => None,
         });
-        let (bytes, further_bytes) = Default::default();
-        Arc::new(Self { audience, mark, seceded: Mutex::new(seceded.collect()), bytes, further_bytes, checkpoint })
+        let (reruns, bytes, further_bytes) = Default::default();
+        Arc::new(Self {
+            audience,
+            mark,
+            seceded: Mutex::new(seceded.collect()),
+            reruns,
+            bytes,
+            further_bytes,
+            checkpoint,
+        })
     }
 
     /// Call it before the program starts.
@@ -67,6 +77,16 @@ impl Locals {
     pub(super) fn leave_out(&self, pid: u32, process: Arc<OwnedFd>, why: Outsider) {
         self.checkpoint.write(Key::Seceded(pid), &why, &[process.as_fd()]);
         self.seceded().push((pid, process, why));
+    }
+
+    /// Leaves out a job that replaces this one. A script may submit its own next run, which must outlive it.
+    pub fn leave_out_rerun(&self, mark: Mark) {
+        self.reruns.lock().unwrap_or_else(PoisonError::into_inner).push(mark);
+    }
+
+    /// Whether a process belongs to such a job.
+    pub(super) fn is_in_rerun(&self, pid: u32) -> bool {
+        self.reruns.lock().unwrap_or_else(PoisonError::into_inner).iter().any(|mark| mark.is_on(pid))
     }
 
     /// What they had at the last look.
@@ -141,9 +161,12 @@ impl Locals {
     }
 
     /// One that is left, and that a signal of ours could end.
-    pub(super) fn any_left(&self) -> Option<OwnedFd> {
+    pub(super) fn any_left(&self) -> Option<(u32, OwnedFd)> {
         let find = || {
-            self.find_with_orphans().into_iter().filter(|&pid| can_be_ended(pid)).find_map(|pid| handle_of(pid).ok())
+            self.find_with_orphans()
+                .into_iter()
+                .filter(|&pid| can_be_ended(pid))
+                .find_map(|pid| Some((pid, handle_of(pid).ok()?)))
         };
         // A process that hands over to a child just as the list is read can be missed once.
         find().or_else(find)
@@ -151,7 +174,8 @@ impl Locals {
 
     /// With those that have process slots, and those of inner jobs.
     fn all(&self) -> Vec<u32> {
-        [self.audience.pids(), self.find_with_orphans()].concat()
+        let seated = self.audience.pids().into_iter().filter(|&pid| !self.is_in_rerun(pid));
+        seated.chain(self.find_with_orphans()).collect()
     }
 
     /// Anybody could wear the job's mark. That earns it the job's signals, but no part of the budget.
@@ -175,7 +199,7 @@ impl Locals {
         let belongs = |pid| {
             let is_outside =
                 self.seceded().iter().any(|it| it.0 == pid && !(with_inner_jobs && it.2 == Outsider::InnerJob));
-            pid != std::process::id() && !is_outside && !family::runs_farside(pid)
+            pid != std::process::id() && !is_outside && !family::runs_farside(pid) && !self.is_in_rerun(pid)
         };
         let seated = self.audience.pids();
         let unseated = known.into_iter().filter(|&pid| !seated.contains(&pid) && belongs(pid));

@@ -213,8 +213,9 @@ impl Tree {
         // One process without a process slot is enough to hold the job, so the machine's are searched only when that has ended.
         let mut leftover = None;
         loop {
-            let has_others = self.programs.values().any(|program| !program.has_ended());
-            leftover.take_if(|process| has_ended(process, Some(Duration::ZERO)));
+            let has_others = self.programs.values().any(|it| !it.has_ended() && !self.locals.is_in_rerun(it.pid));
+            leftover
+                .take_if(|(pid, process)| has_ended(process, Some(Duration::ZERO)) || self.locals.is_in_rerun(*pid));
             if !has_others && leftover.is_none() && self.job_state.has_spawned() {
                 leftover = self.locals.any_left();
             }
