@@ -205,7 +205,8 @@ fn a_job_that_its_rerun_could_not_find_ends_although_that_is_over() {
     proxy.set_cut(true);
     (0..2).for_each(|lender| cluster.kill(lender));
     cluster.wipe_etcd();
-    (0..2).for_each(|lender| cluster.restart(lender));
+    // The old jobs would find lenders at the old addresses, and the rerun would then wait for them to be listed.
+    (0..2).for_each(|_| _ = cluster.add_lender());
     cluster.run(&NIGHTLY, "true").success();
     let later = script(&cluster, &NIGHTLY[..2]);
     proxy.set_cut(false);
