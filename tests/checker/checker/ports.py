@@ -43,7 +43,8 @@ def dropping_calls_to(pid: int) -> Iterator[None]:
         # A copy would keep a connection open after its owner has closed it.
         for other in set(sockets) - set(ports):
             other.close()
-        for port in ports:
+        # Several descriptors may stand for one socket, which has one filter.
+        for port in {os.fstat(it.fileno()).st_ino: it for it in ports}.values():
             port.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(DROP_ALL)))
             stack.callback(port.setsockopt, socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
         yield
