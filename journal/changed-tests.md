@@ -691,3 +691,12 @@ By reading all changes to tests since 902e5cdf, against the first forms in the h
 - The outside reproducer of [that bug](bugs/confined-child-is-given-the-secret.md) stops at its control, which demands the key in the first process. With a key that the program plants as the control, it finds that one copy, and none in its five children or in the first process, before or after `setuid`. At 902e5cdf the same search finds the key in the first process.
 - The project's test keeps its four children, adds two first processes, and has a planted key for its control.
 - Unlike the reproducer, it never used `setuid` or Landlock: it searches children that keep their rights. Its control lies in static data, so it no longer proves that the search reaches the runtime's own pages.
+
+## Changes after that reading
+
+| Test | Change |
+|---|---|
+| `a_job_that_its_rerun_could_not_find_ends_although_that_is_over` | **Changed after it had failed:** it hung in 43 of 50 crowded copies. Its new lenders now have new addresses, and 52 of 52 pass. Apparently the old jobs reconnected to the old addresses, so that the rerun waited for them, as it now must. A second reader, from the diff alone, found its assertions the same, and the test **narrower:** nothing covers lenders that return at their old addresses |
+| Three lower bounds in `repair.rs` and `suspension.rs` | They could pass on a sum that is unknown, and now cannot. No second reader |
+| Both forms of the checker's `job-given-up` | They also hold the jobs' traffic to the lenders, as a late `SIGSTOP` probably failed one run. No second reader for that |
+| The outside scenario `jobs-given-up` | It deadlocks, as `--replaces` now waits for a suspended job. It has no replacement yet |
