@@ -3,7 +3,7 @@
 #![no_main]
 
 // The `farside` command is not a library.
-#[path = "../../../crates/cli/src/http/head.rs"]
+#[path = "../../../crates/cluster/src/monitoring/http/head.rs"]
 mod head;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
