@@ -36,9 +36,13 @@
 - **A wrong guess:** that a seccomp filter, set by the program just before, would stop the diversion. A filter belongs to its thread, and the gate's threads make that call.
 - **Tests:** three in `workers.rs`, with `c_library` in their names. Each one's program was seen to go wrong, or not to be refused, before. No glibc before 2.32 was at hand.
 - **Cost:** a program is refused that loads such a copy and never forks through it. The gatekeeper reads one file of `/proc` at the start of each program.
-- **What is left:** a small child that cannot be traced loads a copy unseen. That copy's child crashes at its first use of the heap, or can read zeros if another thread is forking just then.
+- **What was left:** a small child that cannot be traced loaded a copy unseen. That copy's child crashed at its first use of the heap, or read zeros if another thread was forking just then.
 
 ## Attempts to break it
 
-- **What is left does show.** With `PTRACE_TRACEME` in the child of `second_library.c`, 87 children went wrong, and 97 if it had inherited the table. Each of its two threads forks 100. The stock program had none.
-- **A cure, not yet tested:** the gatekeeper refuses that `mmap` to a served child, and any other child with such a copy stays local.
+- **That did show.** With `PTRACE_TRACEME` in the child of `second_library.c`, 87 to 96 children went wrong, and 79 to 99 if it had inherited the table. Each of its two threads forks 100. The stock program had none.
+- **Fix:** a process never has both such a copy and far memory. If the child is served, the gatekeeper refuses that `mmap`, with a message, and `dlmopen` fails. Any other child may load the copy, and then never becomes a worker; it says so.
+- **Not chosen:** refusing every traced child, which would break programs that need no far memory under `strace -f`. Nor taking any stopped `mmap` of code for the library's, as a first draft did:
+  code at an ordinary program's addresses is stopped too, so that draft had to let a copy through there. The gatekeeper now asks for the length and the offset, as the filter does.
+- **Test:** `no_child_of_a_traced_childs_second_c_library_goes_unserved` in `workers.rs`. Both of its runs printed wrong children before.
+- **Cost:** each worker reads `/proc/self/maps` once more as it starts.

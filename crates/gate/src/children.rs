@@ -21,6 +21,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 
 use crate::Call;
+use crate::handing_back::maps_c_library;
 use crate::messages::Message;
 use crate::rules::MADV_GUARD_INSTALL;
 use crate::sources::Source;
@@ -30,6 +31,8 @@ pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 
 
 const CANNOT_REMAP: &str = "farside: refused a forked child's `mremap` of far memory by a bare instruction. That takes `ptrace`, \
     and the child has another tracer or may not be traced. Call the C library's `mremap` or `syscall`\n";
+const CANNOT_LOAD: &str = "farside: refused a second copy of the C library in a forked child, as the child of its `fork` could not \
+    read far memory. That takes `ptrace`, and the child has another tracer or may not be traced. Load it before the fork\n";
 const ENDING_TIME: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 const UFFDIO_WAKE: libc::Ioctl = 0x8010_aa02;
 const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
@@ -102,16 +105,21 @@ impl Children {
     pub fn objection(&self, call: &Call, is_callers: impl Fn(i32) -> bool) -> Option<Errno> {
         let [address, bytes, new_bytes, ..] = call.arguments;
         let must_move = call.int(3) & (libc::MREMAP_FIXED | libc::MREMAP_DONTUNMAP) != 0;
-        let error = match call.number {
-            libc::SYS_mremap if FAR_RANGE.contains(&address) && (new_bytes > bytes || must_move) => Errno::NOMEM,
-            libc::SYS_madvise if FAR_RANGE.contains(&address) && UNSEEN_ADVICE.contains(&call.int(2)) => Errno::INVAL,
-            libc::SYS_process_madvise if UNSEEN_ADVICE.contains(&call.int(3)) => Errno::INVAL,
-            _ if is_fork(call) => Errno::NOSYS,
+        let (error, message) = match call.number {
+            libc::SYS_mremap if FAR_RANGE.contains(&address) && (new_bytes > bytes || must_move) => {
+                (Errno::NOMEM, Some(CANNOT_REMAP))
+            }
+            _ if maps_c_library(call) => (Errno::PERM, Some(CANNOT_LOAD)),
+            libc::SYS_madvise if FAR_RANGE.contains(&address) && UNSEEN_ADVICE.contains(&call.int(2)) => {
+                (Errno::INVAL, None)
+            }
+            libc::SYS_process_madvise if UNSEEN_ADVICE.contains(&call.int(3)) => (Errno::INVAL, None),
+            _ if is_fork(call) => (Errno::NOSYS, None),
             _ => return None,
         };
         let child = self.all.values().find(|child| is_callers(child.process) && child.is_forked())?;
-        if call.number == libc::SYS_mremap {
-            let _ = child.handle.with(|handle| tell_process(handle, CANNOT_REMAP));
+        if let Some(message) = message {
+            let _ = child.handle.with(|handle| tell_process(handle, message));
         }
         Some(error)
     }

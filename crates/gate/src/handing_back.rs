@@ -8,11 +8,13 @@
 
 use std::ffi::c_int;
 use std::io;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, OnceLock, mpsc};
 
 use farside_abi::FAR_RANGE;
 use libc::user_regs_struct;
 
+use crate::c_library::CLibrary;
 use crate::listener::{Listener, Stopped};
 use crate::threads::{Mappings, Status};
 use crate::tracee::{Context, Tracee};
@@ -44,7 +46,7 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
     let (is_needed, maps_heap) = match call.number {
         libc::SYS_mmap if call.int(3) & (libc::MAP_ANONYMOUS | libc::MAP_FIXED) == libc::MAP_ANONYMOUS => (false, true),
         // The dynamic linker may be loading another copy of the C library, whose forks the runtime must see.
-        libc::SYS_mmap if call.int(3) & libc::MAP_DENYWRITE != 0 && call.int(2) & libc::PROT_EXEC != 0 => (true, false),
+        libc::SYS_mmap if maps_code(&call) => (true, false),
         libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
         libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
         libc::SYS_io_uring_setup => (true, false),
@@ -66,6 +68,18 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
         unseen.note(thread, mappings.as_ref());
     }
     is_handed_back
+}
+
+/// Whether the dynamic linker maps a library's code.
+fn maps_code(call: &Call) -> bool {
+    let is_loaders = call.number == libc::SYS_mmap && call.int(3) & libc::MAP_DENYWRITE != 0;
+    is_loaders && call.int(2) & libc::PROT_EXEC != 0
+}
+
+/// Whether the dynamic linker maps a copy of the C library's code, by the filter's own test.
+pub(crate) fn maps_c_library(call: &Call) -> bool {
+    static CODE: LazyLock<Range<usize>> = LazyLock::new(|| CLibrary::locate().code_in_file());
+    maps_code(call) && call.arguments[1] == CODE.len() && call.arguments[5] == CODE.start
 }
 
 /// Says whether a new thread has seized the caller, and so sees to its call. That may take long, as it may need far memory.

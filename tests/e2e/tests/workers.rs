@@ -119,6 +119,19 @@ fn the_child_of_a_second_c_library_that_a_small_child_has_loaded_is_served() {
 }
 
 #[test]
+fn no_child_of_a_traced_childs_second_c_library_goes_unserved() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]));
+    for (how, said, output) in [
+        ("traced", "stays in local memory, as it has a second copy", "0 wrong\n"),
+        ("traced-heir", "refused a second copy of the C library", "not loaded\n"),
+    ] {
+        let outcome = cluster.run(&["--local-memory=96MiB"], &program.stock).arg(how).finish();
+        assert!(outcome.stderr.contains(said), "{outcome:#?}");
+        assert_eq!(outcome.success(), output);
+    }
+}
+
+#[test]
 fn a_second_c_library_whose_forks_would_go_unseen_is_not_loaded() {
     let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]));
     let outcome = cluster.run(&["--local-memory=48MiB"], program.stock).arg("fixed").finish();

@@ -1,5 +1,6 @@
 // Two threads fork again and again, one of them by a second copy of the C library. Each child checks a table.
 // With `child`, a small forked child loads that copy and does all this. With `fixed`, no code can be changed from just before the loading on.
+// With `traced`, that child has a tracer. With `traced-heir`, it has also inherited the table.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <pthread.h>
@@ -7,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -25,13 +27,18 @@ static void *count_wrong(void *way) {
 
 int main(int count, char **arguments) {
   const char *how = count > 1 ? arguments[1] : "";
-  int status;
-  if (!strcmp(how, "child") && fork()) return wait(&status) < 0 || status;
+  int status, is_traced = !!strstr(how, "traced");
+  if (!strcmp(how, "traced-heir")) table = memset(malloc(TABLE), 7, TABLE);
+  if ((is_traced || !strcmp(how, "child")) && fork()) {
+    for (pid_t child; (child = wait(&status)) > 0 && WIFSTOPPED(status);) ptrace(PTRACE_CONT, child, NULL, (long)WSTOPSIG(status));
+    return status != 0;
+  }
+  if (is_traced && (ptrace(PTRACE_TRACEME, 0, NULL, NULL) || !dlopen("libm.so.6", RTLD_NOW))) return 2;
   if (!strcmp(how, "fixed") && prctl(SET_MDWE, 1L, 0L, 0L, 0L)) return 2;
   void *library = dlmopen(LM_ID_NEWLM, "libc.so.6", RTLD_NOW);
   if (!library) return puts("not loaded") < 0;
   void *second_fork = dlsym(library, "fork"), *others;
-  table = memset(malloc(TABLE), 7, TABLE);
+  if (!table) table = memset(malloc(TABLE), 7, TABLE);
   pthread_t thread;
   pthread_create(&thread, NULL, count_wrong, fork);
   long wrong = (long)count_wrong(second_fork);

@@ -74,11 +74,16 @@ impl Code {
 
 /// Ends the job if a copy that was loaded before the runtime started, as an auditing library's is, has not been diverted by now.
 pub(crate) fn refuse_unserved_copies() {
-    let (Some(code), mappings) = (CODE.get(), read_text(c"/proc/self/maps")) else { return };
-    let mut executable = mappings.lines().filter(|line| line.contains(" r-xp ")).filter_map(addresses_of);
-    if executable.any(|pages| pages.len() == code.pages.len() && code.is_undiverted_copy(pages.start)) {
+    if has_undiverted_copy() {
         end_job(format_args!("cannot start the job beside {UNSERVED}. Unset LD_AUDIT"));
     }
+}
+
+/// Whether this process has a copy whose forks may go unseen. A small forked child that cannot be traced can load one.
+pub(crate) fn has_undiverted_copy() -> bool {
+    let (Some(code), mappings) = (CODE.get(), read_text(c"/proc/self/maps")) else { return false };
+    let mut executable = mappings.lines().filter(|line| line.contains(" r-xp ")).filter_map(addresses_of);
+    executable.any(|pages| pages.len() == code.pages.len() && code.is_undiverted_copy(pages.start))
 }
 
 /// Has `decide` decide a call, which may be the dynamic linker's `mmap` of a copy's code. That fails if the copy's forks would not come to us.
