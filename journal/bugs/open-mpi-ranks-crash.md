@@ -39,4 +39,6 @@ That test also found a worse bug. If a hook ends in a jump to `syscall`, its `mu
 The tests are `a_hook_on_munmap_hears_of_the_heaps_that_glibc_gives_back` and `a_hook_on_munmap_may_allocate_and_free`. Each case was seen to fail without its fix.
 Hooks that allocate 64 or 12,000 bytes were right in four threads, over 15,000 calls each. A hook that takes a lock which is also held around `malloc` hangs, as it does under glibc alone.
 
-**What is left,** by reading: under `glibc.malloc.hugetlb=2` heaps have another size, so a later one that lies just behind a first one can pass for that.
+**Heaps of another size.** Under `glibc.malloc.hugetlb=2` a heap has 8 MiB, even on a machine without huge pages. A later one that lay within 64 MiB behind a first one passed for that: 386 stale pages.
+It took a test that steers both heaps, as the kernel usually puts the later one below. A block now counts as a first heap's only within the size that this heap's header gives.
+Reading the tunable instead would have needed the size of the machine's huge pages too. The test is `a_hook_on_munmap_hears_of_a_small_heap_just_behind_a_threads_first`; its program failed before.

@@ -85,6 +85,13 @@ fn a_hook_on_munmap_hears_of_the_heaps_that_glibc_gives_back() {
 }
 
 #[test]
+fn a_hook_on_munmap_hears_of_a_small_heap_just_behind_a_threads_first() {
+    let mut job = command(&Program::compile("advice/registrations.c", &[]).far);
+    job.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=2").args(["20", "65536", "adjacent"]);
+    assert_eq!(job.success(), "0 stale\n");
+}
+
+#[test]
 fn a_hook_on_munmap_may_allocate_and_free() {
     let (program, cluster) = (Program::compile("advice/registrations.c", &[]), Cluster::start(4, "256MiB"));
     for mut job in jobs(&cluster, &program, &["32", "65536", "allocating"]) {

@@ -1,6 +1,7 @@
 // registrations MIB BLOCK_BYTES [WAY]: keeps a cache of registered pages as an MPI library does, which a hook on `munmap` invalidates.
 // Prints how many pages were still in that cache when `malloc` handed them out again, although they had been replaced by new ones.
 // The way `thread` allocates in a second thread, and `trimming` asks glibc to trim its heap. With `allocating` the hook allocates too.
+// The way `adjacent` is like `thread`, for heaps of 8 MiB: the thread's second heap then lies just behind its first.
 #define _GNU_SOURCE
 #include "positions.h"
 #include <dlfcn.h>
@@ -29,7 +30,17 @@ static void hook(const char *name, void *target) {
     memcpy(entry, jump, sizeof jump);
 }
 
-static void *count_stale_pages(void *unused) {
+// The kernel takes the highest gap. So this puts the thread's first heap at a multiple of 64 MiB, and then opens a gap behind it.
+static void steer_heaps(void) {
+    char *plug = mmap(NULL, 256 * MIB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    char *first = (char *)((long)plug + 128 * MIB & -64L * MIB);
+    CHECK(plug != MAP_FAILED && !syscall(SYS_munmap, first - 2 * MIB, 18 * MIB));
+    free(blocks[0] = malloc(block_bytes));
+    CHECK(!syscall(SYS_munmap, first + 16 * MIB, 32 * MIB));
+}
+
+static void *count_stale_pages(void *is_steered) {
+    if (is_steered) steer_heaps();
     long stale = 0;
     for (int round = 0; round < 3; round++) {
         for (long i = 0; i < count; i++) {
@@ -53,7 +64,8 @@ int main(int argument_count, char **arguments) {
     if (!strcmp(way, "allocating")) hooks_bytes = 40000;
     hook("munmap", on_munmap);
     if (!strcmp(way, "trimming")) free(blocks[0] = malloc(block_bytes)), CHECK(mallopt(M_TRIM_THRESHOLD, 128 << 10));
-    if (strcmp(way, "thread")) return count_stale_pages(NULL) != NULL;
+    char *is_steered = strstr(way, "adjacent");
+    if (!is_steered && strcmp(way, "thread")) return count_stale_pages(NULL) != NULL;
     pthread_t thread;
-    CHECK(!pthread_create(&thread, NULL, count_stale_pages, NULL) && !pthread_join(thread, NULL));
+    CHECK(!pthread_create(&thread, NULL, count_stale_pages, is_steered) && !pthread_join(thread, NULL));
 }

@@ -161,22 +161,30 @@ pub(crate) unsafe fn is_in_later_heap(block: *mut c_void) -> bool {
     /// In the word before a block.
     const NON_MAIN_ARENA: usize = 4;
     const HEAP_BYTES: usize = 64 << 20;
-    // A first heap is never unmapped.
-    thread_local!(static FIRST_HEAP: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
-    let heap = block.addr() - block.addr() % HEAP_BYTES;
+    // What is known to belong to a first heap, which is never unmapped.
+    thread_local!(static FIRST_HEAP: std::cell::Cell<(usize, usize)> = const { std::cell::Cell::new((0, 0)) });
     // SAFETY: passed on to the caller.
     if block.is_null() || unsafe { block.cast::<usize>().sub(1).read() } & NON_MAIN_ARENA == 0 {
         return false;
     }
-    // A heap begins with the address of its arena, which lies in the first. Heaps of huge pages have another size, so the read may fail.
-    let mut arena = [0; size_of::<usize>()];
-    if heap != FIRST_HEAP.get()
-        && read_memory(heap, &mut arena).is_some()
-        && (heap..heap + farside_abi::PAGE_BYTES).contains(&usize::from_ne_bytes(arena))
-    {
-        FIRST_HEAP.set(heap);
+    let (start, end) = FIRST_HEAP.get();
+    if (start..end).contains(&block.addr()) {
+        return false;
     }
-    heap != FIRST_HEAP.get()
+    // Under `glibc.malloc.hugetlb=2` heaps have another size. So this may be another heap's header, or no header at all.
+    let heap = block.addr() - block.addr() % HEAP_BYTES;
+    let mut header = [[0; size_of::<usize>()]; 3];
+    if read_memory(heap, header.as_flattened_mut()).is_none() {
+        return true;
+    }
+    // An arena lies in its first heap.
+    let [arena, earlier_heap, used_bytes] = header.map(usize::from_ne_bytes);
+    let is_first = (heap..heap + farside_abi::PAGE_BYTES).contains(&arena) && earlier_heap == 0;
+    if !is_first || used_bytes > HEAP_BYTES || block.addr() >= heap + used_bytes {
+        return true;
+    }
+    FIRST_HEAP.set((heap, heap + used_bytes));
+    false
 }
 
 /// A new block that [has its own mapping](has_own_mapping), or null.
