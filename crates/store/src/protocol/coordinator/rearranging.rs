@@ -532,8 +532,10 @@ impl Coordinator {
                 !effort.has_asked_for_spares && self.rearranging.appealed_at.is_none_or(|at| now >= at + MEMORY);
             if is_news {
                 self.appeal(|_| Help::DropSpares, survey);
-                self.rearranging.effort = Some(Effort { has_asked_for_spares: true, ..effort });
             }
+            // A reservation goes on to strive for the abandoned jobs' room, and those rounds must add up.
+            self.rearranging.effort =
+                (is_news || ticket.is_some()).then_some(Effort { has_asked_for_spares: is_news, ..effort });
             return is_news;
         }
         if effort.fruitless_rounds >= FRUITLESS_ROUNDS {

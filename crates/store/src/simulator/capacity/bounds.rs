@@ -255,3 +255,21 @@ fn a_job_that_is_paused_until_its_lock_lapses_takes_no_heap_in_vain() {
         assert!(!was_taken(&cluster), "seed {seed}");
     }
 }
+
+/// The request would fit only if the abandoned job went, and the suspended one moved its copies too.
+#[test]
+fn rounds_that_wait_in_vain_for_a_suspended_job_end_before_the_request_is_overdue() {
+    const TIMEOUT: Duration = Duration::from_secs(120);
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, &[(0, 128), (1, 128)], 3, 1);
+        cluster.configure(|config| Config { unreachable_timeout: TIMEOUT, ..config });
+        assert!(cluster.take(2, &[4; 12]) && cluster.take(1, &[4; 18]));
+        let abandoned = cluster.jobs.pop().unwrap().id;
+        let _suspended = cluster.jobs.pop();
+        cluster.lenders.iter_mut().for_each(|it| it.ledger.as_mut().unwrap().set_abandoned([abandoned].into()));
+        (2..4).for_each(|host| cluster.join(host.to_string(), 128));
+        let began = cluster.now;
+        assert!(!cluster.take(0, &[4; 29]));
+        assert!(cluster.now - began < TIMEOUT, "seed {seed}: {:?}", cluster.now - began);
+    }
+}
