@@ -97,6 +97,7 @@ int main(int count, char **steps) {
         if (!strcmp(*steps, "check") && memchr(heap, 0, HEAP)) return 1;
         if (!strcmp(*steps, "thread") && (pthread_create(&thread, NULL, nothing, NULL) || pthread_join(thread, NULL))) return 2;
         if (!strcmp(*steps, "nobody") && setuid(NOBODY)) return 2;
+        if (!strcmp(*steps, "nobody-by-syscall") && syscall(SYS_setresuid, NOBODY, NOBODY, NOBODY)) return 2;
         if (!strcmp(*steps, "nobody-who-may-fork") && become_nobody_who_may_fork()) return 2;
         if (!strcmp(*steps, "seek") && seek_userfaultfd()) return 2;
         if (!strcmp(*steps, "try-forks") && !forks_only_by_right()) return 3;

@@ -211,6 +211,10 @@ const WRAPPER_RULES: &[(c_long, When)] = &[
     (libc::SYS_unshare, When::Always),
     (libc::SYS_setns, When::Always),
     (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_FIXED_NOREPLACE }, FAR])),
+    // A small child gives up its power over the job after these.
+    (libc::SYS_setuid, When::Always),
+    (libc::SYS_setreuid, When::Always),
+    (libc::SYS_setresuid, When::Always),
     // The cache borrows this switch.
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_THP_DISABLE }),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_GET_THP_DISABLE }),

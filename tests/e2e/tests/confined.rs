@@ -84,6 +84,7 @@ fn a_forked_child_that_has_become_another_user_gets_no_userfaultfd_of_the_jobs()
     let found = |steps: &str| cluster.run(&["--local-memory=64MiB"], &program).args(steps.split(' ')).success();
     assert_eq!(found("grow fork seek"), "device 1, own 1\n");
     assert_eq!(found("grow fork nobody check seek"), "device 0, own 0\n");
+    assert_eq!(found("grow fork nobody-by-syscall check seek"), "device 0, own 0\n");
 }
 
 #[test]

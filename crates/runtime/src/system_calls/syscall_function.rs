@@ -3,12 +3,13 @@
 use std::arch::naked_asm;
 use std::ffi::{c_int, c_long};
 
-use farside_gate::{Call, is_gated};
+use farside_gate::{Call, bypass, is_gated};
 
 use crate::c_library::caller::Caller;
 use crate::system_calls::mmap::{mmap_for, mremap_for};
 use crate::system_calls::syscalls::{make, returned};
 use crate::system_calls::{references, transfers};
+use crate::threads::ids::note_new_user;
 
 /// All of x86-64's calls have lower numbers.
 const CALL_NUMBERS: usize = 512;
@@ -113,6 +114,9 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         }
         if number == libc::SYS_mremap {
             return mremap_for(first, second, third, call.int(3), fifth, caller);
+        }
+        if matches!(number, libc::SYS_setuid | libc::SYS_setreuid | libc::SYS_setresuid) {
+            return returned(note_new_user(|| bypass(&call)));
         }
         // The runtime itself needs the kernel's `pagemap`.
         if caller.is_runtime() {

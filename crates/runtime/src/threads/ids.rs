@@ -80,6 +80,14 @@ fn watched(call: impl FnOnce() -> c_int) -> c_int {
     if Mode::get() != Mode::Forked {
         return announced(call);
     }
+    note_new_user(call)
+}
+
+/// Makes a call by which a small forked child may become another user.
+pub(crate) fn note_new_user<T>(call: impl FnOnce() -> T) -> T {
+    if Mode::get() != Mode::Forked {
+        return call();
+    }
     let (before, result) = (getuid(), call());
     // Otherwise it could signal the job in any case.
     if getuid() != before && geteuid() != before {
