@@ -697,4 +697,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [An orphan's sync fails beside one unreachable lender](bugs/orphans-sync-fails-beside-one-unreachable-lender.md) (open)
 - [Rare seeds of the simulator failed](bugs/rare-seeds-of-the-simulator-fail.md)
 - [A command that was suspended in a handshake failed](bugs/suspended-command-fails-in-a-handshake.md)
-- [A refusal beside a suspended job takes minutes](bugs/refusal-beside-a-suspended-job-takes-minutes.md) (open)
+- [A refusal beside a suspended job takes minutes](bugs/refusal-beside-a-suspended-job-takes-minutes.md)

@@ -63,6 +63,9 @@ Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or r
 ## Attempts to break it
 
 - **A change of user by `syscall(SYS_setresuid)` is unseen too,** not only one by a bare instruction. That child received both the device and its own userfaultfd.
+  Mended: `syscall` now watches the three calls as the wrappers do. The new case of `…gets_no_userfaultfd_of_the_jobs` printed `device 1, own 1` before.
+  A bare instruction is still unseen, which changes no result. Stopping it in the filter was weighed and not built: glibc repeats these calls in every thread, the runtime's own included,
+  from instructions that take their number from memory. The filter cannot tell those from a bare one, and a stopped thread of ours might be the one that has to answer.
 - Where no code can be changed, such a child's `fork` kills it, with two messages. The second names the wrong cause.
 - Python pools and executors whose workers become `nobody` gave the stock answers, also with `subprocess`. In such a worker `os.fork` and `preexec_fn` raise `PermissionError`, with Farside's message.
 - No false end for the quota: 102 steps of 96 MiB under `--reserve 128MiB`, in two jobs of 100 s, while six lenders were paused in turn for 2 or 8 s and repairs ran. Partitions were not tried.
