@@ -688,7 +688,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A wrong plan crawled wherever round trips were slow](bugs/wrong-plan-crawls-on-slow-round-trips.md)
 - [Pools of forked workers crawled, and could pass their budget in silence](bugs/far-workers-thrash-in-a-small-budget.md)
 - [Under `--as-needed`, libraries loaded in another order](bugs/as-needed-libraries-load-in-another-order.md)
-- [Under LTO, `--as-needed` keeps a library that the stock link drops](bugs/lto-keeps-a-library-that-stock-drops.md) (open)
+- [Under LTO, `--as-needed` keeps a library that the stock link drops](bugs/lto-keeps-a-library-that-stock-drops.md)
 - [The bitcode of an earlier release's objects was trusted](bugs/old-objects-are-trusted.md)
 - [Tuned frames overran a nearly full fiber](tuned-frames-on-fibers.md) \*
 - [A tuned job printed `nan` for `-nan`, and differently in each run](bugs/tuned-nan-has-another-sign.md) \*

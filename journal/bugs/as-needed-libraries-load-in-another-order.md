@@ -31,4 +31,4 @@ The test is `a_library_that_only_gnu_ld_keeps_loads_in_its_stock_place` in `link
 ## Attempts to break it
 
 80 random lines had five libraries and archives, with rival definitions, repeated names, groups, dead code and both kinds of LTO. Of those that the stock tools link, all but two had the stock list and output.
-Those two are [open](lto-keeps-a-library-that-stock-drops.md). Nine were not tuned, with an error: for a lost export, or for a library without a soname that is named twice. 902e5cdf refused the six of them that were tried.
+Those two have since been [mended](lto-keeps-a-library-that-stock-drops.md). Nine were not tuned, with an error: for a lost export, or for a library without a soname that is named twice. 902e5cdf refused the six of them that were tried.

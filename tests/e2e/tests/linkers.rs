@@ -109,6 +109,24 @@ fn a_library_that_only_gnu_ld_keeps_loads_in_its_stock_place() {
 }
 
 #[test]
+fn libraries_load_as_in_the_stock_link_where_lto_decides_which_are_needed() {
+    // `libg` loads `liba`, and has referred to `fee` before the link meets it.
+    let script = "FLAGS=-fsemantic-interposition
+                  object a 'int f(void) { return 1; } int fee(void) { return 0; }'; $CC -shared a.o -o liba.so
+                  object b 'int f(void) { return 2; } int tax(void) { return 0; }'; $CC -shared b.o -o libb.so
+                  object g 'int g(void) { return fee() + f(); }'; $CC -shared g.o -L. -la -Wl,-rpath,$PWD -o libg.so
+                  link() { $CC $FLAGS -L. -Wl,--as-needed,-rpath,$PWD main.o \"$@\" -o job; }";
+    let dead = "'int unused(void) { return fee(); }'";
+    for (expected, lto, sum, line) in [
+        ("2", "-flto", "g()", "-lg -la -Wl,--no-as-needed -lb"),
+        ("2", "-flto=thin", "g() + tax()", "-lg -la -lb"),
+        ("1", "-flto", "g() + fee() + tax()", "-lg -la -lb"),
+    ] {
+        assert_prints(expected, &format!("{script}; FLAGS={lto}; main '{sum}' {dead}; link {line}"), true);
+    }
+}
+
+#[test]
 fn a_symbolic_library_keeps_its_exceptions() {
     for exception in ["--dynamic-list=list", "--export-dynamic-symbol=scale"] {
         let script = format!(

@@ -105,8 +105,15 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], is_lto: bool, work:
     let is_in_order = theirs.objects.are_ordered_like(&ours.objects);
     // What has no interface cannot be tuned anyway.
     let Some(stock) = &theirs.interface else { return is_in_order.then_some(amended) };
-    let libraries = || loaded(stock).flat_map(|name| always_needed(theirs.argument_for(name)));
-    let has_same_libraries = |trial: &Trial| trial.interface.as_ref().is_none_or(|own| loaded(own).eq(loaded(stock)));
+
+    // Under LTO, which libraries are wanted, and when, depends on what it removes and adds. Only doing it tells.
+    let with_lto = (is_lto && links_as_needed(&words))
+        .then(|| Trial::run(&[runtime, arguments].concat(), work, |all| command(&line_with_lto(all)?, work)));
+    let with_lto = with_lto.and_then(Result::ok);
+    let lister = with_lto.as_ref().unwrap_or(&theirs);
+    let listed = lister.libraries();
+    let libraries = || listed.iter().flat_map(|name| always_needed(lister.argument_for(name)));
+    let has_same_libraries = |trial: &Trial| trial.libraries() == listed;
     if !is_in_order || !has_same_libraries(&ours) {
         let path = work.join("map");
         let map = || {
@@ -122,7 +129,13 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], is_lto: bool, work:
         // where it is first named. So GNU ld's list goes first, but for the members of archives, whose place it must not take.
         if !has_same_libraries(&ours) {
             amended = objects.into_iter().chain(libraries()).chain(rest).collect();
-            ours = by_lld(&amended).ok().filter(has_same_libraries)?;
+            ours = by_lld(&amended).ok()?;
+            // This trial links machine code, so it also lists what is wanted only by code that LTO removes.
+            let is_right =
+                if with_lto.is_some() { ours.libraries().starts_with(&listed) } else { has_same_libraries(&ours) };
+            if !is_right {
+                return None;
+            }
         }
     }
     // The trials link machine code. lld would drop a library whose last caller LTO removes, and GNU ld has listed it by then.
@@ -155,9 +168,10 @@ pub fn amended(runtime: &[OsString], arguments: &[OsString], is_lto: bool, work:
     Some(amended)
 }
 
-/// The program's own libraries that are loaded with a file. Their order decides whose definitions win.
-fn loaded(file: &Interface) -> impl Iterator<Item = &String> {
-    file.needed.iter().filter(|&name| name != LOADER && name != RUNTIME_LIBRARY)
+/// Whether `--as-needed` is in force anywhere but around the unwinder, where the compiler always puts it.
+fn links_as_needed(words: &[Word]) -> bool {
+    let is_compilers = |next: &[Word]| matches!(next, [unwinder, end, ..] if leads_to(unwinder, "libgcc_s.so") && is_option(end, &["no-as-needed"]));
+    words.iter().enumerate().any(|(at, word)| is_option(word, &["as-needed"]) && !is_compilers(&words[at + 1..]))
 }
 
 /// Drops the mentions of libraries that only lld has heeded, and a `-Bsymbolic` that only lld lets override a list of exceptions.
@@ -215,7 +229,7 @@ struct Trial {
 }
 
 impl Trial {
-    /// It takes the objects' machine code, and writes none of the user's files.
+    /// It takes the objects' machine code unless `linker` adds a plugin, and writes none of the user's files.
     fn run(arguments: &[OsString], work: &Path, linker: impl Fn(&[OsString]) -> Result<Command>) -> Result<Self> {
         let (output, mut words) = (work.join("trial"), line::parse(arguments));
         words.retain(|word| !is_option(word, REPORTS) && !is_option(word, &["dependency-file", "fat-lto-objects"]));
@@ -223,6 +237,12 @@ impl Trial {
         arguments.extend(["--strip-debug".into(), "-t".into(), "-t".into(), "-o".into(), output.clone().into()]);
         let trace = toolchain::capture(&mut linker(&arguments)?)?;
         Ok(Self { objects: Objects::of(&trace), trace, interface: Interface::of(&std::fs::read(&output)?).ok() })
+    }
+
+    /// The program's own libraries that are loaded with the linked file. Their order decides whose definitions win.
+    fn libraries(&self) -> Vec<&String> {
+        let needed = self.interface.iter().flat_map(|file| &file.needed);
+        needed.filter(|&name| name != LOADER && name != RUNTIME_LIBRARY).collect()
     }
 
     /// The argument that links to the shared library which this link has listed by `name`.
