@@ -26,10 +26,15 @@
   | `PR_SET_THP_DISABLE` during the fork | The moves of pages take that switch for a sign that no pages have been joined |
 
 - **Test:** `crates/cache/tests/newborn_child.rs`, with the numbers above.
-- **What is left, by reading:** the collapse is still missed if the run that was on its way was the line's last missing one.
-  And a child without `/proc` takes a locked line for collapsed if that had all its pages, and was just about to drop clean ones that hold only zeros. That can end a sound job with 78.
+- **What is left, by reading:** a child without `/proc` takes a locked line for collapsed if that had all its pages, and was just about to drop clean ones that hold only zeros. That can end a sound job with 78.
 
 ## Attempts to break it
 
-- **A child can still be left with zeros.** With four threads that write every page of each line in turn, 1 of 300 children of `newborn_child.rs` failed, in a single run. That fits the case of the last run, but the cause was not confirmed.
-- **A cure, not yet tested:** while a line's last run is being mapped, its record names that run's last byte that is not zero. The child looks there.
+- **How it showed:** with four threads that write every page of each line in turn, 1 of 300 children of `newborn_child.rs` failed, in a single run.
+- **Cause:** if the run on its way was the line's last missing one, the record listed every page. So no unlisted page could give the collapse away.
+- **Fix:** before a record lists its line as complete, it names the last byte of that run that is not zero. The kernel copies pages in ascending order, so if that
+  byte is there, all that matter are. If it is zero and the line is a huge page, the line is premature.
+- **Test:** `crates/cache/tests/fork_during_last_copy.rs` replaces `ioctl`, and forks just before each copy that completes a line. Without the fix every child keeps zeros.
+- **What failed:** the first candidate named the byte just *after* it had listed the pages, which left a gap of a few instructions. Its test, those 300 children, took 31 s and passed without the fix.
+  So did a test that wrote every page: a line that is all dirty forbids huge pages itself.
+- **What is left:** if the program zeroes that very byte between the copy and the fork, a child without `/proc` takes the line for collapsed. That ends the job with 78 if the child touches the line.

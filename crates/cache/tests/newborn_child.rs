@@ -9,20 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_cache::Cache;
-use support::Far;
+use support::{Far, resident_pages};
 
 const LINES: usize = 64;
 const LINE_PAGES: usize = LINE_BYTES / PAGE_BYTES;
 const PAGE_WORDS: usize = PAGE_BYTES / 8;
 const FORKS: usize = 15;
 const WRITERS: usize = 4;
-
-fn resident_pages(line: usize) -> impl Iterator<Item = usize> {
-    let mut flags = [0_u8; LINE_PAGES];
-    // SAFETY: the kernel writes a byte for each page.
-    unsafe { libc::mincore(line as *mut _, LINE_BYTES, flags.as_mut_ptr()) };
-    (0..LINE_PAGES).filter(move |&page| flags[page] & 1 == 1).map(move |page| line + page * PAGE_BYTES)
-}
 
 /// The child's whole life. Says whether it is left with a page of zeros.
 fn keeps_zeros(cache: &Cache, far: &Far, has_proc: bool) -> bool {

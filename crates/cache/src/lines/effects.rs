@@ -3,6 +3,8 @@
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::compiler_fence;
 
 use farside_abi::LINE_BYTES;
 use farside_governor::paging::ages::Heat;
@@ -56,7 +58,14 @@ impl LineGuard<'_> {
             split.writing.within(&pages.clone().into()).is_empty(),
             "a page that is being written back was fetched"
         );
-        split.mapped.insert(pages.clone());
+        let mapped = split.mapped.with(&pages.clone().into());
+        if mapped == PageSet::ALL {
+            let start = page_range(self.id.start(), pages).start;
+            split.arriving_byte = bytes.iter().rposition(|&byte| byte != 0).map(|offset| start + offset);
+            // A fork may copy the record at any instant, and must not find the line complete without that byte.
+            compiler_fence(SeqCst);
+        }
+        split.mapped = mapped;
         if intent == Intent::Write {
             self.note_dirty(pages.clone().into());
         }
@@ -67,6 +76,7 @@ impl LineGuard<'_> {
             // SAFETY: the pages are this line's, and `bytes` is as long as they are.
             unsafe { self.lines.userfault.copy(from, &page_range(self.id.start(), &run), intent == Intent::Write) };
         }
+        self.record.pages.as_mut().expect("the line is split").arriving_byte = None;
     }
 
     /// Whether a forked child has shared its memory. That will not move as it is, and may no longer be one huge page.

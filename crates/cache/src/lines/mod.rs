@@ -48,6 +48,9 @@ pub(crate) struct Pages {
     pub dirty: PageSet,
     /// In the line's frame, on their way to the lenders.
     pub writing: PageSet,
+    /// While the line's last missing pages are being mapped: the address of their last byte that is not zero. By that a forked child
+    /// tells whether they had arrived.
+    pub arriving_byte: Option<usize>,
 }
 
 /// All that is known of one line.
@@ -200,13 +203,13 @@ impl Lines {
         Some(LineGuard { lines: self, id, record: self.record(id)?.try_lock()? })
     }
 
-    /// The pages that a split line had at the fork. They include all dirty ones, and any that were just about to be mapped.
+    /// The pages that a split line had at the fork. Those listed as mapped include all dirty ones, and any that were just about to be.
     ///
     /// # Safety
     /// This is a forked child, in which [`try_line`](Self::try_line) has failed.
-    pub(crate) unsafe fn mapped_at_fork(&self, id: LineId) -> Option<PageSet> {
+    pub(crate) unsafe fn pages_at_fork(&self, id: LineId) -> Option<Pages> {
         // SAFETY: passed on to the caller. The pages are plain bits, which leave the record before they are freed.
-        unsafe { self.record(id)?.peek_after_fork(|record| Some(record.pages.as_ref()?.mapped)) }
+        unsafe { self.record(id)?.peek_after_fork(|record| record.pages.as_deref().copied()) }
     }
 
     /// Locks the line that holds an address, if it is committed.

@@ -243,10 +243,14 @@ impl Forks {
             None if self.table.home(id.start()) != Home::Unsettled => (PageSet::ALL, false),
             None => {
                 // SAFETY: this is the child, and the line is locked.
-                let Some(mapped) = (unsafe { self.lines.mapped_at_fork(id) }) else { return };
-                let unlisted = PageSet::ALL.without(&mapped);
+                let Some(pages) = (unsafe { self.lines.pages_at_fork(id) }) else { return };
+                let unlisted = PageSet::ALL.without(&pages.mapped);
                 // A collapse has also filled the pages that were listed but not there yet, and nobody knows which those are.
-                if self.seems_collapsed(id, unlisted) { (PageSet::ALL, true) } else { (unlisted, false) }
+                if self.seems_collapsed(id, unlisted, pages.arriving_byte) {
+                    (PageSet::ALL, true)
+                } else {
+                    (unlisted, false)
+                }
             }
         };
         for pages in premature.runs().map(|run| page_range(id.start(), &run)) {
@@ -259,17 +263,18 @@ impl Forks {
     }
 
     /// In the child: whether a collapse may have filled the `unlisted` pages of a line that is all there. Otherwise they are clean ones
-    /// that were about to be dropped.
-    fn seems_collapsed(&self, id: LineId, unlisted: PageSet) -> bool {
-        let is_zero = |run: Range<usize>| {
-            let pages = page_range(id.start(), &run);
+    /// that were about to be dropped. If there are none, it may have filled the last ones, which have the `arriving_byte`.
+    fn seems_collapsed(&self, id: LineId, unlisted: PageSet, arriving_byte: Option<usize>) -> bool {
+        let is_zero = |range: Range<usize>| {
             // SAFETY: the pages are there, and nothing protects or changes them.
-            unsafe { std::slice::from_raw_parts(pages.start as *const u8, pages.len()) }.iter().all(|&byte| byte == 0)
+            unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) }.iter().all(|&byte| byte == 0)
         };
         // The cache's own map is its parent's.
         let may_be_huge = || File::open("/proc/self/pagemap").map_or(true, |file| PageMap(file).is_huge(&id.range()));
-        let may_be_zeros = || !self.lines.restrictions.is_plain(&id.range()) || unlisted.runs().all(is_zero);
-        !unlisted.is_empty() && may_be_zeros() && may_be_huge()
+        let mut doubtful =
+            unlisted.runs().map(|run| page_range(id.start(), &run)).chain(arriving_byte.map(|it| it..it + 1));
+        let mut may_be_zeros = || !self.lines.restrictions.is_plain(&id.range()) || doubtful.all(is_zero);
+        (!unlisted.is_empty() || arriving_byte.is_some()) && may_be_zeros() && may_be_huge()
     }
 }
 

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use farside_abi::LINE_BYTES;
+use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_cache::{Cache, Config, Object, ObjectSpec, Store};
 use farside_store::{JobId, Member, Secret};
 
@@ -83,6 +83,15 @@ impl Drop for Far {
     fn drop(&mut self) {
         self.cache.space.destroy(self.object);
     }
+}
+
+/// The addresses of a line's pages that are in memory.
+#[allow(dead_code, reason = "only the tests of forks ask")]
+pub fn resident_pages(line: usize) -> impl Iterator<Item = usize> {
+    let mut flags = [0_u8; LINE_BYTES / PAGE_BYTES];
+    // SAFETY: the kernel writes a byte for each page.
+    unsafe { libc::mincore(line as *mut _, LINE_BYTES, flags.as_mut_ptr()) };
+    (0..flags.len()).filter(move |&page| flags[page] & 1 == 1).map(move |page| line + page * PAGE_BYTES)
 }
 
 /// The most that this process has had resident, as the kernel reports it.
