@@ -1,6 +1,6 @@
 # A tuned job printed `nan` for `-nan`, and differently in each run
 
-**Status:** mended in part. Runs [mostly](#attempts-to-break-it) repeat. The difference from the stock build is open: `tests/bugs/tuned-nan-has-another-sign`.
+**Status:** mended in part. Runs repeat. The difference from the stock build is open: `tests/bugs/tuned-nan-has-another-sign`.
 
 - **Found by:** a test from outside.
 - **How it showed:** in `out[i] = a[i] + b[i]`, with `NAN` in one column and `0.0 / 0.0` in the other, about 2,100 of 4,000,000 rows differed from the stock build's. The count changed from run to run.
@@ -27,7 +27,7 @@
   | `s += a[x[i]]` | 0.38, 0.40, 0.42 | 0.46, 0.42, 0.39 |
   | `o[i] += k * a[x[i]]` | 0.51, 0.91, 0.94 | 0.95, 0.96, 0.86 |
 
-- **What is left:** by reading, the order is not fixed in atomic sums, under `-frounding-math`, or for `_Float16` and `__float128`. x87 chooses by value, so `long double` needs nothing.
+- **Rare kinds:** atomic sums, `-frounding-math`, `_Float16` and `__float128` were [mended later](#the-assembler-swaps-operands-too). x87 chooses by value, so `long double` needs nothing.
 
 ## Attempts to break it
 
@@ -41,6 +41,14 @@ Random programs of ten loops each ran locally, as planned and in the general ver
 Each fused operation now notes, before any rewriting, which negations lie in its block. To note that before inlining would be closer to the stock build, but LLVM may swap the operands meanwhile.
 The test is `a_fused_subtraction_gives_a_nan_the_stock_builds_sign…`, whose program was seen to differ without this.
 
-**Still open:** one of 25 programs then differed, even between two planned runs: `tests/bugs/tuned-nan-differs-between-versions`. It needs both kinds of NaN.
-Under `-flto` the loop is vectorised before tuning. Canonicalising then swaps a sum's operands in the vector body but not in its tail, before the order is fixed. Probably the version decides which rows each of those gets.
-Fixing the order before canonicalising would cure that, but hides the sums from the analyses. It was not tried.
+## The assembler swaps operands too
+
+One of 25 programs still differed, even between two planned runs. Its loop `out[i] += fmin(a[i], 2) + (a[i] + c[i])` gave `-nan` in 428,572 rows locally, 571,039 as planned and 570,978 in the general version.
+
+- **Wrong guess:** under `-flto` the loop is vectorised before tuning, and canonicalising swaps a sum's operands in the vector body but not in its tail. It does, but alike in all versions, and each gives its tail the same rows.
+- **Cause:** the last IR had the same order everywhere, and the machine code did not. LLVM's assembler turns `vaddpd %ymm8, %ymm0, %ymm0` into `vaddpd %ymm0, %ymm8, %ymm0`, which is a byte shorter, even in inline assembly.
+  So the register allocator decided again. `-flto` only unrolled the loop enough to reach the upper eight registers; any loop with AVX could.
+- **Fix:** the instruction names its encoding, `{vex3}` or `{evex}`, which the assembler then keeps.
+- **The rare kinds** differed too when tried: 1,706,670 against 1,706,525 rows under `-frounding-math`, and 640,002 against 640,267 for `__float128`. They are no single instruction, so each now moves to a function of its own that no pass changes.
+  Its copies have the same machine code by construction. That costs a call for each such sum in a rewritten function, which was not timed. Atomic sums and `_Float16` did not differ in that program, and are treated alike.
+- **Tests:** `all_versions_choose_alike_between_two_nans_in_any_register` and `…_in_rare_kinds_of_arithmetic`. Both programs were seen to differ without the fix.

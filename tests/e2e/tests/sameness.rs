@@ -57,6 +57,24 @@ fn all_versions_of_a_loop_choose_alike_between_two_nans() {
 }
 
 #[test]
+fn all_versions_choose_alike_between_two_nans_in_any_register() {
+    let program = Program::compile("same/nans_in_registers.c", &["-march=native", "-flto=thin", "-fuse-ld=lld", "-lm"]);
+    let [local, planned, general] = outputs(&program.tune(&["1000003"]), &["2000003"]);
+    assert_eq!([&planned, &general], [&local; 2]);
+}
+
+#[test]
+fn all_versions_choose_alike_between_two_nans_in_rare_kinds_of_arithmetic() {
+    for flags in
+        ["-DNUMBER=double -march=native", "-DNUMBER=double -march=native -frounding-math", "-DNUMBER=__float128"]
+    {
+        let program = Program::compile("same/rare_nans.c", &Vec::from_iter(flags.split(' ')));
+        let [local, planned, general] = outputs(&program.tune(&["1000003"]), &["2000003"]);
+        assert_eq!([&planned, &general], [&local; 2], "{flags}");
+    }
+}
+
+#[test]
 fn a_fused_subtraction_gives_a_nan_the_stock_builds_sign_in_every_version() {
     let program = Program::compile("same/missing_values.c", &["-march=native"]);
     assert_same_as_stock(&program, &["1000003"], &["2000003"]);

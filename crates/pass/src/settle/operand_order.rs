@@ -3,11 +3,12 @@
 //! An x86 instruction that is given two NaNs returns the first. LLVM swaps the operands of sums and products as it likes, and not
 //! alike in each version, nor in a vector loop and its tail. Which of those runs depends on timing. So while a rewritten function is
 //! optimised, such an operation is a call that LLVM can move and vectorise but knows nothing else about. Then it becomes assembly.
+//! The rare kinds, which are no single instruction, become calls of functions that are compiled alike.
 
 use std::collections::{BTreeSet, HashSet};
 
 use super::extremes::may_be_nan;
-use crate::ir::{Builder, Function, Opcode, Type, Unit, Value};
+use crate::ir::{Builder, Function, Opcode, Type, Unit, Update, Value};
 use crate::module::{LlvmError, Module};
 
 /// Marks a function that has several versions of its code.
@@ -38,6 +39,10 @@ impl Module {
 fn hide_operations(unit: Unit) {
     let mut vector_forms = Vec::new();
     for operation in in_versions(unit).into_iter().flat_map(Function::instructions) {
+        if is_rare_and_open(operation) {
+            outline(operation);
+            continue;
+        }
         let Some((mnemonic, operands)) = instruction_for(operation) else { continue };
         let function = placeholder(unit, mnemonic, operation.ty(), operands.len());
         let call = Builder::before(operation).call(function, &operands);
@@ -91,6 +96,58 @@ fn instruction_for(operation: Value) -> Option<(&'static str, Vec<Value>)> {
     };
     let is_open = operands[0] != operands[1] && operands[..2].iter().all(|&operand| may_be_nan(operand, operation));
     ((is_open || has_negations(operation)) && target.has_sse).then_some((mnemonic, operands))
+}
+
+/// Whether this is a sum or a product that is atomic, heeds the rounding mode, or is of 16 or 128 bits. The x87 chooses by value.
+fn is_rare_and_open(operation: Value) -> bool {
+    let number = operation.ty().element().unwrap_or(operation.ty());
+    if !number.is_any_float() || number.is_long_double() {
+        return false;
+    }
+    let is_constrained = |callee: Function| {
+        let name = callee.name();
+        let stem = name.strip_prefix("llvm.experimental.constrained.").and_then(|rest| rest.split('.').next());
+        matches!(stem, Some("fadd" | "fmul" | "fma" | "fmuladd"))
+    };
+    let is_swappable = match operation.opcode() {
+        Some(Opcode::LLVMAtomicRMW) => operation.update() == Update::LLVMAtomicRMWBinOpFAdd,
+        Some(Opcode::LLVMFAdd | Opcode::LLVMFMul) => !number.is_float(),
+        Some(Opcode::LLVMCall) => {
+            operation.callee().is_some_and(is_constrained) || is_fused(operation) && !number.is_float()
+        }
+        _ => false,
+    };
+    is_swappable
+        && (0..2).all(|at| operation.operand(at).ty().is_pointer() || may_be_nan(operation.operand(at), operation))
+}
+
+/// Moves an operation to a function of its own, which no pass changes. So each of its copies has the same machine code.
+fn outline(operation: Value) {
+    let caller = operation.block().expect("it is in a function").function();
+    let operands = if operation.is_call() { operation.arguments() } else { operation.operands() };
+    let passed: Vec<_> = operands.into_iter().enumerate().filter(|(_, operand)| operand.ty().is_sized()).collect();
+    let types: Vec<_> = passed.iter().map(|(_, operand)| operand.ty()).collect();
+    let function = caller.unit().add_function("farside.ordered", operation.ty().function(&types));
+    function.make_internal();
+    function.copy_target_from(caller);
+    for name in ["noinline", "nounwind", "optnone"] {
+        function.add_attribute(name);
+    }
+
+    let builder = Builder::at_end(function.add_block(""));
+    let copy = builder.copy_bare(operation);
+    for (&(at, _), parameter) in passed.iter().zip(function.parameters()) {
+        copy.set_operand(at, parameter);
+    }
+    builder.ret(Some(copy));
+
+    let call = Builder::before(operation).call(function, &Vec::from_iter(passed.iter().map(|&(_, operand)| operand)));
+    if caller.attribute("strictfp").is_some() {
+        function.add_attribute("strictfp");
+        call.add_call_attribute("strictfp");
+    }
+    operation.replace_uses_with(call);
+    operation.erase();
 }
 
 fn is_fused(operation: Value) -> bool {
@@ -177,9 +234,12 @@ fn assemble(builder: &Builder, target: &Target, mnemonic: &str, operands: &[Valu
     let ty = operands[0].ty();
     let shape = if ty.lanes().is_some() { 'p' } else { 's' };
     let size = if ty.element().unwrap_or(ty).text() == "float" { 's' } else { 'd' };
+    // Unless it is given an encoding, LLVM's assembler swaps the operands where that makes the instruction a byte shorter.
+    let is_widest = ty.lanes().is_some_and(|lanes| lanes * if size == 's' { 32 } else { 64 } == 512);
+    let encoding = if is_widest { "{evex}" } else { "{vex3}" };
     let (text, constraints) = match operands.len() {
         3 => (format!("v{mnemonic}{shape}{size} $2, $1, $0"), "=x,x,x,0"),
-        _ if target.has_avx => (format!("v{mnemonic}{shape}{size} $2, $1, $0"), "=x,x,x"),
+        _ if target.has_avx => (format!("{encoding} v{mnemonic}{shape}{size} $2, $1, $0"), "=x,x,x"),
         _ => (format!("{mnemonic}{shape}{size} $2, $0"), "=x,0,x"),
     };
     let result = builder.assembly(&text, constraints, ty, operands);
