@@ -1,6 +1,6 @@
 # `farside status --json` called data safe that it had not seen
 
-**Status:** mended, but for [a job whose agent does not answer](#what-is-left).
+**Status:** mended, but for [a case that has no witness](#what-is-left).
 
 - **Found by:** a test from outside.
 - **How it showed:** one of two lenders died, and `under_replicated_bytes` was 160 MiB. The other was paused, and the figure fell to 0. Scripts wait for that 0 before they restart the next lender.
@@ -37,12 +37,29 @@ A job that seems to miss something gets three such looks. An empty roster gives 
 | Ask the job for its own count of such slabs | A stopped first process does not answer, while its agent does. |
 | **Ask the agents of the jobs that are in doubt** | An allocation that waits counts as missing while a lender is silent, which is the safe side. |
 
+## A job that is suspended with its agent
+
+Then there is only the listed size. That lacked what the job had allocated in its last 10 s, and was not compared while all listed lenders answered.
+With both lenders restarted empty, the status gave 0 for 64 MiB without any copy.
+
+The planned cure, the size in each heartbeat, would not have mended that: the lenders that had heard it were the ones that restarted.
+Only the job and a slab's own lenders can know of the newest slab. So the status now says that it does not know:
+
+- the sums are `null` beside a job whose agent does not answer, if no lender that answers knows that job, or if two hosts are silent;
+- its listed size is compared even if all lenders answer, unless the job is seen to run;
+- the agent lists a new size within a second, so that freed memory seldom passes for lost.
+
+Three tests hold that. The price: a rolling update waits, until the job is resumed or cancelled, beside a suspended job that has no far memory and whose last lender has been restarted,
+or that freed some in its last second. Neither can be told from a loss.
+
+| Option | Against it |
+|---|---|
+| `null` beside every suspended job | Lenders could not be restarted in turn beside one, which caretakers exist for. |
+| `null` once two lenders are younger than the job's entry | The same, from the second restart on. |
+| An allocation waits until its size is listed | Jobs would stand still while etcd is away. |
+| A newcomer vouches for itself once it has seen the cluster whole | Two that join together beside a suspended job never could. |
+
 ## What is left
 
-If the agent does not answer, as when the whole job is suspended, there is only the listed size.
-
-- It lacks what the job allocated in its last 10 s. And it is not compared while all listed lenders answer, so it misses lenders that were restarted empty, or that etcd has lost.
-  With both lenders restarted empty, that gave 0 for 64 MiB without any copy.
-- What the job freed in those 10 s counts as missing for as long as a lender is silent. `farside drain --forget` of a dead lender ends that.
-
-The cure is for heartbeats to carry the size, with the next version of the protocol.
+A slab from the job's last second, or since it was cut off from etcd, is missed if both its lenders and both its standbys are restarted empty at once, but for at most one that is silent, while
+another lender still knows the job. That is a loss of several hosts together, of which nobody but the suspended job has a record. The job ends with an error when it reads the slab.

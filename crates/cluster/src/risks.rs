@@ -34,28 +34,38 @@ pub fn assess<'a>(
         Some(hosts().zip(ask_again()?).collect())
     });
 
-    // Even then a job may use lenders that the roster lacks. But that takes a sign, as listed sizes lag by some seconds, in which
-    // memory that a job has freed would pass for missing.
-    let seems_whole =
-        are_two_hosts(hosts()) && roster.into_iter().all(|member| answering().any(|it| it.id == member.id));
+    let silent = Vec::from_iter(roster.into_iter().filter(|member| answering().all(|it| it.id != member.id)));
+    let seems_whole = silent.is_empty() && are_two_hosts(hosts());
     let seen = seen_bytes_by_job(reports.iter().map(|&(_, report)| report));
     let seen_bytes = |job: &JobRecord| seen.get(&job.id).copied().unwrap_or(0);
-    let is_doubted = |job: &&JobRecord| !job.is_waiting && (!seems_whole || job.far_bytes > Some(seen_bytes(job)));
+    let known = BTreeSet::from_iter(reports.iter().flat_map(|(_, report)| report.jobs()));
+    // Even if all of the roster answer, the job's own lenders may have been restarted empty, or etcd may have lost them.
+    let is_doubted = |job: &&JobRecord| {
+        !job.is_waiting && (!seems_whole || !known.contains(&job.id) || job.far_bytes > Some(seen_bytes(job)))
+    };
     // Each call would stay in the queue of a suspended job's agent.
     let seems_awake = |job: &&JobRecord| reports.iter().all(|(_, report)| !report.silent.contains(&job.id));
     let awake = jobs.leased.iter().chain(jobs.lapsed.iter().filter(seems_awake));
     let missing = missing_bytes_by_job(awake.filter(is_doubted).collect(), ask_again, secret);
 
-    let mut is_any_size_unknown = false;
+    let is_running = |job: &JobRecord| {
+        reports.iter().any(|(_, report)| report.connected.contains(&job.id) && !report.silent.contains(&job.id))
+    };
+    let could_hide_a_slab = are_two_hosts(silent.iter().map(|member| member.host.as_str()));
+    let mut may_miss_data = false;
     for job in jobs.leased.iter().chain(&jobs.lapsed).filter(is_doubted) {
-        match (missing.get(&job.id), job.far_bytes) {
-            (Some(bytes), _) => risks.under_replicated_bytes += bytes,
-            (None, _) if seems_whole => {}
-            (None, Some(far_bytes)) => risks.under_replicated_bytes += far_bytes.saturating_sub(seen_bytes(job)),
-            (None, None) => is_any_size_unknown |= seen_bytes(job) == 0,
+        if let Some(bytes) = missing.get(&job.id) {
+            risks.under_replicated_bytes += bytes;
+        } else if seems_whole && is_running(job) {
+            // Its agent is behind a firewall. The job has freed the difference, or it would have ended for the loss.
+        } else {
+            // The listed size lags. It lacks the newest slabs, of which only their own lenders know.
+            risks.under_replicated_bytes += job.far_bytes.unwrap_or(0).saturating_sub(seen_bytes(job));
+            may_miss_data |= could_hide_a_slab || !known.contains(&job.id);
+            may_miss_data |= !seems_whole && job.far_bytes.is_none() && seen_bytes(job) == 0;
         }
     }
-    (risks.under_replicated_bytes > 0 || !is_any_size_unknown).then_some(risks)
+    (risks.under_replicated_bytes > 0 || !may_miss_data).then_some(risks)
 }
 
 /// By how much the present size of each job whose agent answers exceeds what the lenders show of it.

@@ -1,6 +1,6 @@
 //! Data that no answering lender knows of is never called safe.
 
-use farside_e2e::{Cluster, Ledger, Run, Signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Run, Signal, signal, wait_until};
 use serde_json::Value;
 
 const HEAP_BYTES: u64 = 96 << 20;
@@ -128,4 +128,58 @@ fn memory_that_a_job_has_freed_since_its_size_was_listed_awaits_no_repair() {
     cluster.kill(0);
     wait_until("its memory to be freed", || cluster.status().used_bytes() < HEAP_BYTES);
     cluster.wait_for_repair();
+}
+
+/// Suspends a job with its agent, as a scheduler does.
+fn suspend(cluster: &Cluster, job: &Ledger) {
+    cluster.agents().into_iter().chain([job.process.pid()]).for_each(|pid| signal(pid, Signal::STOP));
+}
+
+/// A job that has grown by [`HEAP_BYTES`] since its size was last listed, and is suspended with its agent.
+fn job_suspended_after_growing(cluster: &Cluster) -> Ledger {
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job = Ledger::start(cluster, &[&through_proxy]);
+    job.run(&["check"]);
+    wait_until("its size to be listed", || {
+        cluster.directory().jobs().unwrap().leased.iter().any(|job| job.far_bytes.is_some())
+    });
+    etcd.set_cut(true);
+    job.run(&["allocate 96", "write"]);
+    suspend(cluster, &job);
+    job
+}
+
+fn assert_nothing_is_called_safe(cluster: &Cluster, job: Ledger) {
+    let under_replicated_bytes = sums(cluster)[0].clone();
+    cluster.agents().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    drop(job);
+    assert_ne!(under_replicated_bytes, 0);
+}
+
+#[test]
+fn newest_data_of_a_suspended_job_is_not_called_safe_after_its_lenders_restart_empty() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let job = job_suspended_after_growing(&cluster);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    (0..2).for_each(|lender| cluster.restart(lender));
+    assert_nothing_is_called_safe(&cluster, job);
+}
+
+#[test]
+fn newest_data_of_a_suspended_job_is_not_called_safe_on_two_silent_hosts() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let job = job_suspended_after_growing(&cluster);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    add_two_empty_hosts(&mut cluster);
+    assert_nothing_is_called_safe(&cluster, job);
+}
+
+#[test]
+fn listed_data_of_a_suspended_job_counts_after_its_lenders_restart_empty() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let job = listed_job(&cluster);
+    suspend(&cluster, &job);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    (0..2).for_each(|lender| cluster.restart(lender));
+    assert_nothing_is_called_safe(&cluster, job);
 }

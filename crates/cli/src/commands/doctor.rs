@@ -391,7 +391,10 @@ fn placement(hosts: &[&str]) -> Finding {
 /// Judges the slabs that exist now.
 fn data_at_risk(risks: Option<Risks>) -> Vec<Finding> {
     let Some(risks) = risks else {
-        return vec![Warning("nothing is known of what the lenders that do not answer may hold".into())];
+        return vec![Warning(
+            "some may be out of reach. Bring silent lenders back or forget them, and resume or cancel suspended jobs"
+                .into(),
+        )];
     };
     let risks = [
         (

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crate::directory::{Activity, JobRecord, Registration};
 use farside_launch::{SharedJobState, Stats};
 
-/// Each update is a write to etcd. So a job's figures cover a tenth of its age, within these bounds.
+/// Each update is a write to etcd. So a job's figures cover a tenth of its age, within these bounds, unless its size changes.
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
 const LONGEST_PERIOD: Duration = Duration::from_secs(10);
 
@@ -48,7 +48,13 @@ impl Listing {
         let (listing, began, mut before) = (self.clone(), Instant::now(), Stats::default());
         thread::spawn(move || {
             loop {
-                thread::sleep((began.elapsed() / 10).clamp(SHORTEST_PERIOD, LONGEST_PERIOD));
+                let due = Instant::now() + (began.elapsed() / 10).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+                let listed_bytes = listing.record().far_bytes;
+                thread::sleep(SHORTEST_PERIOD);
+                // Once the agent is suspended, the listed size is all that tells freed memory from lost memory.
+                while Instant::now() < due && listed_bytes == Some(job_state.reserved_bytes()) {
+                    thread::sleep(SHORTEST_PERIOD);
+                }
                 let now = scrape();
                 listing.edit(|record| {
                     record.far_bytes = Some(job_state.reserved_bytes());
