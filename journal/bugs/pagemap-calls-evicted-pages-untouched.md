@@ -34,4 +34,7 @@
   leaves one behind, even for a write-protected page, so each evicted page would still pass for untouched for a moment. And a move onto a marker fails with `EEXIST`, so every fetch would be a copy, and every evicted line would keep its page table.
 - **Attempts to break it:** 8,192 evicted pages were read in 15 ways, and none called a page untouched. At 902e5cdf six of those ways called all of them so.
   After `chroot`, in a local program that has inherited the descriptor, and in a step that reads it at its position, the read now fails with `EBADF`. After `setuid` it fails with `EACCES`, though it was right at 902e5cdf.
-  A descriptor that is opened again through `/proc/self/fd` is one for `oom_score_adj`, so a read of far memory's entries finds the end of the file. That too was right at 902e5cdf.
+  A descriptor that is opened again through `/proc/self/fd` is one for `oom_score_adj`, so a read of far memory's entries found the end of the file. That too was right at 902e5cdf.
+- **Opening it again** is mended. An `open` whose last name is a number, or of `/dev/stdin`, is looked at too, for one `fstat`. If it has given `oom_score_adj`, the link's `fdinfo` says whether that was an unreadable descriptor.
+  The name alone would not do: container runtimes open the real file through `/proc/self/fd`. Nor would the link's mode, which is the same for `O_PATH`. The same test has four more ways to open, and failed at the first of them before.
+  A link of the user's own to such a link is one of the unseen opens above. The `EACCES` after `setuid` stays: it is a clear failure, and keeping the real file open would need a table of descriptors that follows every `dup` and `exec`.

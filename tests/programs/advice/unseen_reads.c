@@ -8,7 +8,7 @@
 #include <stdint.h>
 #include <sys/syscall.h>
 
-enum { BYTES = 20 * MIB, PAGES = BYTES / PAGE, WAYS_TO_OPEN = 5 };
+enum { BYTES = 20 * MIB, PAGES = BYTES / PAGE, WAYS_TO_OPEN = 9 };
 static const char PATH[] = "/proc/self/pagemap";
 static uint64_t entries[PAGES];
 static long offset;
@@ -20,7 +20,17 @@ static long bare(long number, long first, void *second, long third, long fourth)
     return number;
 }
 
+static char *link_to(const char *folder, int file) {
+    static char path[64];
+    sprintf(path, "%s%d", folder, file);
+    return path;
+}
+
 static int open_by(int way) {
+    if (way == 5) return open(link_to("/proc/self/fd/", open_by(0)), O_RDONLY);
+    if (way == 6) return openat(open("/proc/self/fd", O_PATH), link_to("", open_by(0)), O_RDONLY);
+    if (way == 7) return fileno(fopen(link_to("/dev/fd/", open_by(0)), "r"));
+    if (way == 8) return dup2(open_by(0), 0) ? -1 : open("/dev/stdin", O_RDONLY);
     if (way == 0) return open(PATH, O_RDONLY | O_CLOEXEC);
     if (way == 1) return openat(open("/proc/thread-self", O_PATH), "pagemap", O_RDONLY);
     if (way == 2) return syscall(SYS_openat, AT_FDCWD, PATH, O_RDONLY);
@@ -83,6 +93,12 @@ int main(void) {
         CHECK(lseek(file, stack, SEEK_SET) == stack && read(file, entries + 2, 8) == 8);
         judge("a read of the stack's entry", 3 * 8);
     }
+    FILE *again = fopen(link_to("/dev/fd/", open_by(0)), "r");
+    CHECK(!fseek(again, offset, SEEK_SET) && fread(entries, sizeof entries, 1, again) == 1);
+    judge("a stream that was opened through a link", sizeof entries);
+    // The file that the runtime opens in the place of `pagemap` must not pass for it.
+    long digits = read(open(link_to("/proc/self/fd/", open("/proc/self/oom_score_adj", O_PATH)), O_RDONLY), entries, 64);
+    CHECK(digits > 0 && digits < 8);
     CHECK(!misled && !status);
     puts("done");
 }

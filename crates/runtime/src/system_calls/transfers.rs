@@ -2,7 +2,9 @@
 //!
 //! On any other file each makes a test or two, and jumps to the original.
 
-use std::ffi::{CStr, c_char, c_int, c_long, c_void};
+use std::ffi::{CStr, OsStr, c_char, c_int, c_long, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use farside_cache::Intent;
@@ -66,9 +68,9 @@ stand_ins! {
     lseek c"lseek", lseek64 c"lseek64": (file, offset, whence) => note_seek(file, offset);
 
     open c"open", open64 c"open64", __open_2 c"__open_2", __open64_2 c"__open64_2":
-        (path, flags, mode) then |file| opened(file, path);
+        (path, flags, mode) then |file| opened(file, libc::AT_FDCWD, path);
     openat c"openat", openat64 c"openat64", __openat_2 c"__openat_2", __openat64_2 c"__openat64_2":
-        (folder, path, flags, mode) then |file| opened(file, path);
+        (folder, path, flags, mode) then |file| opened(file, descriptor_in(folder), path);
     freopen c"freopen", freopen64 c"freopen64": (path, mode, stream) then |result| reopened(result, path, stream);
 }
 
@@ -77,23 +79,28 @@ stand_ins! {
 /// # Safety
 /// The call has just returned that.
 pub(crate) unsafe fn amend(call: &Call, result: c_long) -> c_long {
-    let path = match call.number {
-        libc::SYS_open => call.arguments[0],
-        libc::SYS_openat | libc::SYS_openat2 => call.arguments[1],
+    let (base, path) = match call.number {
+        libc::SYS_open => (libc::AT_FDCWD, call.arguments[0]),
+        libc::SYS_openat | libc::SYS_openat2 => (call.int(0), call.arguments[1]),
         _ => return result,
     };
     // SAFETY: passed on to the caller.
-    unsafe { opened(result, path) }
+    unsafe { opened(result, base, path) }
+}
+
+#[inline]
+fn descriptor_in(register: usize) -> c_int {
+    Call::new(0, &[register]).int(0)
 }
 
 /// # Safety
-/// An `open` of `path` has just returned `file`, which is an `int`.
+/// An `open` of `path`, from the folder `base`, has just returned `file`, which is an `int`.
 #[inline]
-unsafe fn opened(file: c_long, path: usize) -> c_long {
+unsafe fn opened(file: c_long, base: c_int, path: usize) -> c_long {
     #[expect(clippy::cast_possible_truncation, reason = "the register's upper half holds garbage")]
     let descriptor = file as c_int;
     // SAFETY: the kernel has read that path.
-    if descriptor < 0 || unsafe { guard_page_map(descriptor, path as _) } {
+    if descriptor < 0 || unsafe { guard_page_map(descriptor, base, path as _) } {
         return file;
     }
     let errno = errno();
@@ -108,7 +115,8 @@ unsafe fn opened(file: c_long, path: usize) -> c_long {
 /// A `freopen` of `path` and `stream` has just returned `result`.
 unsafe fn reopened(result: c_long, path: usize, stream: usize) -> c_long {
     // SAFETY: passed on to the caller.
-    let is_safe = result == 0 || path == 0 || unsafe { guard_page_map(libc::fileno(stream as _), path as _) };
+    let is_safe =
+        result == 0 || path == 0 || unsafe { guard_page_map(libc::fileno(stream as _), libc::AT_FDCWD, path as _) };
     if is_safe { result } else { 0 }
 }
 
@@ -117,13 +125,16 @@ unsafe fn reopened(result: c_long, path: usize, stream: usize) -> c_long {
 /// # Safety
 /// `path` is a C string.
 #[inline]
-unsafe fn guard_page_map(descriptor: c_int, path: *const c_char) -> bool {
-    let substitute = |descriptor| {
-        HAS_SOUGHT.store(true, Relaxed);
-        proc_files::guard(descriptor).err().map(Err)
-    };
+unsafe fn guard_page_map(descriptor: c_int, base: c_int, path: *const c_char) -> bool {
     // SAFETY: passed on to the caller.
-    !unsafe { ends_with(path, "pagemap") } || in_job(descriptor.cast_unsigned() as usize, substitute).is_none()
+    let path = unsafe { CStr::from_ptr(path) }.to_bytes();
+    let substitute = |descriptor| {
+        let is_guarded = proc_files::guard(descriptor, base, Path::new(OsStr::from_bytes(path)));
+        // Another process may get far memory later.
+        HAS_SOUGHT.fetch_or(is_guarded == Ok(true) || path.ends_with(b"pagemap"), Relaxed);
+        is_guarded.err().map(Err)
+    };
+    !proc_files::may_name_page_map(path) || in_job(descriptor.cast_unsigned() as usize, substitute).is_none()
 }
 
 /// The same for a call that is made through the C library's `syscall`.
@@ -146,7 +157,7 @@ pub(crate) fn serve(call: &Call) -> Option<c_long> {
 #[cold]
 #[inline(never)]
 fn in_job(file: usize, work: impl FnOnce(c_int) -> Option<Result<usize, c_int>>) -> Option<c_long> {
-    let descriptor = Call::new(0, &[file]).int(0);
+    let descriptor = descriptor_in(file);
     matches!(Mode::get(), Mode::Far | Mode::Forked)
         .then(|| Thread::current().inside(|| work(descriptor)))?
         .map(returned)
@@ -208,11 +219,6 @@ macro_rules! open_locally {
 
 open_locally!(fopen c"fopen" *const c_char, Some; fopen64 c"fopen64" *const c_char, Some; fdopen c"fdopen" c_int, |_| None);
 
-unsafe fn ends_with(path: *const c_char, name: &str) -> bool {
-    // SAFETY: passed on to the caller.
-    unsafe { CStr::from_ptr(path) }.to_bytes().ends_with(name.as_bytes())
-}
-
 /// A stream reads and writes without our stand-ins. So if `stream` is one of these files, the program gets one that uses them.
 ///
 /// # Safety
@@ -248,20 +254,21 @@ unsafe fn serve_stream(stream: *mut FILE, mode: *const c_char, path: Option<*con
             return stream;
         }
         let descriptor = libc::fileno(stream);
-        let is_open_on = |name| match name {
-            "pagemap" => proc_files::is_served(descriptor, 0),
-            _ => folder_of(descriptor, name).is_some(),
-        };
-        let is_it =
-            |name| path.is_none_or(|path| ends_with(path, name)) && Thread::current().inside(|| is_open_on(name));
-        if !["mem", "pagemap", "clear_refs"].into_iter().any(is_it) {
-            return stream;
-        }
-        if path.is_some_and(|path| !guard_page_map(descriptor, path)) {
+        if path.is_some_and(|path| !guard_page_map(descriptor, libc::AT_FDCWD, path)) {
             let errno = errno();
             libc::fclose(stream);
             set_errno(errno);
             return std::ptr::null_mut();
+        }
+        let path = path.map(|path| CStr::from_ptr(path).to_bytes());
+        let is_page_map = path.is_none_or(proc_files::may_name_page_map)
+            && Thread::current().inside(|| proc_files::is_served(descriptor, 0));
+        let is_open_on = |name: &str| {
+            path.is_none_or(|path| path.ends_with(name.as_bytes()))
+                && Thread::current().inside(|| folder_of(descriptor, name).is_some())
+        };
+        if !is_page_map && !is_open_on("mem") && !is_open_on("clear_refs") {
+            return stream;
         }
         let callbacks = Callbacks([on_read as _, on_write as _, on_seek as _, libc::fclose as _]);
         let served = look_up!(in_glibc, c"fopencookie" as Open)(stream, mode, callbacks);

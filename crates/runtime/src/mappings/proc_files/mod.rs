@@ -20,6 +20,8 @@ use crate::state::backing::is_far;
 
 /// In the place of an offset, as for `preadv2`.
 pub(crate) const POSITION: usize = usize::MAX;
+/// A link to a descriptor's link.
+const STANDARD_INPUT: &str = "/dev/stdin";
 
 #[derive(Clone, Copy)]
 pub(crate) enum Buffers {
@@ -55,9 +57,20 @@ pub(crate) fn is_served(descriptor: c_int, offset: usize) -> bool {
     Kind::of(descriptor, offset).is_some()
 }
 
-/// Makes a descriptor that has just been opened [`unreadable`], if it is for a `pagemap` that could mislead. The error is an `errno`.
-pub(crate) fn guard(descriptor: c_int) -> Result<(), c_int> {
-    page_map::PageMap::of(descriptor).map_or(Ok(()), |page_map| unreadable::substitute(descriptor, &page_map.folder))
+/// Whether an `open` of `path` could give a `pagemap`: by its name, or by a link to a descriptor.
+#[inline]
+pub(crate) fn may_name_page_map(path: &[u8]) -> bool {
+    let mut name = path.iter().rev().take_while(|&&byte| byte != b'/');
+    path.ends_with(b"pagemap") || path == STANDARD_INPUT.as_bytes() || name.all(u8::is_ascii_digit)
+}
+
+/// Makes a descriptor [`unreadable`], if it is for a `pagemap` that could mislead, and says whether it is. It has just been opened by
+/// this `path`, which begins at the folder `base`. The error is an `errno`.
+pub(crate) fn guard(descriptor: c_int, base: c_int, path: &Path) -> Result<bool, c_int> {
+    // To open an unreadable descriptor again gives the file that it is really for.
+    let reopened = || folder_of(descriptor, unreadable::FILE_NAME).filter(|_| unreadable::is_behind(base, path));
+    let folder = page_map::PageMap::of(descriptor).map(|page_map| page_map.folder).or_else(reopened);
+    folder.map_or(Ok(false), |folder| unreadable::substitute(descriptor, &folder).map(|()| true))
 }
 
 impl Kind {

@@ -16,10 +16,10 @@ use farside_gate::{Call, bypass};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{DupFlags, FdFlags};
 
-use super::Transfer;
+use super::{STANDARD_INPUT, Transfer};
 
 /// It has the same owner as `pagemap`, who may read and write it, and its position may be any offset.
-const FILE_NAME: &str = "oom_score_adj";
+pub(super) const FILE_NAME: &str = "oom_score_adj";
 /// Linux's access mode 3, which allows neither.
 const NO_ACCESS: OFlags = OFlags::ACCMODE;
 
@@ -28,6 +28,20 @@ pub(super) fn is_one(descriptor: c_int, path: &Path) -> bool {
     // SAFETY: the kernel checks its number.
     let flags = || rustix::fs::fcntl_getfl(unsafe { BorrowedFd::borrow_raw(descriptor) });
     path.ends_with(FILE_NAME) && flags().is_ok_and(|flags| flags.contains(NO_ACCESS))
+}
+
+/// Whether a `link` to a descriptor, such as `/dev/fd/3`, is to such a one. The link's path begins at the folder `base`.
+pub(super) fn is_behind(base: c_int, link: &Path) -> bool {
+    let link = if link == Path::new(STANDARD_INPUT) { Path::new("/dev/fd/0") } else { link };
+    let flags = || {
+        let description = link.parent()?.join("../fdinfo").join(link.file_name()?);
+        // SAFETY: the kernel has just accepted that descriptor.
+        let base = unsafe { BorrowedFd::borrow_raw(base) };
+        let file = File::from(rustix::fs::openat(base, &description, OFlags::CLOEXEC, Mode::empty()).ok()?);
+        let text = std::io::read_to_string(file).ok()?;
+        u32::from_str_radix(text.lines().find_map(|line| line.strip_prefix("flags:"))?.trim(), 8).ok()
+    };
+    flags().is_some_and(|flags| OFlags::from_bits_retain(flags).contains(NO_ACCESS))
 }
 
 /// Puts one for the process of `folder` in the place of a descriptor that has just been opened. The error is an `errno`.
