@@ -1,6 +1,9 @@
 // limit_at_exec CASE: a limit on addresses meets an exec.
 //
 //   race       limits 1,000 children, each at another moment while it starts a local program
+//   race_raw   the same through `syscall`
+//   race_full  the same without a free descriptor
+//   bare       limits itself, and starts a program by a bare instruction
 //   early      limits a child after its exec, and before its runtime starts
 //   raw        limits itself, and starts a program through `syscall`
 //   too_long   sets a hard limit, fails to start a local program with too long an argument, and maps a page
@@ -41,9 +44,17 @@ static int has_child_failed(void) {
   return wait(&status) < 0 || status;
 }
 
-static int is_lost_in_a_race(int spins, volatile int *is_starting) {
+static void start_in_a_race(const char *name, volatile int *is_starting) {
+  if (!strcmp(name, "race_full"))
+    for (setrlimit(RLIMIT_NOFILE, &(struct rlimit){16, 16}); open("/dev/null", O_CLOEXEC) >= 0;) {}
+  *is_starting = 1;
+  if (strcmp(name, "race_raw")) return start_locally(SELF, "check");
+  syscall(SYS_execve, SELF, (char *[]){"limit_at_exec", "check", NULL}, (char *[]){"FARSIDE_CHILDREN=local", NULL});
+}
+
+static int is_lost_in_a_race(const char *name, int spins, volatile int *is_starting) {
   int go[2], child = pipe(go) ?: fork();
-  if (!child) dup2(go[0], 0), close(go[1]), *is_starting = 1, start_locally(SELF, "check"), _exit(2);
+  if (!child) dup2(go[0], 0), close(go[1]), start_in_a_race(name, is_starting), _exit(2);
   while (!*is_starting) {}
   while (spins--) *is_starting = 0;
   prlimit(child, RLIMIT_AS, &LIMIT, NULL);
@@ -64,6 +75,16 @@ static int is_lost_by_a_raw_exec(void) {
   close(0);
   setrlimit(RLIMIT_AS, &LIMIT);
   _exit(syscall(SYS_execve, SELF, (char *[]){"limit_at_exec", "check", NULL}, environ));
+}
+
+static int start_by_a_bare_exec(void) {
+  if (fork()) return has_child_failed();
+  close(0);
+  setrlimit(RLIMIT_AS, &LIMIT);
+  long result = SYS_execve;
+  char *words[] = {"limit_at_exec", "check", NULL};
+  __asm__ volatile("syscall" : "+a"(result) : "D"(SELF), "S"(words), "d"(environ) : "rcx", "r11", "memory");
+  return dprintf(1, "%s\n", strerrorname_np(-result)) < 0;
 }
 
 static int map_after_a_failed_exec(int is_too_long) {
@@ -89,8 +110,10 @@ int main(int count, char **words) {
   if (!strcmp(name, "check")) return lacks_the_limit();
   if (!strcmp(name, "early")) return printf("%d of 1 limits were lost\n", is_lost_early()) < 0;
   if (!strcmp(name, "raw")) return printf("%d of 1 limits were lost\n", is_lost_by_a_raw_exec()) < 0;
-  if (strcmp(name, "race")) return fork() ? has_child_failed() : map_after_a_failed_exec(!strcmp(name, "too_long"));
+  if (!strcmp(name, "bare")) return start_by_a_bare_exec();
+  if (strncmp(name, "race", 4)) return fork() ? has_child_failed() : map_after_a_failed_exec(!strcmp(name, "too_long"));
   int lost = 0, *is_starting = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  for (int round = 1; round <= 1000; round++) lost += is_lost_in_a_race(round * 100, is_starting);
+  int spins = strcmp(name, "race") ? 200 : 100;
+  for (int round = 1; round <= 1000; round++) lost += is_lost_in_a_race(name, round * spins, is_starting);
   printf("%d of 1000 limits were lost\n", lost);
 }

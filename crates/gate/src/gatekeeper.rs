@@ -23,6 +23,7 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
+use crate::bare_exec::would_lose_a_limit;
 use crate::calls::{Calls, MAX_GIVEN};
 use crate::children::{Children, is_fork};
 use crate::handing_back::hand_back;
@@ -154,6 +155,7 @@ impl Gatekeeper {
             // To give a job a stranger's call would let the stranger change its memory.
             (None, _) if may_be_in_a_job && changes_far_memory(&call) => Err(Errno::PERM.into()),
             (None, None) if hand_back(listener, &stopped, unseen) => return,
+            (None, _) if would_lose_a_limit(&stopped) => Err(Errno::PERM.into()),
             (None, _) => match children.objection(&call, |process| {
                 has_thread(process, stopped.thread) || same_memory::by_kernel(process, stopped.thread) == Some(true)
             }) {

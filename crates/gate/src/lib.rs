@@ -13,6 +13,7 @@
 //! belongs to a process of its own, the [`gatekeeper`], which outlives them all and serves any of them that is a job.
 
 mod addresses;
+mod bare_exec;
 mod bypass;
 mod c_library;
 mod calls;

@@ -81,6 +81,21 @@ fn a_supervisors_limit_on_memory_holds_if_its_child_is_starting_a_local_program(
 }
 
 #[test]
+fn a_supervisors_limit_on_memory_holds_during_an_exec_through_syscall() {
+    assert_eq!(run_limit_at_exec("race_raw"), "0 of 1000 limits were lost\n");
+}
+
+#[test]
+fn a_supervisors_limit_on_memory_holds_during_an_exec_without_a_free_descriptor() {
+    assert_eq!(run_limit_at_exec("race_full"), "0 of 1000 limits were lost\n");
+}
+
+#[test]
+fn a_small_childs_bare_exec_is_refused_if_it_would_lose_a_limit_on_memory() {
+    assert_eq!(run_limit_at_exec("bare"), "EPERM\n");
+}
+
+#[test]
 fn a_supervisors_limit_on_memory_holds_if_its_childs_runtime_has_yet_to_start() {
     assert_eq!(run_limit_at_exec("early"), "0 of 1 limits were lost\n");
 }

@@ -10,14 +10,12 @@
 //! So each writes first and looks afterwards: the target shows an [`ExecNotice`] before it reads its limits for the last time, and the
 //! setter looks for one after it has lifted them. At least one sees the other, and sets the true ones.
 
-use std::ffi::c_int;
-use std::os::fd::OwnedFd;
+use std::ffi::{CStr, c_int};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use farside_gate::{Call, bypass};
 use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
-use rustix::fs::{Mode, OFlags};
 
 use crate::c_library::glibc::{read_memory, write_memory};
 
@@ -91,27 +89,36 @@ impl Shifted {
 
 /// Tells other processes that this one is about to run a program without the runtime.
 ///
-/// It is a folder that is open for appending, as no program has one. A descriptor is the only mark that a forked child, the child of a
-/// `vfork` and a process without `/proc` can all make, and that the kernel removes only after the `exec` has replaced the mappings.
-struct ExecNotice(#[expect(dead_code, reason = "it only has to be open")] OwnedFd);
+/// It is the calling thread's name. A forked child, the child of a `vfork` and a process without `/proc` or a free descriptor can all
+/// set that, and the kernel replaces it only after the `exec` has replaced the mappings.
+pub(crate) struct ExecNotice {
+    old_name: [u8; 16],
+}
 
 impl ExecNotice {
-    const FLAGS: OFlags = OFlags::DIRECTORY.union(OFlags::APPEND).union(OFlags::CLOEXEC);
+    const NAME: &CStr = c"(leaving job)";
 
-    fn show() -> Option<Self> {
-        rustix::fs::open(c"/", Self::FLAGS, Mode::empty()).ok().map(Self)
+    pub(crate) fn show() -> Option<Self> {
+        let mut old_name = [0; _];
+        let get = Call::new(libc::SYS_prctl, &[libc::PR_GET_NAME as usize, old_name.as_mut_ptr().expose_provenance()]);
+        // SAFETY: no name is longer.
+        let has_name = crate::fork::may_rename_threads() && unsafe { bypass(&get) }.is_ok();
+        (has_name && rustix::thread::set_name(Self::NAME).is_ok()).then(|| Self { old_name })
     }
 
     /// Whether the process with this folder in `/proc` has one.
     fn is_shown_by(folder: &Path) -> bool {
-        let flags_of = |descriptor: std::fs::DirEntry| {
-            let text = std::fs::read_to_string(descriptor.path()).ok()?;
-            u32::from_str_radix(text.lines().find_map(|line| line.strip_prefix("flags:\t"))?, 8).ok()
-        };
         farside_shelter::privately(|| {
-            let descriptors = std::fs::read_dir(folder.join("fdinfo")).into_iter().flatten().flatten();
-            descriptors.filter_map(flags_of).any(|flags| OFlags::from_bits_retain(flags).contains(Self::FLAGS))
+            let threads = std::fs::read_dir(folder.join("task")).into_iter().flatten().flatten();
+            let mut names = threads.flat_map(|thread| std::fs::read(thread.path().join("comm")));
+            names.any(|name| name.trim_ascii_end() == Self::NAME.to_bytes())
         })
+    }
+}
+
+impl Drop for ExecNotice {
+    fn drop(&mut self) {
+        let _ = CStr::from_bytes_until_nul(&self.old_name).map(rustix::thread::set_name);
     }
 }
 
@@ -199,7 +206,7 @@ fn set_for_another(process: usize, resource: Resource, new: Limits) -> Result<Li
         return exchange_with(process, resource, Some(new));
     }
     let old = exchange_with(process, resource, Some(new.map(|limit| more(limit, LIFTED))));
-    // One look can miss the notice: no descriptors are listed while another thread than the first takes over for its `exec`.
+    // One look can miss the notice: a thread other than the first changes its id for its `exec`.
     if keeps_runtime() && keeps_runtime() {
         return old;
     }

@@ -6,6 +6,7 @@ use std::ffi::{c_int, c_long};
 use farside_gate::{Call, bypass, is_gated};
 
 use crate::c_library::caller::Caller;
+use crate::c_library::limits::ExecNotice;
 use crate::system_calls::mmap::{mmap_for, mremap_for};
 use crate::system_calls::syscalls::{make, returned};
 use crate::system_calls::{references, transfers};
@@ -122,6 +123,7 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         if caller.is_runtime() {
             return returned(make(&call, caller));
         }
+        let _notice = matches!(number, libc::SYS_execve | libc::SYS_execveat).then(ExecNotice::show);
         transfers::serve(&call).unwrap_or_else(|| transfers::amend(&call, returned(make(&call, caller))))
     }
 }
