@@ -49,3 +49,18 @@ A child's `exec` of a local program costs about ten more system calls.
 - [Lost limits](../../tests/bugs/limit-on-memory-is-lost-at-an-unusual-exec/run): 3 of 3 after a small forked child's bare `exec`. Without a free descriptor or through `syscall`, up to 11 of 1,000.
   The gatekeeper sees that bare `exec`, but cannot undo the lift: only the child knows by how much its soft limit is raised. Handing the call back by `ptrace` would pass the tracer's signal mask to the next program. Neither was built.
 - [`posix_spawn` of a step, followed by `prlimit`](../../tests/bugs/prlimit-after-a-spawn-ends-the-job/run), ended the job in 3 runs of 3, of up to 300 steps each. So it did at 902e5cdf. It takes a `prlimit` that comes some milliseconds late.
+
+## A name in place of the descriptor
+
+The notice of an `exec` is now the calling thread's name. The kernel replaces that after the mappings, as it closes descriptors, but it needs none to be free. `syscall` shows it too.
+Of 1,000 limits, 26 were lost through `syscall` and 25 without a free descriptor; now none are. A process whose seccomp filter would kill it for a `prctl` shows no notice.
+
+A small child's bare `exec` under a limit is refused, with a message. These were weighed, on paper:
+
+| Option | Why not |
+|---|---|
+| The gatekeeper sets the true limits | It cannot know the soft one. Only twelve bits of a limit are free, too few for the shift |
+| Hand the call back, make the limits true, and restart it | The gatekeeper must then tell the second stop from the first, and a child that cannot be traced needs the refusal anyway |
+| Lift a limit for whoever has the runtime's library mapped, so that a starting step does not end the job | A process that has the library but runs locally would lose its limit silently, which is worse than status 78 |
+
+The three tests in `steps.rs` failed before the change. **What is left,** by reading: a limit that another process sets in the microseconds of a bare `exec`.
