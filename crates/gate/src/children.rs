@@ -9,10 +9,12 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::ffi::c_int;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use farside_abi::{FAR_BASE, FAR_RANGE, PAGE_BYTES};
+use farside_shelter::userfault::request;
 use farside_shelter::{Kept, Poller};
+use linux_raw_sys::ioctl::UFFDIO_WRITEPROTECT;
 use rustix::event::epoll::EventFlags;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -34,8 +36,6 @@ const CANNOT_REMAP: &str = "farside: refused a forked child's `mremap` of far me
 const CANNOT_LOAD: &str = "farside: refused a second copy of the C library in a forked child, as the child of its `fork` could not \
     read far memory. That takes `ptrace`, and the child has another tracer or may not be traced. Load it before the fork\n";
 const ENDING_TIME: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
-const UFFDIO_WAKE: libc::Ioctl = 0x8010_aa02;
-const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
 /// A `uffd_msg` has this size, and begins with the kind of its event.
 const EVENT_BYTES: usize = 32;
 const EVENT_PAGEFAULT: u8 = 0x12;
@@ -72,8 +72,8 @@ pub fn has_memory(userfault: &Kept) -> bool {
     let ask = |userfault: BorrowedFd| {
         let mut unprotect = [FAR_BASE, PAGE_BYTES, 0];
         // SAFETY: that is a `uffdio_writeprotect`.
-        let returned = unsafe { libc::ioctl(userfault.as_raw_fd(), UFFDIO_WRITEPROTECT, &raw mut unprotect) };
-        returned == 0 || matches!(io::Error::last_os_error().raw_os_error(), Some(libc::ENOENT | libc::EAGAIN))
+        let result = unsafe { request(userfault, UFFDIO_WRITEPROTECT, &mut unprotect) };
+        result.err().is_none_or(|error| matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EAGAIN)))
     };
     userfault.with(ask).unwrap_or(true)
 }
@@ -247,8 +247,7 @@ pub fn tell_process(handle: BorrowedFd, text: &str) -> bool {
 
 /// The guardian may have read of a fault and not answered it. A thread that is woken faults anew.
 fn wake(userfault: BorrowedFd) {
-    // SAFETY: that is a `uffdio_range`.
-    unsafe { libc::ioctl(userfault.as_raw_fd(), UFFDIO_WAKE, &[FAR_BASE, FAR_RANGE.len()]) };
+    let _ = farside_shelter::userfault::wake(userfault, &FAR_RANGE);
 }
 
 fn is_writable(file: BorrowedFd) -> bool {

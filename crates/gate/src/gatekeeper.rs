@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farside_abi::FAR_RANGE;
+use farside_shelter::proc::Stat;
 use farside_shelter::{Kept, Poller, passing};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
@@ -289,7 +290,7 @@ impl Job {
             return;
         };
         let state = file_of(witness.thread, "stat").and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
-        if state.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T")) {
+        if Stat::State.in_text(&state) == Some('T') {
             self.calls.withdraw(listener, |thread| has_thread(process, thread));
         }
     }

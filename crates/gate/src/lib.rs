@@ -46,7 +46,7 @@ pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
 };
 pub use syncs::Syncer;
-pub use threads::{addresses_of, file_of};
+pub use threads::file_of;
 pub use trial::run_filter;
 
 use std::ffi::{c_int, c_long};

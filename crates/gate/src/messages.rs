@@ -1,14 +1,12 @@
 //! What a job says to the gatekeeper: [`Request`]s, which are stopped calls, and [`Message`]s on its socket.
 
 use std::ffi::c_int;
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 
 use farside_shelter::Kept;
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
-};
+use farside_shelter::passing::{self, Received};
+use rustix::net::RecvFlags;
 use zerocopy::IntoBytes;
 
 use crate::rules::REQUEST_ADVICE;
@@ -97,14 +95,7 @@ impl Message<BorrowedFd<'_>> {
             Self::Keep(file) => ([3, 0, 0], Some(file)),
             Self::Parcel(file) => ([4, 0, 0], Some(file)),
         };
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut rights = SendAncillaryBuffer::new(&mut space);
-        if file.is_some() {
-            rights.push(SendAncillaryMessage::ScmRights(file.as_slice()));
-        }
-        let words = [IoSlice::new(words.as_bytes())];
-        rustix::io::retry_on_intr(|| rustix::net::sendmsg(&socket, &words, &mut rights, SendFlags::NOSIGNAL))?;
-        Ok(())
+        passing::send_message(socket, words.as_bytes(), file)
     }
 }
 
@@ -115,17 +106,13 @@ impl Message<Option<Kept>> {
     }
 
     fn receive_from(socket: BorrowedFd) -> io::Result<Option<Self>> {
-        let (mut words, mut space) = ([0_u64; 3], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
-        let (mut rights, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
-        let bytes = match rustix::net::recvmsg(socket, &mut [IoSliceMut::new(words.as_mut_bytes())], &mut rights, flags)
-        {
-            Err(rustix::io::Errno::AGAIN) => return Ok(None),
-            received => received?.bytes,
-        };
-        let file = rights.drain().find_map(|rights| match rights {
-            RecvAncillaryMessage::ScmRights(mut files) => Kept::new(files.next()?).ok(),
-            _ => None,
-        });
+        let mut words = [0_u64; 3];
+        let Received { bytes, file, .. } =
+            match passing::receive_message(socket, words.as_mut_bytes(), RecvFlags::DONTWAIT) {
+                Err(rustix::io::Errno::AGAIN) => return Ok(None),
+                received => received?,
+            };
+        let file = file.and_then(|file| Kept::new(file).ok());
         let message = match words {
             _ if bytes != size_of_val(&words) => None,
             [0, id, _] => Some(Self::Verdict(id, Verdict::Proceed)),

@@ -61,7 +61,7 @@ pub const MIN_FAR_BYTES: usize = 256 << 10;
 pub const MADV_GUARD_INSTALL: i32 = 102;
 /// The `ioctl` on `/proc/PID/pagemap`.
 pub const PAGEMAP_SCAN: i32 = 0xc060_6610_u32.cast_signed();
-const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
+const UFFDIO_UNREGISTER: i32 = linux_raw_sys::ioctl::UFFDIO_UNREGISTER.cast_signed();
 
 /// An entry takes eight bytes.
 pub(crate) const FAR_ENTRIES: std::ops::Range<usize> = FAR_RANGE.start / PAGE_BYTES * 8..FAR_RANGE.end / PAGE_BYTES * 8;

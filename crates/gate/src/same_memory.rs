@@ -9,6 +9,7 @@ use std::io::{self, BufRead, BufReader};
 use std::ptr;
 
 use farside_abi::{FAR_RANGE, LINE_BYTES, PAGE_BYTES};
+use farside_shelter::proc::Mapping;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 const MARK: usize = FAR_RANGE.end + LINE_BYTES + PAGE_BYTES;
@@ -49,7 +50,7 @@ pub(crate) fn by_kernel(one: i32, other: i32) -> Option<bool> {
 }
 
 /// The device and inode of a thread's mark, if it has one.
-fn mark_of(thread: i32) -> io::Result<Option<String>> {
+fn mark_of(thread: i32) -> io::Result<Option<(String, u64)>> {
     let range = format!("{MARK:x}-{:x}", MARK + PAGE_BYTES);
     // Most have none, and their maps may be long.
     if let Err(error) = std::fs::read_link(format!("/proc/{thread}/map_files/{range}")) {
@@ -57,10 +58,8 @@ fn mark_of(thread: i32) -> io::Result<Option<String>> {
         return if has_none { Ok(None) } else { Err(error) };
     }
     for line in BufReader::new(File::open(format!("/proc/{thread}/maps"))?).split(b'\n') {
-        if let Some(rest) = line?.strip_prefix(range.as_bytes()) {
-            return Ok(Some(
-                String::from_utf8_lossy(rest).split_whitespace().skip(2).take(2).collect::<Vec<_>>().join(" "),
-            ));
+        if let Some(mark) = Mapping::parse(&line?).filter(|it| it.addresses == (MARK..MARK + PAGE_BYTES)) {
+            return Ok(mark.file.map(|(device, inode)| (device.into(), inode)));
         }
     }
     Ok(None)

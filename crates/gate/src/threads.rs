@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use farside_shelter::proc::{self, Mapping};
+
 /// The path of one of a thread's files. `None` under another namespace's `/proc`, which would speak of other threads.
 pub fn file_of(thread: i32, name: &str) -> Option<String> {
-    let is_ours = std::fs::read_link("/proc/self").is_ok_and(|id| id.as_os_str() == &*std::process::id().to_string());
-    is_ours.then(|| format!("/proc/{thread}/task/{thread}/{name}"))
+    proc::is_of_this_namespace().then(|| format!("/proc/{thread}/task/{thread}/{name}"))
 }
 
 pub(crate) fn read(thread: i32, name: &str) -> Option<String> {
@@ -54,18 +55,12 @@ impl Mappings {
     }
 
     pub fn all(&self) -> impl Iterator<Item = Range<usize>> {
-        self.0.lines().filter_map(addresses_of)
+        proc::mappings(self.0.as_bytes()).map(|mapping| mapping.addresses)
     }
 
     pub fn private_and_anonymous(&self) -> impl Iterator<Item = Range<usize>> {
-        let is_so = |line: &&str| matches!(line.split(' ').collect::<Vec<_>>()[..], [_, rights, _, _, "0", ..] if rights.ends_with('p'));
         // The kernel lists a page of its own too.
-        self.0.lines().filter(is_so).filter_map(addresses_of).filter(|range| range.start.cast_signed() >= 0)
+        let is_so = |it: &Mapping| it.is_private() && it.file.is_none() && it.addresses.start.cast_signed() >= 0;
+        proc::mappings(self.0.as_bytes()).filter(is_so).map(|mapping| mapping.addresses)
     }
-}
-
-/// Those of one line of a process's `maps`.
-pub fn addresses_of(line: &str) -> Option<Range<usize>> {
-    let (start, end) = line.split_once(' ')?.0.split_once('-')?;
-    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use farside_shelter::proc::Stat;
 use rangemap::RangeSet;
 use rustix::io::Errno;
 
@@ -32,7 +33,7 @@ struct Doubt {
 
 fn process_of(thread: i32) -> Process {
     let id = Status::of(thread).and_then(|status| status.process()).unwrap_or(thread);
-    let start = || threads::read(id, "stat")?.rsplit(')').next()?.split_whitespace().nth(19)?.parse().ok();
+    let start = || Stat::StartTicks.in_text(threads::read(id, "stat")?.as_bytes());
     (id, start())
 }
 

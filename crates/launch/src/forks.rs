@@ -5,17 +5,14 @@
 //! announce its own forks and its syncs. A message takes no allocation.
 
 use std::ffi::c_int;
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use farside_shelter::passing;
 use farside_wire::{StoredLine, control};
 use rustix::io::Errno;
-use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags, SocketFlags, SocketType,
-};
+use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
@@ -108,7 +105,7 @@ pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
 impl Report {
     /// It waits while the socket is full.
     pub fn send(&self, socket: impl AsFd, file: Option<BorrowedFd>) -> io::Result<()> {
-        send(socket, &control::encode(self), file)
+        passing::send_message(socket, &control::encode(self), file)
     }
 
     /// Like [`Message::receive`]. The `buffer` has [`MAX_REPORT_BYTES`].
@@ -138,7 +135,7 @@ impl Message {
             Self::Released(fork) => [30, fork, 0],
             Self::NewHeap(heap) => [31, heap.into(), 0],
         };
-        send(socket, words.map(u64::to_ne_bytes).as_flattened(), file)
+        passing::send_message(socket, words.map(u64::to_ne_bytes).as_flattened(), file)
     }
 
     /// Fails with `EPIPE` at the end, and at nonsense. A file is missing if the receiver has no room for it.
@@ -172,33 +169,13 @@ impl Message {
     }
 }
 
-fn send(socket: impl AsFd, bytes: &[u8], file: Option<BorrowedFd>) -> io::Result<()> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut rights = SendAncillaryBuffer::new(&mut space);
-    if file.is_some() {
-        rights.push(SendAncillaryMessage::ScmRights(file.as_slice()));
-    }
-    let parts = [IoSlice::new(bytes)];
-    rustix::io::retry_on_intr(|| rustix::net::sendmsg(&socket, &parts, &mut rights, SendFlags::NOSIGNAL))?;
-    Ok(())
-}
-
 /// Returns the message's length, its file and its sender.
 fn receive(socket: impl AsFd, into: &mut [u8]) -> Result<(usize, Option<OwnedFd>, Option<Pid>), Errno> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1), ScmCredentials(1))];
-    let (mut rights, parts) = (RecvAncillaryBuffer::new(&mut space), &mut [IoSliceMut::new(into)]);
-    let received = loop {
-        match rustix::net::recvmsg(&socket, parts, &mut rights, RecvFlags::CMSG_CLOEXEC) {
+    loop {
+        match passing::receive_message(&socket, into, RecvFlags::empty()) {
             // A peer that has left a message unread causes one reset, which overtakes what it has sent.
-            Err(Errno::INTR | Errno::CONNRESET) => {}
-            received => break received?,
+            Err(Errno::CONNRESET) => {}
+            received => return received.map(|it| (it.bytes, it.file, it.sender)),
         }
-    };
-    let (mut file, mut sender) = (None, None);
-    rights.drain().for_each(|extra| match extra {
-        RecvAncillaryMessage::ScmRights(mut files) => file = files.next(),
-        RecvAncillaryMessage::ScmCredentials(credentials) => sender = Some(credentials.pid),
-        _ => {}
-    });
-    Ok((received.bytes, file, sender))
+    }
 }

@@ -188,10 +188,10 @@ fn main_stack() -> Option<Range<usize>> {
     let (maps, mut limit) = (std::fs::read("/proc/self/maps").ok()?, libc::rlimit { rlim_cur: 0, rlim_max: 0 });
     // SAFETY: it only fills in the limit.
     unsafe { libc::getrlimit(libc::RLIMIT_STACK, &raw mut limit) };
-    let maps = String::from_utf8_lossy(&maps);
-    let end = |line: &str| usize::from_str_radix(line.split(['-', ' ']).nth(1)?, 16).ok();
-    let (below, stack) = maps.lines().zip(maps.lines().skip(1)).find(|(_, line)| line.ends_with(" [stack]"))?;
-    Some(end(stack)?.saturating_sub(limit.rlim_cur.try_into().ok()?).max(end(below)?)..end(stack)?)
+    let all = farside_shelter::proc::mappings(&maps);
+    let (below, stack) = all.clone().zip(all.skip(1)).find(|(_, it)| it.is_main_stack())?;
+    let top = stack.addresses.end;
+    Some(top.saturating_sub(limit.rlim_cur.try_into().ok()?).max(below.addresses.end)..top)
 }
 
 /// Adds the readable segments of the first image, which is the program's.

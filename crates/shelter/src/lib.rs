@@ -4,6 +4,8 @@
 //! closed the userfaultfd, far memory would read as zeros; if it replaced a socket, heap data would go to a file. So each
 //! long-lived descriptor is moved to a high number and recorded here, and the runtime's `close` and its kin skip it.
 //! Once the program runs, new descriptors come only from [`make`] and [`privately`], which take no low number.
+//!
+//! As every process of a job links this crate, it also has the one copy of [`proc`], [`passing`] and [`userfault`].
 
 mod descriptor_thread;
 mod ending;
@@ -17,6 +19,8 @@ pub mod passing;
 mod peeking;
 mod per_process;
 mod posting;
+pub mod proc;
+pub mod userfault;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};

@@ -6,10 +6,11 @@ use std::mem::MaybeUninit;
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::SeqCst;
 
-use rustix::fs::{CWD, Mode, OFlags, RawDir};
+use rustix::fs::{Mode, OFlags, RawDir};
 use rustix::process::{Pid, Resource, Signal, kill_process};
 
 use crate::Ending;
+use crate::proc::{self, number};
 
 /// The soft limits that carry marks, with their lines in `/proc/PID/limits`. Linux ignores the first, and no thread could reach a
 /// mark's value of the second. Either is enough, as a site or a script may need the other.
@@ -64,9 +65,7 @@ fn signal_once(ending: &Ending, signal: Signal) -> Option<usize> {
 /// Gives `visit` each of the machine's other processes, and whether that has the job's mark. `None` unless it has had all.
 fn visit_others(ending: &Ending, mut visit: impl FnMut(Pid, bool) -> ControlFlow<()>) -> Option<()> {
     let (own, mark, mut buffer) = (std::process::id(), ending.mark.load(SeqCst), [MaybeUninit::uninit(); 1024]);
-    // Another namespace's /proc would name strangers.
-    let (name, _) = rustix::fs::readlinkat_raw(CWD, c"/proc/self", &mut buffer).ok()?;
-    number(name).filter(|&pid| pid == own)?;
+    proc::is_of_this_namespace().then_some(())?;
     let folder = rustix::fs::open(c"/proc", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
     // Any of the job's processes could have written the mark, so it must be no limit that strangers have.
     let is_marked = |pid| is_mark(mark) && marked_limits(pid).is_some_and(|limits| limits.contains(&mark));
@@ -81,8 +80,4 @@ fn visit_others(ending: &Ending, mut visit: impl FnMut(Pid, bool) -> ControlFlow
         }
     }
     Some(())
-}
-
-fn number(name: &[u8]) -> Option<u32> {
-    str::from_utf8(name).ok()?.parse().ok()
 }

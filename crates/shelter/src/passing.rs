@@ -2,18 +2,37 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
 };
+use rustix::process::Pid;
+
+/// What has come with a message.
+pub struct Received {
+    /// The message's length.
+    pub bytes: usize,
+    /// It closes at an `exec`.
+    pub file: Option<OwnedFd>,
+    /// Known only on a socket that asks for credentials.
+    pub sender: Option<Pid>,
+}
 
 /// Sends a copy of `file`.
 pub fn send(socket: impl AsFd, file: impl AsFd) -> io::Result<()> {
-    let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file.as_fd()]);
+    send_message(socket, &[0], Some(file.as_fd()))
+}
+
+/// Sends `bytes`, with a copy of `file`. It allocates nothing.
+pub fn send_message(socket: impl AsFd, bytes: &[u8], file: Option<BorrowedFd>) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut rights = SendAncillaryBuffer::new(&mut space);
-    rights.push(SendAncillaryMessage::ScmRights(&files));
-    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
+    if file.is_some() {
+        rights.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+    }
+    retry_on_intr(|| rustix::net::sendmsg(&socket, &[IoSlice::new(bytes)], &mut rights, SendFlags::NOSIGNAL))?;
     Ok(())
 }
 
@@ -28,11 +47,19 @@ pub fn peer(socket: impl AsFd) -> Option<libc::ucred> {
 
 /// Waits for a descriptor. Returns `None` if the socket was closed instead.
 pub fn receive(socket: impl AsFd) -> io::Result<Option<OwnedFd>> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut rights = RecvAncillaryBuffer::new(&mut space);
-    rustix::io::retry_on_intr(|| {
-        rustix::net::recvmsg(&socket, &mut [IoSliceMut::new(&mut [0])], &mut rights, RecvFlags::CMSG_CLOEXEC)
-    })?;
-    let Some(RecvAncillaryMessage::ScmRights(mut files)) = rights.drain().next() else { return Ok(None) };
-    Ok(files.next())
+    Ok(receive_message(socket, &mut [0], RecvFlags::empty())?.file)
+}
+
+/// Reads one message. It allocates nothing.
+pub fn receive_message(socket: impl AsFd, into: &mut [u8], flags: RecvFlags) -> Result<Received, Errno> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1), ScmCredentials(1))];
+    let (mut extras, parts) = (RecvAncillaryBuffer::new(&mut space), &mut [IoSliceMut::new(into)]);
+    let message = retry_on_intr(|| rustix::net::recvmsg(&socket, parts, &mut extras, flags | RecvFlags::CMSG_CLOEXEC))?;
+    let mut received = Received { bytes: message.bytes, file: None, sender: None };
+    extras.drain().for_each(|extra| match extra {
+        RecvAncillaryMessage::ScmRights(mut files) => received.file = files.next(),
+        RecvAncillaryMessage::ScmCredentials(credentials) => received.sender = Some(credentials.pid),
+        _ => {}
+    });
+    Ok(received)
 }

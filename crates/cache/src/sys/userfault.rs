@@ -8,11 +8,12 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use farside_shelter::shelter;
+use farside_shelter::userfault::{self, UFFDIO_MOVE, span};
 use linux_raw_sys::general::{
     UFFD_API, UFFD_FEATURE_MOVE, UFFD_FEATURE_PAGEFAULT_FLAG_WP, UFFD_FEATURE_THREAD_ID, UFFD_PAGEFAULT_FLAG_WP,
     UFFD_PAGEFAULT_FLAG_WRITE, UFFDIO_COPY_MODE_DONTWAKE, UFFDIO_COPY_MODE_WP, UFFDIO_REGISTER_MODE_MISSING,
     UFFDIO_REGISTER_MODE_WP, UFFDIO_ZEROPAGE_MODE_DONTWAKE, uffd_msg, uffdio_api, uffdio_copy, uffdio_move,
-    uffdio_range, uffdio_register, uffdio_writeprotect, uffdio_zeropage,
+    uffdio_register, uffdio_writeprotect, uffdio_zeropage,
 };
 use linux_raw_sys::ioctl::{
     UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_WRITEPROTECT, UFFDIO_ZEROPAGE,
@@ -24,7 +25,6 @@ use crate::address::PAGE_BYTES;
 
 // From <linux/userfaultfd.h>; `linux-raw-sys` lacks these.
 const USERFAULTFD_IOC_NEW: libc::Ioctl = 0xaa00;
-const UFFDIO_MOVE: u32 = 0xc028_aa05;
 const MOVE_DONTWAKE: u64 = 1;
 const MOVE_ALLOW_SOURCE_HOLES: u64 = 2;
 const PROTECT: u64 = 1;
@@ -102,8 +102,7 @@ impl Userfault {
     /// `T` is the request's argument, and what it asks for is sound.
     unsafe fn request<T>(&self, request: u32, argument: &mut T) -> io::Result<()> {
         // SAFETY: passed on to the caller.
-        let call = || checked(unsafe { libc::ioctl(self.0.as_raw_fd(), request.into(), std::ptr::from_mut(argument)) });
-        unless_dying(call).map(drop)
+        unless_dying(|| unsafe { userfault::request(self.0.as_fd(), request, argument) })
     }
 
     /// Lets pages be moved into `range`, and protected there. The kernel still fills its missing pages.
@@ -289,8 +288,4 @@ impl FaultListener {
             _ => {}
         }
     }
-}
-
-fn span(range: &Range<usize>) -> uffdio_range {
-    uffdio_range { start: range.start as u64, len: range.len() as u64 }
 }

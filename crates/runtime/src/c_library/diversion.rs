@@ -87,10 +87,7 @@ pub(crate) fn start(target: Target) -> bool {
     if !diversion.apply(start) {
         return false;
     }
-    let mappings = std::fs::read("/proc/self/maps").unwrap_or_default();
-    let mappings = String::from_utf8_lossy(&mappings);
-    let code =
-        mappings.lines().filter(|line| line.contains(" r-xp ")).filter_map(crate::c_library::glibc::addresses_of);
+    let code = crate::c_library::glibc::plain_code().into_iter();
     code.filter(|code| code.len() == code_bytes).for_each(|code| _ = diversion.apply(code.start));
     true
 }

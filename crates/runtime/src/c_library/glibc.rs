@@ -7,6 +7,7 @@ use std::ops::Range;
 use farside_abi::PAGE_BYTES;
 use farside_critical::Critical;
 use farside_gate::{Call, bypass};
+use farside_shelter::proc;
 
 use crate::c_library::symbols::look_up;
 use crate::state::mode::Mode;
@@ -140,7 +141,11 @@ pub(crate) fn read_text(path: &std::ffi::CStr) -> String {
     String::from_utf8_lossy(&text).into_owned()
 }
 
-pub(crate) use farside_gate::addresses_of;
+/// The addresses of all code that is private and not writable.
+pub(crate) fn plain_code() -> Vec<std::ops::Range<usize>> {
+    let list = read_text(c"/proc/self/maps");
+    proc::mappings(list.as_bytes()).filter(|it| it.rights == "r-xp").map(|it| it.addresses).collect()
+}
 
 /// Whether a block's pages are unmapped when it is freed.
 ///

@@ -216,9 +216,8 @@ fn set_for_another(process: usize, resource: Resource, new: Limits) -> Result<Li
 
 /// Whether the process with this folder in `/proc` has them reserved.
 pub(crate) fn has_far_addresses(folder: &Path) -> bool {
-    let (start, path) = (format!("{:x}-", farside_abi::FAR_BASE), folder.join("maps"));
-    let list = farside_shelter::privately(|| std::fs::read(path));
-    list.is_ok_and(|list| list.split(|&byte| byte == b'\n').any(|line| line.starts_with(start.as_bytes())))
+    let list = farside_shelter::privately(|| std::fs::read(folder.join("maps"))).unwrap_or_default();
+    farside_shelter::proc::mappings(&list).any(|mapping| mapping.addresses.start == farside_abi::FAR_BASE)
 }
 
 /// The id of the process whose limits a call concerns, or 0 for this one.

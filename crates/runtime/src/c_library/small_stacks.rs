@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, bypass};
+use farside_shelter::proc;
 use rustix::process::{Resource, getrlimit};
 
-use crate::c_library::glibc::addresses_of;
 use crate::c_library::glibc::read_text;
 
 const LARGEST_BYTES: usize = 128 << 10;
@@ -33,14 +33,14 @@ pub(crate) fn may_exist() -> bool {
 /// Whether one of the large stacks is nearly full, or has been.
 pub(crate) fn is_any_full() -> bool {
     let mut end_of_guard = None;
-    read_text(c"/proc/thread-self/maps").lines().any(|line| {
-        let Some(mapping) = addresses_of(line) else { return false };
+    proc::mappings(read_text(c"/proc/thread-self/maps").as_bytes()).any(|line| {
+        let mapping = &line.addresses;
         let is_guarded = end_of_guard == Some(mapping.start);
-        end_of_guard = (line.contains(" ---p ") && mapping.len() <= LARGEST_GUARD_BYTES).then_some(mapping.end);
-        if line.ends_with("[stack]") {
+        end_of_guard = (line.rights == "---p" && mapping.len() <= LARGEST_GUARD_BYTES).then_some(mapping.end);
+        if line.is_main_stack() {
             return getrlimit(Resource::Stack).current.is_some_and(|limit| (mapping.len() + ROOM_BYTES) as u64 > limit);
         }
-        let is_anonymous = line.contains(" rw-p 00000000 00:00 0 ");
+        let is_anonymous = line.rights == "rw-p" && line.file.is_none();
         let is_large = (LARGEST_BYTES..LARGEST_STACK_BYTES).contains(&mapping.len());
         is_guarded && is_anonymous && is_large && is_room_touched(mapping.start)
     })

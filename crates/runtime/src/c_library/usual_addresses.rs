@@ -5,11 +5,10 @@
 //! miss. The rest of the libraries' range is then reserved, and the kernel puts later code where the gate sees it. Only a program
 //! that dictates an address can still put code there, and that is noted.
 
-use std::ffi::{OsStr, c_int};
+use std::ffi::c_int;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -17,8 +16,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, LOW_ADDRESSES, Verdict, bypass, instructions, main_stacks, usual_range_at};
+use farside_shelter::proc::{self, Mapping};
 
-use crate::c_library::glibc::{addresses_of, read_text, say};
+use crate::c_library::glibc::{read_text, say};
 use crate::c_library::symbols;
 use crate::state::thread::Thread;
 
@@ -39,7 +39,7 @@ pub(crate) fn survey(unseen_offsets: &[usize]) -> io::Result<()> {
         reserve(&usual)?;
     }
     let maps = std::fs::read("/proc/self/maps")?;
-    let code: Vec<_> = maps.split(|&byte| byte == b'\n').filter_map(Code::parse).collect();
+    let code: Vec<_> = proc::mappings(&maps).filter_map(Code::of).collect();
     // Their calls have stand-ins, or are the runtime's. An auditing library has another copy of the same files.
     let functions = [symbols::in_glibc(c"_exit"), symbols::next(c"__tls_get_addr"), (survey as *const ()).addr()];
     let known: Vec<_> = code.iter().filter(|code| functions.iter().any(|it| code.addresses.contains(it))).collect();
@@ -79,11 +79,9 @@ pub(crate) fn has_placed_code() -> bool {
 fn is_executable_stack(page: usize) -> bool {
     let mut residency = 0_u8;
     let probe = Call::new(libc::SYS_mincore, &[page, PAGE_BYTES, (&raw mut residency).expose_provenance()]);
-    let is_it = |line: &str| {
-        line.ends_with("[stack]") && line.contains(" rwx") && addresses_of(line).is_some_and(|it| it.start <= page)
-    };
+    let is_it = |it: Mapping| it.is_main_stack() && it.rights.starts_with("rwx") && it.addresses.start <= page;
     // SAFETY: the call writes one byte. It fails if nothing is mapped there, which spares nearly every job the reading.
-    unsafe { bypass(&probe) }.is_ok() && read_text(c"/proc/self/maps").lines().any(is_it)
+    unsafe { bypass(&probe) }.is_ok() && proc::mappings(read_text(c"/proc/self/maps").as_bytes()).any(is_it)
 }
 
 /// Notes a call that puts code at a usual address, or decides one that only suggests such an address.
@@ -150,14 +148,8 @@ struct Code<'a> {
 }
 
 impl<'a> Code<'a> {
-    /// From a line of `/proc/self/maps`.
-    fn parse(line: &'a [u8]) -> Option<Self> {
-        let (fields, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
-        let fields = std::str::from_utf8(fields).ok()?;
-        let mut after_addresses = fields.split(' ').skip(1);
-        after_addresses.next().filter(|rights| rights.contains('x'))?;
-        let offset = u64::from_str_radix(after_addresses.next()?, 16).ok()?;
-        Some(Self { addresses: addresses_of(fields)?, offset, path: OsStr::from_bytes(path).as_ref() })
+    fn of(mapping: Mapping<'a>) -> Option<Self> {
+        Some(Self { path: mapping.code_path()?, offset: mapping.offset, addresses: mapping.addresses })
     }
 
     /// Whether it has a call that returns to one of these offsets in its page.

@@ -14,7 +14,7 @@ use farside_gate::{Call, Verdict, bypass};
 
 use super::handlers::Handler;
 use crate::c_library::diversion;
-use crate::c_library::glibc::{addresses_of, end_job, read_memory, read_text, say};
+use crate::c_library::glibc::{end_job, plain_code, read_memory, say};
 use crate::c_library::symbols::{self, Library};
 
 const EARLY_INIT: &CStr = c"__libc_early_init";
@@ -81,9 +81,8 @@ pub(crate) fn refuse_unserved_copies() {
 
 /// Whether this process has a copy whose forks may go unseen. A small forked child that cannot be traced can load one.
 pub(crate) fn has_undiverted_copy() -> bool {
-    let (Some(code), mappings) = (CODE.get(), read_text(c"/proc/self/maps")) else { return false };
-    let mut executable = mappings.lines().filter(|line| line.contains(" r-xp ")).filter_map(addresses_of);
-    executable.any(|pages| pages.len() == code.pages.len() && code.is_undiverted_copy(pages.start))
+    let Some(code) = CODE.get() else { return false };
+    plain_code().iter().any(|pages| pages.len() == code.pages.len() && code.is_undiverted_copy(pages.start))
 }
 
 /// Has `decide` decide a call, which may be the dynamic linker's `mmap` of a copy's code. That fails if the copy's forks would not come to us.

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use farside_cache::Change;
 use farside_gate::{Call, UNSEEN_ADVICE, Verdict, bypass};
+use farside_shelter::proc::Mapping;
 use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_READ, PROT_WRITE};
 use rangemap::RangeMap;
 
@@ -17,7 +18,6 @@ use super::far::{change, pages};
 use super::growth::copy_pages;
 use super::local::{protection_if_plain, protection_of};
 use super::placement;
-use crate::c_library::glibc::addresses_of;
 use crate::fork;
 use crate::state::backing::is_far;
 use crate::state::mode::is_own;
@@ -190,13 +190,10 @@ pub(crate) fn private_mappings() -> Result<RangeMap<usize, Kind>, c_int> {
     let list = File::open("/proc/thread-self/maps").or_else(|_| farside_gate::own_mappings().map(File::from));
     let list = BufReader::new(list.map_err(|_| libc::ENOMEM)?);
     let parse = |line: Vec<u8>| {
-        let line = String::from_utf8_lossy(&line);
-        let [_, rights, _, _, inode, ref name @ ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-            return None;
-        };
-        let is_window = name.first().is_some_and(|name| name.ends_with(&*fork::WINDOW_NAME.to_string_lossy()));
-        let mapping = addresses_of(&line).filter(|_| rights.ends_with('p') && (inode == "0" || is_window))?;
-        Some((mapping, Kind { protection: protection_of(rights), is_window }))
+        let mapping = Mapping::parse(&line).filter(Mapping::is_private)?;
+        let is_window = mapping.name.split(|&byte| byte == b' ').next()?.ends_with(fork::WINDOW_NAME.to_bytes());
+        let kind = Kind { protection: protection_of(mapping.rights), is_window };
+        (mapping.file.is_none() || is_window).then_some((mapping.addresses, kind))
     };
     Ok(list.split(b'\n').map_while(Result::ok).filter_map(parse).collect())
 }

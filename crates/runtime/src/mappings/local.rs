@@ -5,9 +5,8 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 
+use farside_shelter::proc::Mapping;
 use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
-
-use crate::c_library::glibc::addresses_of;
 
 /// This list is slow, as the kernel counts pages for it.
 const SMAPS: &str = "/proc/thread-self/smaps";
@@ -25,8 +24,12 @@ impl Entry {
         farside_shelter::privately(|| {
             let lines = BufReader::new(File::open(list).ok()?).split(b'\n').map_while(Result::ok);
             let mut lines = lines.map(|line| String::from_utf8_lossy(&line).into_owned());
-            let heading = lines.find(|line| addresses_of(line).is_some_and(|mapping| mapping.contains(&address)))?;
-            Some(Self { heading, details: lines.take_while(|line| addresses_of(line).is_none()).collect() })
+            let heading =
+                lines.find(|line| Mapping::parse(line.as_bytes()).is_some_and(|it| it.addresses.contains(&address)))?;
+            Some(Self {
+                heading,
+                details: lines.take_while(|line| Mapping::parse(line.as_bytes()).is_none()).collect(),
+            })
         })
     }
 
@@ -45,15 +48,14 @@ pub(super) fn protection_if_plain(range: &Range<usize>) -> Option<c_int> {
 /// The protection of `range`, if the kernel's list shows it within one private anonymous mapping with nothing unusual.
 fn plain_protection(list: &str, range: &Range<usize>) -> Option<c_int> {
     let entry = Entry::around(list, range.start)?;
-    let [_, rights, _, _, "0", ref name @ ..] = entry.heading.split_whitespace().collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    let is_plain = addresses_of(&entry.heading)?.end >= range.end
-        && rights.ends_with('p')
-        && name.first().is_none_or(|name| name.starts_with("[anon:"))
+    let mapping = Mapping::parse(entry.heading.as_bytes())?;
+    let is_plain = mapping.addresses.end >= range.end
+        && mapping.is_private()
+        && mapping.file.is_none()
+        && (mapping.name.is_empty() || mapping.name.starts_with(b"[anon:"))
         && entry.detail("VmFlags").all(|flag| PLAIN_FLAGS.contains(&flag))
         && entry.detail("ProtectionKey").all(|key| key == "0");
-    is_plain.then(|| protection_of(rights))
+    is_plain.then(|| protection_of(mapping.rights))
 }
 
 /// Which of `MADV_DONTFORK` and `MADV_DONTDUMP` the mapping at `address` has. The error is the `errno` of an `mremap` that finds none.

@@ -17,7 +17,7 @@ use crate::spawning::retreat::retreat;
 use crate::state::mode::Mode;
 
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
-const UFFDIO_MOVE: c_int = 0xc028_aa05_u32.cast_signed();
+const UFFDIO_MOVE: c_int = farside_shelter::userfault::UFFDIO_MOVE.cast_signed();
 const PAGEMAP_SCAN: c_int = 0xc060_6610_u32.cast_signed();
 
 /// The calls that far memory cannot do without, with typical values of the arguments that filters look at.

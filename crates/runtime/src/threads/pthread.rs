@@ -15,6 +15,7 @@ use farside_abi::PAGE_BYTES;
 use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
 use farside_shelter::PerProcess;
+use farside_shelter::proc::Stat;
 use libc::{pthread_attr_t, pthread_t};
 
 use crate::allocation::allocators;
@@ -194,21 +195,18 @@ pub(crate) fn locate_slots() {
     field.map(|field| SLOTS_OFFSET.get_or_init(|| field[2] as usize));
 }
 
-/// One of the numbers of `/proc/self/stat`, counted from the state, which follows the name.
-fn stat_field<T: FromStr>(index: usize) -> Option<T> {
+fn stat_field<T: FromStr>(field: Stat) -> Option<T> {
     let mut text = [0; 1024];
     let length = STAT.get()?.read_at(&mut text, 0).ok()?;
-    let after_name = text[..length].rsplit(|&byte| byte == b')').next()?;
-    str::from_utf8(after_name).ok()?.split_whitespace().nth(index)?.parse().ok()
+    field.in_text(&text[..length])
 }
 
 /// Whether the program has no thread left, once its main thread has ended. The kernel counts that one until the process ends.
 fn have_all_ended() -> bool {
-    const THREADS: usize = 17;
     let own = own_threads::count();
     // The kernel also counts the threads of io_uring, and the C library those that have ended by a bare system call.
     let by_c_library = C_LIBRARYS_COUNT.get().is_some_and(|count| count.load(SeqCst) as usize == own);
-    (by_c_library || stat_field(THREADS) == Some(own + 1)) && own_threads::count() == own
+    (by_c_library || stat_field(Stat::Threads) == Some(own + 1)) && own_threads::count() == own
 }
 
 /// Whether the caller, one of the program's threads, is known to be the only one.
@@ -229,10 +227,8 @@ pub(crate) fn all_threads() -> Option<usize> {
 
 /// The job's status, if the system call `exit` has ended its main thread, and the others have ended too.
 pub(crate) fn status_after_bare_exits() -> Option<c_int> {
-    const STATE: usize = 0;
-    const EXIT_CODE: usize = 49;
-    let has_ended = stat_field(STATE) == Some('Z') && !HAS_MAIN_THREAD_LEFT.load(SeqCst) && have_all_ended();
-    has_ended.then(|| stat_field(EXIT_CODE).map_or(0, |code| libc::WEXITSTATUS(code)))
+    let has_ended = stat_field(Stat::State) == Some('Z') && !HAS_MAIN_THREAD_LEFT.load(SeqCst) && have_all_ended();
+    has_ended.then(|| stat_field(Stat::ExitCode).map_or(0, |code| libc::WEXITSTATUS(code)))
 }
 
 /// After `pthread_exit` on the main thread, a process ends with its last thread. Ours must not count.

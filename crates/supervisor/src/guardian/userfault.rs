@@ -2,17 +2,14 @@
 
 use std::ffi::c_int;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd};
 
 use farside_abi::PAGE_BYTES;
-use farside_shelter::Kept;
+use farside_shelter::{Kept, userfault};
 use linux_raw_sys::general::{
     UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_EVENT_UNMAP, UFFD_PAGEFAULT_FLAG_WRITE, UFFDIO_REGISTER_MODE_MINOR,
     UFFDIO_REGISTER_MODE_MISSING, uffd_msg,
 };
-use linux_raw_sys::ioctl::{
-    UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_ZEROPAGE,
-};
+use linux_raw_sys::ioctl::{UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_ZEROPAGE};
 
 /// The same bit for every way to fill a page.
 const DONT_WAKE: usize = 1;
@@ -50,14 +47,10 @@ impl Userfault {
     /// # Safety
     /// The words are the request's argument.
     unsafe fn request(&self, request: u32, words: &mut [usize]) -> Result<(), c_int> {
-        let make = |userfault: BorrowedFd| {
-            // SAFETY: passed on to the caller.
-            match unsafe { libc::ioctl(userfault.as_raw_fd(), request.into(), words.as_mut_ptr()) } {
-                0.. => Ok(()),
-                _ => Err(std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)),
-            }
-        };
-        self.0.with(make).unwrap_or(Err(libc::EMFILE))
+        // SAFETY: passed on to the caller.
+        let result =
+            self.0.with(|file| unsafe { userfault::request(file, request, words) }).map_err(|_| libc::EMFILE)?;
+        result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO))
     }
 
     /// Takes the faults on pages that are not mapped. In a file, that includes those which the file has.
@@ -73,8 +66,7 @@ impl Userfault {
     }
 
     pub fn wake(&self, range: &Range<usize>) {
-        // SAFETY: that is a `uffdio_range`.
-        let _ = unsafe { self.request(UFFDIO_WAKE, &mut [range.start, range.len()]) };
+        let _ = self.0.with(|file| userfault::wake(file, range));
     }
 
     /// Fills the pages of `range` that have nothing mapped. It may stop early for a reason that passes;

@@ -1,17 +1,18 @@
 //! Finding a process's descendants.
 
+use farside_shelter::proc::{self, Stat};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Every process of this machine; or none if /proc is another namespace's, whose ids would here be those of strangers.
 pub fn all() -> impl Iterator<Item = u32> {
-    let is_ours = std::fs::read_link("/proc/self").is_ok_and(|id| id.as_os_str() == &*std::process::id().to_string());
-    let entries = std::fs::read_dir("/proc").ok().filter(|_| is_ours).into_iter().flatten().flatten();
+    let entries =
+        std::fs::read_dir("/proc").ok().filter(|_| proc::is_of_this_namespace()).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
-fn parent_of(pid: u32) -> Option<u32> {
-    let status = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
-    String::from_utf8_lossy(&status).rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()
+/// `None` once the process has gone.
+pub fn parent_of(pid: u32) -> Option<u32> {
+    Stat::Parent.in_text(&std::fs::read(format!("/proc/{pid}/stat")).ok()?)
 }
 
 /// Puts each process after its ancestors.

@@ -12,6 +12,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use farside_supervisor::os::family;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -148,14 +149,7 @@ fn ignores_hangups() -> bool {
     }
 }
 
-/// Those whose `/proc/PID/stat` names this process as their parent.
 fn children() -> Vec<Pid> {
-    let us = std::process::id().to_string();
-    let child = |entry: std::fs::DirEntry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = std::fs::read(entry.path().join("stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        (stat.rsplit_once(')')?.1.split_whitespace().nth(1)? == us).then_some(pid)
-    };
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
+    let ours = family::all().filter(|&pid| family::parent_of(pid) == Some(std::process::id()));
+    ours.filter_map(|pid| Pid::from_raw(pid.cast_signed())).collect()
 }

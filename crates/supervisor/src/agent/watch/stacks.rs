@@ -9,6 +9,7 @@ use std::rc::Rc;
 use farside_abi::RUNTIME_LIBRARY;
 use farside_launch::{Registers, Sample};
 use farside_plan::Location;
+use farside_shelter::proc;
 
 use super::image::{Image, Step};
 use super::python::{Place, Script};
@@ -134,10 +135,10 @@ impl Program {
     }
 
     fn read_mappings(&mut self) {
-        let text = std::fs::read_to_string(self.folder.join("maps")).unwrap_or_default();
+        let text = std::fs::read(self.folder.join("maps")).unwrap_or_default();
         // A process that has ended has none, and its last samples need the old ones.
         if !text.is_empty() {
-            self.mappings = text.lines().filter_map(parse_mapping).collect();
+            self.mappings = proc::mappings(&text).filter_map(as_code).collect();
         }
         if self.mappings.iter().any(|mapping| mapping.path.rsplit('/').next().is_some_and(is_interpreter)) {
             self.script.get_or_insert_with(|| Script::follow(self.pid));
@@ -192,16 +193,8 @@ fn word_at(sample: &Sample, address: usize) -> Option<usize> {
     Some(sample.words[sample.words.binary_search_by_key(&index, |&(index, _)| index).ok()?].1)
 }
 
-/// A line of `/proc/PID/maps`, if it is of code from a file.
-fn parse_mapping(line: &str) -> Option<Mapping> {
-    let mut fields = line.splitn(6, ' ');
-    let ((start, end), rights, offset) = (fields.next()?.split_once('-')?, fields.next()?, fields.next()?);
-    let path = fields.nth(2)?.trim_start();
-    let address = |text| usize::from_str_radix(text, 16).ok();
-    let mapping = Mapping {
-        range: address(start)?..address(end)?,
-        offset: u64::from_str_radix(offset, 16).ok()?,
-        path: path.into(),
-    };
-    (rights.contains('x') && path.starts_with('/')).then_some(mapping)
+/// `None` unless it is of code from a file.
+fn as_code(mapping: proc::Mapping) -> Option<Mapping> {
+    let path = mapping.code_path()?.to_string_lossy().into();
+    Some(Mapping { range: mapping.addresses, offset: mapping.offset, path })
 }

@@ -6,6 +6,8 @@
 use std::ffi::c_int;
 use std::time::{Duration, Instant};
 
+use farside_shelter::proc::Stat;
+
 use super::tracing::{is_runtimes, next_stop, thread_file, threads, trace};
 
 const PAUSE: Duration = Duration::from_millis(2);
@@ -79,5 +81,5 @@ fn complete(pid: u32) {
 
 /// A thread's state, as `ps` shows it.
 pub fn state(pid: u32, id: c_int) -> Option<u8> {
-    thread_file(pid, id, "stat").rsplit(|&byte| byte == b')').next()?.get(1).copied()
+    Stat::State.in_text::<char>(&thread_file(pid, id, "stat"))?.try_into().ok()
 }

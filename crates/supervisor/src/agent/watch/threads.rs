@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use farside_launch::ThreadTime;
+use farside_shelter::proc::Stat;
 
 /// The kernel's figures for a thread.
 #[derive(Clone, Copy, Default)]
@@ -55,14 +56,13 @@ fn program_part(spent: Clocks, sampled: Option<&ThreadTime>) -> u64 {
 
 /// `None` for one of the runtime's own threads, and for one that has ended.
 fn read_clocks(folder: &Path, is_programs: bool) -> Option<Clocks> {
-    let status = String::from_utf8_lossy(&std::fs::read(folder.join("stat")).ok()?).into_owned();
-    let (name, figures) = status.rsplit_once(')')?;
-    if !is_programs && name.contains("(farside-") {
+    let status = std::fs::read(folder.join("stat")).ok()?;
+    if !is_programs && String::from_utf8_lossy(&status).contains("(farside-") {
         return None;
     }
     let ns_a_tick = 1_000_000_000 / rustix::param::clock_ticks_per_second();
-    let mut times = figures.split_whitespace().skip(11).map(|ticks| Some(ticks.parse::<u64>().ok()? * ns_a_tick));
-    let (user_ns, system_ns) = (times.next()??, times.next()??);
+    let ns = |field: Stat| Some(field.in_text::<u64>(&status)? * ns_a_tick);
+    let (user_ns, system_ns) = (ns(Stat::UserTicks)?, ns(Stat::SystemTicks)?);
     let schedule = std::fs::read_to_string(folder.join("schedstat")).unwrap_or_default();
     let runnable_ns: u64 = schedule.split_whitespace().take(2).filter_map(|ns| ns.parse::<u64>().ok()).sum();
     Some(Clocks { runnable_ns: runnable_ns.max(user_ns + system_ns), user_ns })
