@@ -1,10 +1,11 @@
-//! Whether the lenders in service are on enough hosts, in the words that `run`, `status` and `doctor` share.
+//! Whether the lenders in service are on enough hosts, and which failure they survive, in the words that `run`, `status` and `doctor` share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
 
-use crate::directory::LenderRecord;
 use farside_lender::Report;
-use farside_wire::{Member, can_repair_any_loss};
+use farside_wire::{Member, Risks, are_two_hosts, twice_bytes};
+use serde::Serialize;
 
 use crate::values::show_size;
 
@@ -24,66 +25,183 @@ pub fn obstacle(hosts: &[&str]) -> Option<String> {
     }
 }
 
-/// Which loss could not be repaired, among lenders on two hosts or more, and the cure.
-pub fn weakness(hosts: &[&str]) -> Option<String> {
-    if hosts.len() == 2 {
-        return Some("with two lenders, nothing can be repaired after a failure. Add a third".into());
-    } else if !can_repair_any_loss(hosts.iter().copied()) {
-        let is_alone = |host: &&&str| hosts.iter().filter(|other| other == host).count() == 1;
-        let host = hosts.iter().find(is_alone)?;
-        return Some(format!(
-            "{host} has one lender, whose failure would leave one host and stop all writes. Add a third host"
-        ));
+/// What may fail all at once. The smallest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Domain {
+    /// One process.
+    Lender,
+    /// All lenders of a machine.
+    Host,
+    /// All lenders with one `--rack`.
+    Rack,
+}
+
+impl Domain {
+    /// The name of the one that the lender is in.
+    fn of(self, member: &Member) -> String {
+        match self {
+            Self::Lender => member.address.to_string(),
+            Self::Host => member.host.clone(),
+            Self::Rack => member.rack().to_owned(),
+        }
+    }
+}
+
+impl fmt::Display for Domain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Lender => "lender",
+            Self::Host => "host",
+            Self::Rack => "rack",
+        })
+    }
+}
+
+/// Which single failure the jobs survive: they lose nothing, and their writes go on.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Tolerance {
+    /// The largest such failure, whichever lender, host or rack it strikes.
+    pub survives: Option<Domain>,
+    /// Why they would not survive the next larger, and the cure. A cluster that has never named two racks needs none.
+    pub weakness: Option<String>,
+}
+
+/// The sizes that [`Tolerance`] depends on, each counting one copy.
+#[derive(Clone, Copy, Default)]
+struct Heaps {
+    bytes: u64,
+    same_rack_bytes: u64,
+}
+
+impl Tolerance {
+    /// Judges the lenders that are `serving`, by the `reports` of all that answer and the `risks` that follow from those.
+    pub fn assess(serving: &[&Member], reports: &[(&Member, &Report)], risks: Option<Risks>) -> Self {
+        let copies = reports.iter().flat_map(|(_, report)| &report.copies);
+        let slabs: HashMap<_, _> = copies.map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
+        let heaps = Heaps { bytes: slabs.values().sum(), same_rack_bytes: same_rack_bytes(reports) };
+        let tolerance = Self::of(serving, heaps);
+        if tolerance.survives.is_some() && risks != Some(Risks::default()) {
+            let weakness = "some data may lack its second copy, or the room for its repair";
+            return Self { survives: None, weakness: Some(weakness.into()) };
+        }
+        tolerance
+    }
+
+    fn of(serving: &[&Member], heaps: Heaps) -> Self {
+        let racks = BTreeSet::from_iter(serving.iter().map(|member| &member.rack));
+        let mut survives = None;
+        for domain in [Domain::Lender, Domain::Host].into_iter().chain((racks.len() > 1).then_some(Domain::Rack)) {
+            if let Some(weakness) = weakness(domain, serving, heaps) {
+                return Self { survives, weakness: Some(weakness) };
+            }
+            survives = Some(domain);
+        }
+        Self { survives, weakness: None }
+    }
+}
+
+impl fmt::Display for Tolerance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.survives, &self.weakness) {
+            (Some(Domain::Rack), _) => write!(f, "jobs survive the loss of any one rack"),
+            (Some(domain), None) => {
+                write!(f, "jobs survive the loss of any one {domain}. For a rack's, give each lender its --rack")
+            }
+            (Some(domain), Some(weakness)) => write!(f, "jobs survive the loss of any one {domain}, but {weakness}"),
+            (None, weakness) => {
+                write!(f, "jobs may not survive a lender's loss: {}", weakness.as_deref().unwrap_or(""))
+            }
+        }
+    }
+}
+
+/// The size of the slabs whose copies are all in one rack.
+pub fn same_rack_bytes(reports: &[(&Member, &Report)]) -> u64 {
+    Report::same_host_bytes(reports.iter().map(|&(member, report)| (member.rack(), report)))
+}
+
+/// Why jobs would not survive the loss of some such domain, and the cure.
+fn weakness(domain: Domain, serving: &[&Member], heaps: Heaps) -> Option<String> {
+    if !are_two_hosts(serving.iter().map(|member| member.host.as_str())) {
+        return Some("two copies need two hosts".into());
+    } else if domain == Domain::Rack {
+        if let Some(member) = serving.iter().find(|member| member.rack.is_none()) {
+            return Some(format!(
+                "{} has no --rack, so both copies may be in one. Restart it with one",
+                member.address
+            ));
+        } else if heaps.same_rack_bytes > 0 {
+            let size = show_size(heaps.same_rack_bytes);
+            return Some(format!(
+                "{size} has both copies in one rack. It moves while its job runs, if another rack has room"
+            ));
+        }
+    }
+    let mut host_bytes = BTreeMap::<&str, u64>::new();
+    let mut domains = BTreeMap::<String, Vec<&Member>>::new();
+    for &member in serving {
+        *host_bytes.entry(&member.host).or_default() += member.capacity_bytes;
+        domains.entry(domain.of(member)).or_default().push(member);
+    }
+    for (name, lost) in domains {
+        let mut left = host_bytes.clone();
+        for member in lost {
+            left.entry(&member.host).and_modify(|bytes| *bytes -= member.capacity_bytes);
+        }
+        left.retain(|_, bytes| *bytes > 0);
+        if left.len() < 2 {
+            return Some(format!(
+                "the loss of {domain} {name} would leave one host, and stop all writes. Add a host elsewhere"
+            ));
+        }
+        // For a lender's loss the room is set aside, slab by slab.
+        let most_bytes = twice_bytes(left.values().sum(), left.values().copied().max().unwrap_or(0));
+        if domain != Domain::Lender && heaps.bytes > most_bytes {
+            let [heaps, most] = [heaps.bytes, most_bytes].map(show_size);
+            return Some(format!(
+                "if all of {domain} {name} were lost, the others could repair only {most} of heaps, and jobs have {heaps}. Add lenders elsewhere"
+            ));
+        }
     }
     None
 }
 
-/// Why two lenders would pass for two hosts although one's `--host` names the other's machine, and the cure.
-pub fn ambiguity(one: &LenderRecord, other: &LenderRecord) -> Option<String> {
-    let names_machine_of =
-        |named: &LenderRecord, unnamed: &LenderRecord| unnamed.hostname.as_ref() == Some(&named.member.host);
-    let (named, unnamed) =
-        [(one, other), (other, one)].into_iter().find(|&(it, its_peer)| names_machine_of(it, its_peer))?;
-    let host = &named.member.host;
-    Some(format!(
-        "lender {} has the host {host}, and {} runs on {host} without --host, so they would count as two hosts. Give both --host {host}",
-        named.member.address, unnamed.member.address
-    ))
-}
-
-/// The host of several lenders whose loss the others would lack the memory to repair, and the cure.
-pub fn rack_at_risk(reports: &[(&Member, &Report)]) -> Option<String> {
-    let copies = reports.iter().flat_map(|(_, report)| &report.copies);
-    let slabs: HashMap<_, _> = copies.map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
-    let serving = reports.iter().filter(|(member, _)| !member.draining);
-    let sizes: Vec<_> = serving.map(|(member, _)| (member.host.as_str(), member.capacity_bytes)).collect();
-    let (heap_bytes, (most_bytes, host)) = (slabs.values().sum(), weakest_rack(&sizes)?);
-    (heap_bytes > most_bytes).then(|| {
-        let [heaps, most] = [heap_bytes, most_bytes].map(show_size);
-        format!("if all of {host} were lost, the other hosts could repair only {most} of heaps, and jobs have {heaps}. Add lenders elsewhere")
-    })
-}
-
-/// The least heap that the others hold twice after the loss of a host of several lenders, and that host. `None` on two hosts.
-fn weakest_rack<'a>(lenders: &[(&'a str, u64)]) -> Option<(u64, &'a str)> {
-    let mut hosts = BTreeMap::<&str, Vec<u64>>::new();
-    lenders.iter().for_each(|&(host, bytes)| hosts.entry(host).or_default().push(bytes));
-    let without = |lost: &'a str| {
-        let others = hosts.iter().filter(|&(&host, _)| host != lost).map(|(_, sizes)| sizes.iter().sum::<u64>());
-        let total_bytes: u64 = others.clone().sum();
-        ((total_bytes / 2).min(total_bytes - others.max().unwrap_or(0)), lost)
-    };
-    hosts.iter().filter(|(_, sizes)| hosts.len() > 2 && sizes.len() > 1).map(|(&host, _)| without(host)).min()
-}
-
 #[cfg(test)]
 mod tests {
+    use farside_wire::LenderId;
+
+    use super::Domain::{Host, Lender, Rack};
     use super::*;
 
+    /// Each lender has 100 bytes, and is a letter for its host, with a digit for its rack if it has one.
+    fn survived(lenders: &str, bytes: u64, same_rack_bytes: u64) -> Option<Domain> {
+        let member = |(port, text): (u16, &str)| Member {
+            rack: Some(text[1..].to_owned()).filter(|rack| !rack.is_empty()),
+            ..Member::new(LenderId(0), ([127, 0, 0, 1], port).into(), &text[..1], 100)
+        };
+        let members = Vec::from_iter((1..).zip(lenders.split(' ')).map(member));
+        Tolerance::of(&Vec::from_iter(&members), Heaps { bytes, same_rack_bytes }).survives
+    }
+
     #[test]
-    fn the_largest_rack_decides_what_could_be_repaired() {
-        let judge = |hosts: &'static str| weakest_rack(&Vec::from_iter(hosts.split(' ').map(|host| (host, 100))));
-        assert_eq!(["a b c d", "a a b b"].map(judge), [None; 2]);
-        assert_eq!(["a a b b b c c d", "a a a b b c"].map(judge), [Some((250, "b")), Some((100, "a"))]);
+    fn a_failure_is_survived_only_if_it_leaves_two_hosts() {
+        let judge = |lenders| survived(lenders, 0, 0);
+        assert_eq!(["a", "a a a", "a b", "a a b"].map(judge), [None; 4]);
+        assert_eq!(["a a b b", "a1 a1 b2 b2"].map(judge), [Some(Lender); 2]);
+        assert_eq!(["a b c", "a1 b1 c1", "a1 b1 c2", "a1 b1 c2 d2 e"].map(judge), [Some(Host); 4]);
+        assert_eq!(["a1 b2 c3", "a1 b1 c2 d2"].map(judge), [Some(Rack); 2]);
+    }
+
+    #[test]
+    fn the_largest_host_or_rack_decides_what_could_be_repaired() {
+        assert_eq!([250, 251].map(|bytes| survived("a a b b b c c d", bytes, 0)), [Some(Host), Some(Lender)]);
+        assert_eq!([100, 101].map(|bytes| survived("a a a b b c", bytes, 0)), [Some(Host), Some(Lender)]);
+        assert_eq!([150, 151].map(|bytes| survived("a1 b1 c1 d2 e2 f3", bytes, 0)), [Some(Rack), Some(Host)]);
+    }
+
+    #[test]
+    fn one_slab_within_a_rack_rules_a_racks_loss_out() {
+        assert_eq!(survived("a1 b1 c2 d2", 1, 1), Some(Host));
     }
 }

@@ -34,9 +34,14 @@ pub fn owner(text: &str) -> Result<String, String> {
     name(text, "an owner")
 }
 
-/// Parses the name of what fails together.
+/// Parses the name of a lender's machine.
 pub fn host(text: &str) -> Result<String, String> {
     name(text, "a host")
+}
+
+/// Parses the name of some hosts that fail together.
+pub fn rack(text: &str) -> Result<String, String> {
+    name(text, "a rack")
 }
 
 fn name(text: &str, bearer: &str) -> Result<String, String> {

@@ -15,6 +15,8 @@ pub const ETCD_CERT_FILE: &str = "FARSIDE_ETCD_CERT_FILE";
 pub const ETCD_KEY_FILE: &str = "FARSIDE_ETCD_KEY_FILE";
 /// Whether a lender encrypts its connections.
 pub const TLS: &str = "FARSIDE_TLS";
+/// A lender's rack.
+pub const RACK: &str = "FARSIDE_RACK";
 /// How much a lender logs.
 pub const LOG: &str = "FARSIDE_LOG";
 
@@ -37,6 +39,7 @@ const KNOWN: &[&str] = &[
     ETCD_CERT_FILE,
     ETCD_KEY_FILE,
     TLS,
+    RACK,
     LOG,
     GOVERNOR,
     farside_launch::CHILDREN_VARIABLE,
@@ -54,9 +57,10 @@ fn warning(name: &str) -> Option<String> {
     if !name.starts_with("FARSIDE_") || KNOWN.contains(&name) || INTERNAL.contains(&name) {
         return None;
     }
-    let nearest = KNOWN.iter().map(|known| (strsim::damerau_levenshtein(name, known), known)).min();
+    let nearest =
+        KNOWN.iter().map(|known| (!known.starts_with(name), strsim::damerau_levenshtein(name, known), known)).min();
     Some(match nearest {
-        Some((distance, known)) if distance <= 5 => {
+        Some((_, distance, known)) if distance <= 5 => {
             format!("ignoring the unknown variable {name}; did you mean {known}?")
         }
         _ => format!("ignoring the unknown variable {name}"),

@@ -13,8 +13,8 @@ fn secret() -> Secret {
 
 fn lender(id: u64, port: u16) -> LenderRecord {
     let address = ([127, 0, 0, 1], port).into();
-    let member = Member { id: LenderId(id), address, host: "host".into(), capacity_bytes: 1 << 30, draining: false };
-    LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30, hostname: None }
+    let member = Member::new(LenderId(id), address, "host", 1 << 30);
+    LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30 }
 }
 
 fn job(id: u64) -> JobRecord {

@@ -23,8 +23,8 @@ use crate::state::{Absentee, State};
 const REST: Duration = Duration::from_millis(100);
 /// After each rest it calls so many that answer, and so many that are mute.
 const MAX_CALLS: usize = 16;
-/// So many fit in a message, even with the longest names of hosts.
-const LENDERS_PER_WORD: usize = 48;
+/// So many fit in a message, even with the longest names.
+const LENDERS_PER_WORD: usize = control::MAX_MESSAGE_BYTES / Member::MAX_ENCODED_BYTES;
 
 /// What one lender's caretaker says to another lender. Each is answered with a [`Stock`], or with `None`.
 #[derive(Serialize, Deserialize)]
@@ -151,7 +151,7 @@ mod tests {
     fn a_crowd_of_mute_absentees_is_called_a_few_at_a_time_and_each_in_its_turn() {
         let absentee = |id| {
             let address = ([127, 0, 0, 1], 1).into();
-            let member = Member { id: LenderId(id), address, host: String::new(), capacity_bytes: 0, draining: false };
+            let member = Member::new(LenderId(id), address, "", 0);
             Absentee { member, orders: None, is_mute: true }
         };
         let (absentees, mut rota) = (Vec::from_iter((0..160).map(absentee)), Rota::new(true, LenderId(70)));

@@ -161,7 +161,7 @@ impl Lender {
     /// Its entry for a list of members, at the address where it listens.
     pub fn member(&self, host: &str) -> Member {
         let capacity_bytes = self.state.ledger.read().capacity_bytes();
-        Member { id: self.id(), address: self.address, host: host.to_owned(), capacity_bytes, draining: false }
+        Member::new(self.id(), self.address, host, capacity_bytes)
     }
 
     /// Its counters now.

@@ -297,8 +297,7 @@ mod tests {
     fn a_lender_that_keeps_restarting_does_not_use_up_a_jobs_sockets() {
         let mut pool = Pool::default();
         for id in (0..100).map(LenderId) {
-            let mut members =
-                vec![Member { id, address: ADDRESS, host: String::new(), capacity_bytes: 0, draining: false }];
+            let mut members = vec![Member::new(id, ADDRESS, "", 0)];
             pool.admit(&mut members);
             assert_eq!((members.len(), pool.held), (1, 1));
         }

@@ -1,7 +1,6 @@
 //! The names of things in a cluster. None of them is ever reused.
 
 use std::fmt;
-use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -93,21 +92,6 @@ impl Class {
     pub(crate) fn from_code(code: u64) -> Option<Self> {
         Self::ALL.into_iter().find(|class| *class as u64 == code)
     }
-}
-
-/// A lender, as the directory lists it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// The id that the lender drew when it started.
-    pub id: LenderId,
-    /// Where jobs and other lenders reach it.
-    pub address: SocketAddr,
-    /// Its machine. A slab's two copies never share a host.
-    pub host: String,
-    /// All that it lends, the slack for repair included.
-    pub capacity_bytes: u64,
-    /// It gets no new slabs, and jobs move their copies off it.
-    pub draining: bool,
 }
 
 /// What operators have asked of a lender.

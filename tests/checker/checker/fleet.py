@@ -1,11 +1,11 @@
-"""Scenarios of a larger fleet: lenders that keep to a few partners, and reruns that replace a job."""
+"""Scenarios of a larger fleet: lenders that keep to a few partners, racks that fail whole, and reruns that replace a job."""
 
 import contextlib
 import os
 import signal
 from collections import defaultdict
 
-from . import programs
+from . import faults, programs
 from .cluster import wait_until
 from .faults import is_lender
 from .job import Shape, Variant
@@ -17,6 +17,7 @@ from .stage import Stage
 from .workload import FIRST_SPARE_TABLE, Operation
 
 PARTNERS = 8  # As docs/glossary.md says.
+RACKS = 3
 
 
 def expect_few_partners(stage: Stage) -> None:
@@ -47,6 +48,34 @@ def few_partners(stage: Stage) -> None:
         for _ in range(2):
             for fault in each_fault(stage):
                 strike_during(stage, fault, lambda job: [job.sweep(name) for name in ("write", "sync", "read")])
+
+
+def racks_lost(stage: Stage) -> None:
+    """The lenders are started again in three racks. Each rack in turn is killed, paused or cut off, under load and all at once."""
+    cluster = stage.cluster
+    stage.finish_jobs()
+    racks = [cluster.lenders[first::RACKS] for first in range(RACKS)]
+    for index, rack in enumerate(racks):
+        for lender in rack:
+            lender.kill()
+            lender.command += ["--rack", f"rack{index}"]
+            lender.start()
+    cluster.wait_until_whole()
+    stage.start_jobs()
+    for fault in faults.kill, faults.pause, faults.partition:
+        for rack in racks:
+            stage.settle()
+            cluster.wait_for_status(lambda status: status["survives"] == "rack", "racks", "a rack's loss would not be survived")
+            with stage.record.condition("troubled"):
+                stage.fault(f"a whole rack: {fault.__name__}")
+                with stage.uncounted():
+                    cures = [fault(stage, lender) for lender in rack]
+                stage.sweep("write")
+                stage.read_back()
+                if not stage.sync():
+                    raise Broken("racks", "a sync has failed for the loss of one rack")
+                for cure in cures:
+                    cure()
 
 
 def replaced_jobs(stage: Stage) -> None:

@@ -157,8 +157,10 @@ TOURS = {
     "zero-pages": shortcuts.zero_pages,
     "appends-in-flight": shortcuts.appends_in_flight,
     "few-partners": fleet.few_partners,
+    "racks-lost": fleet.racks_lost,
     "replaced-jobs": fleet.replaced_jobs,
 }
 # For the tours that need more room than the usual lenders have, or more lenders.
 LAYOUTS = dict.fromkeys(["zero-pages", "replaced-jobs"], Layout([(f"lender{index}", 320) for index in range(LENDERS)]))
 LAYOUTS["few-partners"] = Layout([(f"lender{index}", 224) for index in range(16)])
+LAYOUTS["racks-lost"] = Layout([(f"lender{index}", 160) for index in range(12)])

@@ -28,8 +28,7 @@ fn main() {
 
     let directory = Directory::new(Cluster { endpoints: vec![etcd], tls: None }, secret).unwrap();
     let member = lender.member(&lender.id().to_string());
-    let record =
-        LenderRecord { hostname: None, pid: std::process::id(), max_capacity_bytes: member.capacity_bytes, member };
+    let record = LenderRecord { pid: std::process::id(), max_capacity_bytes: member.capacity_bytes, member };
     let _registration = directory.register_lender(&record).unwrap();
     println!("ready");
 

@@ -61,18 +61,44 @@ fn a_container_that_joins_an_emptied_etcd_shares_the_host_of_one_that_is_not_lis
     assert!(["first", "second", "two copies need two hosts"].iter().all(|words| status.contains(words)), "{status}");
 }
 
+/// The options of two lenders on this machine: one whose `--host` is the machine's name, and one without.
+fn named_and_unnamed() -> [Vec<String>; 2] {
+    let unnamed = ["lend", "--capacity=64MiB", "--threads=1", "--listen=127.0.0.1:0"].map(String::from).to_vec();
+    let host = format!("--host={}", command("hostname").success().trim());
+    [[&unnamed[..], &[host]].concat(), unnamed]
+}
+
+fn lend(cluster: &Cluster, options: &[String]) -> Running {
+    let lender = cluster.command("farside").args(options).start();
+    lender.wait_for_output("lending");
+    lender
+}
+
+fn assert_two_lenders_on_one_host(cluster: &Cluster) {
+    wait_until("both to be listed", || cluster.directory().members().is_ok_and(|members| members.len() == 2));
+    let status = cluster.farside(&["status"]).success();
+    assert!(status.contains("two copies need two hosts"), "{status}");
+    let job = cluster.run(&["--local-memory=48MiB"], "true").finish();
+    assert!(job.status != 0 && job.stderr.contains("two copies need two hosts"), "{job:#?}");
+}
+
 #[test]
-fn a_lender_without_a_host_does_not_join_beside_one_whose_host_names_its_machine() {
-    let named = format!("--host={}", command("hostname").success().trim());
-    let options = ["lend", "--capacity=8MiB", "--threads=1", "--listen=127.0.0.1:0", &named];
-    let (with_host, without_host) = (&options[..], &options[..4]);
-    for (first, second) in [(with_host, without_host), (without_host, with_host)] {
+fn a_lender_without_a_host_shares_the_host_of_one_whose_host_names_its_machine() {
+    let [named, unnamed] = named_and_unnamed();
+    for order in [[&named, &unnamed], [&unnamed, &named]] {
         let cluster = Cluster::start(0, "8MiB");
-        let lender = cluster.farside(first).start();
-        lender.wait_for_output("lending");
-        let rival = cluster.farside(second).start();
-        wait_until("it to join or to stop", || !rival.is_running() || rival.stderr().contains("lending"));
-        assert!(rival.stderr().contains("Give both --host"), "{}", rival.stderr());
-        assert_eq!(cluster.status().lenders.len(), 1);
+        let _lenders = order.map(|options| lend(&cluster, options));
+        assert_two_lenders_on_one_host(&cluster);
     }
+}
+
+#[test]
+fn a_lender_that_joins_an_emptied_etcd_shares_the_host_that_names_its_machine() {
+    let ([named, unnamed], mut cluster) = (named_and_unnamed(), Cluster::start(0, "8MiB"));
+    let first = lend(&cluster, &named);
+    first.signal(Signal::STOP);
+    cluster.wipe_etcd();
+    let _second = lend(&cluster, &unnamed);
+    first.signal(Signal::CONT);
+    assert_two_lenders_on_one_host(&cluster);
 }

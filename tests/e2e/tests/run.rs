@@ -161,10 +161,8 @@ fn lenders_of_another_version_are_refused_with_the_cure() {
         let (id, address, host) = (LenderId(id), listener.local_addr().unwrap(), format!("host{id}"));
         let challenge = [b"farsid".as_slice(), &999_u16.to_le_bytes(), &[0; 24]].concat();
         std::thread::spawn(move || listener.incoming().flatten().for_each(|mut to| drop(to.write_all(&challenge))));
-        let member = Member { id, address, host, capacity_bytes: 1 << 30, draining: false };
-        directory
-            .register_lender(&LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30, hostname: None })
-            .unwrap()
+        let member = Member::new(id, address, host, 1 << 30);
+        directory.register_lender(&LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30 }).unwrap()
     });
     let words = ["protocol version 999", "Install the same Farside"];
     cluster.run(&BUDGET, citizen()).finish().failure(REFUSED, &words);
@@ -180,11 +178,8 @@ fn a_running_job_and_the_status_name_a_lender_of_another_version() {
     let (address, directory) = (listener.local_addr().unwrap(), cluster.directory());
     let challenge = [b"farsid".as_slice(), &999_u16.to_le_bytes(), &[0; 24]].concat();
     std::thread::spawn(move || listener.incoming().flatten().for_each(|mut to| drop(to.write_all(&challenge))));
-    let member =
-        Member { id: LenderId(1), address, host: "elsewhere".into(), capacity_bytes: 1 << 30, draining: false };
-    let _lease = directory
-        .register_lender(&LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30, hostname: None })
-        .unwrap();
+    let member = Member::new(LenderId(1), address, "elsewhere", 1 << 30);
+    let _lease = directory.register_lender(&LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30 }).unwrap();
 
     let words = format!("lender {address}: it speaks protocol version 999");
     let mut ledger = farside_e2e::Ledger::start(&cluster, &[]);

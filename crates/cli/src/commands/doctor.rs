@@ -12,6 +12,7 @@ use farside_lender::Report;
 use farside_wire::{Member, Risks, Secret};
 
 use farside_cluster::cluster::{self, ClusterOptions};
+use farside_cluster::placement::Tolerance;
 use farside_cluster::values::show_size;
 use farside_cluster::{host, jobs, placement, risks, variables};
 use farside_supervisor::os::tools;
@@ -250,14 +251,14 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         let start = Instant::now();
         cluster::query(member, &secret, cluster::QUERY_TIMEOUT).map(|report| (report, start.elapsed()))
     });
-    let (mut hosts, mut in_the_clear, mut reports) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut serving, mut in_the_clear, mut reports) = (Vec::new(), Vec::new(), Vec::new());
     for (record, answer) in roster.iter().zip(&answers) {
         let member = &record.member;
         let has_lease = members.iter().any(|it| it.id == member.id);
         examination.note("lender", lender(record, has_lease, answer))?;
         let Ok((report, _)) = answer else { continue };
         reports.push((member, report));
-        hosts.extend((has_lease && !member.draining).then_some(member.host.as_str()));
+        serving.extend((has_lease && !member.draining).then_some(member));
         in_the_clear.extend((!report.tls).then_some(member.address));
     }
     let limits = roster.iter().zip(&answers).filter_map(|(record, answer)| {
@@ -269,19 +270,21 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     }
     let answering: Vec<_> = reports.iter().map(|&(member, _)| member).collect();
     between_lenders(&answering, &secret)?.into_iter().try_for_each(|finding| examination.note("network", finding))?;
-    examination.note("two copies", placement(&hosts))?;
+    let hosts = Vec::from_iter(serving.iter().map(|member| member.host.as_str()));
+    examination
+        .note("two copies", placement::obstacle(&hosts).map_or(Good("they go to different hosts".into()), Failure))?;
     if reports.is_empty() {
         return examination.note("data", Skipped("no lender answers, so nothing is known of it, or of TLS".into()));
     }
     examination.note("TLS", encryption(reports.len(), &in_the_clear))?;
-    placement::rack_at_risk(&reports).into_iter().try_for_each(|text| examination.note("racks", Warning(text)))?;
     let jobs = match jobs::list(&directory, &secret) {
         Ok(jobs) => jobs,
         Err(error) => return examination.note("etcd", Failure(format!("{:#}", cluster::with_cure(error)))),
     };
-    data_at_risk(risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &secret))
-        .into_iter()
-        .try_for_each(|finding| examination.note("data", finding))
+    let risks = risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &secret);
+    data_at_risk(risks).into_iter().try_for_each(|finding| examination.note("data", finding))?;
+    let tolerance = Tolerance::assess(&serving, &reports, risks);
+    examination.note("failures", if tolerance.weakness.is_some() { Warning } else { Good }(tolerance.to_string()))
 }
 
 fn lender(record: &LenderRecord, has_lease: bool, answer: &io::Result<(Report, Duration)>) -> Finding {
@@ -306,7 +309,7 @@ fn lender(record: &LenderRecord, has_lease: bool, answer: &io::Result<(Report, D
             format!(
                 "{address} does not answer ({error}). Restart it on {}, or check its --advertise and the firewall; \
                  if it has gone for good: farside drain --forget {address}",
-                record.hostname.as_ref().unwrap_or(&member.host)
+                member.hostname.as_ref().unwrap_or(&member.host)
             )
         })),
     }
@@ -382,12 +385,6 @@ fn encryption(lenders: usize, in_the_clear: &[SocketAddr]) -> Finding {
     }
 }
 
-/// Judges the hosts of the lenders that can take slabs.
-fn placement(hosts: &[&str]) -> Finding {
-    let trouble = placement::obstacle(hosts).map(Failure).or_else(|| placement::weakness(hosts).map(Warning));
-    trouble.unwrap_or_else(|| Good("they go to different hosts".into()))
-}
-
 /// Judges the slabs that exist now.
 fn data_at_risk(risks: Option<Risks>) -> Vec<Finding> {
     let Some(risks) = risks else {
@@ -452,15 +449,5 @@ mod tests {
         for release in ["6.12.43+deb13-amd64", "6.12.107", "6.17.0-5-generic", "6.18", "7.0.1-arch1"] {
             assert!(page_moves(release).is_none(), "{release}");
         }
-    }
-
-    #[test]
-    fn only_lenders_that_keep_two_hosts_after_any_loss_are_good() {
-        assert!(matches!(placement(&["a"]), Failure(_)));
-        assert!(matches!(placement(&["a", "a", "a"]), Failure(text) if text.contains("--host")));
-        assert!(matches!(placement(&["a", "b"]), Warning(_)));
-        assert!(matches!(placement(&["a", "a", "b"]), Warning(text) if text.starts_with("b has one")));
-        assert!(matches!(placement(&["a", "a", "b", "b"]), Good(_)));
-        assert!(matches!(placement(&["a", "b", "c"]), Good(_)));
     }
 }

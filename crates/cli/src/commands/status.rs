@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::history;
 use crate::table;
 use farside_cluster::cluster::{self, ClusterOptions};
+use farside_cluster::placement::{Domain, Tolerance};
 use farside_cluster::values::{show_age, show_size};
 use farside_cluster::{host, jobs, placement, risks};
 
@@ -68,14 +69,20 @@ pub fn run(options: &Options) -> Result<()> {
 
 #[derive(Serialize)]
 struct Status {
-    /// This and the next two are `null` if the data is [out of sight](risks::assess), so that no script reads that as safe.
+    /// This and the next three are `null` if the data is [out of sight](risks::assess), so that no script reads that as safe.
     under_replicated_bytes: Option<u64>,
     no_standby_bytes: Option<u64>,
     /// Only a host that is lost while a copy moves within another makes it more than 0.
     same_host_bytes: Option<u64>,
-    /// Why a whole host's loss could not be repaired.
+    /// What a rack's loss would destroy, since all its copies are there.
+    same_rack_bytes: Option<u64>,
+    /// The largest single failure that the jobs survive.
+    survives: Option<Domain>,
+    /// Why they would not survive the loss of a whole host or rack, although they do a lender's.
     #[serde(skip_serializing_if = "Option::is_none")]
     rack_warning: Option<String>,
+    #[serde(skip)]
+    tolerance: Tolerance,
     lenders: Vec<LenderStatus>,
     jobs: Vec<JobStatus>,
 }
@@ -88,6 +95,8 @@ struct LenderStatus {
     /// The name of its machine or container, if it has no `--host`.
     #[serde(skip_serializing_if = "Option::is_none")]
     hostname: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rack: Option<String>,
     pid: u32,
     up: bool,
     draining: bool,
@@ -144,7 +153,10 @@ impl Status {
         let answered: Vec<_> = answered.collect();
         let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, &jobs, secret);
         let Jobs { leased, lapsed, .. } = jobs;
-        let rack_warning = placement::rack_at_risk(&answered);
+        let is_serving = |member: &&Member| !member.draining && members.iter().any(|it| it.id == member.id);
+        let serving = Vec::from_iter(answered.iter().map(|&(member, _)| member).filter(is_serving));
+        let tolerance = Tolerance::assess(&serving, &answered, risks);
+        let same_rack_bytes = placement::same_rack_bytes(&answered);
         let lenders = roster
             .into_iter()
             .zip(&answers)
@@ -157,7 +169,10 @@ impl Status {
             under_replicated_bytes: risks.map(|it| it.under_replicated_bytes),
             no_standby_bytes: risks.map(|it| it.no_standby_bytes),
             same_host_bytes: risks.map(|_| same_host_bytes),
-            rack_warning,
+            same_rack_bytes: risks.map(|_| same_rack_bytes),
+            survives: tolerance.survives,
+            rack_warning: tolerance.survives.and(tolerance.weakness.clone()),
+            tolerance,
             lenders,
             jobs,
         })
@@ -166,7 +181,7 @@ impl Status {
 
 impl LenderStatus {
     fn new(
-        LenderRecord { member, pid, hostname, .. }: LenderRecord,
+        LenderRecord { member, pid, .. }: LenderRecord,
         members: &[Member],
         answer: &std::io::Result<Report>,
     ) -> Self {
@@ -180,8 +195,9 @@ impl LenderStatus {
             Ok(report) => cluster::slowness(member.address, report),
             Err(error) => cluster::rejection(&member, error),
         };
-        let (Member { address, host, draining, .. }, tls) = (member, answer.as_ref().is_ok_and(|report| report.tls));
-        Self { address, id, host, hostname, pid, up, draining, tls, error, warning, counters }
+        let (Member { address, host, hostname, rack, draining, .. }, tls) =
+            (member, answer.as_ref().is_ok_and(|report| report.tls));
+        Self { address, id, host, hostname, rack, pid, up, draining, tls, error, warning, counters }
     }
 
     fn row(&self) -> [String; 8] {
@@ -193,9 +209,10 @@ impl LenderStatus {
         let Counters { capacity_bytes, used_bytes, served_bytes, written_bytes, .. } = self.counters;
         let [capacity, used, served, written] =
             [capacity_bytes, used_bytes, served_bytes, written_bytes].map(show_size);
+        let host = self.hostname.as_ref().map_or_else(|| self.host.clone(), |name| format!("{name} ({})", self.host));
         [
             self.address.to_string(),
-            self.hostname.as_ref().map_or_else(|| self.host.clone(), |name| format!("{name} ({})", self.host)),
+            self.rack.as_ref().map_or_else(|| host.clone(), |rack| format!("{rack}/{host}")),
             state.into(),
             self.pid.to_string(),
             capacity,
@@ -271,8 +288,10 @@ impl fmt::Display for Status {
         let serving = self.lenders.iter().filter(|lender| lender.up && !lender.draining);
         if let Some(obstacle) = placement::obstacle(&serving.map(|lender| lender.host.as_str()).collect::<Vec<_>>()) {
             writeln!(f, "Warning: {obstacle}.")?;
+        } else {
+            writeln!(f, "As things are, {}.", self.tolerance)?;
         }
-        for warning in self.lenders.iter().flat_map(|lender| &lender.warning).chain(&self.rack_warning) {
+        for warning in self.lenders.iter().flat_map(|lender| &lender.warning) {
             writeln!(f, "Warning: {warning}.")?;
         }
         for lender in self.lenders.iter().filter(|lender| lender.counters.excess_bytes > 0) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use farside_wire::{LenderId, Member};
+use farside_wire::{LenderId, Member, unify_hosts};
 use tokio::runtime::Handle;
 
 use super::LEASE_TIME;
@@ -128,6 +128,7 @@ impl View {
                 stays && self.lapsed_since.insert(member.id, since).is_none()
             }
         });
+        unify_hosts(&mut members);
         members.sort_by_key(|member| member.address);
         members != std::mem::replace(&mut self.members, members.clone())
     }
@@ -140,13 +141,13 @@ mod tests {
 
     fn member(id: u64, port: u16) -> Member {
         let address = ([127, 0, 0, 1], port).into();
-        Member { id: LenderId(id), address, host: String::new(), capacity_bytes: 0, draining: false }
+        Member::new(LenderId(id), address, "", 0)
     }
 
     fn listing(roster: &[Member], alive: &[u64]) -> Option<Lenders> {
         let roster = roster
             .iter()
-            .map(|member| LenderRecord { member: member.clone(), pid: 0, max_capacity_bytes: 0, hostname: None })
+            .map(|member| LenderRecord { member: member.clone(), pid: 0, max_capacity_bytes: 0 })
             .collect();
         Some(Lenders { roster, alive: alive.iter().copied().map(LenderId).collect() })
     }

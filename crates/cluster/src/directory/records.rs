@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use etcd_client::KeyValue;
-use farside_wire::{JobId, LenderId, Member, Secret};
+use farside_wire::{JobId, LenderId, Member, Secret, unify_hosts};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -60,8 +60,6 @@ pub struct LenderRecord {
     /// The capacity that it started with, which it cannot exceed.
     #[serde(default)]
     pub max_capacity_bytes: u64,
-    /// The name of its machine or container, if it has no `--host`. Its host is then known by the kernel's boot id.
-    pub hostname: Option<String>,
 }
 
 /// A job's entry.
@@ -269,13 +267,15 @@ impl Lenders {
             .filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok())
         {
             record.member.host = printable(&record.member.host);
-            record.hostname = record.hostname.as_deref().map(printable);
+            record.member.hostname = record.member.hostname.as_deref().map(printable);
+            record.member.rack = record.member.rack.as_deref().map(printable);
             record.member.draining |= decode_order(entries, &drain_key(record.member.id)).unwrap_or(false);
             if entries.contains_key(&alive_key(record.member.id)) {
                 lenders.alive.insert(record.member.id);
             }
             lenders.roster.push(record);
         }
+        unify_hosts(lenders.roster.iter_mut().map(|record| &mut record.member));
         lenders.roster.sort_by_key(|record| record.member.address);
         lenders
     }

@@ -277,9 +277,21 @@ impl<'a> Planner<'a> {
         let is_older = |&site: &usize| seen.newest().all(|(newest, _)| newest != site) && self.may_ask(site, seen);
         let older = seen.complete().map(|(site, _)| site).filter(is_older).filter(is_eligible);
         let offers: Vec<_> = offers.chain(older.map(|site| (site, (4, Claim::Unpromised)))).collect();
+        let staying = self.sites.iter().map(|site| site.member).filter(|member| hosts.contains(member.host.as_str()));
+        let racks = BTreeSet::from_iter(staying.map(Member::rack));
         let best = offers.into_iter().min_by_key(|&(site, (rank, _))| {
             let site = &self.sites[site];
-            (site.is_leaving(), rank, !site.is_partner, Reverse(site.room.bytes), self.rng.u32(..))
+            // Another rack counts for more than a promise, but is no reason to take room that is promised to others.
+            let (last_resort, joins_rack) = (rank.max(1), racks.contains(site.member.rack()));
+            (
+                site.is_leaving(),
+                last_resort,
+                joins_rack,
+                rank,
+                !site.is_partner,
+                Reverse(site.room.bytes),
+                self.rng.u32(..),
+            )
         });
         best.map(|(site, (_, claim))| (site, claim))
     }
@@ -299,7 +311,10 @@ impl<'a> Planner<'a> {
             let candidates =
                 self.candidates(bytes, seen).filter(|&site| is_fit(site) && self.sites[site].keeps_promises());
             let candidates: Vec<usize> = candidates.filter(|&site| !self.sites[site].stock.is_heard).collect();
-            candidates.into_iter().min_by_key(|&site| (self.sites[site].room.bytes < bytes, self.rng.u32(..)))
+            candidates.into_iter().min_by_key(|&site| {
+                let [shares_rack, joins_rack] = pair.map(|(copy, _)| self.rack(copy) == self.rack(site));
+                (self.sites[site].room.bytes < bytes, joins_rack, shares_rack, self.rng.u32(..))
+            })
         } else {
             None
         };
@@ -336,11 +351,20 @@ impl<'a> Planner<'a> {
     /// The two of these copies that should stay, or fewer if the unmarked ones are not on two hosts.
     fn keepers(&self, copies: impl Iterator<Item = Holder>) -> Vec<Holder> {
         let mut copies: Vec<Holder> = copies.filter(|(_, copy)| copy.condition != Condition::Marked).collect();
-        copies.sort_by_key(|&(site, copy)| {
-            (Reverse(copy.epoch), self.sites[site].is_leaving(), !self.sites[site].stock.is_heard, self.id(site))
-        });
+        let worth = |&(site, copy): &Holder| {
+            (Reverse(copy.epoch), self.sites[site].is_leaving(), !self.sites[site].stock.is_heard)
+        };
+        copies.sort_by_key(|holder| (worth(holder), self.id(holder.0)));
         let mut hosts = BTreeSet::new();
-        copies.into_iter().filter(|&(site, _)| hosts.insert(self.host(site))).take(2).collect()
+        copies.retain(|&(site, _)| hosts.insert(self.host(site)));
+        // Among those that are as good as the second, one in another rack is better.
+        let is_apart =
+            |holder: &Holder| worth(holder) == worth(&copies[1]) && self.rack(holder.0) != self.rack(copies[0].0);
+        if let Some(place) = copies.iter().skip(1).position(is_apart) {
+            copies.swap(1, place + 1);
+        }
+        copies.truncate(2);
+        copies
     }
 
     /// Orders something that the next round is waiting for. Always true.
@@ -356,6 +380,10 @@ impl<'a> Planner<'a> {
 
     fn host(&self, site: usize) -> &'a str {
         &self.sites[site].member.host
+    }
+
+    fn rack(&self, site: usize) -> &'a str {
+        self.sites[site].member.rack()
     }
 
     fn id(&self, site: usize) -> LenderId {

@@ -153,6 +153,12 @@ fn repairs_and_drains_end_although_lenders_never_reach_each_other_again() {
 }
 
 #[test]
+fn lenders_in_racks_lose_nothing_and_end_with_their_copies_apart() {
+    run_each(0..200, |seed| World::new(seed).in_racks().run());
+    run_each(0..100, |seed| World::new(seed).in_racks().run_suspended());
+}
+
+#[test]
 fn a_job_that_is_suspended_at_any_moment_outlives_any_number_of_restarts() {
     let mut tally = run_each(0..300, |seed| World::new(seed).run_suspended());
     add(&mut tally, run_each(0..100, |seed| World::new(seed).run_suspended_while_carrying()));
@@ -384,6 +390,8 @@ const STORIES: &[Story] = &[
     ("data: congested", |seed| World::new(seed).run_congested(seed)),
     ("data: rounds", |seed| World::new(seed).run_with_rounds()),
     ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
+    ("data: in racks", |seed| World::new(seed).in_racks().run()),
+    ("data: suspended in racks", |seed| World::new(seed).in_racks().run_suspended()),
     ("data: suspended", |seed| World::new(seed).run_suspended()),
     ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
     ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),

@@ -160,7 +160,7 @@ mod tests {
         let vacant = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
         vacant.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = vacant.local_addr().unwrap().as_socket().unwrap();
-        let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
+        let member = Member::new(LenderId(1), address, "", 0);
         let freer = Freer::new(Secret::from_bytes(b"secret"), Checkpoint::default());
         freer.free_heap(JobId(1), &[member]);
         while !freer.is_refused_by(LenderId(1)) {
@@ -175,7 +175,7 @@ mod tests {
     fn a_silent_lender_is_waited_for_only_once() {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = silent.local_addr().unwrap();
-        let members = [Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false }];
+        let members = [Member::new(LenderId(1), address, "", 0)];
         let freer = Freer::new(Secret::from_bytes(b"secret"), Checkpoint::default());
         freer.free_heap(JobId(1), &members);
         freer.wait();
@@ -187,7 +187,7 @@ mod tests {
     fn a_report_is_repeated_while_the_network_is_unreachable() {
         // The kernel has no route for TCP to a multicast address.
         let address = SocketAddr::from(([224, 0, 0, 1], 7400));
-        let member = Member { id: LenderId(1), address, host: String::new(), capacity_bytes: 0, draining: false };
+        let member = Member::new(LenderId(1), address, "", 0);
         let tries = Cell::new(0);
         persist(&[member], || tries.replace(tries.get() + 1) == 2);
         assert_eq!(tries.get(), 3);

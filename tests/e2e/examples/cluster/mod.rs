@@ -16,13 +16,12 @@ pub fn store(number: u64, without: &str) -> Arc<Store> {
 /// The lenders in the output of `farside status --json`.
 pub fn members(status: &str) -> Vec<Member> {
     let member = |lender: &Value| {
-        Some(Member {
-            id: LenderId(u64::from_str_radix(lender["id"].as_str()?, 16).ok()?),
-            address: lender["address"].as_str()?.parse().ok()?,
-            host: lender["host"].as_str()?.to_owned(),
-            capacity_bytes: lender["capacity_bytes"].as_u64()?,
-            draining: false,
-        })
+        Some(Member::new(
+            LenderId(u64::from_str_radix(lender["id"].as_str()?, 16).ok()?),
+            lender["address"].as_str()?.parse().ok()?,
+            lender["host"].as_str()?,
+            lender["capacity_bytes"].as_u64()?,
+        ))
     };
     let status: Value = serde_json::from_str(status).unwrap();
     status["lenders"].as_array().unwrap().iter().map(|lender| member(lender).unwrap()).collect()

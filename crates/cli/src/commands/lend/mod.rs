@@ -16,9 +16,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use farside_cluster::directory::{Directory, JobState, LenderRecord, Registration};
+use farside_cluster::directory::{Directory, JobState, LenderRecord};
 use farside_lender::{Config, JobBandwidth, Lender, caretaker};
 use farside_wire::{JobId, Member, SLAB_UNIT_BYTES, Secret};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -32,7 +32,7 @@ use farside_cluster::liveness_probe::Calls;
 use farside_cluster::monitoring::health;
 use farside_cluster::monitoring::metrics::{self, LenderMetrics};
 use farside_cluster::values::{self, show_size};
-use farside_cluster::{host, placement, variables};
+use farside_cluster::{host, variables};
 use goodbyes::Goodbyes;
 use presence::{Occupant, Presence};
 use readiness::Readiness;
@@ -101,10 +101,12 @@ pub struct Options {
         value_parser = values::Visible(BoolishValueParser::new())
     )]
     tls: Option<bool>,
-    /// What fails together, such as a machine or a rack; a slab's two copies never share it [default: its machine, known by the
-    /// kernel's boot id, which containers share]
+    /// Its machine; a slab's two copies never share one [default: known by the kernel's boot id, which containers share]
     #[arg(long, value_name = "NAME", value_parser = values::host)]
     host: Option<String>,
+    /// Its rack or zone: hosts that may fail together. A slab's two copies go to different racks while those have room
+    #[arg(long, env = variables::RACK, value_name = "NAME", value_parser = values::rack)]
+    rack: Option<String>,
     /// Threads that serve requests [default: one a core, up to 8, as far as memory is left for their buffers]
     #[arg(long, value_name = "COUNT", value_parser = values::count)]
     threads: Option<NonZeroUsize>,
@@ -206,17 +208,14 @@ pub fn run(options: &Options) -> Result<()> {
         tracing::info!(%address, "serving metrics");
     }
 
-    let member = Member { address: options.advertise.unwrap_or(member.address), ..member };
-    let record = LenderRecord {
-        member: member.clone(),
-        pid: std::process::id(),
-        max_capacity_bytes: member.capacity_bytes,
-        hostname,
-    };
+    let address = options.advertise.unwrap_or(member.address);
+    let member = Member { address, hostname, rack: options.rack.clone(), ..member };
+    let record =
+        LenderRecord { member: member.clone(), pid: std::process::id(), max_capacity_bytes: member.capacity_bytes };
     if member.address != lender.address() {
         await_address(&member, &secret);
     }
-    let registration = register(&directory, &record)?;
+    let registration = await_directory(|| directory.register_lender(&record));
     let signals = Signals::new([SIGINT, SIGTERM])?;
     if options.metrics.is_some() {
         readiness.watch(member.id, options.cluster.directory()?, cluster::secret()?);
@@ -299,20 +298,6 @@ fn await_address(member: &Member, secret: &Secret) {
         std::thread::sleep(pause);
         pause = (2 * pause).min(Duration::from_secs(5));
     }
-}
-
-/// Lists the lender, unless its host is [ambiguous](placement::ambiguity).
-fn register(directory: &Directory, record: &LenderRecord) -> Result<Registration<LenderRecord>> {
-    // It looks afterwards, so that of two which start together at least one sees the other.
-    let registration = await_directory(|| directory.register_lender(record));
-    let (roster, members) = await_directory(|| Ok((directory.roster()?, directory.members()?)));
-    let mut living = roster.iter().filter(|other| members.iter().any(|it| it.id == other.member.id));
-    if let Some(ambiguity) = living.find_map(|other| placement::ambiguity(record, other)) {
-        registration.end();
-        directory.forget_lender(&record.member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));
-        bail!(ambiguity);
-    }
-    Ok(registration)
 }
 
 /// Waits for etcd as long as it takes: machines boot in any order.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farside_wire::control::{Answer, Command, Outcome, Padding, Room};
-use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners};
+use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners, unify_hosts};
 
 use super::detours::Detours;
 use super::load::Load;
@@ -388,6 +388,20 @@ impl Peers {
         self.host(one) == self.host(other)
     }
 
+    pub fn rack(&self, peer: Peer) -> &str {
+        self[peer].member.rack()
+    }
+
+    /// That is always so of lenders that share a host.
+    pub fn share_a_rack(&self, one: Peer, other: Peer) -> bool {
+        self.rack(one) == self.rack(other)
+    }
+
+    /// The rack of each lender that counts.
+    pub fn racks(&self, counts: impl Fn(&Lender) -> bool) -> impl Iterator<Item = &str> {
+        self.lenders.iter().filter(move |lender| counts(lender)).map(|lender| lender.member.rack())
+    }
+
     /// The first of these copies on each host. Those fail together, so they count as one.
     pub fn one_per_host(&self, copies: impl IntoIterator<Item = Peer>) -> Copies {
         let mut firsts = Copies::new();
@@ -416,6 +430,7 @@ impl Peers {
                 None => self.lenders.push(Lender::new(member, true, self.now)),
             }
         }
+        self.unify_hosts();
         self.find_partners();
         self.publish();
         for peer in (0..).map(Peer).take(self.lenders.len()) {
@@ -425,6 +440,10 @@ impl Peers {
                 self.probe(peer);
             }
         }
+    }
+
+    fn unify_hosts(&mut self) {
+        unify_hosts(self.lenders.iter_mut().map(|lender| &mut lender.member));
     }
 
     fn find_partners(&mut self) {
@@ -448,6 +467,7 @@ impl Peers {
             strikes: 1,
             ..Lender::new(member.clone(), false, self.now)
         });
+        self.unify_hosts();
         self.publish();
         self.remember(member)
     }
@@ -457,6 +477,7 @@ impl Peers {
         let id = member.id;
         if self.lenders.iter().all(|lender| lender.member.id != id) {
             self.lenders.push(Lender::new(member, false, self.now));
+            self.unify_hosts();
             self.publish();
         }
         let is_due = |it: &Lender| it.member.id == id && !it.is_listed && !it.has_session && it.health != Health::Gone;
@@ -761,7 +782,7 @@ mod tests {
         /// One more is listed, and all have just answered.
         pub fn join(&mut self, units: u64, draining: bool) {
             let (id, address) = (LenderId(self.lenders.len() as u64), ([127, 0, 0, 1], 1).into());
-            let new = Member { id, address, host: id.to_string(), capacity_bytes: units * SLAB_UNIT_BYTES, draining };
+            let new = Member { draining, ..Member::new(id, address, id.to_string(), units * SLAB_UNIT_BYTES) };
             self.set_members(self.lenders.iter().map(|it| it.member.clone()).chain([new]).collect());
             self.now += HEARTBEAT_PERIOD;
             self.lenders.iter_mut().for_each(|it| (it.served_bytes, it.answered_at) = (Some(0), self.now));
@@ -773,6 +794,14 @@ mod tests {
         let mut peers = Peers::with_lenders(&[1]);
         [Loss::Broken, Loss::Silent].into_iter().for_each(|loss| peers.handle_loss(Peer(0), loss));
         assert_eq!(peers.actions.iter().filter(|it| matches!(it, Action::Disconnect(_))).count(), 1);
+    }
+
+    #[test]
+    fn a_newcomer_shares_the_host_of_an_unlisted_lender_that_names_its_machine() {
+        let mut peers = Peers::with_lenders(&[1]);
+        let newcomer = Member::new(LenderId(1), ([127, 0, 0, 1], 2).into(), "boot-1", 0);
+        peers.set_members(vec![Member { hostname: Some(peers.host(Peer(0)).into()), ..newcomer }]);
+        assert!(peers.share_a_host(Peer(0), Peer(1)));
     }
 
     #[test]

@@ -96,7 +96,7 @@ mod tests {
         let view = Arc::<View>::default();
         let mut peers = Peers::new(Arc::clone(&view), &Config::new(JobId(1), Secret::from_bytes(b"")));
         let address = ([127, 0, 0, 1], 1).into();
-        let member = |id| Member { id: LenderId(id), address, host: String::new(), capacity_bytes: 0, draining: false };
+        let member = |id| Member::new(LenderId(id), address, "", 0);
         peers.set_members((0..100).map(member).collect());
         let (mut relays, mut probed_at, mut relayed_at) = (Relays::default(), Vec::new(), Vec::new());
         for second in 0..3600 {

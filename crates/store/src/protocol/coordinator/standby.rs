@@ -1,5 +1,5 @@
 //! A slab's standbys: for each of its two copies, a third lender that has promised room for a new one, should that be lost.
-//! It is never on the other copy's host. One lender may stand by for both.
+//! It is never on the other copy's host, and if possible in a third rack. One lender may stand by for both.
 //!
 //! Why a repair always finds room, in a cluster where every loss leaves two hosts:
 //!
@@ -295,7 +295,7 @@ impl Standby {
         self.promised_with_this(lender).saturating_sub(lender.promised.values().copied().max().unwrap_or(0))
     }
 
-    /// Prefers a third host, then a partner of the other copy's lender, and then a lender whose slack is there already for the loss of other lenders.
+    /// Prefers a third rack and host, then a partner of the other copy's lender, and then a lender whose slack is there already for the loss of other lenders.
     fn choose(
         &self,
         is_eligible: impl Fn(Peer, &Lender) -> bool,
@@ -305,10 +305,11 @@ impl Standby {
         let candidates =
             peers.iter().filter(|&(peer, lender)| self.could_ask(peer, peers) && is_eligible(peer, lender));
         let best = candidates.min_by_key(|&(peer, lender)| {
-            let shares_host = peers.share_a_host(peer, self.against);
+            let [joins_rack, shares_rack] = [self.partner, self.against].map(|copy| peers.share_a_rack(peer, copy));
+            let exposure = (joins_rack, shares_rack, peers.share_a_host(peer, self.against));
             let is_doubtful = (lender.member.draining, !self.may_fit(lender));
             let is_stranger = !lender.partners.contains(&self.partner);
-            (is_doubtful, shares_host, self.added_slack(lender), is_stranger, Reverse(lender.room.bytes), rng.u32(..))
+            (is_doubtful, exposure, self.added_slack(lender), is_stranger, Reverse(lender.room.bytes), rng.u32(..))
         });
         best.map(|(peer, _)| peer)
     }

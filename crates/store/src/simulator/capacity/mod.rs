@@ -6,6 +6,7 @@
 mod bounds;
 mod hosts;
 mod losses;
+mod racks;
 mod regaining;
 mod restarts;
 mod shrinking;
@@ -111,7 +112,7 @@ impl Cluster {
     fn join(&mut self, host: String, units: u64) {
         let (index, capacity_bytes) = (self.lenders.len(), units * SLAB_UNIT_BYTES);
         let (id, address) = (LenderId(index as u64), address_of(index));
-        let member = Member { id, address, host, capacity_bytes, draining: false };
+        let member = Member::new(id, address, host, capacity_bytes);
         self.lenders.push(Lender {
             member,
             ledger: Some(Ledger::new(capacity_bytes)),

@@ -7,19 +7,24 @@ use farside_wire::SLAB_UNIT_BYTES;
 use super::Cluster;
 use crate::protocol::Placement;
 
-const LENDER_UNITS: u64 = 256;
+pub(super) const LENDER_UNITS: u64 = 256;
 
 impl Cluster {
     /// Equal lenders, so many to a host, on which the jobs take `heap_units` in turns.
     fn fleet(seed: u64, lenders: usize, per_host: usize, jobs: u64, heap_units: u64) -> Self {
         let lenders = Vec::from_iter((0..lenders).map(|index| (index / per_host, LENDER_UNITS)));
         let mut cluster = Self::new(seed, &lenders, jobs, 1);
-        let mut turns = (0..cluster.jobs.len()).cycle();
-        while let left @ 1.. = heap_units - cluster.granted_units() {
-            let units = cluster.rng.u64(1..=LENDER_UNITS).min(left);
-            assert!(cluster.take_array(turns.next().unwrap(), units), "{:?}", cluster.books());
-        }
+        cluster.take_in_turns(heap_units);
         cluster
+    }
+
+    /// The jobs take arrays until all their heaps have `heap_units`.
+    pub(super) fn take_in_turns(&mut self, heap_units: u64) {
+        let mut turns = (0..self.jobs.len()).cycle();
+        while let left @ 1.. = heap_units - self.granted_units() {
+            let units = self.rng.u64(1..=LENDER_UNITS).min(left);
+            assert!(self.take_array(turns.next().unwrap(), units), "{:?}", self.books());
+        }
     }
 
     /// What each two lenders share, if anything.

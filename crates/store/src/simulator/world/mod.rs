@@ -58,6 +58,8 @@ pub struct World {
     placement: Placement,
     /// Machines take turns among so many hosts' names.
     hosts: usize,
+    /// Hosts take turns among so many racks, if there are any.
+    racks: Option<usize>,
     /// Lenders crash whenever they like, so data may be lost. Requests may then fail, but never lie.
     is_reckless: bool,
     may_crash: bool,
@@ -89,6 +91,7 @@ impl World {
             channels: (0..rng.u64(1..=3)).map(|index| Channel::new(&view, &config, seed ^ index)).collect(),
             placement: Placement::new(rng.usize(..3)),
             hosts: [usize::MAX, 2, 3, 4][rng.usize(..4)],
+            racks: None,
             calm_steps: rng.choice([15, 60, 250]).unwrap(),
             network,
             view,
@@ -109,6 +112,20 @@ impl World {
         }
         world.announce();
         world
+    }
+
+    /// Puts its hosts in two or three racks, for any story. In the end no slab may be within one while another has room.
+    pub fn in_racks(mut self) -> Self {
+        self.racks = Some(self.network.rng.usize(2..=3));
+        for index in 0..self.lenders.len() {
+            self.lenders[index].member.rack = self.rack_of(self.lenders[index].machine);
+        }
+        self.announce();
+        self
+    }
+
+    fn rack_of(&self, machine: usize) -> Option<String> {
+        self.racks.map(|racks| format!("rack{}", machine % self.hosts % racks))
     }
 
     /// No lender fails, but all are slow, and shed connections as a crowded one does. Each write takes a little of the
@@ -455,6 +472,12 @@ impl World {
             if living > 0 && (living != 2 || holders.clone().any(|holder| !holder.is_alive || holder.member.draining)) {
                 return Some("a slab does not have just two copies, on lenders that stay");
             }
+            let racks = BTreeSet::from_iter(holders.map(|holder| holder.member.rack()));
+            // The last two lenders have room for everything.
+            let mut roomy = self.lenders.iter().rev().take(2);
+            if living > 0 && racks.len() == 1 && roomy.any(|lender| !racks.contains(lender.member.rack())) {
+                return Some("a slab has both copies in one rack");
+            }
             owned_bytes += living as u64 * route.bytes;
         }
         let copies = self.lenders.iter().filter(|lender| lender.is_alive).map(|lender| {
@@ -469,13 +492,10 @@ impl World {
             self.network.outages.push(Default::default());
             self.network.outages.len() - 1
         });
-        let member = Member {
-            id: LenderId(self.lenders.len() as u64),
-            address: address_of(machine),
-            host: (machine % self.hosts).to_string(),
-            capacity_bytes: (least_units + self.network.rng.u64(..10)) * SLAB_UNIT_BYTES,
-            draining: false,
-        };
+        let (id, host) = (LenderId(self.lenders.len() as u64), (machine % self.hosts).to_string());
+        let capacity_bytes = (least_units + self.network.rng.u64(..10)) * SLAB_UNIT_BYTES;
+        let member =
+            Member { rack: self.rack_of(machine), ..Member::new(id, address_of(machine), host, capacity_bytes) };
         self.lenders.push(Lender::new(member, machine));
     }
 

@@ -7,7 +7,8 @@
 //! and a promise to one. So a slab's pair and standbys are chosen together, as those that add the least weight. That is the
 //! multiplicative-weights method of packing. All jobs lower the same sum, so they need agree on nothing.
 //!
-//! A pair never shares a host, and no standby is on the host of the copy that it would join.
+//! A pair never shares a host, and no standby is on the host of the copy that it would join. Of the spots that fit, those come first
+//! of which the same is true for racks.
 //!
 //! What does not fit yet is a *wish*. It is put where it overflows least, which makes those lenders heavy, so that the job's
 //! other slabs move off them. Only steps that fit as things really are get taken.
@@ -153,9 +154,11 @@ impl Layout {
     /// These lenders, in their order, with no memory free.
     fn empty(lenders: &[Peer], rule: Rule, is_barred: impl Fn(Peer) -> bool, peers: &Peers) -> Self {
         let hosts: BTreeMap<_, _> = lenders.iter().map(|&peer| peers.host(peer)).zip(0..).collect();
+        let racks: BTreeMap<_, _> = lenders.iter().map(|&peer| peers.rack(peer)).zip(0..).collect();
         let shelf = |&peer: &Peer| Shelf {
             peer,
             host: hosts[peers.host(peer)],
+            rack: racks[peers.rack(peer)],
             partners: peers[peer].partners.iter().filter_map(|partner| lenders.binary_search(partner).ok()).collect(),
             takes_copies: peers[peer].takes_copies() && !is_barred(peer),
             takes_promises: peers[peer].takes_promises() && !is_barred(peer),
@@ -297,6 +300,10 @@ impl Layout {
         self.shelves[one].host == self.shelves[other].host
     }
 
+    fn share_a_rack(&self, [one, other]: [usize; 2]) -> bool {
+        self.shelves[one].rack == self.shelves[other].rack
+    }
+
     fn are_partners(&self, [one, other]: [usize; 2]) -> bool {
         self.wishes_for_free_memory || self.shelves[one].partners.contains(&other)
     }
@@ -346,9 +353,10 @@ impl Layout {
         rng.shuffle(&mut usable);
         usable.sort_by_key(|&lender| {
             let shelf = &self.shelves[lender];
-            let is_stranger = partner.is_some_and(|partner| !self.are_partners([partner, lender]));
+            let is_unusual =
+                partner.map(|partner| [partner, lender]).map(|it| (self.share_a_rack(it), !self.are_partners(it)));
             // The bits of positive numbers are ordered as the numbers are.
-            (shelf.room_bytes() < bytes, self.is_dead_end(lender, bytes), is_stranger, shelf.weight.to_bits())
+            (shelf.room_bytes() < bytes, self.is_dead_end(lender, bytes), is_unusual, shelf.weight.to_bits())
         });
         usable.truncate(CANDIDATES);
         usable
@@ -356,8 +364,10 @@ impl Layout {
 
     /// The pair with its cheapest standbys, among those that `is_welcome` with their copy if there are any. `None` if there are too few lenders.
     fn spot(&self, copies: [usize; 2], is_welcome: impl Fn(usize, usize) -> bool) -> Option<Spot<usize>> {
-        self.spot_by(copies, |standby, [against, _]| {
-            (!is_welcome(standby, against), self.shelves[standby].weight_of(against, self.scale_bytes).to_bits())
+        self.spot_by(copies, |standby, [against, partner]| {
+            let weight = self.shelves[standby].weight_of(against, self.scale_bytes);
+            let is_welcome = is_welcome(standby, against);
+            (!is_welcome, is_welcome && self.share_a_rack([standby, partner]), weight.to_bits())
         })
     }
 
@@ -391,13 +401,14 @@ impl Layout {
             && spot.promises().all(|(standby, against)| self.shelves[standby].can_promise(against, bytes))
     }
 
-    /// The best spot on any of the `pairs`: one that fits if possible, and then one on the `usual` pair, or else on partners.
+    /// The best spot on any of the `pairs`: one that fits if possible, and then one on the `usual` pair, in two racks, on partners.
     fn cheapest(&self, pairs: &[[usize; 2]], bytes: i64, usual: Option<[usize; 2]>) -> Option<Spot<usize>> {
         let spot = |&pair| self.spot(pair, |standby, against| self.shelves[standby].can_promise(against, bytes));
         pairs.iter().filter_map(spot).min_by_key(|&spot| {
             let fits = self.fits(spot, bytes);
             let is_dead_end = spot.copies.iter().any(|&copy| self.is_dead_end(copy, bytes));
-            let is_unusual = fits.then(|| (Some(spot.copies) != usual, !self.are_partners(spot.copies)));
+            let is_unusual = fits
+                .then(|| (Some(spot.copies) != usual, self.share_a_rack(spot.copies), !self.are_partners(spot.copies)));
             (!fits, is_dead_end, is_unusual, self.cost(spot, &[]).to_bits())
         })
     }
@@ -478,7 +489,8 @@ impl Layout {
             (is_worthwhile && real.allows(item, goal)).then_some((before - after, goal))
         };
         let spot = |&pair| self.spot(pair, |standby, against| real.allows_promise(item, standby, against));
-        let best = pairs.iter().filter_map(spot).filter_map(gain).max_by(|a, b| a.0.total_cmp(&b.0));
+        let steps = pairs.iter().filter_map(spot).filter_map(gain);
+        let best = steps.max_by_key(|&(gain, goal)| (!self.share_a_rack(goal.copies), gain.to_bits()));
         real.add_promise(item.at, item.bytes);
         self.add(item.at, item.bytes);
         best.map(|(gain, goal)| (gain * (item.bytes as f64 / self.scale_bytes).min(MAX_EXPONENT).exp_m1(), goal))

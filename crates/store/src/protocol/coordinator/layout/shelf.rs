@@ -12,6 +12,7 @@ pub(super) const MAX_EXPONENT: f64 = 300.0;
 pub(super) struct Shelf {
     pub peer: Peer,
     pub host: usize,
+    pub rack: usize,
     pub partners: Vec<usize>,
     pub takes_copies: bool,
     pub takes_promises: bool,
@@ -33,6 +34,7 @@ impl Shelf {
         Self {
             peer: Peer(u32::MAX),
             host: usize::MAX,
+            rack: usize::MAX,
             partners: Vec::new(),
             takes_copies: false,
             takes_promises: false,

@@ -64,11 +64,14 @@ impl Layout {
         let copies = placement.take_pair(bytes.unsigned_abs())?.map(|peer| self.shelf_of(peer));
         let spot = self.spot_by(copies, |standby, [against, partner]| {
             let shelf = &self.shelves[standby];
-            // One that shares the host would be lost in the same accident, and one that is no partner would make a new pair.
-            let (shares_host, is_stranger) =
-                (self.share_a_host(standby, against), !self.are_partners([standby, partner]));
+            // Its copy would join the partner's, and it should outlive the accident in which the other is lost.
+            let (joins_rack, shares_rack) =
+                (self.share_a_rack([standby, partner]), self.share_a_rack([standby, against]));
+            let exposure = (joins_rack, shares_rack, self.share_a_host(standby, against));
+            // One that is no partner would make a new pair.
+            let is_stranger = !self.are_partners([standby, partner]);
             let added_bytes = shelf.added_slack_bytes(against, bytes);
-            (!shelf.can_promise(against, bytes), shares_host, added_bytes, is_stranger, Reverse(shelf.room_bytes()))
+            (!shelf.can_promise(against, bytes), exposure, added_bytes, is_stranger, Reverse(shelf.room_bytes()))
         });
         let spot = spot.filter(|&spot| self.fits(spot, bytes))?;
         self.add(spot, bytes);
@@ -176,7 +179,8 @@ impl Layout {
         let second = others.min_by_key(|&lender| {
             let (slot, pair) = (slots[lender], [first, lender]);
             let shared_bytes = signed(placement.shared_bytes(pair.map(|it| self.shelves[it].peer)));
-            let is_unfit = (!slot.is_held, !self.are_partners(pair), slot.standing == Standing::Full);
+            let is_unfit =
+                (self.share_a_rack(pair), !slot.is_held, !self.are_partners(pair), slot.standing == Standing::Full);
             (
                 is_unfit,
                 shared_bytes / PAIR_BYTES,

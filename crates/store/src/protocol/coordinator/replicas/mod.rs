@@ -21,6 +21,7 @@
 mod change;
 mod search;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -87,7 +88,8 @@ pub(super) struct Replicas {
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
-    /// Lenders so hot or slow that it should move off them, if there is room to spare; or the one that a rearrangement moves it off.
+    /// Lenders that it should move off if there is room to spare, as they are hot, slow or in the other copy's rack; or the one that a
+    /// rearrangement moves it off.
     pub leaving: Copies,
     is_rearranging: bool,
     /// Writes are waiting for it.
@@ -194,7 +196,7 @@ impl Replicas {
 
     /// Whether it has as many copies as it should, on lenders that stay.
     pub fn has_its_copies(&self, peers: &Peers) -> bool {
-        self.is_at_rest() && self.copies.len() == self.wanted && self.staying(peers) == self.copies
+        self.is_at_rest() && self.copies.len() == self.wanted && self.staying(peers).len() == self.wanted
     }
 
     /// Whether there is nothing to do for it before the next review.
@@ -300,7 +302,7 @@ impl Replicas {
     ///
     /// A mere drain remembers while it waits for its turn, or for the room that is being made. Otherwise a large one would ask in
     /// vain without a pause, and no room is made for slabs that are busy.
-    pub fn review(&mut self, is_room_being_made: bool, peers: &Peers) -> bool {
+    pub fn review(&mut self, is_room_being_made: bool, roomy_racks: &BTreeSet<&str>, peers: &Peers) -> bool {
         let is_pressing = self.lacks_a_copy(peers) || self.copies.iter().any(|&peer| peers[peer].is_abandoned());
         if is_pressing || !(self.is_queued || is_room_being_made) {
             self.refusals.clear();
@@ -308,6 +310,14 @@ impl Replicas {
         let is_plain = !self.is_rearranging && self.wanted == 2;
         if is_plain {
             self.leaving = self.copies.iter().copied().filter(|&peer| peers[peer].is_slow).collect();
+            if let [one, other] = self.copies[..]
+                && self.leaving.is_empty()
+                && !self.lacks_a_copy(peers)
+                && peers.share_a_rack(one, other)
+                && roomy_racks.iter().any(|&rack| rack != peers.rack(one))
+            {
+                self.leaving.push(other);
+            }
         }
         !self.standbys.are_lasting(peers) || (is_plain && !self.leaving.is_empty())
     }
@@ -421,9 +431,13 @@ impl Replicas {
         peers[peer].is_up() && !peers[peer].member.draining && !self.leaving.contains(&peer)
     }
 
-    /// The copies that are to stay, each on a host of its own.
+    /// The copies that are to stay, each on a host of its own. The first two are in different racks, if any two are.
     fn staying(&self, peers: &Peers) -> Copies {
-        peers.one_per_host(self.copies.iter().copied().filter(|&peer| self.stays(peer, peers)))
+        let mut staying = peers.one_per_host(self.copies.iter().copied().filter(|&peer| self.stays(peer, peers)));
+        if let Some(place) = staying.iter().position(|&peer| !peers.share_a_rack(staying[0], peer)) {
+            staying.swap(1, place);
+        }
+        staying
     }
 
     fn hosts_in_reach(&self, peers: &Peers) -> usize {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use farside_wire::are_two_hosts;
 use farside_wire::control::Claim;
 
 use super::{Purpose, Replicas, Search};
@@ -76,18 +77,23 @@ impl Replicas {
             return Search::Busy;
         }
         let others = if purpose == Purpose::Repair { kept } else { staying };
+        let leaves_one_rack = |peer: Peer| !others.is_empty() && others.iter().all(|&it| peers.share_a_rack(it, peer));
+        // A move that is not needed never leaves the slab less safe than it could be.
+        let needs_two_racks = purpose == Purpose::Speed && are_two_hosts(peers.racks(Lender::takes_copies));
         let candidates = peers.iter().filter(|&(peer, _)| {
             !self.copies.contains(&peer)
                 && kept.len() < MAX_COPIES
                 && !others.iter().any(|&it| peers.share_a_host(it, peer))
         });
+        let candidates = candidates.filter(|&(peer, _)| !(needs_two_racks && leaves_one_rack(peer)));
         let candidates =
             candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
         let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
-        let target = candidates.min_by_key(|&(_, lender, memory)| {
+        let target = candidates.min_by_key(|&(peer, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
-            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining, lender.is_slow);
+            let is_last_resort =
+                (memory == Memory::PromisedToOthers, lender.member.draining, leaves_one_rack(peer), lender.is_slow);
             let is_no_partner = (purpose != Purpose::Speed || self.wanted == 2)
                 && !others.iter().any(|it| lender.partners.contains(it));
             (is_shunned(lender), is_last_resort, is_no_partner, lender.pulls_in, Reverse(emptiness), rng.u32(..))
