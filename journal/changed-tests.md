@@ -700,3 +700,10 @@ By reading all changes to tests since 902e5cdf, against the first forms in the h
 | Three lower bounds in `repair.rs` and `suspension.rs` | They could pass on a sum that is unknown, and now cannot. No second reader |
 | Both forms of the checker's `job-given-up` | They also hold the jobs' traffic to the lenders, as a late `SIGSTOP` probably failed one run. No second reader for that |
 | The outside scenario `jobs-given-up` | It deadlocks, as `--replaces` now waits for a suspended job. It has no replacement yet |
+
+## Hosts and racks
+
+| Test | Change |
+|---|---|
+| `a_lender_without_a_host_does_not_join_beside_one_whose_host_names_its_machine` | The refusal that it demanded is deleted. In both orders of their starts, the two must now count as one host, for `status` and for a job. The reproducer with an emptied etcd demands the same. No second reader |
+| `doctor`'s `only_lenders_that_keep_two_hosts_after_any_loss_are_good`, and `the_largest_rack_decides_what_could_be_repaired` | Their cases moved with the code, to `cluster`'s `placement.rs`. Two hosts of two lenders were good, and now draw a warning. No second reader |
