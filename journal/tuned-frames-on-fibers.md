@@ -55,12 +55,25 @@ Tuning costs more, as more is compiled twice: `join` took 90 user seconds for 71
   Ignoring the copy would have been wrong: a team's first thread may be on a fiber, and all must agree on the length. Both now get it. The table above was measured before that.
 - At `-O0` one tuned case took 1,696 bytes for 160. The frames were right: tuning had removed an earlier call of `memset`, so the loader bound it on the fiber.
 
+## Functions that cannot be copied, and lazy binding
+
+Three cases were left at first. Bytes of a fiber's stack, at `-O2` unless stated (`same/uncopied.cpp`, `same/provided_stacks.c`):
+
+| Case | Stock | Tuned, before | After | Cure |
+|---|---|---|---|---|
+| Computed `goto`, with a call | 40 | 176 | 40 | If it may run on any stack, it is its own plain copy. Its callees become entries, so they stay tuned on ordinary stacks |
+| A label in assembly | 0 | 128 | 0 | The same |
+| A coroutine's loop; its call | 8; 40 | 192; 336 | 8; 40 | Its parts are copied once LLVM has split it. Every coroutine counts as running on any stack, as whoever has the handle may resume it |
+| The first call of `memset` is removed, at `-O0` | 160 | 1,696 | 128 | A tuned executable is linked with `-z now` if all that it calls is defined by then. Libraries that are loaded later never win over those, so each call reaches the same function |
+
+The price: an interpreter's own loop is no longer tuned if a thread or a callback can reach it.
+Leaving coroutines untuned too would have been simpler, but their loops are ordinary ones. Marking only the C library's calls `nonlazybind` would have left the calls of prebuilt objects lazy, with nobody to bind them earlier.
+
 ## What is left
 
-- That lazy binding. Linking with `-z now` would cure it, but would stop a program that has a function which nobody defines or calls.
-- A function that cannot be copied stays tuned: one with a computed `goto` or a label in its assembly, or a C++ coroutine. If it may recurse, it is not tuned anyway.
+- Lazy binding in a tuned library, and in an executable that calls a function which nobody defines at its start. Binding those early could change which definition wins, or stop the program.
 - In Rust and under `-flto`, a copy is inlined like the stock build's function, and not the same.
-- A fiber that is switched by hand, and whose stack is a local variable, passes for the thread's own stack.
+- A fiber that is switched by hand, and whose stack is a local variable, passes for the thread's own stack. Nothing tells such a switch from a deep call, so this has no cure.
 - A guard on the depth that tuning cannot see still trips earlier on the thread's own stack.
 
 ## Attempts to break it

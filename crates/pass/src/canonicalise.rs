@@ -69,6 +69,7 @@ pub fn canonicalise(
     // Its header does not say so, and a runahead slice can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
     module.run_passes(LOWER_COROUTINES)?;
+    plain::copy_coroutines(module.unit());
     module.run_passes(SIMPLIFY)?;
     plain::freeze_copies(module.unit());
     let mut rounds = 0;

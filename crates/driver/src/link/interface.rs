@@ -51,6 +51,8 @@ pub struct Interface {
     pub(super) superseded: HashSet<String>,
     /// What it takes from other files, each with its versions.
     imports: BTreeMap<String, BTreeSet<String>>,
+    /// The functions of other files that the loader may look up as late as their first call.
+    lazy_imports: BTreeSet<String>,
     /// The sections that are not loaded, and that no tool has made. The program may read them from its file.
     pub(super) own_sections: BTreeSet<String>,
 }
@@ -99,6 +101,11 @@ impl Interface {
                 if !symbol.is_undefined() && !symbol.is_weak() {
                     self.replaceable.insert(text(symbol.name_bytes()?));
                 }
+                if symbol.is_undefined()
+                    && relocation.flags() == (RelocationFlags::Elf { r_type: elf::R_X86_64_JUMP_SLOT })
+                {
+                    self.lazy_imports.insert(text(symbol.name_bytes()?));
+                }
             }
             pointers.insert(place, target);
         }
@@ -124,6 +131,14 @@ impl Interface {
 
         self.structors = Structors::of(file, &pointers);
         Ok(())
+    }
+
+    /// Whether each function that it calls is defined when it starts, given the `libraries` that it loads.
+    pub(super) fn can_bind_at_start(&self, libraries: &[Self]) -> bool {
+        self.lazy_imports.iter().all(|name| {
+            self.imports.get(name).is_some_and(|versions| !versions.is_empty())
+                || libraries.iter().any(|library| library.symbols.contains(name))
+        })
     }
 
     /// The names that it exports, and `other` does not.

@@ -21,6 +21,8 @@ pub struct Calls {
     defined: HashSet<String>,
     /// The callees that lead outside, unless another module defines them.
     unseen: HashSet<String>,
+    /// Whoever holds a handle may resume these.
+    coroutines: HashSet<String>,
 }
 
 impl Calls {
@@ -35,6 +37,7 @@ impl Calls {
             if !function.is_defined() || function.is_imported() {
                 continue;
             }
+            calls.coroutines.extend(function.is_coroutine().then(|| function.name()));
             calls.defined.extend((!function.is_interposable()).then(|| function.name()));
             for call in function.instructions().into_iter().filter(|one| one.is_call()) {
                 let callee = call.callee().map(|callee| callee.name());
@@ -67,9 +70,10 @@ impl Cycles {
         let guarded = Dfs::new(Reversed(&graph), guard).iter(Reversed(&graph)).map(str::to_owned);
         let guarded = guarded.filter(|name| name != GUARD && name != OUTSIDE).collect();
         graph.extend(unseen.map(|name| (&**name, OUTSIDE)).chain(exposed.iter().map(|name| (OUTSIDE, &**name))));
+        let groups = kosaraju_scc(&graph).into_iter().filter(|group| group.len() > 1);
+        graph.extend(modules.iter().flat_map(|calls| &calls.coroutines).map(|name| (OUTSIDE, &**name)));
         let outside = graph.add_node(OUTSIDE);
         let on_any_stack = Dfs::new(&graph, outside).iter(&graph).map(str::to_owned).collect();
-        let groups = kosaraju_scc(&graph).into_iter().filter(|group| group.len() > 1);
         Self { members: groups.flatten().map(str::to_owned).collect(), guarded, on_any_stack }
     }
 

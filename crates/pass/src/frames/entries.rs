@@ -1,7 +1,7 @@
 //! Keeps tuned frames off the stacks that a program provides itself, such as those of fibers. They cannot grow, and may have no guard.
 //!
 //! Such a stack starts with a function whose address was taken or exported, and can hold only what that may call. An *entry* is one of
-//! those functions that is reached other than by a direct call in its module. It has an [early plain copy](super::plain::copy_early),
+//! those functions that is reached other than by a direct call from tuned code in its module. It has an [early plain copy](super::plain::copy_early),
 //! and its symbol only compares the stack pointer with the bounds of the thread's own stack, and jumps:
 //!
 //! ```text
@@ -42,10 +42,9 @@ pub(super) fn may_run_on_any_stack(function: Function) -> bool {
     !function.string_attribute(ON_ANY_STACK).is_empty()
 }
 
-/// Whether a definition is an entry.
-pub(super) fn is_entry(function: Function) -> bool {
+/// Whether a definition is an entry if code that has passed no choice can call it.
+pub(super) fn can_be_entry(function: Function) -> bool {
     may_run_on_any_stack(function)
-        && function.may_escape()
         && !function.is_imported()
         && !function.has_string_attribute("no_caller_saved_registers")
 }
@@ -66,8 +65,8 @@ pub(super) fn add_choices(
     copies: &HashMap<String, Function>,
     is_tuned: impl Fn(Function) -> bool,
 ) {
-    // One that no longer escapes is called only by tuned code, and may have another signature by now.
-    for &entry in functions.iter().filter(|function| function.may_escape()) {
+    // One that only tuned code calls by now may have another signature.
+    for &entry in functions.iter().filter(|function| function.may_escape() || !function.callers().all(&is_tuned)) {
         let copy = name_of_copy(entry);
         let Some(&plain) = copy.and_then(|name| copies.get(&name)).filter(|plain| plain.ty() == entry.ty()) else {
             continue;

@@ -24,8 +24,10 @@ use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
 /// A function and its copy have the same value for these attributes, whatever they are renamed to.
 const HAS_COPY: &str = "farside-has-copy";
 const IS_COPY: &str = "farside-is-copy";
-/// A variable that has the addresses of the early copies and their functions, so that LLVM neither drops them nor changes
-/// their signatures.
+/// Marks a coroutine, and so all functions that LLVM makes of it.
+const IS_COROUTINE: &str = "farside-is-coroutine";
+/// How the names begin of the variables that have the addresses of the early copies and their functions, so that LLVM neither drops
+/// them nor changes their signatures.
 const PINS: &str = "farside.pins";
 /// Without LTO rustc imports no larger function, and nor does ThinLTO.
 const STOCK_IMPORT_INSTRUCTIONS: usize = 100;
@@ -57,7 +59,8 @@ fn can_be_duplicated(function: Function) -> bool {
         _ => !one.is_call() || one.call_attribute("noduplicate").is_none(),
     };
     !KNOWN_BY_NAME.contains(&&*function.name())
-        && ["naked", "presplitcoroutine"].iter().all(|name| function.attribute(name).is_none())
+        && function.attribute("naked").is_none()
+        && !function.is_coroutine()
         && function.blocks().into_iter().all(|block| block.address().is_none())
         && function.instructions().into_iter().all(is_fit)
 }
@@ -92,14 +95,51 @@ pub fn pair(function: Function, copy: Function) {
 
 /// Copies the [gates] of all cycles and all [entries] as the stock compiler left them, and the local functions that those call.
 /// Copies call copies, so the others are inlined as if there were none. Nothing is inlined into a function of a cycle that cannot be copied.
+///
+/// A function that may run on any stack and cannot be copied is never tuned. A coroutine is [copied later](copy_coroutines).
 pub fn copy_early(unit: Unit) {
-    let gates = gates(unit);
+    for function in unit.definitions() {
+        if !entries::may_run_on_any_stack(function) || can_be_duplicated(function) {
+            continue;
+        }
+        if function.is_coroutine() {
+            function.set_string_attribute(IS_COROUTINE, "true");
+        } else if function.attribute("naked").is_none() {
+            keep_plain(function);
+        }
+    }
     let mut entries = unit.definitions();
-    entries.retain(|&function| entries::is_entry(function) && can_be_duplicated(function));
+    entries.retain(|&function| is_entry(function) && can_be_duplicated(function));
+    copy(unit, entries, gates(unit));
+    unit.definitions().into_iter().filter(|&one| stays_alone(one) && is_stock_inlined(one)).for_each(stop_inlining);
+}
+
+/// Copies the functions into which LLVM has just split the coroutines. Whoever holds a handle may resume one on any stack.
+pub fn copy_coroutines(unit: Unit) {
+    let mut parts = unit.definitions();
+    parts.retain(|&function| is_part_of_coroutine(function) && is_entry(function));
+    let (entries, others): (Vec<_>, Vec<_>) = parts.into_iter().partition(|&part| can_be_duplicated(part));
+    others.into_iter().for_each(keep_plain);
+    copy(unit, entries, Vec::new());
+}
+
+fn is_part_of_coroutine(function: Function) -> bool {
+    !function.string_attribute(IS_COROUTINE).is_empty()
+}
+
+/// Whether a definition has to choose between its tuned body and its copy.
+fn is_entry(function: Function) -> bool {
+    let has_no_copy_yet = |caller: Function| is_copy(caller) || is_part_of_coroutine(caller);
+    entries::can_be_entry(function) && (function.may_escape() || function.callers().any(has_no_copy_yet))
+}
+
+fn copy(unit: Unit, entries: Vec<Function>, gates: Vec<Function>) {
     let (mut copies, mut pending) = (HashMap::new(), [&entries[..], &gates].concat());
+    let needs_copy =
+        |&callee: &Function| callee.is_local() && can_be_duplicated(callee) && entries::name_of_copy(callee).is_none();
     while let Some(function) = pending.pop() {
         copies.entry(function).or_insert_with(|| {
-            pending.extend(callees(function).filter(|&callee| callee.is_local() && can_be_duplicated(callee)));
+            pending.extend(callees(function).filter(needs_copy));
             pending.extend(inlined_by_link(function));
             function.copy("plain")
         });
@@ -111,9 +151,10 @@ pub fn copy_early(unit: Unit) {
                 call.set_operand(call.operand_count() - 1, plain.as_value());
             }
         }
+        // It may be the copy of a function that has one already.
+        copy.remove_string_attribute(HAS_COPY);
         keep_plain(copy);
     }
-    unit.definitions().into_iter().filter(|&one| stays_alone(one) && is_stock_inlined(one)).for_each(stop_inlining);
     if copies.is_empty() {
         return;
     }
@@ -125,6 +166,8 @@ pub fn copy_early(unit: Unit) {
     }
     for (entry, copy) in entries.into_iter().map(|entry| (entry, copies[&entry])) {
         entries::pair(entry, copy);
+        // What only plain code can call on another stack must keep its copy's signature too.
+        pins.extend((!entry.may_escape()).then(|| entry.as_value()));
         pins.push(copy.as_value());
     }
     // LLVM inlines a local function of any size at its only call.
@@ -220,7 +263,7 @@ fn pretend_to_call(function: Function, copy: Function, unknown: Value) {
 
 /// Lets go of the early copies and their functions. No pass may run before [`add_choices`], unless the copies are not wanted.
 pub fn unpin(unit: Unit) {
-    unit.symbols().into_iter().filter(|one| one.name() == PINS).for_each(|pins| pins.erase_variable());
+    unit.symbols().into_iter().filter(|one| one.name().starts_with(PINS)).for_each(|pins| pins.erase_variable());
 }
 
 /// Makes each function that has a plain copy choose between that and its own body. Call it after every other change to them.
@@ -230,11 +273,7 @@ pub fn add_choices(module: &Module) {
     for &function in functions.iter().filter(|&&function| has_copy(function)) {
         add_choice(function, copies[&function.string_attribute(HAS_COPY)]);
     }
-    // A function that has no copy runs on any stack as it is.
-    let mut on_any_stack = module.unit().definitions();
-    on_any_stack.retain(|&one| is_copy(one) || entries::may_run_on_any_stack(one) && !can_be_duplicated(one));
-    let on_any_stack = HashSet::<_>::from_iter(on_any_stack);
-    entries::add_choices(&functions, &copies, |caller| !on_any_stack.contains(&caller));
+    entries::add_choices(&functions, &copies, |caller| !is_copy(caller));
 }
 
 fn add_choice(function: Function, plain: Function) {

@@ -31,6 +31,17 @@ impl Function {
         !self.as_value().users().iter().all(only_calls)
     }
 
+    /// The function around each direct call of this one.
+    pub fn callers(self) -> impl Iterator<Item = Function> {
+        let calls = self.as_value().users().into_iter().filter(move |user| user.callee() == Some(self));
+        calls.filter_map(|call| Some(call.block()?.function()))
+    }
+
+    /// Whether it is a C++ coroutine that LLVM has yet to split.
+    pub fn is_coroutine(self) -> bool {
+        self.attribute("presplitcoroutine").is_some()
+    }
+
     /// Whether a definition is well formed.
     pub fn is_valid(self) -> bool {
         use llvm_sys::analysis::{LLVMVerifierFailureAction::LLVMReturnStatusAction, LLVMVerifyFunction};

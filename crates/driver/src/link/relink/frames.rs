@@ -2,12 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
 use super::{MERGED, Relink};
-use crate::link::member;
 use crate::link::passes::{Passes, lto_level, optimises};
+use crate::link::{Interface, member};
 
 impl Relink {
     /// The symbols that code without bitcode can name: other files, and the objects that keep their machine code.
@@ -19,6 +20,14 @@ impl Relink {
         // Only the start of the program calls it.
         names.remove("main");
         Ok(names)
+    }
+
+    /// Whether a tuned executable can have all its functions bound as it starts. The loader takes kilobytes of stack to bind one at its
+    /// first call, and tuning may remove a call, so that the first is on a fiber. The outcome is the same if all are defined by then.
+    pub(super) fn binds_at_start(&self, runtime: &Path) -> bool {
+        let paths = self.libraries.iter().map(PathBuf::as_path).chain([runtime]);
+        let libraries: Vec<_> = paths.filter_map(|path| Interface::of(&fs::read(path).ok()?).ok()).collect();
+        self.first.can_bind_at_start(&libraries)
     }
 
     /// Whether the first link compiled the module of this name.

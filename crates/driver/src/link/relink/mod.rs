@@ -111,6 +111,8 @@ impl Relink {
             // What the first link never reached through the loader, no call does now. The user's own choice comes later, and wins.
             rest.push("-Bsymbolic-non-weak".into());
             rest.extend(relink.first.replaceable.iter().map(|name| format!("--export-dynamic-symbol={name}").into()));
+        } else if relink.binds_at_start(&runtime()?) {
+            rest.extend(["-z".into(), "now".into()]);
         }
         for name in &relink.first.needed {
             let path = if name == RUNTIME_LIBRARY { Some(runtime()?) } else { libraries.get(name).cloned() };
