@@ -1,6 +1,6 @@
 # A background step outlived its job
 
-**Status:** mended in part: see the attempts below.
+**Status:** mended, but for the processes under "What is left".
 
 - **Found by:** two tests from outside.
 - **How it showed:** a launcher ran `( step; step ) &` and exited. The second step was local and unlisted, and ran on beside the rerun. Under a hard `ulimit -x`, a rerun missed even an orphan of a job that still ran.
@@ -29,14 +29,28 @@ lenders now [announce an exit](../../crates/cli/src/commands/lend/goodbyes.rs) o
 ## What is left
 
 An orphan is missed if it has lost both marks and then starts no dynamically linked program, or if it is another user's and the job is not root's, as after `sudo`. So is any under another namespace's `/proc`.
+A statically linked program that is all that is left of a job whose agent and gatekeeper have both been killed shows no life. A rerun on its machine kills it; one elsewhere says that it presumes the job dead.
 
 ## Attempts to break it
 
 - **A script that submitted its own rerun lost it without a word. Mended.** `( sleep 3; farside run --replaces OWN-NAME ... ) &` ran at 902e5cdf. Now the old job still lived, and its agent killed the rerun as one of its steps.
   So the agent first reads the notes of its reruns, and spares whoever wears such a job's mark. The first version hung, as the rerun could be the very process that held the old job open.
   If etcd takes over 2 s just then, or the agent dies, the rerun is still killed. The test is `a_rerun_that_a_job_has_submitted_itself…`.
-- **A job that a script submits waits for ever for that script's reservation. Open.** Both forms that we tried ran at 902e5cdf. It says that it waits, and `--replaces` is a way out.
-  A waiting `farside run` could be left out of the job, but a rerun would then miss it, and a subshell around it would still hold the job. Giving the reservation back while only inner jobs are left is untried.
-- **A subshell outlives its agent and gatekeeper. Open.** With both killed, it has no thread of ours to end it and no connection to show life, so its rerun starts after 17 s beside it.
+- **A job that a script submits waits for ever for that script's reservation. Mended.** Both forms that we tried ran at 902e5cdf. It says that it waits, and `--replaces` is a way out.
+  A waiting `farside run` could be left out of the job, but a rerun would then miss it, and a subshell around it would still hold the job. So the outer job gives its reservation back, once its first process has ended, no step of it uses far memory, and a job that it has submitted has been waiting for a second.
+  Later steps of it take memory as they go; under a quota they get none. Doing so at the first process's end would have taken the reservation from every launcher's steps.
+  The empty holds are sent again each second while the other waits, as that one restores the holds of any entry that it has read. The test is `a_submitted_job_gets_the_reservation…`.
+- **A subshell outlives its agent and gatekeeper. Mended.** With both killed, it has no thread of ours to end it and no connection to show life, so its rerun starts after 17 s beside it.
   A first process or a step that had been started by `exec` ended in the same case. So did all four forms when only the gatekeeper was killed.
+  Now each program maps a page of the agent's listening socket, which forks inherit. So the port stays open for as long as any of them lives, and a rerun waits as for a suspended job.
+  A rerun on the same machine finds that the gatekeeper's [named socket](../../crates/supervisor/src/os/beacon.rs) has gone, and kills all that wears the mark. The test is `a_subshell_whose_helpers_are_all_killed…`.
+
+  | Option, by reasoning | Why not |
+  |---|---|
+  | A third helper | `killall farside` takes that too |
+  | A pipe whose closing has the kernel kill each leftover, armed by the agent | It misses whatever was forked since the agent's last look, and a pipeline's reader could see its feed end first |
+  | The same, armed by each forked child | A descriptor and six system calls for every fork, and the same pipeline |
+  | An inherited descriptor of the port | Daemons close those, and any process could accept the agent's calls with it |
+
+  A step holds the socket for a moment as it starts, and could keep it. It could already end the job through the shared state.
 - **What held:** `farside cancel` ended six kinds of orphan within 4 s: after `setsid`, `su` and `env -i`, with `SIGTERM` ignored or trapped, and a chain of forks. 32 statuses of 32 were right. A daemon held neither the caller's pipe nor its `flock`.

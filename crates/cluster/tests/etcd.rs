@@ -34,6 +34,7 @@ fn job(id: u64) -> JobRecord {
         far_bytes: None,
         activity: None,
         agent_address: None,
+        witnesses: Vec::new(),
         replaces: None,
         account: None,
     }

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_shelter::passing;
 use rustix::io::FdFlags;
+use rustix::mm::{MapFlags, ProtFlags};
 
 use crate::{Feed, Link, Runtime, Settings, SharedJobState, layout};
 
@@ -28,7 +29,7 @@ pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 9;
+const HANDOVER_VERSION: u32 = 10;
 
 const MAX_CALLS: usize = 16;
 
@@ -51,6 +52,9 @@ impl Admission {
             return Err(io::Error::other(why));
         }
         let settings = link.receive().map_err(silence)?;
+        if link.receive().map_err(silence)? {
+            hold_open(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?);
+        }
         let job_state = SharedJobState::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
         let guardian = passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?;
         Ok(Self { settings, job_state, link, guardian })
@@ -60,6 +64,13 @@ impl Admission {
     pub fn into_feed(self) -> io::Result<(Settings, Feed, OwnedFd)> {
         Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?, farside_shelter::shelter(self.guardian)))
     }
+}
+
+/// Keeps the agent's `port` open for as long as this program or any fork of it lives. So the job shows life to its rerun even if all
+/// of its helpers are killed. Unlike a descriptor, a mapping cannot be closed by mistake, nor used to accept a call.
+fn hold_open(port: OwnedFd) {
+    // SAFETY: the mapping replaces nothing, and is never used.
+    let _ = unsafe { rustix::mm::mmap(std::ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::SHARED, port, 0) };
 }
 
 /// What a job keeps for as long as its process lives.
@@ -191,10 +202,20 @@ fn greeting() -> (String, u16, u32) {
     (env!("CARGO_PKG_VERSION").into(), farside_wire::handshake::VERSION, HANDOVER_VERSION)
 }
 
-/// Answers a program that has called. `job_state` is the file of the job's [`SharedJobState`].
-pub fn send_admission(link: &Link, settings: &Settings, job_state: impl AsFd, guardian: OwnedFd) -> io::Result<()> {
+/// Answers a program that has called. `job_state` is the file of the job's [`SharedJobState`], and `port` is where the job shows life.
+pub fn send_admission(
+    link: &Link,
+    settings: &Settings,
+    port: Option<impl AsFd>,
+    job_state: impl AsFd,
+    guardian: OwnedFd,
+) -> io::Result<()> {
     link.send(&greeting())?;
     link.send(settings)?;
+    link.send(&port.is_some())?;
+    if let Some(port) = port {
+        passing::send(link, port)?;
+    }
     passing::send(link, job_state)?;
     passing::send(link, guardian)
 }

@@ -37,6 +37,8 @@ pub struct SharedJobState {
     door: AtomicU32,
     /// When a process last forked or started a program, by the monotonic clock. 0 if none has.
     spawned_at_ms: AtomicU64,
+    /// When the job's permit to run ends, by the monotonic clock. 0 until the agent has said.
+    permitted_until_ms: AtomicU64,
     /// How many seccomp filters the first process has started under. A child with more is in a sandbox, and stays local.
     pub filters: AtomicU32,
     /// Some forked child has come to have a heap of its own.
@@ -136,6 +138,16 @@ impl SharedJobState {
     /// `None` unless the first process has ended by an exit.
     pub fn exit_status(&self) -> Option<u8> {
         self.exit_status.load(SeqCst).checked_sub(1)?.try_into().ok()
+    }
+
+    /// For the agent: says how much longer no rerun can start beside the job.
+    pub fn set_permit(&self, rest: Duration) {
+        self.permitted_until_ms.store(now_ms() + rest.as_secs() * 1000, SeqCst);
+    }
+
+    /// Whether a rerun may have replaced the job since its agent's last word, as after a suspension.
+    pub fn has_permit_lapsed(&self) -> bool {
+        (1..=now_ms()).contains(&self.permitted_until_ms.load(SeqCst))
     }
 
     /// Lets a process use the lenders. False if the job has ended, so that they would take its memory away.

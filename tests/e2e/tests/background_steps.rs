@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Run, Running, command, scratch, skip, wait_until};
+use farside_e2e::{Cluster, Run, Running, Signal, command, scratch, signal, skip, wait_until};
 
+const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
 const NIGHTLY: &str = "farside run --local-memory=96MiB --name=nightly --";
 
 /// Starts `farside run ... bash -c SCRIPT` from a shell that runs `prelude` first.
@@ -91,7 +92,6 @@ fn a_rerun_that_a_job_has_submitted_itself_outlives_that_job() {
 /// The script says goodbye to the lenders, as it expects the container to end with it.
 #[test]
 fn a_background_step_keeps_its_job_in_a_container_that_outlives_the_script() {
-    const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
     if command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
         return skip("this machine forbids `unshare --pid`");
     }
@@ -110,4 +110,60 @@ fn a_job_whose_processes_cannot_be_marked_is_refused() {
     let mut job = cluster.command("prlimit");
     job.args(["--locks=1000", "--rttime=1000000", "farside", "run", "--local-memory=48MiB", "true"]);
     job.finish().failure(78, &["ulimit -Hx"]);
+}
+
+/// A rerun in another container stands for one on another machine.
+#[test]
+fn a_subshell_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_killed_by_a_local_one() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = launch(&cluster, "", "exec 3<&0; ( read _ <&3; echo published ) &");
+    wait_until("the script's end", || !job.is_running());
+    let agent = cluster.agents()[0];
+    let status = std::fs::read_to_string(format!("/proc/{agent}/status")).unwrap();
+    let gatekeeper = status.lines().find_map(|it| it.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
+    signal(gatekeeper, Signal::STOP);
+    signal(agent, Signal::KILL);
+    signal(gatekeeper, Signal::KILL);
+
+    if command("unshare").args(CONTAINER).arg("true").finish().status == 0 {
+        let mut distant = cluster.command("unshare");
+        distant.args(CONTAINER).args(["farside", "run", "--local-memory=48MiB", "--replaces=nightly", "echo", "begun"]);
+        let distant = distant.start();
+        wait_until("its verdict", || distant.stderr().contains("suspended") || !distant.stdout().is_empty());
+        assert_eq!(distant.stdout(), "", "it has started beside the subshell");
+    }
+    cluster.run(&["--local-memory=48MiB", "--replaces=nightly"], "true").success();
+    job.close_input();
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(!job.stdout().contains("published"));
+}
+
+/// The cluster has room for only one of the two reservations.
+#[test]
+fn a_submitted_job_gets_the_reservation_of_the_job_that_only_it_keeps_alive() {
+    const RUN: &str = "farside run --local-memory=96MiB --reserve=150MiB";
+    for form in ["SECOND &", "( sleep 2; SECOND; true ) &", "bash -c 'SECOND; true' &"] {
+        let script = form.replace("SECOND", &format!("{RUN} --reserve-timeout=60s echo second"));
+        let cluster = Cluster::start(2, "256MiB");
+        let job = cluster.command("bash").args(["-c", &format!(r#"exec {RUN} bash -c "$0""#), &script]).start();
+        wait_until("the script's end", || !job.is_running());
+        wait_until("both jobs' ends", || cluster.agents().is_empty());
+        assert_eq!(job.stdout(), "second\n", "{}", job.stderr());
+    }
+}
+
+#[test]
+fn a_job_of_only_small_background_steps_runs_on_when_it_wakes_without_etcd() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let mut job = launch(&cluster, "", "exec 3<&0; ( read _ <&3; echo published ) &");
+    wait_until("the script's end", || !job.is_running());
+    std::thread::sleep(Duration::from_secs(3));
+    let agent = cluster.agents()[0];
+    signal(agent, Signal::STOP);
+    cluster.etcd.kill();
+    std::thread::sleep(Duration::from_secs(12));
+    signal(agent, Signal::CONT);
+    std::thread::sleep(Duration::from_secs(5));
+    job.close_input();
+    wait_until("its result", || job.stdout().contains("published"));
 }

@@ -140,6 +140,38 @@ fn the_rerun_of_a_dead_job_starts_and_says_that_it_presumes_that() {
 }
 
 #[test]
+fn a_rerun_waits_while_the_old_job_could_be_running_beside_lenders_that_are_cut_off() {
+    let mut cluster = Cluster::proxied(3, "64MiB");
+    let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], ONLY_ONE_AGENT]);
+    signal(cluster.agents()[0], Signal::KILL);
+    drop(old);
+    cluster.add_lender();
+    (0..2).for_each(|lender| cluster.partition(lender));
+    let rerun = cluster.run(&NIGHTLY, "echo").arg("ready").start();
+    wait_until("its verdict", || rerun.stderr().contains("cut off together") || !rerun.stdout().is_empty());
+    std::thread::sleep(PRESUMING_TIME);
+    assert_eq!(rerun.stdout(), "", "{}", rerun.stderr());
+    cluster.heal(0);
+    rerun.finish().success();
+}
+
+/// The job wakes before its agent does, and has only to exit.
+#[test]
+fn a_job_that_was_replaced_while_it_was_frozen_and_out_of_reach_does_not_report_success() {
+    let cluster = Cluster::proxied(2, "64MiB");
+    let mut old = script(&cluster, &NIGHTLY);
+    let resume = suspend(&cluster, &old);
+    hide_port(&cluster);
+    turn_away(&cluster, &[]);
+    script(&cluster, &NIGHTLY).finish().success();
+    old.close_input();
+    old.signal(Signal::CONT);
+    old.wait_for_output("published");
+    resume();
+    assert_ne!(old.wait(), 0);
+}
+
+#[test]
 fn a_job_without_etcd_runs_on_until_the_lenders_tell_it_of_its_rerun() {
     let cluster = Cluster::start(2, "64MiB");
     let ((proxy, through_proxy), directory) = (cluster.etcd_proxy(), cluster.directory());

@@ -71,6 +71,21 @@ fn a_lender_on_the_jobs_own_machine_does_not_keep_it_running() {
     wait_until("the standstill", || is_stopped(job.pid()));
 }
 
+/// Its rerun could start beside the other two.
+#[test]
+fn a_job_that_is_cut_off_together_with_one_of_three_lenders_stands_still() {
+    let cluster = Cluster::proxied(3, "64MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job = cluster.run(&["--local-memory=48MiB", &through_proxy], "cat").start();
+    job.send_line("ready");
+    job.wait_for_output("ready");
+    set_cut(&cluster, &etcd, true);
+    wait_until("the standstill", || is_stopped(job.pid()));
+    assert_is_mute(&mut job);
+    cluster.heal(0);
+    job.wait_for_output("published");
+}
+
 #[test]
 fn a_job_that_stands_still_can_be_interrupted_or_killed() {
     let cluster = Cluster::proxied(2, "64MiB");

@@ -21,19 +21,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Between two tries for a reservation that stays short, unless the members change.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
-/// Starts the agent's thread. `members` gives the listed lenders, and `held` is what they are known to hold.
+/// Starts the agent's thread. `members` gives the listed lenders, or `None` once the reservation is given up.
+/// `held` is what they are known to hold.
 pub fn keep(
     job: JobRecord,
     mut held: BTreeMap<LenderId, u64>,
     directory: Arc<Directory>,
     secret: Secret,
-    members: impl Fn() -> Vec<Member> + Send + 'static,
+    members: impl Fn() -> Option<Vec<Member>> + Send + 'static,
 ) {
     let (mut before, mut pause, mut tried_at) = (Vec::new(), None::<Duration>, Instant::now());
     thread::spawn(move || {
         loop {
             thread::sleep(POLL_INTERVAL);
-            let listed = members();
+            let Some(listed) = members() else { return };
             if listed != before {
                 let holds = listed
                     .iter()

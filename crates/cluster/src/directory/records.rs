@@ -104,6 +104,9 @@ pub struct JobRecord {
     pub activity: Option<Activity>,
     /// Where lenders can find out whether it is suspended.
     pub agent_address: Option<SocketAddr>,
+    /// The lenders on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
+    #[serde(default)]
+    pub witnesses: Vec<SocketAddr>,
 }
 
 /// What a job has done between the last two looks at it.

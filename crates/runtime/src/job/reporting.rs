@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Hold, Report, Stats};
+use farside_launch::{EXIT_THRASHED, Event, Feed, Findings, Hold, Report, SharedJobState, Stats};
 use farside_store::Outlook;
 use rustix_futex_sync::{Condvar, Mutex};
 
@@ -21,6 +21,9 @@ const WRITE_PERIOD: Duration = Duration::from_secs(1);
 const FINDINGS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A longer wait is slow.
 const USUAL_FINDINGS_TIME: Duration = Duration::from_millis(50);
+/// An exit without a permit waits for 3 s at most, as the agent may be stopped. A running one acts within a second.
+const PERMIT_PAUSE: Duration = Duration::from_millis(20);
+const MAX_PERMIT_PAUSES: usize = 150;
 
 pub(super) struct Reporter {
     feed: Feed,
@@ -148,7 +151,23 @@ impl Job {
 
 /// Tells the agent the status, and writes the final statistics if they were asked for. Nothing is written back: the heap dies with the job.
 pub(crate) fn finish(status: i32, may_wait: fn() -> bool) {
+    if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.is_first()) {
+        await_permit(job.place.job_state, may_wait);
+    }
     write_last_stats(status, false, may_wait);
+}
+
+/// A job that has just woken may have been replaced, and must not report success then. Its agent soon renews the permit, stops
+/// the job or kills it. The pauses are counted, so that a stop uses up none of them.
+fn await_permit(job_state: &SharedJobState, may_wait: fn() -> bool) {
+    let is_in_doubt = || job_state.has_permit_lapsed() && !job_state.ending.has(farside_shelter::Step::AgentIsGone);
+    if !is_in_doubt() || !may_wait() {
+        return;
+    }
+    for _ in (0..MAX_PERMIT_PAUSES).take_while(|_| is_in_doubt()) {
+        farside_shelter::yield_to_ending();
+        std::thread::sleep(PERMIT_PAUSE);
+    }
 }
 
 /// Likewise for a job that the runtime has to end.

@@ -1,16 +1,22 @@
 //! A rerun starts only once the job that it replaces cannot run any more.
 //!
 //! Mostly that job's agent ends it at once, and says so. Otherwise the rerun waits for as long as the job shows any life. It also
-//! gives its order to etcd and to every lender, and outwaits the last [permit] that those can have given.
+//! gives its order to etcd and to every lender, and outwaits the last [permit] that those can have given. That needs
+//! enough of the job's [`witnesses`] to have the order.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord};
-use farside_wire::{LenderId, Secret};
+use farside_wire::{JobId, LenderId, Secret};
+use rustix::process::Signal;
 
-use super::{permit, standstill};
+use super::{permit, standstill, witnesses};
+use crate::os::mark::Mark;
+use crate::os::{beacon, family};
 use farside_cluster::liveness_probe::{Caller, Presence};
 use farside_cluster::{cluster, jobs};
 
@@ -24,6 +30,7 @@ const STOPPING_TIME: Duration = standstill::MAX_DELAY.saturating_mul(5);
 /// The end of one old job.
 pub struct Fence<'a> {
     job: &'a JobRecord,
+    rerun: JobId,
     order: &'a Cancellation,
     directory: &'a Directory,
     secret: &'a Secret,
@@ -31,8 +38,8 @@ pub struct Fence<'a> {
     ordered_at: Instant,
     /// The lenders that have the order.
     told: BTreeSet<LenderId>,
-    /// How many others there were at the last look.
-    untold: usize,
+    /// The job's witnesses that lack it.
+    untold_witnesses: Vec<SocketAddr>,
     /// If the job shows no life after this, it is dead, frozen, or standing still.
     safe_at: Instant,
     /// The last line for the user.
@@ -43,6 +50,7 @@ impl<'a> Fence<'a> {
     /// Posts the order.
     pub fn raise(
         job: &'a JobRecord,
+        rerun: JobId,
         order: &'a Cancellation,
         directory: &'a Directory,
         secret: &'a Secret,
@@ -52,13 +60,14 @@ impl<'a> Fence<'a> {
         let safe_at = ordered_at + permit::TERM + STOPPING_TIME;
         Ok(Self {
             job,
+            rerun,
             order,
             directory,
             secret,
             caller: Caller::default(),
             ordered_at,
             told: BTreeSet::new(),
-            untold: 0,
+            untold_witnesses: job.witnesses.clone(),
             safe_at,
             said: None,
         })
@@ -83,6 +92,8 @@ impl<'a> Fence<'a> {
     /// Looks for signs of life once. If there has been none for long enough, it has the lenders refuse the job.
     fn is_taken_for_dead(&mut self, say: impl Fn(String)) -> Result<bool, Error> {
         self.spread_order()?;
+        self.kill_leftovers();
+        let companions = self.possible_companions();
         let looked_at = Instant::now();
         let presence = match jobs::presence(self.job, &mut self.caller, self.directory, self.secret)? {
             Some(Presence::Unknown) if self.has_lease()? => None,
@@ -92,17 +103,17 @@ impl<'a> Fence<'a> {
             self.safe_at = self.safe_at.max(Instant::now() + STOPPING_TIME);
         }
 
+        if companions.is_some() {
+            self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
+        }
+
         let JobRecord { id, name, pid, host, .. } = self.job;
         let job = format!("the job {name} ({id}, process {pid} on {host})");
         if looked_at >= self.safe_at {
             self.directory.announce_exit(*id)?;
-            let company = match self.untold {
-                0 => String::new(),
-                count => format!(" It also runs on if it reaches only lenders that are silent here, as {count} are."),
-            };
             say(format!(
                 "{job} shows no life, and is presumed dead. If it is only frozen and out of reach, it runs for a moment \
-                 when it wakes.{company}"
+                 when it wakes"
             ));
             return Ok(true);
         }
@@ -112,12 +123,47 @@ impl<'a> Fence<'a> {
                 "waiting for {job} to end, as it seems to be suspended. Continue it or kill it. If it is dead, \
                  `farside cancel --forget {id}` ends this wait"
             ),
-            Some(Presence::Unknown) | None => format!("waiting for {job} to end, or to show no more life"),
+            Some(Presence::Unknown) | None => match companions {
+                Some(lenders) => format!(
+                    "waiting for {job}, which may be cut off together with the lenders at {lenders}, and run on. If it \
+                     is dead, `farside cancel --forget {id}` ends this wait"
+                ),
+                None => format!("waiting for {job} to end, or to show no more life"),
+            },
         };
         if self.said.as_ref() != Some(&line) {
             say(self.said.insert(line).clone());
         }
         Ok(false)
+    }
+
+    /// Names the witnesses that may be running without the order, if they are enough to renew the job's permit.
+    fn possible_companions(&self) -> Option<String> {
+        let may_be_running = |&address: &SocketAddr| {
+            let call = TcpStream::connect_timeout(&address, cluster::QUERY_TIMEOUT);
+            (!call.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)).then(|| address.to_string())
+        };
+        let companions =
+            Vec::from_iter(cluster::ask_all(self.untold_witnesses.iter(), may_be_running).into_iter().flatten());
+        (companions.len() >= witnesses::quorum(&self.job.witnesses)).then(|| companions.join(", "))
+    }
+
+    /// Kills the job's processes on this machine if its gatekeeper has died, as no helper of its own may be left to do that.
+    fn kill_leftovers(&self) {
+        if !beacon::is_out(self.job.id) {
+            return;
+        }
+        let (old, own) = (Mark::of(self.job.id), Mark::of(self.rerun));
+        let is_left = |&pid: &u32| Mark::all_on(pid).any(|mark| mark == old) && !own.is_on(pid);
+        // All are stopped first, so that none takes another's end for the end of its input.
+        let mut stopped = Vec::new();
+        while let running @ [_, ..] =
+            &Vec::from_iter(family::all().filter(|pid| !stopped.contains(pid)).filter(is_left))[..]
+        {
+            family::signal(running, Signal::STOP);
+            stopped.extend(running);
+        }
+        family::signal(&stopped, Signal::KILL);
     }
 
     fn has_lease(&self) -> Result<bool, Error> {
@@ -131,6 +177,7 @@ impl<'a> Fence<'a> {
         if is_lost {
             self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
             self.directory.cancel_job(self.job.id, self.order)?;
+            self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
         }
         let mut lenders = self.directory.roster()?;
         lenders.retain(|lender| !self.told.contains(&lender.member.id));
@@ -142,13 +189,13 @@ impl<'a> Fence<'a> {
                 Some(&self.order.by),
                 cluster::QUERY_TIMEOUT,
             )
-            .map(|_| lender.id)
+            .map(|_| (lender.id, lender.address))
         });
-        self.untold = answers.iter().filter(|answer| answer.is_err()).count();
-        if is_lost || self.untold < answers.len() {
+        for (lender, address) in answers.into_iter().flatten() {
             self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
+            self.told.insert(lender);
+            self.untold_witnesses.retain(|&witness| witness != address);
         }
-        self.told.extend(answers.into_iter().flatten());
         Ok(())
     }
 }

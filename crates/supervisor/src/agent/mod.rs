@@ -3,6 +3,7 @@
 //! It is the gatekeeper's child, in another session than the job's, and holds none of the job's descriptors but its standard error. So it renews the lease while
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](crate::gatekeeper::restart).
 
+pub(crate) mod accounts;
 pub mod budget;
 pub(crate) mod cancellation;
 pub(crate) mod cores;
@@ -16,6 +17,7 @@ pub(crate) mod replacing;
 pub(crate) mod standstill;
 pub(crate) mod tree;
 pub(crate) mod watch;
+pub(crate) mod witnesses;
 
 use std::collections::BTreeMap;
 use std::net::{Shutdown, SocketAddr, TcpListener};
@@ -34,6 +36,7 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use serde::{Deserialize, Serialize};
 
+use self::accounts::Accounts;
 use self::budget::Budget;
 use self::cores::Cores;
 use self::freeing::Freer;
@@ -176,7 +179,8 @@ struct Agent {
     watch: Watch,
     audience: Audience,
     freer: Freer,
-    permit: Arc<Permit>,
+    /// `None` until the job has been admitted.
+    permit: Option<Arc<Permit>>,
     has_begun: Arc<AtomicBool>,
     metrics: Option<Port>,
     /// Where the job shows that it lives.
@@ -208,7 +212,7 @@ impl Agent {
         Ok(Self {
             directory: Arc::new(Directory::new(request.cluster.clone(), secret.clone())?),
             freer: Freer::new(secret.clone(), checkpoint.clone()),
-            permit: Permit::new(request.record.id, secret.clone(), audience.clone()),
+            permit: None,
             has_begun: Arc::new(AtomicBool::new(pages.has(Key::Heaps))),
             metrics: None,
             port: None,
@@ -251,8 +255,9 @@ impl Agent {
             self.directory.set_deadline(self.deadline);
             self.admit(link, process).inspect_err(|_| self.withdraw())?
         };
-        let (Request { record, earlier_reruns, .. }, directory, permit) =
-            (&self.request, &self.directory, &self.permit);
+        let (Request { record, settings, earlier_reruns, .. }, directory) = (&self.request, &self.directory);
+        let permit = &Permit::new(id, record.witnesses.clone(), settings.secret.clone(), self.audience.clone());
+        self.permit = Some(Arc::clone(permit));
         let mut vigil = Vigil::new(
             listing.clone(),
             Arc::clone(directory),
@@ -281,7 +286,8 @@ impl Agent {
                 self.freer.clone(),
                 self.checkpoint.clone(),
             );
-            Tree::new(settings, (pid, Arc::clone(process)), job_state, door, parts)
+            let port = self.port.as_ref().map(TcpListener::try_clone).transpose()?;
+            Tree::new(settings, (pid, Arc::clone(process)), job_state, door, port, parts)
         });
         let mut tree = tree.inspect_err(|_| {
             listing.lock().end();
@@ -291,9 +297,9 @@ impl Agent {
         tree.take_over(pages);
         vigil.keep(tree.job_state());
         self.job_state.get_or_init(|| tree.job_state());
-        Arc::clone(&self.permit).renew_at_lenders();
+        Arc::clone(permit).renew_at_lenders();
         let standstill = Standstill {
-            permit: Arc::clone(&self.permit),
+            permit: Arc::clone(permit),
             job_state: tree.job_state(),
             first_pid: pid,
             unreachable_timeout: self.request.settings.unreachable_timeout,
@@ -346,6 +352,7 @@ impl Agent {
         self.listen(&members, None);
         let (Request { record, settings, earlier_reruns, .. }, directory) = (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
+        record.witnesses = witnesses::choose(&members);
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));
         if record.replaces.is_some() {
@@ -508,8 +515,9 @@ impl Agent {
         if self.request.record.reserved_bytes > 0 {
             let (Request { record, settings, .. }, audience) = (&self.request, self.audience.clone());
             let (held, directory) = (std::mem::take(&mut self.held), Arc::clone(&self.directory));
+            let listing = listing.clone();
             admission::upkeep::keep(record.clone(), held, directory, settings.secret.clone(), move || {
-                audience.listed()
+                (listing.record().reserved_bytes > 0).then(|| audience.listed())
             });
         }
         let printing = tree.serve_first(link, |has_called| {
@@ -520,14 +528,26 @@ impl Agent {
         });
         // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
         let mending = thread::spawn(move || cores.mend());
-        let status = tree.serve_the_rest();
+        let mut accounts = Accounts::new(self.request.record.id, self.request.settings.secret.clone());
+        let status = tree.serve_the_rest(|is_in_the_way| {
+            if is_in_the_way && self.request.record.reserved_bytes > 0 {
+                listing.edit(|record| record.reserved_bytes = 0);
+                self.request.record.reserved_bytes = 0;
+                self.checkpoint.write(Key::Admission, &self.request, &[]);
+            }
+            if self.request.record.reserved_bytes == 0 {
+                accounts.keep_empty(self.audience.listed(), is_in_the_way);
+            }
+        });
         // A job whose program has never started is no part of the history.
         let entry = self
             .has_begun
             .load(Ordering::Relaxed)
             .then(|| self.watch.outcome().of(&self.request.record, status, host::unix_seconds()));
         self.checkpoint.write(Key::Ended, &entry, &[]);
-        self.permit.surrender();
+        if let Some(permit) = &self.permit {
+            permit.surrender();
+        }
         self.close_ports();
         listing.lock().end();
         self.report_end(entry);

@@ -1,8 +1,9 @@
-//! A job's permit to run: it lasts for [`TERM`] from each question to which etcd or a lender has answered that the job was not replaced.
+//! A job's permit to run: it lasts for [`TERM`] from each question to which etcd or enough of its [`witnesses`] have answered that the job was not replaced.
 //!
 //! **Invariant:** a job without a permit [stands still](super::standstill), and a rerun [outwaits](super::fencing) the last one that
 //! can have been given. So the two never run side by side, unless the old job was frozen while it was out of reach.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
@@ -10,11 +11,11 @@ use std::time::{Duration, Instant};
 
 use farside_cluster::directory::{Cancellation, LEASE_TIME};
 use farside_lender::Fate;
-use farside_wire::{JobId, LenderId, Secret};
+use farside_wire::{JobId, Secret};
 
 use super::tree::Audience;
+use super::witnesses;
 use farside_cluster::cluster::{self, QUERY_TIMEOUT};
-use farside_cluster::host;
 
 /// A renewal of the lease counts as an answer. So a job whose lease has lapsed has no permit from etcd.
 pub const TERM: Duration = LEASE_TIME;
@@ -23,8 +24,8 @@ const RENEWAL_AGE: Duration = Duration::from_secs(3);
 const RENEWAL_PAUSE: Duration = Duration::from_millis(500);
 // A silent lender draws each round out. Two rounds still fit in a term.
 const _: () = assert!(RENEWAL_AGE.as_secs() + 2 * QUERY_TIMEOUT.as_secs() < TERM.as_secs());
-/// One round asks so many lenders, however large the cluster is.
-const MAX_ASKED_LENDERS: usize = 8;
+/// One round asks so many lenders beside the witnesses, however large the cluster is.
+const MAX_OTHER_LENDERS: usize = 4;
 
 pub struct Permit {
     job: JobId,
@@ -32,8 +33,8 @@ pub struct Permit {
     audience: Audience,
     /// When the question was asked whose answer has renewed it last.
     renewed_at: Mutex<Option<Instant>>,
-    /// The lender that has renewed it last. Each round includes it, as most of the others may have gone.
-    last_issuer: Mutex<Option<LenderId>>,
+    /// As the job's entry names them.
+    witnesses: Vec<SocketAddr>,
     /// The order of the job's rerun, once that has been heard of.
     revocation: OnceLock<Cancellation>,
     /// The job has no process left.
@@ -42,13 +43,13 @@ pub struct Permit {
 
 impl Permit {
     /// It is not valid until it is renewed.
-    pub fn new(job: JobId, secret: Secret, audience: Audience) -> Arc<Self> {
+    pub fn new(job: JobId, witnesses: Vec<SocketAddr>, secret: Secret, audience: Audience) -> Arc<Self> {
         Arc::new(Self {
             job,
             secret,
             audience,
             renewed_at: Mutex::new(None),
-            last_issuer: Mutex::new(None),
+            witnesses,
             revocation: OnceLock::new(),
             is_surrendered: AtomicBool::new(false),
         })
@@ -56,6 +57,11 @@ impl Permit {
 
     pub fn is_valid(&self) -> bool {
         self.age() < TERM
+    }
+
+    /// For how much longer it is valid.
+    pub fn rest(&self) -> Duration {
+        TERM.saturating_sub(self.age())
     }
 
     fn age(&self) -> Duration {
@@ -102,29 +108,27 @@ impl Permit {
 
     /// Asks some lenders, and revokes or renews the permit by their answers. One that knows of a rerun outweighs all others.
     pub fn ask_lenders(&self, timeout: Duration) {
-        let last_issuer = *self.last_issuer.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut lenders = self.audience.members();
-        fastrand::shuffle(&mut lenders);
-        lenders.sort_by_key(|lender| Some(lender.id) != last_issuer);
-        lenders.truncate(MAX_ASKED_LENDERS);
+        let (mut lenders, mut others): (Vec<_>, Vec<_>) =
+            self.audience.members().into_iter().partition(|lender| self.witnesses.contains(&lender.address));
+        fastrand::shuffle(&mut others);
+        lenders.extend(others.into_iter().take(MAX_OTHER_LENDERS));
 
-        let (asked_at, was_valid) = (Instant::now(), self.is_valid());
+        // While the job was away it may have been struck off the list, and then its rerun has told nobody.
+        let (asked_at, mut has_stayed_listed) = (Instant::now(), self.is_valid());
         let ask = |lender: &_| farside_lender::exchange_fate(lender, &self.secret, self.job, None, timeout);
-        let own_hosts = [host::name(), host::boot_name().unwrap_or_default()];
-        let mut issuer = None;
+        let mut answering = Vec::new();
         for (lender, answer) in lenders.iter().zip(cluster::ask_all(lenders.iter(), ask)) {
             match answer {
                 Ok(Fate::Replaced(by)) => self.revoke(farside_cluster::directory::printable(&by)),
-                // It is cut off whenever this machine is, so a rerun could not have told it.
-                _ if own_hosts.contains(&lender.host) => {}
-                // While the job was away it may have been struck off the list, and then its rerun has told nobody.
-                Ok(Fate::Unknown) if !was_valid => {}
-                Ok(Fate::Kept | Fate::Unknown) => issuer = Some(lender.id),
+                Ok(fate) => {
+                    has_stayed_listed |= fate == Fate::Kept;
+                    answering.push(lender.address);
+                }
                 Err(_) => {}
             }
         }
-        if issuer.is_some() {
-            *self.last_issuer.lock().unwrap_or_else(PoisonError::into_inner) = issuer;
+        let heard = self.witnesses.iter().filter(|witness| answering.contains(witness)).count();
+        if has_stayed_listed && heard >= witnesses::quorum(&self.witnesses) {
             self.renew(asked_at);
         }
     }

@@ -119,7 +119,7 @@ pub fn fence(
     say: impl Fn(String),
 ) -> anyhow::Result<()> {
     let order = Cancellation { by: canceller(new), grace: Duration::ZERO };
-    let fences = old.iter().map(|job| Fence::raise(job, &order, directory, secret));
+    let fences = old.iter().map(|job| Fence::raise(job, new.id, &order, directory, secret));
     for fence in fences.collect::<Result<Vec<_>, _>>().map_err(cluster::with_cure)? {
         fence.wait(&mut pause, &say)?;
     }

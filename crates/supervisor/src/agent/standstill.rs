@@ -59,6 +59,7 @@ impl Standstill {
         thread::spawn(move || {
             let mut looks = 0;
             while !self.is_job_ending() {
+                self.job_state.set_permit(self.permit.rest());
                 looks = if self.permit.is_valid() { 0 } else { looks + 1 };
                 if looks >= MAX_LOOKS || inherited.is_some() {
                     // A tracer lets go as its thread ends.

@@ -18,6 +18,7 @@ use farside_shelter::passing;
 use rustix::process::{PTracer, Pid, set_ptracer};
 
 use super::agent::Request;
+use crate::os::beacon;
 use crate::os::checkpoint::{Key, Pages};
 use crate::os::detached::spawn_detached;
 use crate::os::mark::Mark;
@@ -67,6 +68,8 @@ pub fn keep() -> Result<()> {
     let request: Request = pages.read(Key::Request).context("there is no request")?;
     let mark = Mark::of(request.record.id);
     Mark::shed();
+    // Without it, a rerun on this machine kills the job even while that is suspended.
+    let _beacon = beacon::light(request.record.id);
     let invitation = request.settings.invitation.clone();
     let save = move |syncer| {
         let outcome = invitation.as_ref().and_then(|invitation| persist(|| sync_for(&syncer, invitation)).ok());

@@ -55,10 +55,14 @@ fn keep_an_agent(mut pages: Pages, fallback: &Fallback, is_replaced: bool) {
         // The pages show how far it got.
         let _ = follow_an_agent(&mut pages, fallback);
         if pages.has(Key::Done) || !pages.has(Key::Admission) || !is_replaced {
-            return;
+            break;
         }
         failures = if pages.take::<()>(Key::Serving).is_some() { 1 } else { failures + 1 };
         thread::sleep(failures * PAUSE);
+    }
+    // The job's processes hold the port open. With nobody to answer there, a job that runs would pass for suspended.
+    if let Some(port) = pages.take::<()>(Key::Port).and_then(|((), mut files)| files.next()) {
+        let _ = rustix::net::shutdown(port, rustix::net::Shutdown::Read);
     }
 }
 

@@ -217,6 +217,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         far_bytes: None,
         activity: None,
         agent_address: None,
+        witnesses: Vec::new(),
         replaces: options.replaces.clone(),
     };
     host::raise_descriptor_limit();

@@ -11,6 +11,7 @@ mod proxy;
 mod quota;
 
 use std::collections::BTreeMap;
+use std::net::TcpListener;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use super::freeing::Freer;
 use super::guardian::Guardian;
 use super::watch::Watch;
 use crate::os::checkpoint::{Checkpoint, Key, Pages};
+use crate::os::mark::Mark;
 use crate::os::processes::{await_any, handle_of, has_ended, resume_on_news};
 pub use audience::Audience;
 use census::Census;
@@ -40,6 +42,8 @@ const DIVIDING_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
 /// How often it is divided while a child waits for room.
 const WAITING_PERIOD: Duration = Duration::from_millis(2);
+/// How often a job whose first process has ended reviews what it has at the lenders. A job that finds room has started by then.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 const FIRST_SLOT: usize = 0;
 
 /// What one process is running.
@@ -87,6 +91,8 @@ pub struct Tree {
     job_state_file: OwnedFd,
     /// `None` if no child can join.
     door: Option<Door>,
+    /// Where the job shows life. Each program holds it open.
+    port: Option<TcpListener>,
     callers: Vec<UnixStream>,
     joiners: Vec<Joiner>,
     /// By process slot.
@@ -112,6 +118,7 @@ impl Tree {
         first: (u32, Arc<OwnedFd>),
         job_state_file: OwnedFd,
         door: Option<Door>,
+        port: Option<TcpListener>,
         (audience, locals, watch, freer, checkpoint): (Audience, Arc<Locals>, Watch, Freer, Checkpoint),
     ) -> Result<Self> {
         let job_state = SharedJobState::map(&job_state_file)?;
@@ -130,6 +137,7 @@ impl Tree {
             job_state,
             job_state_file,
             door,
+            port,
             callers,
             joiners: Vec::new(),
             programs,
@@ -209,7 +217,10 @@ impl Tree {
 
     /// Then serves those that it has left, until the last has ended.
     /// Returns the status with which Farside has ended the job, or else that of the first process's exit.
-    pub fn serve_the_rest(&mut self) -> Option<u8> {
+    ///
+    /// It calls `review` now and then, and tells it whether the job's reservation has [come to be in the way](Self::only_awaits_inner_job).
+    pub fn serve_the_rest(&mut self, mut review: impl FnMut(bool)) -> Option<u8> {
+        let (mut reviewed_at, mut has_only_waited) = (Instant::now(), true);
         // One process without a process slot is enough to hold the job, so the machine's are searched only when that has ended.
         let mut leftover = None;
         loop {
@@ -226,12 +237,31 @@ impl Tree {
                 break;
             }
             self.turn(Vec::new());
+            has_only_waited = has_only_waited && self.only_awaits_inner_job();
+            if reviewed_at.elapsed() >= REVIEW_PERIOD {
+                if has_only_waited {
+                    // Under a quota a job may have no more than it has reserved.
+                    self.settings.far_limit_bytes = self.settings.far_limit_bytes.map(|_| 0);
+                }
+                review(has_only_waited);
+                (reviewed_at, has_only_waited) = (Instant::now(), true);
+            }
         }
         // Those that call from now on are local.
         (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
         self.joiners.clear();
         self.programs.keys().for_each(|&slot| self.watch.end(slot));
         self.ender.finish().and_then(|status| status.try_into().ok()).or(self.job_state.exit_status())
+    }
+
+    /// Whether the job uses no far memory, and has submitted another that has not started. That one may be waiting for this
+    /// job's reservation, while it keeps this job alive.
+    fn only_awaits_inner_job(&self) -> bool {
+        let own = Mark::of(self.settings.job);
+        let is_submission = |program: &Program| Mark::on(program.pid).is_some_and(|mark| mark != own);
+        self.job_state.orphaned_heaps.is_empty()
+            && !self.programs.values().any(|program| program.slot.is_far.load(SeqCst))
+            && self.programs.values().any(is_submission)
     }
 
     /// Waits for one of the `events`, for news of a child or for the next division, and deals with the last two.
@@ -325,7 +355,7 @@ impl Tree {
         let settings =
             Settings { job: heap, slot: index, secret, members, whole: self.audience.whole(), ..self.settings.clone() };
         // If this fails, the process is about to end.
-        let _ = farside_launch::send_admission(&link, &settings, &self.job_state_file, guardian);
+        let _ = farside_launch::send_admission(&link, &settings, self.port.as_ref(), &self.job_state_file, guardian);
         // Only now: a program whose answer is cut short must see its link close.
         self.checkpoint.write(Key::ProcessSlot(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
         self.audience.add_process(pid, Arc::clone(&process));
