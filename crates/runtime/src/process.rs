@@ -141,6 +141,12 @@ fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
 
 /// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. One with other threads stays local.
 fn start_worker(parent: &'static Job) {
+    if fork::has_undiverted_copy() {
+        return crate::c_library::glibc::say(format_args!(
+            "a forked child of {} stays in local memory, as it has a second copy of the C library whose forks may go unseen",
+            parent.program
+        ));
+    }
     let (addresses, _signals) = (parent.cache.space.untouched(), farside_cache::SignalMask::block());
     let has_room = children::has_addresses() && addresses.len() >= farside_abi::FAR_RANGE.len() / 8;
     let may_start = has_room && can_have_threads() && pthread::all_threads() == Some(1);

@@ -87,6 +87,9 @@ impl Shifted {
     }
 }
 
+/// Whether a seccomp filter would kill a thread for showing an [`ExecNotice`].
+pub(crate) static FORBIDS_RENAMING: AtomicBool = AtomicBool::new(false);
+
 /// Tells other processes that this one is about to run a program without the runtime.
 ///
 /// It is the calling thread's name. A forked child, the child of a `vfork` and a process without `/proc` or a free descriptor can all
@@ -102,7 +105,7 @@ impl ExecNotice {
         let mut old_name = [0; _];
         let get = Call::new(libc::SYS_prctl, &[libc::PR_GET_NAME as usize, old_name.as_mut_ptr().expose_provenance()]);
         // SAFETY: no name is longer.
-        let has_name = crate::fork::may_rename_threads() && unsafe { bypass(&get) }.is_ok();
+        let has_name = !FORBIDS_RENAMING.load(Relaxed) && unsafe { bypass(&get) }.is_ok();
         (has_name && rustix::thread::set_name(Self::NAME).is_ok()).then(|| Self { old_name })
     }
 

@@ -28,7 +28,6 @@ pub(super) static FORBIDS_WINDOW: AtomicBool = AtomicBool::new(false);
 /// The device can make a userfaultfd too.
 pub(super) static FORBIDS_USERFAULTFD: AtomicBool = AtomicBool::new(false);
 pub(super) static FORBIDS_PTRACER: AtomicBool = AtomicBool::new(false);
-static FORBIDS_RENAMING: AtomicBool = AtomicBool::new(false);
 static FORBIDS_AIO: AtomicBool = AtomicBool::new(false);
 static FORBIDDEN_NEED: OnceLock<&str> = OnceLock::new();
 
@@ -41,7 +40,7 @@ pub(crate) fn expect_filter(kills_with: impl Fn(c_long, &[c_int]) -> bool) {
     FORBIDS_USERFAULTFD.fetch_or(kills(libc::SYS_userfaultfd), Relaxed);
     FORBIDS_PTRACER.fetch_or(kills_with(libc::SYS_prctl, &[libc::PR_SET_PTRACER]), Relaxed);
     let kills_renaming = [libc::PR_GET_NAME, libc::PR_SET_NAME].iter().any(|&it| kills_with(libc::SYS_prctl, &[it]));
-    FORBIDS_RENAMING.fetch_or(kills_renaming, Relaxed);
+    crate::c_library::limits::FORBIDS_RENAMING.fetch_or(kills_renaming, Relaxed);
     FORBIDS_AIO.fetch_or(kills(libc::SYS_io_setup) || kills(libc::SYS_io_submit), Relaxed);
     NEEDED.into_iter().find(|&(_, number)| kills(number)).map(|(name, _)| FORBIDDEN_NEED.set(name));
 }
@@ -54,10 +53,6 @@ pub(crate) fn do_without_ptracer() {
 /// For a process whose seccomp filter forbids asynchronous I/O.
 pub(crate) fn do_without_aio() {
     FORBIDS_AIO.store(true, Relaxed);
-}
-
-pub(crate) fn may_rename_threads() -> bool {
-    !FORBIDS_RENAMING.load(Relaxed)
 }
 
 /// Whether this process may receive a file from the guardian, and begin asynchronous I/O on it.

@@ -44,7 +44,7 @@ use crate::state::withheld::Withheld;
 pub(crate) use child::WINDOW_NAME;
 use connection::Connection;
 pub(crate) use copies::{has_undiverted_copy, map_code, refuse_unserved_copies};
-pub(crate) use filters::{do_without_aio, do_without_ptracer, expect_filter, may_rename_threads};
+pub(crate) use filters::{do_without_aio, do_without_ptracer, expect_filter};
 pub(crate) use guardian::{HOOKS, take_last_leave, take_leave};
 use handlers::{__register_atfork, Handler};
 use spares::Room;

@@ -135,12 +135,6 @@ fn start_worker(parent: &'static Job) {
     if std::fs::File::open("/proc/self/mem").is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
         return;
     }
-    if crate::fork::has_undiverted_copy() {
-        return say(format_args!(
-            "a forked child of {} stays in local memory, as it has a second copy of the C library whose forks may go unseen",
-            parent.program
-        ));
-    }
     STAYS_LOCAL.store(true, Relaxed);
     local_ranges::complete();
     (parent.start_worker)(parent);
