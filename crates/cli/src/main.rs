@@ -6,6 +6,7 @@
 mod commands;
 mod scratch;
 mod table;
+mod tuner;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -13,7 +14,6 @@ use std::process::ExitCode;
 use crate::commands::{cancel, doctor, drain, lend, playground, quota, rehearse, report, resize, run, status};
 use clap::{CommandFactory, Parser};
 use farside_cluster::{transient, variables};
-use farside_supervisor::os::tools;
 use farside_supervisor::{agent, gatekeeper};
 
 const EXAMPLES: &str = "\
@@ -107,7 +107,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
     match command {
         Command::Run(options) => match run::run(options)? {},
         // The original arguments, for parsing swallows a leading `--`.
-        Command::Tune(_) | Command::Explain(_) => match tools::hand_to_tuner(std::env::args_os().skip(1))? {},
+        Command::Tune(_) | Command::Explain(_) => match tuner::hand_over(std::env::args_os().skip(1))? {},
         Command::Playground(options) => return playground::run(&options),
         Command::Rehearse(options) => return rehearse::run(&options),
         Command::Doctor(options) => return doctor::run(&options),

@@ -13,11 +13,12 @@ const SCRIPT: &str = r#"
     readelf --dynamic job | grep 'RUNPATH.*:/usr/lib/farside'
     trusted=$(sed -n 's/^add-auto-load-safe-path //p' debian/etc/gdb/gdbinit.d/farside.gdb)
     readelf --string-dump .debug_gdb_scripts "debian$trusted" | grep -a FarMemoryGuard
-    rm -r debian
 
     python3 -m venv environment
     . environment/bin/activate
     pip install --quiet --no-index packages/*.whl
+    PATH=$PATH:$PWD/debian/usr/bin farside tune --help
+    rm -r debian
     farside run --local-memory 48MiB -- ./job
     python3 -c 'import farside; farside.sync(); assert farside.stats() is None'
     farside run --local-memory 256MiB -- python3 -c 'import farside

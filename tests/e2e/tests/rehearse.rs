@@ -188,3 +188,34 @@ elif open('child', 'w') and not os.fork(): time.sleep(3); os.remove('child')
 os._exit(0)";
     assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("For 3x"));
 }
+
+#[test]
+fn a_step_that_outlives_its_script_counts_towards_the_time_and_the_reservation() {
+    let step = "import os, time
+first = b'x' * (20 << 20)
+parent = os.getppid()
+open('begun', 'w')
+while os.getppid() == parent: time.sleep(0.1)
+time.sleep(3)
+second = b'x' * (160 << 20)";
+    let script = r#"rm -f begun; /usr/bin/python3 -c "$0" & until [ -e begun ]; do sleep 0.1; done"#;
+    let said = rehearse(&["--local-memory=96MiB", "--capacity=256MiB", "sh", "-c", script, step]).success();
+    let figure = |before: &str, after: &str| -> f64 {
+        let text = said.split_once(before).and_then(|(_, rest)| rest.split_once(after));
+        text.unwrap_or_else(|| panic!("{said}")).0.parse().unwrap()
+    };
+    assert!(figure("--reserve ", "MiB") >= 180.0 && figure("All local: ", " s") >= 2.0, "{said}");
+}
+
+#[test]
+fn the_larger_budgets_are_shown_although_a_smaller_one_fails() {
+    let job = "import os, sys, time
+open('runs', 'a').write('.')
+runs = os.path.getsize('runs')
+kept = b'x' * (150 << 20 if runs == 1 else 0)
+time.sleep(10 if runs == 1 else 0)
+sys.exit(runs == 3)";
+    let outcome = rehearse(&["/usr/bin/python3", "-c", job]);
+    assert!(outcome.stdout.contains("SLOWDOWN"), "{outcome:#?}");
+    outcome.failure(1, &["failed on far memory"]);
+}

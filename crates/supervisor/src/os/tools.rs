@@ -1,8 +1,5 @@
 //! The compiler's tools, which lie beside this program where they are installed at all.
 
-use std::convert::Infallible;
-use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -21,14 +18,4 @@ pub fn ourselves() -> Command {
     let path = std::env::current_exe().ok().filter(|path| path.exists());
     // The link is the second choice, because the process would be listed by the name `exe`.
     Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()))
-}
-
-/// Becomes the tuner.
-pub fn hand_to_tuner(arguments: impl Iterator<Item = OsString>) -> Result<Infallible> {
-    let tuner = beside_us(TUNER)?;
-    let error = Command::new(&tuner).args(arguments).exec();
-    anyhow::bail!(
-        "cannot start {}: {error}. Tuning needs the package farside-compiler, or `make install`; the wheel cannot tune",
-        tuner.display()
-    )
 }

@@ -5,8 +5,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use serde::de::DeserializeOwned;
 
 use super::take::Take;
+use farside_cluster::directory::EndedJob;
 use farside_cluster::values::{self, show_size};
 use farside_cluster::{host, variables};
 
@@ -80,14 +82,24 @@ impl PrivateCluster {
     /// A job lasts as long as a child that it has left behind, and keeps its room meanwhile.
     pub fn await_jobs(&self, deadline: Instant) -> Result<()> {
         loop {
-            let status = self.farside().args(["status", "--json"]).output()?.stdout;
-            let status: serde_json::Value =
-                serde_json::from_slice(&status).context("the private cluster has failed")?;
-            if status["jobs"].as_array().is_none_or(Vec::is_empty) || Instant::now() > deadline {
+            if self.status::<serde_json::Value>(&[])?["jobs"].as_array().is_none_or(Vec::is_empty)
+                || Instant::now() > deadline
+            {
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(100));
         }
+    }
+
+    /// The most that any job which has ended had on the lenders. Unlike its `--stats`, this counts steps that outlive its first process.
+    pub fn peak_reserved_bytes(&self) -> Result<u64> {
+        let jobs: Vec<EndedJob> = self.status(&["--history"])?;
+        Ok(jobs.iter().map(|job| job.peak_reserved_bytes).max().unwrap_or(0))
+    }
+
+    fn status<T: DeserializeOwned>(&self, options: &[&str]) -> Result<T> {
+        let status = self.farside().args(["status", "--json"]).args(options).output()?.stdout;
+        serde_json::from_slice(&status).context("the private cluster has failed")
     }
 
     pub fn farside(&self) -> Command {

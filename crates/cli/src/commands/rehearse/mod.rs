@@ -110,15 +110,21 @@ pub fn run(options: &Options) -> Result<i32> {
         let mut command = cluster.farside();
         command.args(["run", &format!("--local-memory={budget_bytes}"), "--stats"]).arg(&stats_path);
         let far = record("far", command.arg("--").args(&options.command), Some(limit))?;
-        check_far_run(&far, budget_bytes)?;
+        if let Err(error) = check_far_run(&far, budget_bytes) {
+            // What the larger budgets have shown still holds.
+            if !points.is_empty() {
+                print!("{}", Summary { local: &local, points: &points, stats: &stats, reserved_bytes });
+            }
+            return Err(error);
+        }
         if !far.was_stopped {
             cluster.await_jobs(far.deadline)?;
         }
         let text = std::fs::read(&stats_path).with_context(|| format!("cannot read {}", stats_path.display()))?;
         stats = serde_json::from_slice(&text).context("cannot understand the far run's statistics")?;
         if !far.was_stopped {
-            (reserved_bytes, difference) =
-                (stats.peak_reserved_bytes.max(reserved_bytes), local.first_difference(&far)?);
+            reserved_bytes = reserved_bytes.max(stats.peak_reserved_bytes).max(cluster.peak_reserved_bytes()?);
+            difference = local.first_difference(&far)?;
         }
         let point = Point { budget_bytes, slowdown: far.seconds / local.seconds, was_stopped: far.was_stopped };
         points.push(point);

@@ -32,7 +32,9 @@ impl Display for Summary<'_> {
         writeln!(f, "All local: {:.2} s, with {data} of data and {code} of code and mapped files", self.local.seconds)?;
         writeln!(f, "\nSlowdown: from one run in each budget, with the lenders on this machine's cores")?;
         self.chart(f)?;
-        if self.stats.fetched_bytes + self.stats.written_bytes == 0 {
+        // The figures end with the first process, and a step that outlives it may grow afterwards.
+        let has_traffic = self.stats.fetched_bytes + self.stats.written_bytes > 0;
+        if !has_traffic && self.reserved_bytes <= self.stats.peak_reserved_bytes {
             return writeln!(f, "\nThe job never used far memory. Try a larger input.");
         }
         writeln!(f)?;
@@ -43,7 +45,7 @@ impl Display for Summary<'_> {
             writeln!(f, "This input needs --reserve {}MiB.", self.reserved_bytes.div_ceil(1 << 20))?;
         }
         self.forecast(f)?;
-        self.costliest_lines(f)
+        if has_traffic { self.costliest_lines(f) } else { Ok(()) }
     }
 }
 

@@ -29,6 +29,7 @@ const QUIET_TIME: Duration = Duration::from_secs(2);
 
 pub struct Take {
     pub status: ExitStatus,
+    /// Until its last process ended, unless that was taken for a daemon.
     pub seconds: f64,
     /// It was killed at its time limit.
     pub was_stopped: bool,
@@ -96,6 +97,7 @@ impl Take {
         kin.note_mark();
         let (status, peak_bytes) = wait(pid.cast_signed())?;
         let (deadline, mut has_said) = (start + time + limit.unwrap_or(time.max(ORPHANS_TIME)), false);
+        let mut whole_time = time;
         while status.success() {
             // One look can miss a process whose parent forks and ends meanwhile.
             let left = Some(kin.living()).filter(|left| !left.is_empty()).unwrap_or_else(|| kin.living());
@@ -103,14 +105,24 @@ impl Take {
                 break;
             } else if Instant::now() > deadline {
                 eprintln!("farside: warning: the processes {left:?} still run, so the outputs may be unfinished");
+                whole_time = time;
                 break;
             } else if start.elapsed() > time + QUIET_TIME && !std::mem::replace(&mut has_said, true) {
                 eprintln!("farside: waiting for the processes that the job has left behind");
             }
+            whole_time = start.elapsed();
             sizes.look_at(pid, &left);
             std::thread::sleep(ORPHANS_PERIOD);
         }
-        Ok(Self { status, seconds: time.as_secs_f64(), was_stopped, sizes, peak_bytes, deadline, outputs: Vec::new() })
+        Ok(Self {
+            status,
+            seconds: whole_time.as_secs_f64(),
+            was_stopped,
+            sizes,
+            peak_bytes,
+            deadline,
+            outputs: Vec::new(),
+        })
     }
 
     /// What an all-local run has shown.
