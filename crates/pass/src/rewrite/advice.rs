@@ -76,6 +76,11 @@ impl Advice {
         self.withdraw(from).into_iter().for_each(|planned| self.assign(to, planned));
     }
 
+    /// Gives an access another plan.
+    pub fn replace(&mut self, access: &Access, planned: PlannedAccess) {
+        self.planned.insert((access.instruction, access.operand), planned);
+    }
+
     /// Takes an access's plan away from it.
     pub fn withdraw(&mut self, from: &Access) -> Option<PlannedAccess> {
         self.planned.remove(&(from.instruction, from.operand))

@@ -30,6 +30,7 @@ mod handover;
 mod list_ranking;
 mod nests;
 mod net;
+mod picked;
 mod polls;
 mod protocol;
 mod remarks;
@@ -74,6 +75,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
     let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
     let plain_copy = (frames::may_recurse(function) && !plain::has_copy(function) && plain::can_have_copy(function))
         .then(|| function.copy("plain"));
+    picked::correct(&Loops::new(function), &mut advice);
     copies::lower(function, &mut advice);
 
     if plan.shares {

@@ -7,7 +7,7 @@ use farside_abi::Kind;
 use farside_plan::{Obstacle, Pattern};
 
 /// A profiling run may well have fewer cursors than the real one.
-const MANY_CURSORS: u32 = 24;
+pub const MANY_CURSORS: u32 = 24;
 
 /// One planned access.
 #[derive(Clone)]
