@@ -14,6 +14,8 @@ pub const MIN_BUDGET_BYTES: usize = 48 << 20;
 pub struct Config {
     /// The bound on the whole process's resident size, with its page tables and socket buffers.
     pub budget_bytes: usize,
+    /// The most to which that can be raised later.
+    pub max_budget_bytes: usize,
     /// Its part of the far range. A forked child has inherited the addresses below.
     pub addresses: std::ops::Range<usize>,
     /// Whether `prefetch` and the fallback's read-ahead fetch anything.
@@ -31,7 +33,7 @@ pub struct Config {
     pub before_write: fn(),
     /// How to reach whoever reads the snapshots of forks.
     pub forks: ForkHooks,
-    /// Is told of each measure, and may name a new bound on the process, of at most `budget_bytes`. Eviction begins at once.
+    /// Is told of each measure, and may name a new bound on the process, of at most `max_budget_bytes`. Eviction begins at once.
     pub share: fn(Standing) -> Option<usize>,
     /// Is called when as much as the whole budget has been evicted since the last call, but at most once a second. Whoever has kept memory
     /// all that time without using it should give it back. No lock is held.
@@ -76,6 +78,7 @@ impl Config {
     pub fn new(budget_bytes: usize) -> Self {
         Self {
             budget_bytes,
+            max_budget_bytes: budget_bytes,
             addresses: farside_abi::FAR_RANGE,
             prefetch: true,
             hints: true,

@@ -243,7 +243,7 @@ impl Cache {
         self.budget.capacity_bytes()
     }
 
-    /// Moves the bound on the whole process, to at most [`Config::budget_bytes`]. Eviction begins within milliseconds.
+    /// Moves the bound on the whole process, to at most [`Config::max_budget_bytes`]. Eviction begins within milliseconds.
     pub fn set_total_budget_bytes(&self, bytes: usize) {
         self.budget.set_total_bytes(bytes);
     }

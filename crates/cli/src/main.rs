@@ -11,7 +11,7 @@ mod tuner;
 use std::ffi::OsString;
 use std::process::ExitCode;
 
-use crate::commands::{cancel, doctor, drain, lend, playground, quota, rehearse, report, resize, run, status};
+use crate::commands::{budget, cancel, doctor, drain, lend, playground, quota, rehearse, report, resize, run, status};
 use clap::{CommandFactory, Parser};
 use farside_cluster::{transient, variables};
 use farside_supervisor::{agent, gatekeeper};
@@ -49,6 +49,8 @@ enum Command {
     Status(status::Options),
     /// End a job, on whichever machine it runs
     Cancel(cancel::Options),
+    /// Raise or lower a running job's --local-memory
+    Budget(budget::Options),
     /// Show or set how much far memory an owner's jobs may have together
     Quota(quota::Options),
     /// Empty a lender, keeping two copies of everything
@@ -115,6 +117,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Lend(options) => lend::run(&options)?,
         Command::Status(options) => status::run(&options)?,
         Command::Cancel(options) => cancel::run(&options)?,
+        Command::Budget(options) => budget::run(&options)?,
         Command::Quota(options) => quota::run(&options)?,
         Command::Drain(options) => drain::run(&options)?,
         Command::Resize(options) => resize::run(&options)?,

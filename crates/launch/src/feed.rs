@@ -41,6 +41,8 @@ pub struct Report {
     pub stats: Stats,
     /// What has been sampled since the last report.
     pub samples: Samples,
+    /// About how much more local memory would spare it its repeated faults.
+    pub shortfall_bytes: u64,
     /// Its status, if the job is exiting.
     pub exit_status: Option<u8>,
     /// If it has changed since the last report.

@@ -39,6 +39,9 @@ pub struct SharedJobState {
     spawned_at_ms: AtomicU64,
     /// When the job's permit to run ends, by the monotonic clock. 0 until the agent has said.
     permitted_until_ms: AtomicU64,
+    /// The job's `--local-memory` as it is now, and the highest that it has been.
+    budget_bytes: AtomicU64,
+    highest_budget_bytes: AtomicU64,
     /// How many seccomp filters the first process has started under. A child with more is in a sandbox, and stays local.
     pub filters: AtomicU32,
     /// Some forked child has come to have a heap of its own.
@@ -138,6 +141,22 @@ impl SharedJobState {
     /// `None` unless the first process has ended by an exit.
     pub fn exit_status(&self) -> Option<u8> {
         self.exit_status.load(SeqCst).checked_sub(1)?.try_into().ok()
+    }
+
+    /// For the agent: changes the bound on the job's processes together. Their shares follow.
+    pub fn set_budget_bytes(&self, bytes: u64) {
+        self.highest_budget_bytes.fetch_max(bytes, SeqCst);
+        self.budget_bytes.store(bytes, SeqCst);
+    }
+
+    /// The bound on the job's processes together.
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget_bytes.load(SeqCst)
+    }
+
+    /// The highest that the bound has been.
+    pub fn highest_budget_bytes(&self) -> u64 {
+        self.highest_budget_bytes.load(SeqCst)
     }
 
     /// For the agent: says how much longer no rerun can start beside the job.

@@ -14,7 +14,12 @@ pub fn available_bytes() -> Option<u64> {
 pub fn memory_limit_bytes() -> Option<u64> {
     let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = limit_files(&cgroups).filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.chain(meminfo_bytes("MemTotal:")).min()
+    limits.chain(machine_bytes()).min()
+}
+
+/// The size of this machine's memory, whatever its cgroups allow for now.
+pub fn machine_bytes() -> Option<u64> {
+    meminfo_bytes("MemTotal:")
 }
 
 /// How much more could be used before the machine, or a cgroup that this process is in, runs out. `meminfo` stands for

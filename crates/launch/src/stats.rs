@@ -28,7 +28,7 @@ pub struct Stats {
     pub program: String,
     /// Wall time since the job's start.
     pub elapsed_seconds: f64,
-    /// The job's `--local-memory`.
+    /// The job's `--local-memory`; the highest, if that has been changed.
     pub local_memory_bytes: u64,
     /// The highest sum that was measured of the resident size, page tables and socket buffers: what `--local-memory` bounds.
     pub peak_local_bytes: u64,

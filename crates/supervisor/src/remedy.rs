@@ -1,6 +1,8 @@
 //! Why a place in a program is slow, and what its user can do about that. `docs/slow-jobs.md` says the same at more length.
 
+use farside_cluster::values::show_size;
 use farside_launch::Overhead;
+use farside_wire::JobId;
 
 use crate::os::tools;
 
@@ -13,6 +15,11 @@ const CAUSES: [&str; 5] = [
     "copying to and from the network",
 ];
 
+/// The Python packages for which `farside tune --packages` has recipes. It leaves other wheels as they are.
+const TUNABLE_PACKAGES: [&str; 3] = ["numpy", "pandas", "scipy"];
+/// The libraries of numpy's that a script calls with no Python frame between.
+const TUNABLE_LIBRARY: &str = "_multiarray_umath";
+
 /// What most of the `overhead` is.
 pub fn cause(overhead: &Overhead) -> &'static str {
     CAUSES[largest(overhead)]
@@ -23,9 +30,21 @@ pub fn remedy(site: &str, overhead: &Overhead) -> String {
     advise(site, overhead, tools::beside_us(tools::TUNER).is_ok_and(|tuner| tuner.exists()))
 }
 
+/// The last sentence of a warning, if the `job`'s pagers know what they lack.
+pub(crate) fn more_memory(job: JobId, shortfall_bytes: u64) -> String {
+    if shortfall_bytes == 0 {
+        return String::new();
+    }
+    // A budget keeps a twentieth free, and a sixteenth for pages that are on their way out.
+    let mib = (shortfall_bytes + shortfall_bytes / 8).div_ceil(1 << 20);
+    format!(": about {} more would end this, as by `farside budget {job} +{mib}MiB`", show_size(mib << 20))
+}
+
 fn advise(site: &str, overhead: &Overhead, can_tune: bool) -> String {
     let is_python = site.contains(".py:") || site.contains(".cpython-") || site.contains(".abi3.so");
     let has_source = site.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
+    let callee = site.split_once(" (").map_or(site, |(_, callee)| callee);
+    let is_tunable = TUNABLE_PACKAGES.iter().chain([&TUNABLE_LIBRARY]).any(|name| callee.contains(name));
     let advice = match largest(overhead) {
         2 => {
             "The link or the lenders' cores are the limit. Add lenders, or move fewer bytes (narrower types, fewer passes)"
@@ -34,7 +53,12 @@ fn advise(site: &str, overhead: &Overhead, can_tune: bool) -> String {
         _ if is_python && has_source || site.ends_with("interpreter") => {
             "Nothing can prefetch for Python's own objects. Keep this data in arrays"
         }
-        0 if is_python && can_tune => "Rebuild its libraries with `farside tune --packages`, or sort the data first",
+        0 if is_python && !is_tunable => {
+            "Tuning leaves published wheels of this library as they are. Sort or partition the data first"
+        }
+        0 if is_python && can_tune => {
+            "Rebuild its libraries with `farside tune --packages` if you have not, or else sort the data first"
+        }
         0 if has_source && can_tune => {
             "Run `farside tune` on a typical input; if you have, `farside explain` says why nothing prefetches here"
         }
@@ -62,9 +86,13 @@ mod tests {
         let advice = |site, can_tune| advise(site, &Overhead { fault_seconds: 1.0, ..Overhead::default() }, can_tune);
         assert!(advice("job.c:3", true).contains("`farside tune` on"));
         assert!(advice("job.py:3 (merge in pandas)", true).contains("`farside tune --packages`"));
-        for (site, can_tune) in
-            [("job.c:3", false), ("job.py:3 (merge in pandas)", false), ("job.py:3", true), ("main in job", true)]
-        {
+        for (site, can_tune) in [
+            ("job.c:3", false),
+            ("numpy_job.py:3 (collect in polars)", true),
+            ("job.py:3 (merge in pandas)", false),
+            ("job.py:3", true),
+            ("main in job", true),
+        ] {
             assert!(!advice(site, can_tune).contains("`farside"), "{site}");
         }
     }

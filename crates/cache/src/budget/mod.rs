@@ -99,7 +99,9 @@ pub(crate) struct Budget {
     counts: Box<Counts>,
     /// The bound on the whole process.
     total_bytes: AtomicUsize,
-    /// What the rest of the process leaves of that.
+    /// The highest that it has been.
+    highest_bytes: AtomicUsize,
+    /// What the rest of the process leaves of the bound.
     left_bytes: AtomicUsize,
     /// The most that may be charged: what is left, but never less than is borrowed and lines need.
     capacity_bytes: AtomicUsize,
@@ -138,12 +140,13 @@ impl Drop for Taken<'_> {
 
 impl Budget {
     pub fn new(config: &'static Config) -> io::Result<Self> {
-        let budget_bytes = config.budget_bytes.min(FAR_BYTES);
+        let budget_bytes = config.max_budget_bytes.min(FAR_BYTES);
         let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
         Ok(Self {
             ledger: Box::new(Lock::new(Ledger { slots: Slots::new(region.range()), ..Ledger::default() })),
             counts: Box::default(),
             total_bytes: AtomicUsize::new(config.budget_bytes),
+            highest_bytes: AtomicUsize::new(config.budget_bytes),
             left_bytes: AtomicUsize::new(0),
             capacity_bytes: AtomicUsize::new(0),
             measures: AtomicUsize::new(0),
@@ -171,9 +174,15 @@ impl Budget {
         self.total_bytes.load(Relaxed)
     }
 
-    /// The frames' addresses and the sockets were sized for the first total, so that is the most.
+    pub fn highest_bytes(&self) -> usize {
+        self.highest_bytes.load(Relaxed)
+    }
+
+    /// The frames' addresses set the limit. The sockets stay sized for the first total.
     pub fn set_total_bytes(&self, bytes: usize) {
-        self.total_bytes.store(bytes.min(self.config.budget_bytes), Relaxed);
+        let bytes = bytes.min(self.config.max_budget_bytes);
+        self.highest_bytes.fetch_max(bytes, Relaxed);
+        self.total_bytes.store(bytes, Relaxed);
     }
 
     pub fn has_room_ahead(&self, reservations: usize) -> bool {
@@ -229,7 +238,7 @@ impl Budget {
     /// Gives lines and buffers what a measure leaves of the budget. `other_bytes` and `socket_bytes` are the highest of
     /// the recent measures: the first is often measured too low, and the second comes in bursts.
     pub fn apply_measure(&self, measure: &Measure, other_bytes: usize, socket_bytes: usize) {
-        let limits = || [self.total_bytes(), self.config.budget_bytes];
+        let limits = || [self.total_bytes(), self.highest_bytes()];
         let fixed_bytes = || self.footprint.record(limits(), measure, other_bytes, socket_bytes);
         let standing = Standing {
             local_bytes: measure.local_bytes(),

@@ -9,6 +9,7 @@ mod moves;
 pub mod passthrough;
 pub mod references;
 mod runs;
+mod shortfall;
 pub mod turns;
 mod zeros;
 
@@ -31,6 +32,7 @@ use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
 use crate::lines::history::{History, RepairRequests};
+use crate::lines::shortfall::Demand;
 use crate::lines::turns::Turns;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
 use crate::restrictions::Restrictions;
@@ -68,6 +70,7 @@ pub(crate) struct Record {
     pub incoming: PageSet,
     pub extents: Extents,
     pub ghosts: Ghosts,
+    demand: Demand,
     /// See [`zeros`].
     zeros: PageSet,
     /// A loop has asked for it since it was last fetched.
@@ -148,6 +151,8 @@ pub struct Lines {
     without_huge_pages: std::sync::Once,
     /// How many lines are [kept small](Record::is_kept_small).
     kept_small: AtomicUsize,
+    /// The lines that are [in demand](shortfall), or were when that was last measured.
+    in_demand: Box<Lock<Vec<LineId>>>,
     page_map: PageMap,
     /// No chunk from this one on has been made.
     end_chunk: AtomicUsize,
@@ -177,6 +182,7 @@ impl Lines {
             growing_by_a_line: Box::new(Lock::new(())),
             without_huge_pages: std::sync::Once::new(),
             kept_small: AtomicUsize::new(0),
+            in_demand: Box::default(),
             page_map: PageMap::open()?,
             end_chunk: AtomicUsize::new(0),
             forks: ForkClock::default(),

@@ -50,6 +50,7 @@ pub(crate) struct Waiter<'a> {
 impl<'a> Waiter<'a> {
     /// The line must be unlocked again before the waiter is dropped.
     pub fn new(lines: &'a Lines, line: &mut LineGuard<'_>, whole: bool) -> Self {
+        line.note_demand();
         line.waiters += 1;
         line.whole_waiters += u32::from(whole);
         Self { lines, id: line.id, whole }

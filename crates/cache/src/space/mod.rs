@@ -446,7 +446,7 @@ impl AddressSpace {
 
     /// Refuses `count` more lines if their metadata would not fit.
     fn admit_lines(&self, count: usize) -> Result<(), AllocError> {
-        let budget_bytes = self.config.budget_bytes;
+        let budget_bytes = self.budget.highest_bytes();
         let fits =
             self.budget.committed_bytes() / LINE_BYTES + count <= most_committed_bytes(budget_bytes) / LINE_BYTES;
         if fits { Ok(()) } else { Err(AllocError::NoLocalMemory(budget_bytes)) }

@@ -1,5 +1,6 @@
 //! One module for each of the `farside` program's commands.
 
+pub mod budget;
 pub mod cancel;
 pub mod doctor;
 pub mod drain;

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farside_cluster::directory::{Activity, Directory, JobRecord, Jobs, LenderRecord};
+use farside_cluster::directory::{Activity, Directory, JobRecord, Jobs, LenderRecord, Step, printable};
 use farside_lender::{Counters, Report};
 use farside_wire::{Member, Secret};
 use serde::Serialize;
@@ -125,6 +125,7 @@ struct JobStatus {
     host: String,
     pid: u32,
     local_memory_bytes: u64,
+    max_local_memory_bytes: Option<u64>,
     reserved_bytes: u64,
     /// Counting one copy.
     far_bytes: u64,
@@ -132,6 +133,7 @@ struct JobStatus {
     lent_bytes: u64,
     bytes_per_second: Option<f64>,
     stalled_share: Option<f64>,
+    step: Option<Step>,
 }
 
 impl Status {
@@ -237,12 +239,19 @@ impl JobStatus {
             host: job.host,
             pid: job.pid,
             local_memory_bytes: job.local_memory_bytes,
+            max_local_memory_bytes: job.max_local_memory_bytes,
             reserved_bytes: job.reserved_bytes,
             far_bytes: slabs.values().sum(),
             lent_bytes: copies.map(|copy| copy.bytes).sum(),
             bytes_per_second: job.activity.map(|Activity { bytes_per_second, .. }| bytes_per_second),
             stalled_share: job.activity.map(|activity| activity.stalled_share),
+            step: job.step.map(|step| Step { line: step.line.as_deref().map(printable), ..step }),
         }
+    }
+
+    fn step_row(&self) -> Option<[String; 5]> {
+        let Step { program, pid, line } = self.step.clone().filter(|_| self.state == "running")?;
+        Some([self.id.clone(), self.name.clone(), program, line.unwrap_or_else(|| "-".to_owned()), pid.to_string()])
     }
 
     fn row(&self) -> [String; 12] {
@@ -275,6 +284,10 @@ impl fmt::Display for Status {
             let header =
                 ["JOB", "NAME", "OWNER", "STATE", "HOST", "PID", "AGE", "LOCAL", "FAR", "RESERVED", "RATE", "STALLED"];
             writeln!(f, "{}", table::render(header, 5, self.jobs.iter().map(JobStatus::row)))?;
+        }
+        let steps = Vec::from_iter(self.jobs.iter().filter_map(JobStatus::step_row));
+        if !steps.is_empty() {
+            writeln!(f, "{}", table::render(["JOB", "NAME", "STEP", "LINE", "PROCESS"], 4, steps.into_iter()))?;
         }
         let up: Vec<_> = self.lenders.iter().filter(|lender| lender.up).map(|lender| &lender.counters).collect();
         let used = show_size(up.iter().map(|counters| counters.used_bytes).sum());

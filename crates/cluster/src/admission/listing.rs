@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::directory::{Activity, JobRecord, Registration};
+use crate::directory::{Activity, JobRecord, Registration, Step};
 use farside_launch::{SharedJobState, Stats};
 
 /// Each update is a write to etcd. So a job's figures cover a tenth of its age, within these bounds, unless its size changes.
@@ -39,11 +39,12 @@ impl Listing {
         registration.update(record);
     }
 
-    /// Starts a thread that publishes the job's size, and what it has done between two calls of `scrape`.
+    /// Starts a thread that publishes the job's size, its `step`, and what it has done between two calls of `scrape`.
     pub fn publish_activity(
         &self,
         job_state: &'static SharedJobState,
         scrape: impl Fn() -> Option<Stats> + Send + 'static,
+        step: impl Fn() -> Option<Step> + Send + 'static,
     ) {
         let (listing, began, mut before) = (self.clone(), Instant::now(), Stats::default());
         thread::spawn(move || {
@@ -55,8 +56,9 @@ impl Listing {
                 while Instant::now() < due && listed_bytes == Some(job_state.reserved_bytes()) {
                     thread::sleep(SHORTEST_PERIOD);
                 }
-                let now = scrape();
+                let (now, step) = (scrape(), step());
                 listing.edit(|record| {
+                    record.step = step;
                     record.far_bytes = Some(job_state.reserved_bytes());
                     record.activity = now.as_ref().and_then(|now| activity(&before, now));
                 });

@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, Error, RETRY_PAUSE, root_cause};
-use super::records::{self, Cancellation, Entries, JobRecord};
+use super::records::{self, BudgetOrder, Cancellation, Entries, JobRecord};
 use super::{access, exits, history, signed};
 
 /// The copy; `None` while etcd is out of reach, for then nothing is known.
@@ -172,6 +172,11 @@ impl JobWatch {
     /// The order to end a job, if there is one.
     pub fn cancellation(&self, job: JobId) -> Option<Cancellation> {
         records::decode(self.mirror.borrow().as_ref()?, &records::cancel_key(job))
+    }
+
+    /// The latest order to change a job's budget.
+    pub fn budget_order(&self, job: JobId) -> Option<BudgetOrder> {
+        records::decode(self.mirror.borrow().as_ref()?, &records::budget_key(job))
     }
 
     /// Where a job's agent listens.

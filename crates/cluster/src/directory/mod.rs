@@ -38,7 +38,7 @@ pub use local::LocalEtcd;
 pub use members::{MemberWatch, Standing};
 pub use mirror::{JobState, JobWatch};
 pub use orders::{OrderWatch, Orders};
-pub use records::{Activity, Cancellation, JobRecord, Jobs, LenderRecord};
+pub use records::{Activity, BudgetOrder, Cancellation, JobRecord, Jobs, LenderRecord, Step};
 use records::{Entries, Lenders, MARK};
 pub use text::{printable, whole_name};
 
@@ -158,6 +158,11 @@ impl Directory {
     /// Asks a job's agent to end it.
     pub fn cancel_job(&self, job: JobId, order: &Cancellation) -> Result<(), Error> {
         self.put(&records::cancel_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
+    }
+
+    /// Asks a job's agent to change its budget.
+    pub fn order_budget(&self, job: JobId, order: &BudgetOrder) -> Result<(), Error> {
+        self.put(&records::budget_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
     }
 
     /// The order to end a job, if there is one.
@@ -289,7 +294,16 @@ impl Directory {
 
     /// Follows only the [cancellation](JobWatch::cancellation) of this job.
     pub fn watch_cancellation(&self, job: JobId) -> JobWatch {
-        let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), &records::cancel_key(job));
+        self.watch_order(&records::cancel_key(job))
+    }
+
+    /// Follows only the [orders on the budget](JobWatch::budget_order) of this job.
+    pub fn watch_budget(&self, job: JobId) -> JobWatch {
+        self.watch_order(&records::budget_key(job))
+    }
+
+    fn watch_order(&self, key: &str) -> JobWatch {
+        let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), key);
         JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
     }
 

@@ -11,6 +11,7 @@
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
+//! | `jobs/budget/ID` | [`BudgetOrder`] | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
 //! | `reruns/NAME/OWNER/ACCOUNT` | the [`JobRecord`] of that owner's latest job with `--replaces NAME` | 90 days |
 //! | `history/COUNTDOWN-ID` | [`EndedJob`](super::EndedJob), under a key by which the latest comes first | a week |
@@ -83,8 +84,12 @@ pub struct JobRecord {
     pub host: String,
     /// Its process there.
     pub pid: u32,
-    /// Its `--local-memory`.
+    /// Its `--local-memory`, as it is now.
     pub local_memory_bytes: u64,
+    /// Its `--local-memory-max`.
+    pub max_local_memory_bytes: Option<u64>,
+    /// The id of the latest [`BudgetOrder`] that it has obeyed.
+    pub budget_order: Option<u64>,
     /// Its `--reserve`, or 0.
     pub reserved_bytes: u64,
     /// When `farside run` was started, in seconds since 1970 by its machine's clock.
@@ -102,6 +107,8 @@ pub struct JobRecord {
     pub far_bytes: Option<u64>,
     /// What it has lately done. `None` if it has not answered, as when it is stopped.
     pub activity: Option<Activity>,
+    /// Where it has lately been.
+    pub step: Option<Step>,
     /// Where lenders can find out whether it is suspended.
     pub agent_address: Option<SocketAddr>,
     /// The lenders on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
@@ -116,6 +123,32 @@ pub struct Activity {
     pub bytes_per_second: f64,
     /// The part of its threads' working time in which they waited for far memory.
     pub stalled_share: f64,
+}
+
+/// The process in which a job is working.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// Its name, as `ps` shows it.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub program: String,
+    /// Its id on the job's machine.
+    pub pid: u32,
+    /// A `file:line`, or a function and its library. It has yet to be made [printable](super::printable).
+    pub line: Option<String>,
+}
+
+/// An operator's order to change a job's `--local-memory`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BudgetOrder {
+    /// A random number, by which the job's entry answers it.
+    pub id: u64,
+    /// Who gave it.
+    #[serde(deserialize_with = "text::deserialize")]
+    pub by: String,
+    /// The new budget.
+    pub bytes: u64,
+    /// The new `--local-memory-max`, if that changes.
+    pub ceiling_bytes: Option<u64>,
 }
 
 /// An operator's order to end a job.
@@ -154,6 +187,10 @@ pub(crate) fn started_key(job: JobId) -> String {
 
 pub(crate) fn cancel_key(job: JobId) -> String {
     format!("{JOBS}cancel/{job}")
+}
+
+pub(crate) fn budget_key(job: JobId) -> String {
+    format!("{JOBS}budget/{job}")
 }
 
 pub(crate) fn reruns_prefix(name: &str) -> String {

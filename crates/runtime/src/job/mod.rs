@@ -89,7 +89,8 @@ impl Job {
     pub(crate) fn bytes_for_forks(&self) -> usize {
         let may_have_workers = self.place.job_state.has_had_workers.load(Relaxed)
             || self.place.has_far_children && !self.has_forked.load(Relaxed);
-        self.budget_bytes / if may_have_workers { FORKS_DIVISOR } else { 1 }
+        let budget_bytes = usize::try_from(self.place.job_state.budget_bytes()).unwrap_or(usize::MAX);
+        budget_bytes.max(MIN_BUDGET_BYTES) / if may_have_workers { FORKS_DIVISOR } else { 1 }
     }
 
     /// How many heaps it has inherited.
@@ -121,6 +122,7 @@ pub(crate) fn start(
         invitation,
         secret,
         local_memory_bytes,
+        machine_bytes,
         far_limit_bytes,
         has_reservation,
         unreachable_timeout,
@@ -169,6 +171,7 @@ pub(crate) fn start(
         pacing: !without.pacing,
         before_exit,
         forks,
+        max_budget_bytes: usize::try_from(machine_bytes)?.max(budget_bytes) + place.inherited_bytes,
         share: place::exchange,
         after_turnover: farside_sections::give_back_unused,
         before_write: crate::c_library::soft_dirty::refuse_if_tracked,

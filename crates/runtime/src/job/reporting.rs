@@ -108,6 +108,7 @@ impl Job {
             && self.reporter.feed.report(&Report {
                 stats: stats(),
                 samples: farside_sampler::take_samples(),
+                shortfall_bytes: self.cache.lines.shortfall_bytes() as u64,
                 exit_status,
                 outlook: self.new_outlook(),
                 hold: None,

@@ -61,7 +61,7 @@ impl Job {
             stall_p99_seconds: cache.stall_p99_seconds,
             program: self.program.clone(),
             elapsed_seconds: self.started.elapsed().as_secs_f64(),
-            local_memory_bytes: self.budget_bytes as u64,
+            local_memory_bytes: self.place.job_state.highest_budget_bytes(),
             peak_local_bytes: peaks.total_bytes as u64,
             peak_page_table_bytes: peaks.page_table_bytes as u64,
             peak_socket_bytes: peaks.socket_bytes as u64,

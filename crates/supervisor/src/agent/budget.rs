@@ -39,8 +39,7 @@ impl Budget {
             show_size(bytes),
             show_size(limit_bytes)
         );
-        // A cgroup is also charged for Farside's other processes, and for the kernel's memory. Half of a small one is enough for those.
-        let most_bytes = jobs_part(limit_bytes).max(limit_bytes / 2).max(farside_cache::MIN_BUDGET_BYTES as u64);
+        let most_bytes = max_bytes();
         if bytes > most_bytes {
             eprintln!(
                 "farside: the job keeps to {} of its --local-memory, so that its helper processes and the kernel have room \
@@ -51,6 +50,19 @@ impl Budget {
         }
         Ok(bytes.min(most_bytes))
     }
+}
+
+/// The highest budget that this machine and its cgroups allow now.
+pub(super) fn max_bytes() -> u64 {
+    let limit_bytes = host::memory_limit_bytes().unwrap_or(u64::MAX);
+    // A cgroup is also charged for Farside's other processes, and for the kernel's memory. Half of a small one is enough for those.
+    jobs_part(limit_bytes).max(limit_bytes / 2).max(farside_cache::MIN_BUDGET_BYTES as u64)
+}
+
+/// The highest budget that a job which has `used_bytes` could fill, beside all else that runs here.
+pub(super) fn possible_bytes(used_bytes: u64) -> u64 {
+    let spare_bytes = farside_launch::memory::spare_bytes(farside_launch::memory::MEMINFO.as_ref());
+    jobs_part(used_bytes + spare_bytes.unwrap_or(0))
 }
 
 /// What the job's own processes may have of so much memory.

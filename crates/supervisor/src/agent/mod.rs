@@ -9,11 +9,13 @@ pub(crate) mod cancellation;
 pub(crate) mod cores;
 pub(crate) mod fencing;
 pub(crate) mod freeing;
+pub(crate) mod growth;
 pub mod guardian;
 pub(crate) mod monitoring;
 pub(crate) mod permit;
 pub(crate) mod reach;
 pub(crate) mod replacing;
+pub(crate) mod resizing;
 pub(crate) mod standstill;
 pub(crate) mod tree;
 pub(crate) mod watch;
@@ -40,9 +42,11 @@ use self::accounts::Accounts;
 use self::budget::Budget;
 use self::cores::Cores;
 use self::freeing::Freer;
+use self::growth::Growth;
 use self::monitoring::Port;
 use self::permit::Permit;
 use self::replacing::Vigil;
+use self::resizing::{Resizer, Sizing};
 use self::standstill::Standstill;
 use self::tree::{Audience, Locals, Tree};
 use self::watch::Watch;
@@ -201,6 +205,7 @@ impl Agent {
         let (everyone, hearer, keeps_lines) =
             (audience.clone(), audience.clone(), request.settings.stats_path.is_some());
         let watch = Watch::new(
+            request.record.id,
             request.max_thrashing,
             keeps_lines,
             move |event| everyone.tell_all(event),
@@ -294,6 +299,18 @@ impl Agent {
             self.withdraw();
         })?;
         self.directory.set_deadline(None);
+        let JobRecord { local_memory_bytes, max_local_memory_bytes, .. } = self.request.record;
+        let first = || Sizing { growth: Growth::new(local_memory_bytes, max_local_memory_bytes), obeyed: Vec::new() };
+        let resizer = Resizer {
+            sizing: pages.read(Key::Sizing).unwrap_or_else(first),
+            orders: self.directory.watch_budget(id),
+            job_state: tree.job_state(),
+            listing: listing.clone(),
+            watch: self.watch.clone(),
+            audience: self.audience.clone(),
+            checkpoint: self.checkpoint.clone(),
+        };
+        resizer.start();
         tree.take_over(pages);
         vigil.keep(tree.job_state());
         self.job_state.get_or_init(|| tree.job_state());
@@ -505,7 +522,8 @@ impl Agent {
         if !self.has_begun.load(Ordering::Relaxed) {
             let _ = link.send(&Verdict::Admitted);
         }
-        listing.publish_activity(tree.job_state(), self.watch.scraper());
+        let (job_state, watch) = (tree.job_state(), self.watch.clone());
+        listing.publish_activity(job_state, self.watch.scraper(), move || watch.step(job_state));
         let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
         thread::spawn(move || {
             loop {
@@ -539,6 +557,7 @@ impl Agent {
                 accounts.keep_empty(self.audience.listed(), is_in_the_way);
             }
         });
+        self.request.record.local_memory_bytes = job_state.highest_budget_bytes();
         // A job whose program has never started is no part of the history.
         let entry = self
             .has_begun

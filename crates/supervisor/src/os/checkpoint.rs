@@ -43,6 +43,8 @@ pub enum Key {
     /// A descendant that is no part of the job, and why, with its process.
     Seceded(u32),
     Figures,
+    /// The budget, and how it may move.
+    Sizing,
     /// The order that is being obeyed, and when to kill.
     Cancellation,
     /// The processes that are stopped until the job has a permit again.

@@ -45,6 +45,12 @@ pub struct Options {
     /// Bound the peak resident size of the job's processes together, plus their page tables and socket buffers. `auto` takes what the cgroup or machine can spare
     #[arg(long, value_name = "SIZE", value_parser = Budget::parse)]
     local_memory: Budget,
+    /// Let the job grow up to this much while it thrashes and the machine has room. It gives that back afterwards
+    // It saves a job whose table has outgrown its budget. Off by default because --local-memory is then no hard bound, and
+    // others may be counting on that memory. Turn it on where the machine or the job's cgroup has memory to spare. See
+    // journal/rescuing-a-job.md.
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    local_memory_max: Option<u64>,
     /// Where the programs that the job starts have their heaps
     // `local` saves each child some milliseconds at its start, and spares it a job's refusals. Off by default because a
     // script's steps would then ignore the budget. Turn it on for children that are small and need what a job refuses.
@@ -155,6 +161,11 @@ pub fn run(options: Options) -> Result<Infallible> {
         bytes => bytes?,
     };
     farside_cache::check(usize::try_from(local_memory_bytes)?)?;
+    ensure!(
+        matches!(options.local_memory, Budget::Auto)
+            || options.local_memory_max.is_none_or(|max| max >= local_memory_bytes),
+        "--local-memory-max must not be below --local-memory"
+    );
     let (name, arguments) = options.command.split_first().context("no program was given")?;
     let (program, (runtime_path, runtime)) = (program::find(name)?, program::runtime()?);
     let cluster = options.cluster.cluster()?;
@@ -176,6 +187,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         far_limit_bytes: None,
         has_reservation: options.reserve.is_some(),
         local_memory_bytes,
+        machine_bytes: farside_launch::memory::machine_bytes().unwrap_or(local_memory_bytes),
         unreachable_timeout: options.unreachable_timeout.unwrap_or(Duration::from_mins(2)),
         awaits_second_host: options.unreachable_timeout.is_none(),
         without: Without {
@@ -216,6 +228,9 @@ pub fn run(options: Options) -> Result<Infallible> {
         stands_aside: false,
         far_bytes: None,
         activity: None,
+        max_local_memory_bytes: options.local_memory_max,
+        budget_order: None,
+        step: None,
         agent_address: None,
         witnesses: Vec::new(),
         replaces: options.replaces.clone(),

@@ -68,7 +68,7 @@ impl Census {
     }
 
     /// Starts the thread that looks. It says so, once, if two looks in a row find the job over its budget.
-    pub fn watch(self: Arc<Self>, locals: Arc<Locals>, audience: Audience, budget_bytes: u64) {
+    pub fn watch(self: Arc<Self>, locals: Arc<Locals>, audience: Audience) {
         let (mut before_bytes, mut has_said, mut pause) = (0, false, SHORTEST_PAUSE);
         std::thread::spawn(move || {
             loop {
@@ -79,6 +79,8 @@ impl Census {
                 let sizes: BTreeMap<_, _> = slots.iter().filter(|_| !is_alone).filter_map(Sizes::of).collect();
                 let parts = sizes.values().map(|it| it.mapped_part_bytes + it.anonymous_part_bytes);
                 let bytes = parts.sum::<u64>() + locals.bytes();
+                // One that has just been lowered takes a while to be met.
+                let budget_bytes = self.job_state.highest_budget_bytes();
                 if bytes.min(before_bytes) > budget_bytes && !std::mem::replace(&mut has_said, true) {
                     audience.say(format!(
                         "this job has exceeded its --local-memory of {}, and goes on with {}. Its processes together \

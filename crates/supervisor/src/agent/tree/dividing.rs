@@ -128,7 +128,7 @@ impl Tree {
         let sharing = self.census.sharing();
         others_bytes += sharing.inherited_bytes;
         let repeated_bytes = sharing.repeated_bytes.saturating_sub(common_bytes);
-        let shares = divide(self.settings.local_memory_bytes, others_bytes + spare_bytes, repeated_bytes, &claims);
+        let shares = divide(self.job_state.budget_bytes(), others_bytes + spare_bytes, repeated_bytes, &claims);
         far.iter()
             .zip(shares)
             .filter(|(slot, _)| may_grow || slot.share_bytes.load(SeqCst) > 0)

@@ -126,7 +126,7 @@ impl Tree {
         Arc::clone(&locals).watch(job_state, settings.local_memory_bytes);
         let census = Census::new(job_state);
         if settings.has_far_children {
-            Arc::clone(&census).watch(Arc::clone(&locals), audience.clone(), settings.local_memory_bytes);
+            Arc::clone(&census).watch(Arc::clone(&locals), audience.clone());
         }
         quota::watch(&settings, audience.clone(), &job_state.ending);
         let ender = Ender::start(&job_state.ending, first.clone(), Arc::clone(&locals));
@@ -352,8 +352,9 @@ impl Tree {
         slot.heap.store(self.heaps, SeqCst);
         slot.guardian.store(guardians_id, SeqCst);
         slot.is_far.store(index == FIRST_SLOT, SeqCst);
+        let (whole, local_memory_bytes) = (self.audience.whole(), self.job_state.budget_bytes());
         let settings =
-            Settings { job: heap, slot: index, secret, members, whole: self.audience.whole(), ..self.settings.clone() };
+            Settings { job: heap, slot: index, secret, members, whole, local_memory_bytes, ..self.settings.clone() };
         // If this fails, the process is about to end.
         let _ = farside_launch::send_admission(&link, &settings, self.port.as_ref(), &self.job_state_file, guardian);
         // Only now: a program whose answer is cut short must see its link close.

@@ -6,6 +6,7 @@ mod children;
 mod holding;
 mod image;
 mod outcome;
+mod pulses;
 mod python;
 mod stacks;
 pub mod stopping;
@@ -19,12 +20,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use farside_launch::{Cost, Event, Findings, Hold, LineStats, Link, Report, Stats};
-use farside_wire::Outlook;
+use farside_cluster::directory::Step;
+use farside_launch::{Cost, Event, Findings, Hold, LineStats, Link, Report, SharedJobState, Stats};
+use farside_wire::{JobId, Outlook};
 
 use crate::os::checkpoint::{Checkpoint, Key, Pages};
+use crate::remedy::more_memory;
 use children::Children;
 use outcome::Outcome;
+use pulses::{Pulse, Pulses};
 use stacks::Program;
 use thrashing::{Detector, Period};
 use threads::Threads;
@@ -36,6 +40,8 @@ const STOP_PERIOD: Duration = Duration::from_millis(200);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stall counts once it has lasted this long, and is over when no report has shown it for as long.
 const STALL_TIME: Duration = REPORT_PERIOD.saturating_mul(4);
+/// How often a program's line is looked up for `farside status`. One that ends sooner costs no reading of its line tables.
+const LOCATING_SECONDS: f64 = 2.0;
 const MAX_WAITING_SCRAPES: usize = 8;
 const GIVING_UP: &str =
     "this job has thrashed for longer than --max-thrashing, and ends here. Try it with more --local-memory";
@@ -50,6 +56,7 @@ enum Message {
 #[derive(Clone)]
 pub struct Watch {
     state: Arc<Mutex<State>>,
+    job: JobId,
     max_thrashing: Option<Duration>,
     /// The job writes statistics. Otherwise lines matter only while it may be thrashing.
     keeps_lines: bool,
@@ -62,6 +69,7 @@ pub struct Watch {
 struct State {
     watched: BTreeMap<usize, Watched>,
     children: Children,
+    pulses: Pulses,
     /// Of the programs that have ended.
     outcome: Outcome,
     /// The latest about the first process's program, if the job writes statistics.
@@ -101,12 +109,20 @@ struct Watched {
 
 impl Watch {
     pub fn new(
+        job: JobId,
         max_thrashing: Option<Duration>,
         keeps_lines: bool,
         tell_all: impl Fn(&Event) + Send + Sync + 'static,
         hear: impl Fn(usize, Outlook) + Send + Sync + 'static,
     ) -> Self {
-        Self { state: Arc::default(), max_thrashing, keeps_lines, tell_all: Arc::new(tell_all), hear: Arc::new(hear) }
+        Self {
+            state: Arc::default(),
+            job,
+            max_thrashing,
+            keeps_lines,
+            tell_all: Arc::new(tell_all),
+            hear: Arc::new(hear),
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -142,6 +158,16 @@ impl Watch {
     pub fn stalled_since(&self) -> Option<Instant> {
         let (first, last) = self.state().stall?;
         (last.elapsed() < STALL_TIME && last - first >= STALL_TIME).then_some(first)
+    }
+
+    /// If any program is thrashing, how much more memory those lack. It is 0 if their pagers do not know.
+    pub fn thrashers_shortfall_bytes(&self) -> Option<u64> {
+        self.state().pulses.shortfall_bytes()
+    }
+
+    /// Where the job is working.
+    pub fn step(&self, job_state: &SharedJobState) -> Option<Step> {
+        self.state().pulses.step(job_state)
     }
 
     /// Notes what all the job's processes have together.
@@ -184,7 +210,9 @@ impl Watch {
         let findings = if slot == 0 { self.state().findings.clone() } else { Findings::default() };
         thread::spawn(move || {
             serve(&watch, slot == 0, &writer, &inbox, Analyst { findings, ..Analyst::new(pid, watch.keeps_lines) });
-            watch.state().children.end(thread::current().id());
+            let state = &mut *watch.state();
+            state.children.end(thread::current().id());
+            state.pulses.0.remove(&thread::current().id());
         });
     }
 
@@ -236,8 +264,11 @@ fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message
                 }
                 let thrashing_seconds = watch.state().outcome.thrashing_seconds;
                 analyst.findings.thrashing_seconds = thrashing_seconds;
+                let pulse = analyst.pulse(thrashed.map(|_| report.shortfall_bytes));
+                watch.state().pulses.0.insert(thread::current().id(), pulse);
                 if let Some(notice) = analyst.detector.notice().filter(|_| report.exit_status.is_none()) {
-                    tell(Event::Notice(notice));
+                    let shortfall_bytes = watch.thrashers_shortfall_bytes().unwrap_or(0);
+                    tell(Event::Notice(notice + &more_memory(watch.job, shortfall_bytes)));
                 }
                 if is_first && watch.keeps_lines {
                     watch.state().keep_findings(link, &analyst.findings);
@@ -268,6 +299,7 @@ fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message
 }
 
 struct Analyst {
+    pid: u32,
     program: Program,
     threads: Threads,
     detector: Detector,
@@ -278,6 +310,11 @@ struct Analyst {
     moved_bytes: u64,
     /// Since the report before the last it has mostly waited for far memory, and moved none.
     is_stalled: bool,
+    /// See [`Pulse::busy_threads`].
+    busy_threads: f64,
+    /// Where it was at the last look, and its age then.
+    line: Option<String>,
+    located_seconds: f64,
 }
 
 impl Analyst {
@@ -287,6 +324,7 @@ impl Analyst {
             program.expect_changes();
         }
         Self {
+            pid,
             program,
             threads: Threads::new(pid),
             detector: Detector::default(),
@@ -295,7 +333,15 @@ impl Analyst {
             elapsed_seconds: 0.0,
             moved_bytes: 0,
             is_stalled: false,
+            busy_threads: 0.0,
+            line: None,
+            located_seconds: 0.0,
         }
+    }
+
+    fn pulse(&self, shortfall_bytes: Option<u64>) -> Pulse {
+        let line = self.program.script_line().or_else(|| self.line.clone());
+        Pulse { pid: self.pid, at: Instant::now(), busy_threads: self.busy_threads, shortfall_bytes, line }
     }
 
     /// Adds its findings to a child's own figures. Thrashing is counted for the whole job.
@@ -327,6 +373,14 @@ impl Analyst {
             }
         }
         let wall_seconds = period.wall_seconds;
+        // A scrape can cut a period too short to tell.
+        if wall_seconds >= REPORT_PERIOD.as_secs_f64() / 2.0 {
+            self.busy_threads = (period.program_seconds + period.overhead_seconds()) / wall_seconds;
+            if self.elapsed_seconds - self.located_seconds >= LOCATING_SECONDS && exit_status.is_none() {
+                self.located_seconds = self.elapsed_seconds;
+                self.line = self.program.locate(samples.stacks.iter().max_by_key(|sample| sample.costs.time_ns()));
+            }
+        }
         let waited_ns = [Cost::FaultTime, Cost::MissTime, Cost::WaitTime].map(|cost| period.costs[cost]).iter().sum();
         self.is_stalled = !has_moved_data && seconds(waited_ns) > wall_seconds / 2.0;
         self.findings.program_seconds += period.program_seconds;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use farside_launch::Sample;
 use py_spy::config::LockingStrategy;
-use py_spy::{Config, Frame, PythonSpy};
+use py_spy::{Config, Frame, PythonSpy, StackTrace};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// Looks are kept, and go on after they were last wanted, for some of the job's reports.
@@ -29,11 +29,16 @@ struct Look {
     at_ns: u64,
     /// Each after its thread's id, which Python knows since 3.11. Those that only wait for another thread come last.
     places: Vec<(Option<u64>, Place)>,
+    /// How many come before those.
+    working: usize,
 }
 
 struct Record {
     looks: VecDeque<Look>,
-    wanted_at: Instant,
+    /// `None` until a series of looks is wanted.
+    wanted_at: Option<Instant>,
+    /// One more look is wanted.
+    is_glance_due: bool,
 }
 
 /// Follows one interpreter until it is dropped.
@@ -41,7 +46,7 @@ pub struct Script(Arc<Mutex<Record>>);
 
 impl Script {
     pub fn follow(pid: u32) -> Self {
-        let record = Arc::new(Mutex::new(Record { looks: VecDeque::new(), wanted_at: Instant::now() }));
+        let record = Arc::new(Mutex::new(Record { looks: VecDeque::new(), wanted_at: None, is_glance_due: false }));
         let follower = Self(Arc::clone(&record));
         thread::spawn(move || follower.keep_looking(pid));
         Self(record)
@@ -49,7 +54,20 @@ impl Script {
 
     /// Has the next moments recorded too.
     pub fn want(&self) {
-        self.record().wanted_at = Instant::now();
+        self.record().wanted_at = Some(Instant::now());
+    }
+
+    /// Has one look taken soon.
+    pub fn glance(&self) {
+        self.record().is_glance_due = true;
+    }
+
+    /// That of this `thread` at the latest look, unless it only waits for others.
+    pub fn latest_place(&self, thread: u32) -> Option<Place> {
+        let record = self.record();
+        let look = record.looks.back()?;
+        let own = look.places[..look.working].iter().find(|(id, _)| *id == Some(thread.into()));
+        own.or(look.places.first()).map(|(_, place)| place.clone())
     }
 
     /// A library's own threads have no frames, and work for whoever has called it.
@@ -66,7 +84,8 @@ impl Script {
             Config { blocking: LockingStrategy::NonBlocking, collect_thread_names: false, ..Config::default() };
         let (mut spy, mut pause) = (None, LOOK_PERIOD);
         while Arc::strong_count(&self.0) > 1 {
-            if self.record().wanted_at.elapsed() < MEMORY {
+            let is_glance_due = std::mem::take(&mut self.record().is_glance_due);
+            if is_glance_due || self.record().wanted_at.is_some_and(|at| at.elapsed() < MEMORY) {
                 // This fails until the interpreter has started, and for good if its version is unknown.
                 spy = spy.or_else(|| PythonSpy::new(pid.cast_signed(), &config).ok());
                 pause = if spy.is_some() { LOOK_PERIOD } else { 2 * pause };
@@ -88,9 +107,12 @@ impl Script {
 /// `None` if the frames changed while they were read.
 fn look(spy: &mut PythonSpy) -> Option<Look> {
     let mut traces = spy.get_stack_traces().ok()?;
-    traces.sort_by_key(|trace| trace.frames.first().is_some_and(|frame| frame.filename.ends_with("/threading.py")));
+    let only_waits =
+        |trace: &StackTrace| trace.frames.first().is_none_or(|frame| frame.filename.ends_with("/threading.py"));
+    traces.sort_by_key(only_waits);
+    let working = traces.partition_point(|trace| !only_waits(trace));
     let places = traces.iter().filter_map(|trace| Some((trace.os_thread_id, place_of(&trace.frames)?))).collect();
-    Some(Look { at_ns: Sample::now_ns(), places })
+    Some(Look { at_ns: Sample::now_ns(), places, working })
 }
 
 /// The frames come innermost first.

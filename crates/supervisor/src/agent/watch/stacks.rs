@@ -62,6 +62,25 @@ impl Program {
         self.script.iter().for_each(Script::want);
     }
 
+    /// The site of a `sample`, for one look now and then. For a Python script it renews [`Self::script_line`] instead.
+    pub fn locate(&mut self, sample: Option<&Sample>) -> Option<String> {
+        self.may_reread = true;
+        if self.mappings.is_empty() {
+            self.read_mappings();
+        }
+        match &self.script {
+            Some(script) => script.glance(),
+            None => return self.site(sample?),
+        }
+        None
+    }
+
+    /// Where a Python script's main thread has last been seen, whether or not it was waiting for far memory.
+    pub fn script_line(&self) -> Option<String> {
+        let Place { line, callee } = self.script.as_ref()?.latest_place(self.pid)?;
+        Some(callee.map_or(line.clone(), |callee| format!("{line} ({callee})")))
+    }
+
     /// Where the user would look for the cause. In Python that is a line of the script, followed by what it has called.
     pub fn site(&mut self, sample: &Sample) -> Option<String> {
         let mut frames = self.unwind(sample);
