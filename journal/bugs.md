@@ -698,3 +698,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Rare seeds of the simulator failed](bugs/rare-seeds-of-the-simulator-fail.md)
 - [A command that was suspended in a handshake failed](bugs/suspended-command-fails-in-a-handshake.md)
 - [A refusal beside a suspended job takes minutes](bugs/refusal-beside-a-suspended-job-takes-minutes.md)
+- [A job was refused its reservation if a lender died before the job had heard from it](bugs/lender-dies-before-a-reserved-job-hears-it.md)

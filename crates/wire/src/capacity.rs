@@ -3,6 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use crate::SLAB_UNIT_BYTES;
+
+/// One part in this many of a cluster is not granted. After a loss, slabs that had filled it exactly would have no room to move in,
+/// and would seldom fit so well again. Three lenders need no margin, as each of them has a part in every slab.
+const MARGIN_DIVISOR: u64 = 40;
+
 /// The names of jobs that hold memory and are not heard from. It is shown as a sentence to follow a refusal, if there are any.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SilentJobs(pub Vec<String>);
@@ -75,6 +81,17 @@ pub fn most_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
         (hosts.len() > 2 || count > 1).then(|| twice_bytes(total_bytes - bytes, largest_bytes))
     });
     after_loss.fold(twice_bytes(total_bytes, first), u64::min)
+}
+
+/// The most heap that these lenders, each a host and a size, are to be given.
+pub fn grantable_bytes(lenders: &[(&str, u64)]) -> u64 {
+    let most_bytes = most_heap_bytes(lenders);
+    most_bytes - margin_bytes(most_bytes, lenders.len())
+}
+
+/// The part of the most heap that so many lenders could hold which is not granted.
+pub fn margin_bytes(heap_bytes: u64, lenders: usize) -> u64 {
+    if lenders > 3 { heap_bytes / SLAB_UNIT_BYTES / MARGIN_DIVISOR * SLAB_UNIT_BYTES } else { 0 }
 }
 
 #[cfg(test)]

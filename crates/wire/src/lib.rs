@@ -25,7 +25,10 @@ mod secret;
 mod text;
 mod whereabouts;
 
-pub use capacity::{SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, most_heap_bytes, twice_bytes};
+pub use capacity::{
+    SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, grantable_bytes, margin_bytes, most_heap_bytes,
+    twice_bytes,
+};
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Orders, SlabId};

@@ -193,6 +193,22 @@ fn and_before_a_drain_or_a_departure() {
 }
 
 #[test]
+fn a_reservation_is_good_although_one_of_its_lenders_dies_before_the_program_starts() {
+    let cluster = Cluster::start(4, "256MiB");
+    let mut ahead = Ledger::start(&cluster, &["--reserve=304MiB"]);
+    ahead.run(&["check"]);
+    let mut ledger = Ledger::start(&cluster, &["--reserve=304MiB"]);
+    wait_until("it to queue", || ledger.process.stderr().contains("waiting for"));
+    ledger.process.signal(Signal::STOP);
+    ahead.finish().success();
+    wait_until("its turn", || matches!(&cluster.status().jobs[..], [job] if job.state != "waiting"));
+    cluster.kill(0);
+    ledger.process.signal(Signal::CONT);
+    ledger.run(&["allocate 8"; 296 / 8]);
+    ledger.run(&["write", "check"]);
+}
+
+#[test]
 fn the_next_step_knows_the_lenders_that_have_come_while_the_job_was_cut_off_from_etcd() {
     let mut cluster = Cluster::start(2, "384MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();

@@ -512,6 +512,7 @@ impl Agent {
             // Lenders may have come and gone meanwhile.
             self.directory.members().into_iter().for_each(|members| self.audience.set_members(members));
         }
+        self.audience.note_reservation(&self.held);
         Ok(())
     }
 

@@ -20,7 +20,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farside_wire::{Member, Outlook, SLAB_UNIT_BYTES, Whole, are_two_hosts, can_repair_any_loss, most_heap_bytes};
+use farside_wire::{
+    Member, Outlook, Whole, are_two_hosts, can_repair_any_loss, grantable_bytes, margin_bytes, most_heap_bytes,
+};
 
 use super::peers::{Lender, Peers};
 use super::survey::Survey;
@@ -33,10 +35,7 @@ pub(super) const LONGEST_ABSENCE: Duration = Duration::from_secs(20);
 /// Allocations come in bursts, so standbys that were given up are not sought again for this long.
 const WAIVER: Duration = Duration::from_secs(2);
 
-/// One part in this many of a cluster is not granted. After a loss, slabs that had filled it exactly would have no room to move in,
-/// and would seldom fit so well again. Three lenders need no margin, as each of them has a part in every slab.
-const MARGIN_DIVISOR: u64 = 40;
-/// A hold gives at most one part in this many to that margin. It is an eighth larger than its reservation, which so stays whole.
+/// A hold gives at most one part in this many to the cluster's margin. It is an eighth larger than its reservation, which so stays whole.
 const HOLD_MARGIN_DIVISOR: u64 = 10;
 
 /// What one lender has lent.
@@ -283,16 +282,6 @@ fn repairable(lenders: &[(&str, u64)], bound: fn(&[(&str, u64)]) -> u64) -> u64 
 
 fn those(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> Vec<Peer> {
     peers.iter().filter(|(_, lender)| counts(lender)).map(|(peer, _)| peer).collect()
-}
-
-/// The most heap that these lenders, each a host and a size, are to be given.
-fn grantable_bytes(lenders: &[(&str, u64)]) -> u64 {
-    let most_bytes = most_heap_bytes(lenders);
-    most_bytes - margin_bytes(most_bytes, lenders.len())
-}
-
-fn margin_bytes(heap_bytes: u64, lenders: usize) -> u64 {
-    if lenders > 3 { heap_bytes / SLAB_UNIT_BYTES / MARGIN_DIVISOR * SLAB_UNIT_BYTES } else { 0 }
 }
 
 fn has_just_fallen_silent(lender: &Lender, peers: &Peers) -> bool {

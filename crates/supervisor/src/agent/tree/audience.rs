@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use farside_cluster::directory::Cancellation;
 use farside_launch::{Event, Link};
-use farside_wire::{Member, Outlook, Whole, can_repair_any_loss};
+use farside_wire::{LenderId, Member, Outlook, Whole, can_repair_any_loss};
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::agent::freeing::Freer;
@@ -84,6 +84,14 @@ impl Audience {
             state.outlook = outlook;
             state.note_members();
         }
+    }
+
+    /// The job is due the lenders that hold its reservation, even if one is lost before any program has heard from it.
+    pub fn note_reservation(&self, held: &BTreeMap<LenderId, u64>) {
+        let mut state = self.state();
+        let holders = state.members.iter().chain(&state.unlisted).filter(|it| held.contains_key(&it.id));
+        state.outlook.whole = Whole::of(holders.cloned().collect());
+        state.note_members();
     }
 
     /// What the job is due.
