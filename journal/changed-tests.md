@@ -707,3 +707,9 @@ By reading all changes to tests since 902e5cdf, against the first forms in the h
 |---|---|
 | `a_lender_without_a_host_does_not_join_beside_one_whose_host_names_its_machine` | The refusal that it demanded is deleted. In both orders of their starts, the two must now count as one host, for `status` and for a job. The reproducer with an emptied etcd demands the same. No second reader |
 | `doctor`'s `only_lenders_that_keep_two_hosts_after_any_loss_are_good`, and `the_largest_rack_decides_what_could_be_repaired` | Their cases moved with the code, to `cluster`'s `placement.rs`. Two hosts of two lenders were good, and now draw a warning. No second reader |
+
+## Sorts
+
+| Test | Change |
+|---|---|
+| `crawling_qsort_takes_keys_behind_pointers` | It was an expected failure, and is now `qsort_fetches_keys_behind_indices_ahead_of_its_comparisons`. It has the same load and budget, no longer forces the general version, and also bounds the misses. No second reader |

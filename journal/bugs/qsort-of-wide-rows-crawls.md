@@ -13,3 +13,5 @@
 
 They keep their loads, and are the expected failure `large-qsorts-time-out`. At 902e5cdf, on 16 cores with a load of 50 to 90, each of their commands was still sorting after 600 s,
 and three had fetched 27, 56 and 107 GB. Only input that rises or falls was sorted, in 10 and 5 s, and rightly. They have not been timed on idle cores.
+
+One of the five, which sorts indices, [is mended](../qsort-fetches-ahead.md) and is an ordinary test again. That page also says what could mend the others.

@@ -33,6 +33,7 @@
 //! | `farside_look_ahead(*Runahead, *SliceDescriptor, arguments)` | [`Runahead::countdown`] has run out. |
 //! | `farside_miss_ahead(*AccessSlot, address, order) -> pointer` | A slice's access missed. Null means that the bytes are not here yet. |
 //! | `farside_expect(address, bytes, writes)` | A long copy or fill is about to sweep this range. |
+//! | `farside_may_reorder(array) -> int` | A stable sort begins. Zero means: merge in the library's order. It needs no frame. |
 //!
 //! # Calls into the shared cache
 //!

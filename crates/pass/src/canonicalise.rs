@@ -66,6 +66,10 @@ pub fn canonicalise(
     let calls = idle.flat_map(Function::instructions).filter(|call| call.callee().is_some_and(Function::is_defined));
     calls.for_each(|call| call.set_call_note(IDLE_NOTE, ""));
     crate::library::stand_in(module.unit(), redefined);
+    // A wrapper of a function that a sort calls could see the order.
+    if redefined.is_empty() {
+        crate::stable_sort::go_depth_first(module.unit());
+    }
     // Its header does not say so, and a runahead slice can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
     module.run_passes(LOWER_COROUTINES)?;

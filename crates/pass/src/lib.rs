@@ -15,6 +15,7 @@ mod partition;
 mod rewrite;
 mod settle;
 mod shield;
+mod stable_sort;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::cycles::{Calls, Cycles};

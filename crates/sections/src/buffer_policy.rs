@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use farside_abi::FAR_RANGE;
+
 use crate::restrictions::{self, Holding};
 
 /// A debugger stops a process for longer than this as it attaches.
@@ -43,6 +45,13 @@ pub(crate) fn look_for_debugger(now: Duration) {
         IS_FORBIDDEN.store(true, SeqCst);
         restrictions::alert_frames();
     }
+}
+
+/// Whether a sort of this array may reorder its plain accesses, as a buffer would. An array that is far is no global variable, which
+/// its comparator might read.
+#[unsafe(no_mangle)]
+extern "C" fn farside_may_reorder(array: usize) -> usize {
+    (FAR_RANGE.contains(&array) && may_buffer()).into()
 }
 
 #[inline]

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use farside_e2e::{Cluster, Program, Run, command};
+use farside_e2e::{Cluster, Program, Run, command, scratch};
+use farside_launch::Stats;
 
 const MIB: u64 = 64;
 /// Each key comes dozens of times at least.
@@ -32,6 +33,38 @@ fn cluster() -> Cluster {
 fn check(cluster: &Cluster, program: &Program, far: &Path, arguments: &[&str]) {
     let output = cluster.run(&["--local-memory=48MiB"], far).args(arguments).finish().success_within(48);
     assert_eq!(output, program.stock_output(arguments), "{arguments:?}");
+}
+
+/// Compares a job's output with the stock build's, and returns its statistics.
+fn counted(program: &Program, tuned: &Path, budget: &str, arguments: &[&str]) -> Stats {
+    let folder = scratch();
+    let file = folder.path().join("stats.json");
+    let options = ["--local-memory", budget, "--stats", file.to_str().unwrap()];
+    assert_eq!(cluster().run(&options, tuned).args(arguments).success(), program.stock_output(arguments));
+    serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap()
+}
+
+fn merges() -> (Program, PathBuf) {
+    let program = Program::compile("sorts/merges.cpp", &["-w"]);
+    let tuned = program.tune(&["lengths", "8"]);
+    (program, tuned)
+}
+
+#[test]
+fn a_stable_sort_of_any_length_makes_the_librarys_merges() {
+    let (program, tuned) = merges();
+    check(&cluster(), &program, &tuned, &["lengths", "8"]);
+}
+
+#[test]
+fn a_stable_sort_sweeps_far_memory_only_for_its_last_levels() {
+    let (program, tuned) = merges();
+    for case in ["operator", "lambda"] {
+        // The library's own order writes the array once for each of its 21 levels. The statistics count both copies.
+        let sweeps =
+            counted(&program, &tuned, "64MiB", &[case, &(2 * MIB).to_string()]).written_bytes / 2 / ((2 * MIB) << 20);
+        assert!(sweeps < 14, "{case}: {sweeps} sweeps");
+    }
 }
 
 /// Runs each case on two threads.
@@ -122,21 +155,21 @@ fn crawling_qsort_compares_the_pairs_that_glibcs_does_in_a_stock_program() {
     check(&cluster(), &program, &program.stock, &arguments);
 }
 
-fn check_keys_behind_pointers(program: &Program, case: &str) {
+#[test]
+fn keys_may_lie_behind_pointers() {
+    let (program, case) = (Program::make("tests/programs/sorts", "rust_sorts"), "references");
     let (tuned, arguments) = (program.tune(&[case, "12", "1", KEYS]), [case, &(2 * MIB).to_string(), "1", KEYS]);
     let output = cluster().run(&["--local-memory=56MiB", "--governor=general"], &tuned).args(arguments).success();
     assert_eq!(output, program.stock_output(&arguments));
 }
 
 #[test]
-fn keys_may_lie_behind_pointers() {
-    check_keys_behind_pointers(&Program::make("tests/programs/sorts", "rust_sorts"), "references");
-}
-
-#[test]
-#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
-fn crawling_qsort_takes_keys_behind_pointers() {
-    check_keys_behind_pointers(&Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]), "qsort_indices");
+fn qsort_fetches_keys_behind_indices_ahead_of_its_comparisons() {
+    let (program, rows) = (Program::compile("sorts/sorts.cpp", &["-std=c++20", "-w"]), ((2 * MIB) << 20) / 256);
+    let tuned = program.tune(&["qsort_indices", "12", "1", KEYS]);
+    let stats = counted(&program, &tuned, "56MiB", &["qsort_indices", &(2 * MIB).to_string(), "1", KEYS]);
+    // Alone, it would wait for each row several times.
+    assert!(stats.faults + stats.misses < rows / 8, "{stats:?}");
 }
 
 #[test]

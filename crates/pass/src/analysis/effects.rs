@@ -131,6 +131,12 @@ impl Effect {
     }
 }
 
+/// Whether LLVM knows that a call returns, and that it does nothing but compute and read where its arguments point.
+pub fn only_reads_arguments(call: Value) -> bool {
+    ["nounwind", "willreturn"].iter().all(|name| call.call_attribute(name).is_some())
+        && call.call_attribute("memory").is_some_and(|memory| memory & !(ARGUMENT_MEMORY & !WRITE_BITS) == 0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,6 +3,7 @@
 pub mod access;
 pub mod address;
 pub mod cfg;
+pub mod confinement;
 pub mod duration;
 pub mod effects;
 pub mod fingerprint;

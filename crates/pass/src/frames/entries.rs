@@ -54,6 +54,11 @@ pub(super) fn pair(entry: Function, copy: Function) {
     entry.set_string_attribute(FALLS_BACK_TO, &copy.name());
 }
 
+/// Undoes [`pair`] for a function that has inherited an entry's attributes.
+pub(super) fn unpair(function: Function) {
+    function.remove_string_attribute(FALLS_BACK_TO);
+}
+
 /// The first name of an entry's copy.
 pub(super) fn name_of_copy(entry: Function) -> Option<String> {
     Some(entry.string_attribute(FALLS_BACK_TO)).filter(|name| !name.is_empty())

@@ -189,6 +189,13 @@ pub fn keep_plain(function: Function) {
     }
 }
 
+/// [Keeps plain](keep_plain) a function that was made from part of another. It cannot fall back on that one's copy.
+pub fn keep_part_plain(part: Function) {
+    part.remove_string_attribute(HAS_COPY);
+    entries::unpair(part);
+    keep_plain(part);
+}
+
 /// Call it once LLVM has inlined what a stock link would.
 pub fn freeze_copies(unit: Unit) {
     unit.definitions().into_iter().filter(|&function| is_copy(function)).for_each(freeze);

@@ -1,6 +1,6 @@
 //! Makes one function of another: by copying its body, by moving it, or by passing its arguments on.
 
-use super::{Builder, Function, Value, count};
+use super::{Builder, Function, Type, Value, count};
 use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMTailCallKind, core::*, debuginfo::*, prelude::*};
 use std::collections::HashMap;
 use std::ptr::null_mut;
@@ -16,7 +16,12 @@ impl Function {
 
     /// A new local function with the same body and source lines, but no named variables. No block may have its address taken.
     pub fn copy(self, suffix: &str) -> Function {
-        let copy = self.add_alike(suffix);
+        self.copy_with_more(suffix, &[])
+    }
+
+    /// A [copy](Self::copy) that takes `more` parameters after this one's.
+    pub fn copy_with_more(self, suffix: &str, more: &[Type]) -> Function {
+        let copy = self.add_alike(suffix, more);
         let blocks: HashMap<_, _> = self.blocks().into_iter().map(|block| (block, copy.add_block(""))).collect();
         let mut values: HashMap<_, _> = self.parameters().into_iter().zip(copy.parameters()).collect();
         for block in self.blocks() {
@@ -45,7 +50,7 @@ impl Function {
 
     /// Moves the body, with its debug information, to a new local function. This one keeps its symbol, and needs a new body.
     pub fn move_body(self, suffix: &str) -> Function {
-        let (heir, subprogram) = (self.add_alike(suffix), ffi!(LLVMGetSubprogram(self.0)));
+        let (heir, subprogram) = (self.add_alike(suffix, &[]), ffi!(LLVMGetSubprogram(self.0)));
         ffi!(LLVMSetSubprogram(self.0, null_mut()));
         ffi!(LLVMSetSubprogram(heir.0, subprogram));
         for block in self.blocks() {
@@ -105,9 +110,12 @@ impl Function {
             .any(|place| !ffi!(LLVMGetEnumAttributeAtIndex(self.0, place, kind)).is_null())
     }
 
-    /// A local function without a body, which is called and compiled as this one is.
-    fn add_alike(self, suffix: &str) -> Function {
-        let alike = self.unit().add_function(&format!("{}.{suffix}", self.name()), self.ty());
+    /// A local function without a body, which is called and compiled as this one is, but for `more` parameters.
+    fn add_alike(self, suffix: &str, more: &[Type]) -> Function {
+        let parameters: Vec<_> = self.parameters().into_iter().map(Value::ty).chain(more.iter().copied()).collect();
+        let ty =
+            if more.is_empty() { self.ty() } else { Type(ffi!(LLVMGetReturnType(self.ty().0))).function(&parameters) };
+        let alike = self.unit().add_function(&format!("{}.{suffix}", self.name()), ty);
         alike.make_internal();
         ffi!(LLVMSetFunctionCallConv(alike.0, LLVMGetFunctionCallConv(self.0)));
         for place in (0..=ffi!(LLVMCountParams(self.0))).chain([FUNCTION]) {
@@ -133,8 +141,13 @@ impl Function {
 impl Builder {
     /// Calls a function of the same signature as the one that is being built, with that one's arguments. It is never inlined.
     pub fn pass_on(&self, callee: Function) -> Value {
+        self.pass_on_with_more(callee, &[])
+    }
+
+    /// [Passes the arguments on](Self::pass_on) to a function that takes `more` after them.
+    pub fn pass_on_with_more(&self, callee: Function, more: &[Value]) -> Value {
         let caller = self.block().function();
-        let call = self.call(callee, &caller.parameters());
+        let call = self.call(callee, &[&caller.parameters(), more].concat());
         for place in 0..=ffi!(LLVMCountParams(caller.0)) {
             caller.attributes(place).into_iter().for_each(|one| ffi!(LLVMAddCallSiteAttribute(call.0, place, one)));
         }

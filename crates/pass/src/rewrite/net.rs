@@ -1,7 +1,10 @@
 //! Rewrites a module function by function, and names those whose rewrite cannot be used: it takes too much work, it panics, or its
 //! code is not valid.
 
+use std::borrow::Cow;
+
 use super::general::Twins;
+use super::general::comparators::{self, Comparator};
 use super::{announce_start_of_rust, fast_paths, remarks, rewrite_function};
 use crate::analysis::effects::Defines;
 use crate::frames::plain;
@@ -58,6 +61,9 @@ fn rewrite_within(
     let (unit, no_plan) = (module.unit(), FunctionPlan::default());
     plain::unpin(unit);
     announce_start_of_rust(unit);
+    let mut plan = Cow::Borrowed(plan);
+    let comparators = comparators::find(unit, &mut plan);
+    let plan = &*plan;
     let planned = |function: Function| {
         let id = FunctionId::new(&function.name());
         let plan = plan.functions.get(&id).or_else(|| plan.general.contains_key(&id).then_some(&no_plan))?;
@@ -68,7 +74,7 @@ fn rewrite_within(
     let mut remarks: Vec<_> = kept.iter().map(|one| remarks::kept_small(one.function, one.plan)).collect();
     let rewritten = shield::run(|| {
         if !planned.is_empty() {
-            remarks.extend(rewrite_each(budget_steps, unit, &planned, plan, defines)?);
+            remarks.extend(rewrite_each(budget_steps, unit, &planned, plan, &comparators, defines)?);
         }
         finish();
         module.verify().map_err(|complaint| Spoilt::by(culprits(unit, &planned), complaint.to_string()))
@@ -81,6 +87,7 @@ fn rewrite_each(
     unit: Unit,
     planned: &[Planned],
     plan: &Plan,
+    comparators: &[Comparator],
     defines: Defines,
 ) -> Result<Vec<Remark>, Spoilt> {
     crate::settle::note_negations(unit);
@@ -106,6 +113,9 @@ fn rewrite_each(
     }
     if !too_large.is_empty() {
         return Err(Spoilt { functions: too_large, complaint: None });
+    }
+    for comparator in comparators {
+        comparator.add_steps(&twins);
     }
     twins.register(unit);
     Ok(remarks)

@@ -1,5 +1,5 @@
 //! Stable sorts of an array that does not fit, between sweeps of the same array. As C, a program uses `qsort`.
-//! Then short texts in its rows are sorted, copied and printed by the C library.
+//! Then its rows are sorted by what is no order, and through pointers in groups. At last short texts in its rows are sorted, copied and printed by the C library.
 
 use fastrand::Rng;
 
@@ -20,15 +20,19 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
             "is_sorted_before",
         ],
     );
-    // A comparator that looks its keys up gets a copy of `qsort` in the program.
     let ranked = if filler % 3 == 0 { "*(Sorted *)b, *(Sorted *)a" } else { "ranked(b), ranked(a)" };
     let width = 1 + filler % 4;
+    // Clang inlines other parts of a stable sort for the longer one.
+    let no_order =
+        ["mix(a.row) % 8 < mix(b.row) % 7", "a.key != b.key ? (u8)(a.row - b.row) < 99 : a.filler[0] < b.filler[0]"];
+    let (no_order, group) = (no_order[filler as usize % 2], [9, 700, 30_000][filler as usize / 2 % 3]);
     let text = format!(
         "typedef struct __attribute__((aligned({alignment}))) {{ {key} key; u64 row; u8 filler[{filler}]; }} Sorted;
         static int is_sorted_before(Sorted a, Sorted b) {{ return a.key > b.key; }}
         static u64 *ranks;
         static Sorted ranked(const void *row) {{ Sorted copy = *(Sorted *)row; copy.key = ranks[copy.row] % {keys}; return copy; }}
         static int compare_sorted(const void *a, const void *b) {{ return is_sorted_before({ranked}); }}
+        static int compare_pointed(const void *a, const void *b) {{ return (*(Sorted **)a)->row % 97 - (*(Sorted **)b)->row % 97; }}
         static int compare_letters(const void *a, const void *b) {{ return *(const char *)a / 4 - *(const char *)b / 4; }}
         __attribute__((noinline)) u64 sorts(u64 by) {{
         u64 count = {bytes} / sizeof(Sorted) - by % 4, sum = 0;
@@ -44,6 +48,15 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
         #endif
         for (u64 row = 0; row < count; row++) sum = sum * 31 + rows[row].row + (u64)rows[row].key;
         }}
+        #ifdef __cplusplus
+        for (u64 row = 0; row < count; row++) rows[row].filler[0] = row;
+        std::stable_sort(rows, rows + count, [](const Sorted &a, const Sorted &b) {{ return {no_order}; }});
+        #endif
+        Sorted **pointers = (Sorted **)malloc(count * sizeof(Sorted *));
+        for (u64 row = 0; row < count; row++) pointers[row] = &rows[mix(row) % count];
+        for (u64 row = 0; row + {group} <= count; row += {group}) qsort(pointers + row, {group}, sizeof *pointers, compare_pointed);
+        for (u64 row = 0; row < count; row++) sum = sum * 31 + pointers[row]->row, pointers[row]->row += row % 2;
+        free(pointers);
         for (u64 turn = 0; turn < count / 8; turn++) {{
         char *text = (char *)rows[turn * 8].filler, *other = (char *)rows[mix(turn) % (count / 8) * 8 + 1].filler, line[99];
         for (u64 at = 0; at < 30; at++) text[at] = at == turn % 30 ? 0 : 'a' + mix(turn + at) % 26;

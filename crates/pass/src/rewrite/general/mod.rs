@@ -11,6 +11,7 @@
 //! program's own code, and the analyses of planned nests do not see them.
 
 mod bulk;
+pub mod comparators;
 mod flow;
 mod guesses;
 mod instruction_set;

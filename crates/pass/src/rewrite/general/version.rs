@@ -164,26 +164,40 @@ impl Copy<'_> {
 
     /// Counts a step before an instruction. If the twin can start there, with these live values, it does so when that is due.
     fn step(&self, before: Value, entry: Option<(u32, &[Value])>) {
-        let Some((number, live)) = entry else {
-            call(&Builder::before(before), "farside.general.step", &[]);
-            return;
-        };
-        let (unit, rest) = (self.twin.unit(), before.block().expect("an instruction"));
-        let builder = Builder::at_end(Block::split_before(before, "step"));
-        builder.locate_at(before);
-        let launch = builder.block().add_after("run_ahead");
-        builder.branch(call(&builder, "farside.general.step", &[]), launch, rest).set_branch_weights(&[1, 2000]);
-        builder.move_to_end(launch);
-        let (places, bytes) = flow::places(unit, live);
-        for (value, place) in live.iter().zip(places).filter_map(|(value, place)| Some((value, place?))) {
-            let value = self.values.get(value).unwrap_or(value);
-            builder.store(*value, builder.offset(self.handed, unit.i64(place))).aligned(1);
-        }
-        call(
-            &builder,
-            "farside.general.run_ahead",
-            &[self.twin.as_value(), unit.i32(number), self.handed, unit.i64(bytes)],
-        );
-        builder.jump(rest);
+        let launch = entry.map(|(entry, live)| {
+            let live = live.iter().map(|value| *self.values.get(value).unwrap_or(value)).collect();
+            Launch { twin: self.twin, entry, live, handed: self.handed }
+        });
+        count_step(before, launch);
     }
+}
+
+/// How general code starts a twin.
+pub struct Launch {
+    pub twin: Function,
+    /// The number of the place where the twin starts, and the values that are live there.
+    pub entry: u32,
+    pub live: Vec<Value>,
+    /// The stack slot through which those are handed over.
+    pub handed: Value,
+}
+
+/// Counts a step before an instruction, and makes the `launch` when that is due.
+pub fn count_step(before: Value, launch: Option<Launch>) {
+    let Some(Launch { twin, entry, live, handed }) = launch else {
+        call(&Builder::before(before), "farside.general.step", &[]);
+        return;
+    };
+    let (unit, rest) = (twin.unit(), before.block().expect("an instruction"));
+    let builder = Builder::at_end(Block::split_before(before, "step"));
+    builder.locate_at(before);
+    let due = builder.block().add_after("run_ahead");
+    builder.branch(call(&builder, "farside.general.step", &[]), due, rest).set_branch_weights(&[1, 2000]);
+    builder.move_to_end(due);
+    let (places, bytes) = flow::places(unit, &live);
+    for (&value, place) in live.iter().zip(places).filter_map(|(value, place)| Some((value, place?))) {
+        builder.store(value, builder.offset(handed, unit.i64(place))).aligned(1);
+    }
+    call(&builder, "farside.general.run_ahead", &[twin.as_value(), unit.i32(entry), handed, unit.i64(bytes)]);
+    builder.jump(rest);
 }
