@@ -47,7 +47,7 @@ The story in `simulator/world/absence.rs` passes 9,000 seeds, with 47,000 crashe
 
 ## What it costs
 
-A running job pays nothing. While a job is silent, each lender that holds something of it asks ten lenders a second for their stock, and 200 a second while copies move.
+As first built; [a large fleet](lender-caretakers-in-a-fleet.md) changed that. A running job pays nothing. While a job is silent, each lender that holds something of it asks ten lenders a second for their stock, and 200 a second while copies move.
 So in a cluster of 120 a crash is noticed within 12 s, or when its lease lapses; a drain, or a change of the members, starts a round within 0.6 s.
 
 ## Limits

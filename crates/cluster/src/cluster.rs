@@ -132,7 +132,7 @@ pub fn query(member: &Member, secret: &Secret, timeout: Duration) -> io::Result<
     farside_lender::query(member.id, member.address, secret, timeout)
 }
 
-/// Asks all lenders at once, and returns their answers in the same order.
+/// Asks many lenders at once, and returns their answers in the same order.
 pub fn query_all<'a>(members: impl Iterator<Item = &'a Member>, secret: &Secret) -> Vec<io::Result<Report>> {
     ask_all(members, |member| query(member, secret, QUERY_TIMEOUT))
 }
@@ -142,10 +142,9 @@ pub fn ask_all<'a, M: Sync + 'a, T: Send>(
     members: impl Iterator<Item = &'a M>,
     ask: impl Fn(&M) -> T + Sync,
 ) -> Vec<T> {
-    std::thread::scope(|scope| {
-        let asking: Vec<_> = members.map(|member| scope.spawn(|| ask(member))).collect();
-        asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
-    })
+    /// A few racks may be silent, and cost only one timeout. Yet two hundred jobs that ask at once have process ids enough.
+    const MAX_THREADS: usize = 64;
+    farside_lender::ask_all(&Vec::from_iter(members), MAX_THREADS, |member| ask(member))
 }
 
 /// Whether a query has failed because some lender answered: another one, or one with another secret or protocol.

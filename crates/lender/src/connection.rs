@@ -25,7 +25,7 @@ use crate::service::{Service, Turn};
 use crate::state::State;
 use crate::{pull, reach, rounds};
 
-/// How long a connection that belongs to no job may stay.
+/// How long a connection that belongs to no job may stay; or be idle, if it is a caretaker's.
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
 /// A command takes about as long as copying this many bytes.
 const COMMAND_WORK_BYTES: usize = 4 << 10;
@@ -153,7 +153,8 @@ impl Connection {
     }
 
     pub fn has_overstayed(&self, now: Instant) -> bool {
-        self.job().is_none() && now > self.opened_at + VISIT_LIMIT
+        let since = if matches!(self.phase, Phase::RepairRequests(_)) { self.moved_at } else { self.opened_at };
+        self.job().is_none() && now > since + VISIT_LIMIT
     }
 
     /// Works until the turn is spent. False if the connection has to wait for its socket before it can do more.

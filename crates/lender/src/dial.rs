@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use farside_transport::{Stream, tcp};
@@ -48,6 +49,27 @@ pub(crate) fn dial(
     }
 }
 
+/// Asks each of the `callees` a question that blocks, on at most `max_threads` threads, and returns their answers in the same order.
+/// The caller's thread is one of those, so it gets on even if no other can be started.
+pub fn ask_all<C: Sync, T: Send>(callees: &[C], max_threads: usize, ask: impl Fn(&C) -> T + Sync) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let places = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        Vec::from_iter(places.map_while(|place| Some((place, ask(callees.get(place)?)))))
+    };
+    let mut answers = std::thread::scope(|scope| {
+        // Quick answers need few threads.
+        let wanted = (1..max_threads.min(callees.len())).take_while(|_| next.load(Ordering::Relaxed) < callees.len());
+        let threads = Vec::from_iter(wanted.map_while(|_| std::thread::Builder::new().spawn_scoped(scope, work).ok()));
+        let own = work();
+        Vec::from_iter(
+            threads.into_iter().flat_map(|thread| thread.join().expect("a question does not panic")).chain(own),
+        )
+    });
+    answers.sort_unstable_by_key(|&(place, _)| place);
+    answers.into_iter().map(|(_, answer)| answer).collect()
+}
+
 /// The lender that has answered in another's place.
 #[derive(Debug, thiserror::Error)]
 #[error("another lender answers at its address")]
@@ -56,4 +78,20 @@ pub(crate) struct Successor(pub LenderId);
 /// The kernel reports a blocking socket's timeout as "would block", which tells a person nothing.
 fn name_silence(error: io::Error) -> io::Error {
     if error.kind() == io::ErrorKind::WouldBlock { io::ErrorKind::TimedOut.into() } else { error }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn questions_are_asked_side_by_side_on_a_bounded_number_of_threads() {
+        let (callees, barrier) = (Vec::from_iter(0..100), Barrier::new(4));
+        let answers = ask_all(&callees, 4, |&callee| (callee, barrier.wait(), std::thread::current().id()));
+        assert!(answers.iter().map(|answer| answer.0).eq(callees));
+        assert_eq!(HashSet::<_>::from_iter(answers.iter().map(|answer| answer.2)).len(), 4);
+    }
 }

@@ -65,7 +65,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 pub use buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
-pub use dial::{BRIDGE_PASS_BYTES, bridge_pass};
+pub use dial::{BRIDGE_PASS_BYTES, ask_all, bridge_pass};
 pub use gossip::exchange_fate;
 pub use job_link::JobBandwidth;
 pub use reach::unreached;

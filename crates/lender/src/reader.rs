@@ -48,7 +48,7 @@ pub fn visit(
     repair_requests: &[RepairRequest],
     timeout: Duration,
 ) -> io::Result<Vec<Stock>> {
-    run_there(dial(None, lender, address, secret, Role::Caretaker, timeout)?, repair_requests)
+    run_there(&mut dial(None, lender, address, secret, Role::Caretaker, timeout)?, repair_requests)
 }
 
 /// The cluster's lenders, as one of them knows them, or whichever has taken its address. That one's id comes too,

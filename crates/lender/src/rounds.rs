@@ -1,18 +1,19 @@
 //! The [caretaker](crate::caretaker)'s thread, which takes its questions and repair requests to the other lenders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use farside_transport::Stream;
 use farside_wire::handshake::Role;
-use farside_wire::{JobId, Member, control};
+use farside_wire::{JobId, LenderId, Member, control};
+use parking_lot::Mutex;
 
 use crate::caretaker::{self, Caretaker, PATIENCE, RepairRequest, Stock, Task};
-use crate::dial::dial;
+use crate::dial::{ask_all, dial};
 use crate::gossip::{self, Word};
 use crate::report::receive;
 use crate::state::State;
@@ -23,6 +24,13 @@ const IDLE_TICK: Duration = Duration::from_millis(200);
 const WATCHFUL_TICK: Duration = Duration::from_millis(20);
 /// So many repair requests fit in a socket's buffer, so sending them never waits for a lender that is waiting to answer.
 const REPAIR_REQUESTS_IN_FLIGHT: usize = 128;
+/// A round visits so many lenders at a time. As many silent ones cost it one patience.
+const MAX_VISITS: usize = 12;
+/// The list of the members is copied for the caretaker after this long for each of them.
+const COPYING_PAUSE: Duration = Duration::from_millis(1);
+
+/// The connections to other lenders that no visit is using.
+type Connections = Mutex<BTreeMap<LenderId, Stream>>;
 
 /// Unpark the thread to have it see that the lender is stopping.
 pub(crate) fn spawn(state: Arc<State>) -> io::Result<JoinHandle<()>> {
@@ -43,25 +51,33 @@ pub(crate) fn run_here(state: &Arc<State>, repair_request: RepairRequest) -> Opt
 }
 
 fn run(state: &Arc<State>) {
-    let (mut caretaker, started_at) = (Caretaker::new(state.id), Instant::now());
+    let (mut caretaker, connections, started_at) = (Caretaker::new(state.id), Connections::default(), Instant::now());
+    let mut copy_members_at = started_at;
     while !state.is_stopping.load(Ordering::Acquire) {
         let mut ledger = state.ledger.write();
         let mut jobs = ledger.silent_jobs(started_at.elapsed(), state.config.job_silence);
-        let is_leaving = ledger.owed_bytes().is_some();
-        let lenders = gossip::lenders(state, &ledger.members);
-        if ledger.members.is_empty() && !lenders.is_empty() {
+        if ledger.members.is_empty() && !state.gossip.lock().is_empty() {
             // Only the others can say that a job has ended for which this one holds a reservation.
             jobs = Vec::from_iter(BTreeSet::from_iter(jobs.into_iter().chain(ledger.holders())));
         }
-        caretaker.handle_members(&lenders);
+        let ledger = parking_lot::RwLockWriteGuard::downgrade(ledger);
+        if Instant::now() >= copy_members_at {
+            let lenders = gossip::lenders(state, &ledger.members);
+            caretaker.handle_members(&lenders);
+            copy_members_at = Instant::now() + COPYING_PAUSE.mul_f64(lenders.len() as f64);
+        }
+        let round = caretaker.begin_round(&jobs, &ledger, started_at.elapsed());
         drop(ledger);
-        if let Some(members) = caretaker.begin_round(&jobs, is_leaving, started_at.elapsed()) {
-            let stocks = take_stock(state, &members, &jobs);
+        if let Some(members) = round {
+            let rounds = Rounds { state, connections: &connections, keeps: &|lender| caretaker.is_in_circle(lender) };
+            let stocks = rounds.take_stock(&members, &jobs);
             let repair_requests = caretaker.end_round(&stocks, started_at.elapsed());
-            go_round(state, members.iter().filter_map(|member| Some((member, &repair_requests.get(&member.id)?[..]))));
+            let rounds = Rounds { state, connections: &connections, keeps: &|lender| caretaker.is_in_circle(lender) };
+            rounds.go_round(members.iter().filter_map(|member| Some((member, &repair_requests.get(&member.id)?[..]))));
             // An idle worker zeroes what was freed.
             repair_requests.get(&state.id).inspect(|_| state.mailboxes[0].ring());
         }
+        connections.lock().retain(|&lender, _| caretaker.is_in_circle(lender));
         std::thread::park_timeout(if jobs.is_empty() { IDLE_TICK } else { WATCHFUL_TICK });
     }
 }
@@ -70,7 +86,8 @@ fn run(state: &Arc<State>) {
 pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
     let jobs = Vec::from_iter(BTreeSet::from_iter(state.ledger.read().complete_copies().map(|(job, ..)| job)));
     let lenders = gossip::lenders(state, &state.ledger.read().members);
-    let stocks = take_stock(state, if lenders.is_empty() || jobs.is_empty() { members } else { &lenders }, &jobs);
+    let rounds = Rounds { state, connections: &Connections::default(), keeps: &|_| false };
+    let stocks = rounds.take_stock(if lenders.is_empty() || jobs.is_empty() { members } else { &lenders }, &jobs);
     let of_job = |(index, &job): (usize, &JobId)| {
         let others = stocks.iter().filter(|(member, _)| member.id != state.id).map(|(_, stocks)| &stocks[index]);
         let own = state.ledger.read().stock(job);
@@ -79,68 +96,74 @@ pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
     jobs.iter().enumerate().map(of_job).sum()
 }
 
-fn take_stock(state: &Arc<State>, members: &[Member], jobs: &[JobId]) -> Vec<(Member, Vec<Stock>)> {
-    let questions: Vec<_> = jobs.iter().map(|&job| RepairRequest { job, task: Task::TakeStock }).collect();
-    let mut stocks = go_round(state, members.iter().map(|member| (member, &questions[..])));
-    stocks.retain(|(_, stocks)| stocks.len() == jobs.len());
-    stocks
+struct Rounds<'a> {
+    state: &'a Arc<State>,
+    connections: &'a Connections,
+    /// Whether the connection to a lender is worth keeping after a visit.
+    keeps: &'a (dyn Fn(LenderId) -> bool + Sync),
 }
 
-/// Visits all at once, and returns the answers of those that had all their repair requests.
-fn go_round<'a>(
-    state: &Arc<State>,
-    visits: impl Iterator<Item = (&'a Member, &'a [RepairRequest])>,
-) -> Vec<(Member, Vec<Stock>)> {
-    let (own, others): (Vec<_>, Vec<_>) = visits.partition(|(member, _)| member.id == state.id);
-    std::thread::scope(|scope| {
-        let start = |(member, repair_requests): (&'a Member, _)| {
-            let visiting = move || Some((member.clone(), visit(state, member, repair_requests).ok()?));
-            std::thread::Builder::new().spawn_scoped(scope, visiting).ok()
-        };
-        let threads: Vec<_> = others.into_iter().filter_map(start).collect();
-        let own = own.into_iter().map(|(member, repair_requests)| {
-            (
-                member.clone(),
-                repair_requests.iter().filter_map(|&repair_request| run_here(state, repair_request)).collect(),
-            )
-        });
-        own.chain(threads.into_iter().filter_map(|thread| thread.join().expect("a visit does not panic"))).collect()
-    })
-}
-
-fn visit(state: &Arc<State>, member: &Member, repair_requests: &[RepairRequest]) -> io::Result<Vec<Stock>> {
-    let bridge = state.ways.bridge_to(member.id);
-    let stocks = visit_by(bridge, state, member, repair_requests);
-    if stocks.is_err() || bridge.is_some() {
-        bridges::seek(state, member.id, member.address);
+impl Rounds<'_> {
+    fn take_stock(&self, members: &[Member], jobs: &[JobId]) -> Vec<(Member, Vec<Stock>)> {
+        let questions: Vec<_> = jobs.iter().map(|&job| RepairRequest { job, task: Task::TakeStock }).collect();
+        let mut stocks = self.go_round(members.iter().map(|member| (member, &questions[..])));
+        stocks.retain(|(_, stocks)| stocks.len() == jobs.len());
+        stocks
     }
-    stocks
-}
 
-fn visit_by(
-    bridge: Option<SocketAddr>,
-    state: &State,
-    member: &Member,
-    repair_requests: &[RepairRequest],
-) -> io::Result<Vec<Stock>> {
-    run_there(
-        dial(bridge, member.id, member.address, &state.config.secret, Role::Caretaker, PATIENCE)?,
-        repair_requests,
-    )
+    /// Returns the answers of those that had all their repair requests.
+    fn go_round<'a>(
+        &self,
+        visits: impl Iterator<Item = (&'a Member, &'a [RepairRequest])>,
+    ) -> Vec<(Member, Vec<Stock>)> {
+        let (own, others): (Vec<_>, Vec<_>) = visits.partition(|(member, _)| member.id == self.state.id);
+        let own = own.into_iter().map(|(member, repair_requests)| {
+            (member.clone(), repair_requests.iter().filter_map(|&it| run_here(self.state, it)).collect())
+        });
+        let mut stocks = Vec::from_iter(own);
+        let visit = |&(member, repair_requests): &(&Member, _)| {
+            Some((member.clone(), self.visit(member, repair_requests).ok()?))
+        };
+        stocks.extend(ask_all(&others, MAX_VISITS, visit).into_iter().flatten());
+        stocks
+    }
+
+    fn visit(&self, member: &Member, repair_requests: &[RepairRequest]) -> io::Result<Vec<Stock>> {
+        let (State { ways, config, .. }, &Member { id, address, .. }) = (&**self.state, member);
+        let bridge = ways.bridge_to(id);
+        let run_on = |mut stream: Stream| -> io::Result<_> {
+            let stocks = run_there(&mut stream, repair_requests)?;
+            // An agent has few places for its bridges.
+            if (self.keeps)(id) && bridge.is_none() {
+                self.connections.lock().insert(id, stream);
+            }
+            Ok(stocks)
+        };
+        let call = || run_on(dial(bridge, id, address, &config.secret, Role::Caretaker, PATIENCE)?);
+        let are_questions = repair_requests.iter().all(|it| matches!(it.task, Task::TakeStock));
+        let kept = self.connections.lock().remove(&id);
+        let stocks = match kept.map(run_on) {
+            // A lender may close a connection that idles. Only silence says that it is away.
+            Some(Err(error)) if are_questions && error.kind() != io::ErrorKind::WouldBlock => call(),
+            Some(stocks) => stocks,
+            None => call(),
+        };
+        if stocks.is_err() || bridge.is_some() {
+            bridges::seek(self.state, id, address);
+        }
+        stocks
+    }
 }
 
 /// Returns the answers to the questions among the repair requests.
-pub(crate) fn run_there(
-    mut stream: farside_transport::Stream,
-    repair_requests: &[RepairRequest],
-) -> io::Result<Vec<Stock>> {
+pub(crate) fn run_there(stream: &mut Stream, repair_requests: &[RepairRequest]) -> io::Result<Vec<Stock>> {
     let (mut stocks, mut received) = (Vec::new(), Vec::new());
     for batch in repair_requests.chunks(REPAIR_REQUESTS_IN_FLIGHT) {
         stream
             .write_all(&batch.iter().flat_map(|&it| control::encode(&Word::RepairRequest(it))).collect::<Vec<_>>())?;
         stream.flush()?;
         for _ in batch {
-            stocks.extend(receive::<Option<Stock>>(&mut stream, &mut received)?);
+            stocks.extend(receive::<Option<Stock>>(stream, &mut received)?);
         }
     }
     Ok(stocks)

@@ -6,6 +6,9 @@ use std::net::SocketAddr;
 use farside_wire::LenderId;
 use parking_lot::Mutex;
 
+/// Each has a thread, and a lender that is cut off would seek all the others.
+const MAX_SEARCHES: usize = 12;
+
 #[derive(Default)]
 pub(crate) struct Ways {
     pub agents: Mutex<Vec<SocketAddr>>,
@@ -18,9 +21,10 @@ impl Ways {
         self.bridges.lock().get(&lender).copied()
     }
 
-    /// Up to `count` agents to try, unless a search for this lender is under way.
+    /// Up to `count` agents to try, unless a search for this lender is under way, or too many for others.
     pub fn begin_search(&self, lender: LenderId, count: usize) -> Option<Vec<SocketAddr>> {
-        let is_new = self.sought.lock().insert(lender);
+        let mut sought = self.sought.lock();
+        let is_new = sought.len() < MAX_SEARCHES && sought.insert(lender);
         is_new.then(|| fastrand::choose_multiple(self.agents.lock().iter().copied(), count))
     }
 

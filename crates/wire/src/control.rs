@@ -206,7 +206,8 @@ pub enum Command {
     Lock(bool),
     /// Has the lender ask every other job that has copies or promises there to make room. It is answered as a ping.
     Appeal(Help),
-    /// How many bytes of the job's copies here have their second on each other lender. It is answered as a ping.
+    /// How many bytes of the job's copies here have their second on each other lender. Those that have a further copy, or stand by for one,
+    /// are listed too, for the caretaker. It is answered as a ping.
     Shares(Vec<(LenderId, u64)>),
     /// Says that the job has done what it could about the appeals so far. It is answered as a ping.
     Helped,

@@ -46,6 +46,11 @@ pub struct Proxy {
 }
 
 impl Proxy {
+    /// How many connections it has passed on.
+    pub fn connections_made(&self) -> usize {
+        self.gate.state.lock().unwrap().clients.len()
+    }
+
     /// Listens on a free port. Connections wait until there is a target.
     pub fn listen() -> Self {
         // Each connection of each job costs the test two descriptors, and the usual soft limit is 1,024.

@@ -222,3 +222,19 @@ fn a_forked_child_that_wakes_without_etcd_waits_beyond_its_timeout() {
 fn a_child_that_is_forked_after_waking_without_etcd_waits_beyond_its_timeout() {
     read_in_a_child_after_waking_without_etcd("after");
 }
+
+#[test]
+fn caretakers_keep_their_connections_between_rounds() {
+    const LENDERS: usize = 4;
+    let cluster = Cluster::proxied(LENDERS, "160MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    let connections = || (0..LENDERS).map(|lender| cluster.proxy(lender).connections_made()).sum::<usize>();
+    signal_job(&cluster, &ledger, Signal::STOP);
+    let before = connections();
+    // That is time for eight rounds, in which each lender asks each other.
+    std::thread::sleep(Duration::from_secs(10));
+    let made = connections() - before;
+    assert!(made <= 4 * LENDERS * (LENDERS - 1), "{made}");
+    signal_job(&cluster, &ledger, Signal::CONT);
+    check_and_finish(&cluster, ledger);
+}

@@ -1,7 +1,9 @@
 //! Repairs and drains for a job that is silent: suspended, cut off, or dead.
 //!
-//! Each lender has a caretaker. While it keeps anything for a job that sends it no commands, it goes round all lenders and asks
-//! what they have of that job. It then [plans](slab) its own part, and hands out repair requests.
+//! Each lender has a caretaker. While it keeps anything for a job that sends it no commands, it asks other lenders
+//! what they have of that job. As long as that shows all in order, it asks only its *circle*: its partners, and the lenders that share
+//! its slabs. Otherwise it asks all lenders, [plans](slab) its own part, and hands out repair requests. So the circle is only a hint:
+//! nothing is done on the strength of it. See journal/lender-caretakers-in-a-fleet.md.
 //! A job may reach only some lenders. A slab is left to it if one of those has a copy that is not frozen; it freezes what it cannot repair.
 //! It has no sockets and no clock, so that the simulator runs it.
 //!
@@ -34,13 +36,17 @@ use rangemap::RangeSet;
 pub use repair_requests::{Condition, Held, RepairRequest, Stock, Task};
 use slab::{Planner, Sighting, Site};
 
+use crate::ledger::Ledger;
+
 /// A job that has sent a lender no command for this long is silent there. A running job sends each one every second.
 pub const SILENCE: Duration = Duration::from_secs(2);
 /// A lender that does not answer a caretaker within this time counts as lost, for that round.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// The rest after a round, for each lender that it asks and for at least ten. It is shorter while copies are on the move.
+/// The rest after a round, for each lender that it asks and for at least [`FEW_LENDERS`]. It is shorter while copies are on the move.
 const IDLE_REST: Duration = Duration::from_millis(100);
 const BUSY_REST: Duration = Duration::from_millis(5);
+/// No circle is much smaller, so of this many lenders all are always asked.
+const FEW_LENDERS: usize = 10;
 
 /// One lender's caretaker.
 #[derive(Debug)]
@@ -48,6 +54,15 @@ pub struct Caretaker {
     id: LenderId,
     /// The last that were listed. They hold while the directory is away.
     members: Vec<Member>,
+    /// Its own among those, once they have been needed.
+    partners: Option<BTreeSet<LenderId>>,
+    /// The lenders that had something of its slabs when all were last asked.
+    sharers: BTreeSet<LenderId>,
+    circle: BTreeSet<LenderId>,
+    /// How many the latest round has asked.
+    asked: usize,
+    /// The latest round has found something to do, or to wait for. So the next asks all.
+    is_troubled: bool,
     jobs: Vec<JobId>,
     was_leaving: bool,
     /// When the next round is due, and how soon it may be if anything changes.
@@ -61,23 +76,60 @@ pub struct Caretaker {
 impl Caretaker {
     /// It does nothing until it has been told of the members.
     pub fn new(id: LenderId) -> Self {
-        let (members, jobs, was_leaving, due_at, soonest_at, tried) = Default::default();
-        Self { id, members, jobs, was_leaving, due_at, soonest_at, tried, rng: fastrand::Rng::with_seed(id.0) }
+        Self {
+            id,
+            members: Vec::new(),
+            partners: None,
+            sharers: BTreeSet::new(),
+            circle: BTreeSet::new(),
+            asked: 0,
+            is_troubled: false,
+            jobs: Vec::new(),
+            was_leaving: false,
+            due_at: Duration::ZERO,
+            soonest_at: Duration::ZERO,
+            tried: BTreeSet::new(),
+            rng: fastrand::Rng::with_seed(id.0),
+        }
     }
 
     /// The cluster's lenders. A list that leaves out this one is ignored.
     pub fn handle_members(&mut self, members: &[Member]) {
         if self.members != members && members.iter().any(|member| member.id == self.id) {
-            (self.members, self.due_at) = (members.to_vec(), self.soonest_at);
+            (self.members, self.partners, self.due_at) = (members.to_vec(), None, self.soonest_at);
         }
     }
 
-    /// Takes the `jobs` that are silent here. If a round is due, it returns whom to ask for their stock of each, this lender included.
-    pub fn begin_round(&mut self, jobs: &[JobId], is_leaving: bool, now: Duration) -> Option<Vec<Member>> {
+    /// Takes the `jobs` that are silent in this lender's `ledger`. If a round is due, it returns whom to ask for their stock of each,
+    /// this lender included.
+    pub fn begin_round<M>(&mut self, jobs: &[JobId], ledger: &Ledger<M>, now: Duration) -> Option<Vec<Member>> {
+        let is_leaving = ledger.owed_bytes().is_some();
         if (jobs, is_leaving) != (&self.jobs, self.was_leaving) {
             (self.jobs, self.was_leaving, self.due_at) = (jobs.to_vec(), is_leaving, self.soonest_at);
         }
-        (now >= self.due_at && !jobs.is_empty() && !self.members.is_empty()).then(|| self.members.clone())
+        if jobs.is_empty() {
+            self.is_troubled = false;
+            self.sharers.clear();
+            self.circle.clear();
+        }
+        if now < self.due_at || jobs.is_empty() || self.members.is_empty() {
+            return None;
+        }
+        let partners = self.partners.get_or_insert_with(|| partners_of(self.id, &self.members));
+        let told = jobs.iter().flat_map(|&job| ledger.sharers(job));
+        self.circle = told.chain(partners.iter().chain(&self.sharers).copied()).chain([self.id]).collect();
+        let asks_all = self.is_troubled || is_leaving || self.members.len() <= FEW_LENDERS;
+        // The whole circle may have missed a release, or the job's end. Any other lender can tell of that.
+        let outsider = self.members[self.rng.usize(..self.members.len())].id;
+        let is_asked = |member: &&Member| asks_all || member.id == outsider || self.circle.contains(&member.id);
+        let asked = Vec::from_iter(self.members.iter().filter(is_asked).cloned());
+        self.asked = asked.len();
+        Some(asked)
+    }
+
+    /// Whether it will go on asking this lender while all is in order.
+    pub fn is_in_circle(&self, lender: LenderId) -> bool {
+        self.circle.contains(&lender)
     }
 
     /// Takes the stocks of the lenders that have answered, each in the order of the jobs, and returns each lender's repair requests.
@@ -88,11 +140,35 @@ impl Caretaker {
         stocks: &[(Member, Vec<Stock>)],
         now: Duration,
     ) -> BTreeMap<LenderId, Vec<RepairRequest>> {
-        let (mut repair_requests, mut is_busy) = (BTreeMap::<_, Vec<_>>::new(), false);
+        let has_asked_all = self.asked == self.members.len();
+        let Plan { mut repair_requests, is_busy, is_lacking, sharers } = self.plan(stocks);
+        let is_idle = repair_requests.is_empty() && !is_busy;
+        if is_idle || !has_asked_all {
+            self.tried.clear();
+        }
+        self.is_troubled = !is_idle || is_lacking;
+        if has_asked_all {
+            self.sharers = sharers;
+        } else if self.is_troubled {
+            // What seems to be missing may be outside the circle.
+            repair_requests.clear();
+            return repair_requests;
+        }
+        let lenders = u32::try_from(self.asked.max(FEW_LENDERS)).unwrap_or(u32::MAX);
+        self.soonest_at = now + BUSY_REST * lenders;
+        // A circle costs little, and a crash should not wait for the rest that all lenders are due.
+        let next_lenders = if self.is_troubled { self.asked } else { self.circle.len() };
+        let idle_rest = IDLE_REST * u32::try_from(next_lenders.max(FEW_LENDERS)).unwrap_or(u32::MAX);
+        self.due_at = if is_busy { self.soonest_at } else { self.soonest_at.max(now + idle_rest) };
+        repair_requests
+    }
+
+    fn plan(&mut self, stocks: &[(Member, Vec<Stock>)]) -> Plan {
+        let mut plan = Plan::default();
+        let repair_requests = &mut plan.repair_requests;
         let own = stocks.iter().find(|(member, _)| member.id == self.id).and_then(|(_, stocks)| stocks.first());
         let mut owed_bytes = own.and_then(|stock| stock.owed_bytes).unwrap_or(0);
-        let pairs = partners(&Vec::from_iter(&self.members)).into_iter().map(|pair| pair.map(|it| self.members[it].id));
-        let partners: BTreeSet<_> = pairs.filter(|pair| pair.contains(&self.id)).flatten().collect();
+        let partners = self.partners.get_or_insert_with(|| partners_of(self.id, &self.members));
         for (index, &job) in self.jobs.iter().enumerate() {
             let sites: Vec<Site<'_>> = stocks
                 .iter()
@@ -119,21 +195,34 @@ impl Caretaker {
                     .or_default()
                     .push(RepairRequest { job, task: Task::Release(run.start, run.end) });
             }
+            plan.sharers.extend(sightings.iter().flat_map(Sighting::sites).map(|site| sites[site].member.id));
             let mut planner = Planner::new(job, own, sites, owed_bytes, &mut self.tried, &mut self.rng);
             sightings.iter().for_each(|sighting| planner.plan(sighting));
-            (is_busy, owed_bytes) = (is_busy || planner.is_busy, planner.owed_bytes);
+            plan.is_busy |= planner.is_busy;
+            plan.is_lacking |= planner.is_lacking;
+            owed_bytes = planner.owed_bytes;
             for (lender, task) in planner.tasks {
                 repair_requests.entry(lender).or_default().push(RepairRequest { job, task });
             }
         }
-        if repair_requests.is_empty() && !is_busy {
-            self.tried.clear();
-        }
-        let lenders = u32::try_from(self.members.len().max(10)).unwrap_or(u32::MAX);
-        self.soonest_at = now + BUSY_REST * lenders;
-        self.due_at = if is_busy { self.soonest_at } else { now + IDLE_REST * lenders };
-        repair_requests
+        plan
     }
+}
+
+/// What follows from one round's stocks, for all jobs.
+#[derive(Default)]
+struct Plan {
+    repair_requests: BTreeMap<LenderId, Vec<RepairRequest>>,
+    /// See [`Planner::is_busy`].
+    is_busy: bool,
+    /// See [`Planner::is_lacking`].
+    is_lacking: bool,
+    sharers: BTreeSet<LenderId>,
+}
+
+fn partners_of(lender: LenderId, members: &[Member]) -> BTreeSet<LenderId> {
+    let pairs = partners(&Vec::from_iter(members)).into_iter().map(|pair| pair.map(|place| members[place].id));
+    pairs.filter(|pair| pair.contains(&lender)).flatten().collect()
 }
 
 /// The size of the copies in a lender's `own` stock that may be the last of their slabs, by the stocks of the `others` that answered.

@@ -73,6 +73,11 @@ impl Sighting {
         all
     }
 
+    /// Those that have a copy, or have made a promise.
+    pub fn sites(&self) -> impl Iterator<Item = usize> {
+        self.copies.iter().map(|&(site, _)| site).chain(self.promises.iter().map(|&(site, _)| site))
+    }
+
     fn copy_at(&self, site: usize) -> Option<Held> {
         self.copies.iter().find(|&&(index, _)| index == site).map(|&(_, copy)| copy)
     }
@@ -102,6 +107,8 @@ pub(super) struct Planner<'a> {
     pub tasks: Vec<(LenderId, Task)>,
     /// Whether somebody is waiting for the next round.
     pub is_busy: bool,
+    /// Whether a slab lacks a copy or a standby that a lender which was not asked might have, or have room for.
+    pub is_lacking: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -113,7 +120,18 @@ impl<'a> Planner<'a> {
         tried: &'a mut BTreeSet<(JobId, SlabId, LenderId)>,
         rng: &'a mut fastrand::Rng,
     ) -> Self {
-        Self { job, own, sites, tried, rng, clones: 0, owed_bytes, tasks: Vec::new(), is_busy: false }
+        Self {
+            job,
+            own,
+            sites,
+            tried,
+            rng,
+            clones: 0,
+            owed_bytes,
+            tasks: Vec::new(),
+            is_busy: false,
+            is_lacking: false,
+        }
     }
 
     pub fn plan(&mut self, seen: &Sighting) {
@@ -136,7 +154,9 @@ impl<'a> Planner<'a> {
         if let Some((_, copy)) = led {
             self.order_clones(copy, seen);
         }
-        match self.keepers(newest)[..] {
+        let keepers = self.keepers(newest);
+        self.is_lacking |= keepers.len() < 2;
+        match keepers[..] {
             [one, other] => [[one, other], [other, one]].into_iter().for_each(|pair| {
                 self.tend_standby(pair, led.is_some() && !is_forfeit, seen);
             }),
@@ -161,6 +181,9 @@ impl<'a> Planner<'a> {
         if self.site().stock.is_heard {
             return;
         }
+        // Its replacement has to be found before it can go.
+        let is_older = |own: Held| seen.complete().any(|(_, copy)| copy.epoch > own.epoch);
+        self.is_lacking |= seen.copy_at(self.own).is_some_and(is_older);
         let is_left = |&copy: &Held| copy.condition != Condition::Open || self.is_outdated(copy, seen);
         if let Some(copy) = seen.copy_at(self.own).filter(is_left) {
             self.tend_own_copy(copy, seen);
@@ -307,7 +330,8 @@ impl<'a> Planner<'a> {
         // A promise that may not be kept is better than none.
         let is_useless = self.site().is_leaving() || !is_fit(self.own);
         let must_hand_over = self.site().is_leaving() && promisers.clone().any(|site| site == self.own);
-        let successor = if lasting.is_none() && (leads || must_hand_over) {
+        let needs_successor = lasting.is_none() && (leads || must_hand_over);
+        let successor = if needs_successor {
             let candidates =
                 self.candidates(bytes, seen).filter(|&site| is_fit(site) && self.sites[site].keeps_promises());
             let candidates: Vec<usize> = candidates.filter(|&site| !self.sites[site].stock.is_heard).collect();
@@ -318,6 +342,7 @@ impl<'a> Planner<'a> {
         } else {
             None
         };
+        self.is_lacking |= needs_successor;
         if let Some(site) = successor {
             self.tasks.push((self.id(site), Task::StandBy(seen.slab, Promise { bytes, against, partner })));
             self.is_busy |= must_hand_over;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use farside_wire::control::{MAX_NEWS, News, Pull};
-use farside_wire::{JobId, SlabId};
+use farside_wire::{JobId, LenderId, SlabId};
 use rangemap::RangeSet;
 
 use super::{Account, Ledger, Replica};
@@ -142,6 +142,14 @@ impl<M> Ledger<M> {
         copies.into_iter().for_each(|slab| self.discard(job, slab));
         promises.into_iter().for_each(|(slab, against)| self.end_promise(job, slab, against));
         self.recount_hold(job);
+    }
+
+    /// The lenders that have a copy of one of the job's slabs here, or stand by for one, as far as the job has said.
+    pub fn sharers(&self, job: JobId) -> impl Iterator<Item = LenderId> {
+        self.accounts.get(&job).into_iter().flat_map(|account| {
+            let pairs = account.promises.values().flat_map(|promise| [promise.against, promise.partner]);
+            pairs.chain(account.shares.iter().map(|&(lender, _)| lender))
+        })
     }
 
     /// How much it has to be rid of, if it drains or shrinks.

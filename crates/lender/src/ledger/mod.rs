@@ -558,7 +558,7 @@ impl<M> Ledger<M> {
         let helpers = others.clone().filter(|(_, it)| it.appeal.is_some() && it.has_slabs());
         let own_held_bytes = self.unfilled_bytes_of(job).unwrap_or(0);
         let mut shared = BTreeMap::<_, u64>::new();
-        for &(other, bytes) in self.accounts.values().flat_map(|account| &account.shares) {
+        for &(other, bytes) in self.accounts.values().flat_map(|account| &account.shares).filter(|it| it.1 > 0) {
             shared.insert(other, bytes.saturating_add(shared.get(&other).copied().unwrap_or(0)));
         }
         Books {

@@ -44,11 +44,18 @@ impl Rounds {
         let Some(round) = &mut self.round else {
             let ledger = &mut lenders[own].ledger;
             let jobs: Vec<_> = ledger.silent_jobs(now, SILENCE).into_iter().filter(|&job| job == JOB).collect();
-            self.round = self.caretaker.begin_round(&jobs, ledger.owed_bytes().is_some(), now).map(|members| Round {
+            self.round = self.caretaker.begin_round(&jobs, ledger, now).map(|members| Round {
                 awaited: members.into_iter().map(|member| (arrival(network), member)).collect(),
                 stocks: Vec::new(),
                 ends_at: now + PATIENCE,
             });
+            if let Some(round) = &self.round {
+                network.count(if 2 * round.awaited.len() > lenders.len() {
+                    "most lenders asked"
+                } else {
+                    "circle asked"
+                });
+            }
             return;
         };
         round.awaited.retain(|(due, member)| {
@@ -75,7 +82,11 @@ fn index_of(id: LenderId) -> usize {
 }
 
 fn arrival(network: &mut Network) -> Duration {
-    if network.one_in(40) { network.later() } else { network.now + Duration::from_millis(network.rng.u64(..30)) }
+    if !network.are_caretakers_prompt && network.one_in(40) {
+        network.later()
+    } else {
+        network.now + Duration::from_millis(network.rng.u64(..30))
+    }
 }
 
 fn run(repair_request: RepairRequest, lender: &mut Lender, network: &mut Network) {

@@ -159,6 +159,18 @@ fn lenders_in_racks_lose_nothing_and_end_with_their_copies_apart() {
 }
 
 #[test]
+fn caretakers_in_a_fleet_ask_only_their_circles_until_something_fails() {
+    let tally = run_each(0..10, |seed| World::new(seed).in_a_fleet(60).run_suspended_in_peace());
+    assert!(tally.contains_key("circle asked") && !tally.contains_key("most lenders asked"), "{tally:?}");
+}
+
+#[test]
+fn a_suspended_job_outlives_any_number_of_restarts_in_a_fleet() {
+    let tally = run_each(0..20, |seed| World::new(seed).in_a_fleet(24).run_suspended());
+    assert!(tally["circle asked"] > 0);
+}
+
+#[test]
 fn a_job_that_is_suspended_at_any_moment_outlives_any_number_of_restarts() {
     let mut tally = run_each(0..300, |seed| World::new(seed).run_suspended());
     add(&mut tally, run_each(0..100, |seed| World::new(seed).run_suspended_while_carrying()));
@@ -392,6 +404,7 @@ const STORIES: &[Story] = &[
     ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
     ("data: in racks", |seed| World::new(seed).in_racks().run()),
     ("data: suspended in racks", |seed| World::new(seed).in_racks().run_suspended()),
+    ("data: suspended in a fleet", |seed| World::new(seed).in_a_fleet(24).run_suspended()),
     ("data: suspended", |seed| World::new(seed).run_suspended()),
     ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
     ("data: partly cut off", |seed| World::new(seed).run_partly_cut_off()),

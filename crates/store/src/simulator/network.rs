@@ -96,6 +96,8 @@ pub struct Network {
     pub severed: BTreeSet<[usize; 2]>,
     /// An agent runs, through which the caretakers of such machines reach each other.
     pub has_bridge: bool,
+    /// No caretaker's question comes later than its patience allows.
+    pub are_caretakers_prompt: bool,
     max_delay_us: u64,
     last_connection: u64,
 }
@@ -109,7 +111,18 @@ impl Network {
         let mut rng = Rng::with_seed(seed);
         let max_delay_us = rng.choice([20, 2_000, 30_000]).unwrap();
         let (now, tally, connections, outages, severed, last_connection) = Default::default();
-        Self { now, rng, tally, connections, outages, severed, has_bridge: false, max_delay_us, last_connection }
+        Self {
+            now,
+            rng,
+            tally,
+            connections,
+            outages,
+            severed,
+            has_bridge: false,
+            are_caretakers_prompt: false,
+            max_delay_us,
+            last_connection,
+        }
     }
 
     pub fn count(&mut self, event: &'static str) {

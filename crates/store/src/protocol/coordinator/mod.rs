@@ -523,6 +523,7 @@ impl Coordinator {
             }
         }
         self.tell_releases();
+        self.tell_shares();
         if self.peers.now >= self.members_at + LENDERS_LAG {
             let up: Vec<Peer> = self.peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
             self.rng.choice(up).into_iter().for_each(|peer| self.peers.send(peer, Command::ListMembers));

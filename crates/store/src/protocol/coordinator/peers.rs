@@ -76,6 +76,8 @@ pub(super) struct Lender {
     was_let_go: bool,
     /// Likewise, of the [releases](super::releases) so far.
     pub knows_releases: bool,
+    /// The latest [`Command::Shares`]. `None` if that may have been lost.
+    pub told_shares: Option<Vec<(LenderId, u64)>>,
     /// It is listed as draining, but takes copies for want of a lost lender. See [`super::shortfall`].
     is_recalled: bool,
     /// When it last took copies, or had fewer than before.
@@ -146,6 +148,7 @@ impl Lender {
             is_recalled: false,
             was_let_go: false,
             knows_releases: false,
+            told_shares: Some(Vec::new()),
             emptied_at: now,
             health: Health::Up,
             account: None,
@@ -677,7 +680,7 @@ impl Peers {
         let is_displaced = matches!(loss, Loss::Displaced(_));
         self.actions.extend(lender.has_session.then_some(Action::Disconnect(peer)));
         (lender.has_session, lender.was_refused) = (false, loss == Loss::Refused || is_displaced);
-        (lender.was_let_go, lender.knows_releases, lender.is_catching_up) = Default::default();
+        (lender.was_let_go, lender.knows_releases, lender.told_shares, lender.is_catching_up) = Default::default();
         lender.awaited.clear();
         lender.strikes = lender.strikes.saturating_add(1);
         if loss == Loss::Gone || (is_displaced && !lender.is_listed && lender.copies == 0) {

@@ -103,19 +103,26 @@ impl Coordinator {
         self.take_steps(&handles, &steps, Claim::Unpromised);
     }
 
-    /// Tells each lender that is up with which others it shares the job's slabs.
+    /// Tells each lender that is up with which others it shares the job's slabs, if that is news.
     pub(super) fn tell_shares(&mut self) {
         let mut shares = BTreeMap::<Peer, BTreeMap<_, u64>>::new();
-        shares.extend(self.peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| (peer, BTreeMap::new())));
         for replicas in self.slabs.iter().flatten() {
-            let Some(&[one, other]) = replicas.copies.first_chunk() else { continue };
-            for (peer, other) in [(one, other), (other, one)] {
-                let id = self.peers[other].member.id;
-                shares.entry(peer).and_modify(|shares| *shares.entry(id).or_default() += replicas.bytes);
+            let standbys = replicas.copies.iter().filter_map(|&copy| replicas.standbys.lender_for(copy));
+            let pair = &replicas.copies[..replicas.copies.len().min(2)];
+            for other in replicas.copies.iter().copied().chain(standbys) {
+                for &peer in replicas.copies.iter().filter(|&&peer| peer != other) {
+                    let bytes = if pair.contains(&peer) && pair.contains(&other) { replicas.bytes } else { 0 };
+                    *shares.entry(peer).or_default().entry(self.peers[other].member.id).or_default() += bytes;
+                }
             }
         }
-        for (peer, shares) in shares {
-            self.peers.send(peer, Command::Shares(shares.into_iter().take(MAX_SHARERS).collect()));
+        for peer in (0..).map(Peer).take(self.peers.iter().count()) {
+            let shares = Vec::from_iter(shares.remove(&peer).into_iter().flatten().take(MAX_SHARERS));
+            let lender = &mut self.peers[peer];
+            if lender.is_up() && lender.told_shares.as_ref() != Some(&shares) {
+                lender.told_shares = Some(shares.clone());
+                self.peers.send(peer, Command::Shares(shares));
+            }
         }
     }
 }

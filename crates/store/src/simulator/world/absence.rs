@@ -73,6 +73,44 @@ impl World {
         self.network.tally
     }
 
+    /// Adds so many lenders that a caretaker's circle is a small part of all, for any story.
+    pub fn in_a_fleet(mut self, lenders: usize) -> Self {
+        self.hosts = usize::MAX;
+        while self.lenders.len() < lenders {
+            self.add_lender(None, 20);
+        }
+        self.announce();
+        self
+    }
+
+    /// While the job sleeps and nothing fails, no caretaker asks all lenders. Yet each crash is repaired, with its standbys.
+    pub fn run_suspended_in_peace(mut self) -> Tally {
+        self.fill();
+        self.settle();
+        // A job that is suspended in the middle of a move leaves the caretakers something to do.
+        let mut calm_since = self.network.now;
+        self.wait_until("the job's moves to end", |world| {
+            calm_since = if world.trouble().is_some() { world.network.now } else { calm_since };
+            world.network.now >= calm_since + FILLING_TIME
+        });
+        self.suspend(Duration::MAX);
+        (self.network.tally, self.network.are_caretakers_prompt) = (Tally::new(), true);
+        let until = self.network.now + 2 * FILLING_TIME;
+        self.wait_until("some rounds", |world| world.network.now >= until);
+        let tally = self.network.tally.clone();
+        self.network.are_caretakers_prompt = false;
+        for _ in 0..3 {
+            let holders = Vec::from_iter(self.newest_copies().into_values().flatten());
+            let Some(holder) = self.network.rng.choice(holders) else { break };
+            self.stop(holder, Duration::ZERO);
+            self.wait_until("a repair", Self::seems_repaired);
+            self.wait_for_standbys();
+        }
+        self.suspend(self.network.now);
+        self.settle();
+        tally
+    }
+
     /// A crash uses up the room for repair of a full cluster. It must return with the capacity, although the job sleeps on.
     pub fn run_suspended_and_full(mut self) -> Tally {
         self.fill();
