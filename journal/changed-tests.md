@@ -713,3 +713,16 @@ By reading all changes to tests since 902e5cdf, against the first forms in the h
 | Test | Change |
 |---|---|
 | `crawling_qsort_takes_keys_behind_pointers` | It was an expected failure, and is now `qsort_fetches_keys_behind_indices_ahead_of_its_comparisons`. It has the same load and budget, no longer forces the general version, and also bounds the misses. No second reader |
+
+## A second reading, at cb3247b0
+
+By reading the changes against their first forms.
+
+| Test | Verdict |
+|---|---|
+| Three lower bounds in `repair.rs` and `suspension.rs` | Sound. The bounds are the same, and an unknown sum now fails them |
+| Both forms of `job-given-up` | Sound. The cut now covers the jobs' own calls too, which is what the scenario claims. Its load and demands are the same |
+| `a_lender_without_a_host_shares_the_host…`, and its form with an emptied etcd | As strict. Both orders remain, and beyond the reproducer's one host they demand that a job is refused |
+| `doctor`'s unit test of hosts | All six clusters remain, and two hosts of two lenders are judged more strictly. **Narrower:** four of them now give one verdict, so it no longer tells a failure from a warning, nor checks which host is named |
+| `the_largest_rack_decides…` | The bounds of 250 and 100 are held from both sides. **Narrower:** the weakest host's name is not checked |
+| `qsort_fetches_keys_behind_indices…` | Stricter: the same load and budget, a bound on misses, and it runs in `make test`. Only the Rust case still forces the general version |
