@@ -51,6 +51,11 @@ impl Access {
         accesses
     }
 
+    /// What a profile sees of an instruction: its accesses, or the starts of its [texts](Text).
+    pub fn observed(instruction: Value) -> Vec<Access> {
+        Text::of(instruction).map_or_else(|| Self::of(instruction), |text| text.sides)
+    }
+
     /// The address of the first byte.
     pub fn address(&self) -> Value {
         self.instruction.operand(self.operand)
@@ -136,6 +141,47 @@ pub fn strings_read(call: Value) -> &'static [usize] {
     };
     let arguments = call.arguments();
     if arguments.len() == operands.len() && arguments.iter().all(|one| one.ty().is_pointer()) { operands } else { &[] }
+}
+
+/// A call of `strlen`, `strcmp` or `strncmp` whose result is used only as far as the C standard fixes it.
+pub struct Text {
+    /// The call.
+    pub call: Value,
+    /// One for each text. Their lengths are only [usual ones](Self::USUAL_BYTES), so no check may rest on them.
+    pub sides: Vec<Access>,
+    /// The most bytes that it reads of each.
+    pub limit: Option<Value>,
+}
+
+impl Text {
+    /// How long a key is taken to be.
+    pub const USUAL_BYTES: u64 = 16;
+
+    /// `None` for any other instruction.
+    pub fn of(call: Value) -> Option<Self> {
+        let (known, unit) = (Known::imported_by(call)?, call.block()?.function().unit());
+        let (pointer, word) = (unit.pointer(), unit.int(64));
+        let (texts, signature) = match known {
+            Known::StringLength => (1, word.function(&[pointer])),
+            Known::CompareStrings => (2, unit.int(32).function(&[pointer, pointer])),
+            Known::CompareStringsUpTo => (2, unit.int(32).function(&[pointer, pointer, word])),
+            _ => return None,
+        };
+        let tests_sign = |user: Value| user.opcode() == Some(Opcode::LLVMICmp) && user.operand(1).is_zero();
+        let is_fit = call.call_type() == signature
+            && !call.is_terminator()
+            && !call.is_must_tail()
+            && call.call_attribute("nobuiltin").is_none()
+            && call.call_attribute("memory").is_some()
+            && (texts == 1 || call.users().into_iter().all(tests_sign));
+        let length = unit.i64(Self::USUAL_BYTES);
+        let side = |operand| Access { instruction: call, operand, length, direction: Direction::Read };
+        is_fit.then(|| Self {
+            call,
+            sides: (0..texts).map(side).collect(),
+            limit: call.arguments().get(texts).copied(),
+        })
+    }
 }
 
 /// What a call to the C library does to the pthread mutex that is its only argument.

@@ -71,6 +71,7 @@ impl Survey {
                 });
                 calls.push(instruction);
             }
+            let touched = if within.is_some() { Access::observed(instruction) } else { touched };
             for access in touched.into_iter().filter(Access::may_be_far) {
                 if within.is_some() || straight.is_first_of_its_record(function, block, &access) {
                     let (kind, width) = (kind(&access), access.bytes().and_then(|bytes| bytes.try_into().ok()));

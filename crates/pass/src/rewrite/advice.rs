@@ -30,7 +30,7 @@ impl Advice {
     pub fn new(plan: &FunctionPlan, numbering: &Numbering, loops: &Loops) -> Self {
         let mut by_operand = HashMap::new();
         for (&ordinal, planned) in &plan.accesses {
-            let accesses = numbering.instruction(ordinal).map(Access::of).unwrap_or_default();
+            let accesses = numbering.instruction(ordinal).map(Access::observed).unwrap_or_default();
             for access in accesses.into_iter().filter(Access::may_be_far) {
                 let (pattern, object) = if access.instruction.is_call() && access.operand == 1 {
                     (planned.source_pattern, planned.source_group.into())
@@ -94,6 +94,20 @@ impl Advice {
     /// Says how much a loop would have run that a rewrite has made of the instruction `ordinal`.
     pub fn add_loop(&mut self, header: Block, ordinal: Ordinal, runs: LoopPlan) {
         self.loops.insert(header, (ordinal, runs));
+    }
+
+    /// As [`Block::split_before`]. If the block heads a loop, that keeps its counts.
+    pub fn split_before(&mut self, instruction: Value, name: &str) -> Block {
+        let head = Block::split_before(instruction, name);
+        if let Some(runs) = instruction.block().and_then(|tail| self.loops.remove(&tail)) {
+            self.loops.insert(head, runs);
+        }
+        head
+    }
+
+    /// Says that a rewrite has made a call rare.
+    pub fn forget_call(&mut self, call: Value) {
+        self.calls.remove(&call);
     }
 
     /// How often a call ran.

@@ -39,6 +39,7 @@ mod sections;
 mod shared;
 mod standalone;
 mod strip;
+mod texts;
 mod version;
 mod write;
 
@@ -77,6 +78,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
         .then(|| function.copy("plain"));
     picked::correct(&Loops::new(function), &mut advice);
     copies::lower(function, &mut advice);
+    let text_loops = texts::lower(function, &mut advice, defines);
 
     if plan.shares {
         shared::mark(&function.blocks(), &advice);
@@ -107,6 +109,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
         headers.iter().map(|&header| nests::obstacle(&loops, loops.headed_by(header)?, &advice)).collect();
     lengthen_chunks(&loops, &[&headers[..], &governed].concat(), &advice, defines);
     let mut versions = twins.prepare(function, &advice, &governed);
+    text_loops.turn_on(function);
 
     for (header, obstacle) in headers.into_iter().zip(obstacles) {
         // Rewriting one nest adds blocks around the others.

@@ -9,7 +9,7 @@ const MAX_TRIPS: u64 = 8_000;
 impl Phase<'_> {
     /// One of them, if a view suits it.
     pub fn lookup(&mut self) -> Option<()> {
-        self.pick(&[Self::matches, Self::matches, Self::tables, Self::texts])(self)
+        self.pick(&[Self::matches, Self::matches, Self::tables, Self::texts, Self::keys])(self)
     }
 
     /// A probe notes the rows that match in each batch, and the next loop reads those. Its runahead slice can forecast that.
@@ -91,6 +91,32 @@ impl Phase<'_> {
             let length = phase.observe(&format!("text_length(pointer({start} + {from}))"));
             phase.line(format!("copy(pointer({start} + {to}), pointer({start} + {from}), {length});"));
             phase.line("spin_unlock();");
+        });
+        Some(())
+    }
+
+    /// Keys at random places are written, compared with near copies and updated, with no lock: work for a gather's buffer.
+    fn keys(&mut self) -> Option<()> {
+        let view = self.largest_view(|role| role == Role::Blocks)?;
+        let (longest, bytes) = (self.pick(&[20, 70, 400]), view.extent * self.arrays[view.array].record_bytes());
+        let half = (bytes / 2).checked_sub(longest + 1).filter(|&half| half > 0)?;
+        let start = self.dialect.address(&self.record_at(&view, "0"), 0);
+        let start = self.bind("start", &self.dialect.cast(&start, 64));
+        self.counted(MAX_TRIPS / 4 / self.threads, |phase| {
+            let counter = phase.innermost();
+            let left = phase.bind("left", &format!("{start} + {counter} * salt % {half}"));
+            let right = phase.bind("right", &format!("{start} + {} + mix({counter}) % {half}", bytes / 2));
+            let length = phase.bind("length", &format!("mix({counter} + 1) % {longest}"));
+            phase.line(format!("set(pointer({left} + {length}), 0, 1);"));
+            phase.line(format!("copy(pointer({right}), pointer({left}), {length} + 1);"));
+            phase.block(format!("if ({length} != 0 && {counter} % 3 == 0) {{"), |phase| {
+                phase.line(format!("set(pointer({right} + salt % {length}), {counter}, 1);"));
+            });
+            let texts = format!("pointer({left}), pointer({right})");
+            let order = phase.observe(&format!("order_of_texts({texts})"));
+            phase.observe(&format!("order_of_starts({texts}, {counter} % {longest})"));
+            let end = phase.observe(&format!("text_length(pointer({right}))"));
+            phase.line(format!("set(pointer({right} + {end}), {order}, 1);"));
         });
         Some(())
     }

@@ -24,6 +24,9 @@ static u64 differs(u8 *left, u8 *right, u64 bytes) { return memcmp(left, right, 
 static u64 load_word(u8 *from) { u64 word; return memcpy(&word, from, 8), word; }
 static void store_word(u8 *to, u64 word) { memcpy(to, &word, 8); }
 static u8 *pointer(u64 address) { return (u8 *)address; }
+static u64 order_of(int sign) { return sign == 0 ? 1 : sign < 0 ? 7 : 4; }
+static u64 order_of_texts(u8 *left, u8 *right) { return order_of(strcmp((char *)left, (char *)right)); }
+static u64 order_of_starts(u8 *left, u8 *right, u64 bytes) { return order_of(strncmp((char *)left, (char *)right, bytes)); }
 static u64 text_length(u8 *text) { return strlen((char *)text); }
 static void bail(void) { jump_out(); }
 

@@ -6,6 +6,8 @@ use std::sync::atomic::{Ordering::*, *};
 
 extern "C" {
     static flags: *mut u64;
+    fn strcmp(left: *mut u8, right: *mut u8) -> i32;
+    fn strncmp(left: *mut u8, right: *mut u8, bytes: usize) -> i32;
     fn start();
     fn evict();
     fn lock();
@@ -28,6 +30,9 @@ unsafe fn load_word(from: *mut u8) -> u64 { from.cast::<u64>().read_unaligned() 
 unsafe fn store_word(to: *mut u8, word: u64) { to.cast::<u64>().write_unaligned(word) }
 fn pointer(address: u64) -> *mut u8 { address as *mut u8 }
 unsafe fn text_length(text: *mut u8) -> u64 { std::ffi::CStr::from_ptr(text.cast()).count_bytes() as u64 }
+fn order_of(sign: i32) -> u64 { if sign == 0 { 1 } else if sign < 0 { 7 } else { 4 } }
+unsafe fn order_of_texts(left: *mut u8, right: *mut u8) -> u64 { order_of(strcmp(left, right)) }
+unsafe fn order_of_starts(left: *mut u8, right: *mut u8, bytes: u64) -> u64 { order_of(strncmp(left, right, bytes as usize)) }
 fn bail() { std::panic::resume_unwind(Box::new(())) }
 
 unsafe fn differs(left: *mut u8, right: *mut u8, bytes: u64) -> u64 {

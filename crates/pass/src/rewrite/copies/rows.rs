@@ -14,7 +14,7 @@
 //! tested. The copy itself stays for those that do, and for rows that are shorter than any piece or longer than a line.
 
 use crate::analysis::{access::Access, loops::Loops};
-use crate::ir::{Block, Builder, Function, Opcode, Predicate, Value};
+use crate::ir::{Builder, Function, Opcode, Predicate, Value};
 use crate::rewrite::advice::{Advice, PlannedAccess};
 use farside_abi::LINE_BYTES;
 use farside_plan::{LoopPlan, Pattern};
@@ -36,7 +36,7 @@ pub fn cut(function: Function, advice: &mut Advice) {
 
 fn cut_one(source: &Access, destination: &Access, advice: &mut Advice) {
     let (call, plans) = (source.instruction, [source, destination].map(|side| advice.withdraw(side)));
-    let (head, tail) = (Block::split_before(call, "row"), call.block().expect("an instruction"));
+    let (head, tail) = (advice.split_before(call, "row"), call.block().expect("an instruction"));
     let (whole, mut test) = (head.add_after("row.whole"), head.add_after("row.test"));
     let builder = Builder::at_end(head);
     builder.locate_at(call);
