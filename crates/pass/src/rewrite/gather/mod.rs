@@ -45,9 +45,31 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
 }
 
 /// The one section for all records of an object that the nest also stores to.
-pub fn for_updates(loops: &Loops, records: Vec<Vec<Member>>) -> Section {
-    let has_chains = records.iter().filter(|record| is_pointed_at(loops, record)).count() > 1;
-    if has_chains { node_gather(records.concat()) } else { aligned(records.concat()) }
+pub fn for_updates(loops: &Loops, mut records: Vec<Vec<Member>>) -> Section {
+    if records.iter().filter(|record| is_pointed_at(loops, record)).count() > 1 {
+        return node_gather(records.concat());
+    }
+    records.iter_mut().for_each(|record| narrow_to_fields(record));
+    aligned(records.concat())
+}
+
+/// The plan asks for an array's whole element, as it cannot tell which accesses go together. But each byte of a line is fetched, marked
+/// and sent to two lenders, so the line need only hold the fields that are used.
+fn narrow_to_fields(record: &mut [Member]) {
+    let Some(element_bytes) = record[0].form.terms.iter().map(|(_, scale)| scale.unsigned_abs()).min() else { return };
+    let first = record.iter().map(Member::start).min().unwrap_or(0);
+    let last = record.iter().map(|member| member.end() - 1).max().unwrap_or(0);
+    // Unless the elements are aligned like the line, the fields lie elsewhere in each.
+    let needed = 1_u64.checked_shl(u64::BITS - (first ^ last).leading_zeros());
+    let Some(needed) = needed.filter(|&bytes| element_bytes.is_multiple_of(bytes)) else { return };
+    for member in record {
+        // A longer line is for the elements after this one, as in a probe.
+        if let Pattern::Gather { line_bytes, .. } = &mut member.planned.pattern
+            && u64::from(*line_bytes) <= element_bytes.next_power_of_two()
+        {
+            *line_bytes = u32::try_from(needed).map_or(*line_bytes, |needed| needed.min(*line_bytes));
+        }
+    }
 }
 
 /// Whether a call reads these bytes, and would do as well with a copy of them.
