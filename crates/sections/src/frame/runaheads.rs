@@ -8,7 +8,7 @@ use farside_governor::batch::{Batches, Outcome};
 use crate::readable::Snapshot;
 use crate::runahead::{GroupPrefetch, Rounds};
 
-/// This many misses of sectors in a row mean that the loop is not where its slice went.
+/// This many misses in a row mean that the loop is not where its slice went.
 const LOST_STREAK: u32 = 4;
 /// Misses count as in a row if they are at most this far apart.
 const STREAK_GAP_ITERATIONS: i64 = 4;
@@ -52,10 +52,12 @@ pub(super) struct SliceState {
     interval_left: i64,
     /// The iterations between two calls for group prefetches, if there are any to make.
     prefetch_gap: Option<i64>,
-    /// How many iterations in a row have missed a sector, and what was left of the batch at the last.
+    /// How many iterations in a row have missed, and what was left of the batch at the last.
     streak: (u32, i64),
     /// How many accesses have missed since it last began to stand by.
     standby_misses: u32,
+    /// It only takes over from an outer slice, and has not done so at the moment.
+    pub is_in_reserve: bool,
 }
 
 pub(super) struct Runaheads {
@@ -140,9 +142,15 @@ impl SliceState {
         (self.slot().countdown, self.uncounted, self.is_ahead, self.standby_misses) = (STANDBY_ITERATIONS, 0, false, 0);
     }
 
-    /// Notes a miss of any gather in the frame. A slice that stands by is called after a few.
+    /// Notes a miss of any gather in the frame. A slice that stands by is called after a few. So is one whose loop has not run
+    /// long yet, if they come in a row: the outer slice's batch has then overflowed before this loop's records.
     pub fn hear_of_miss(&mut self) {
-        if self.slot().countdown > STANDBY_ITERATIONS / 2 {
+        let countdown = self.slot().countdown;
+        if countdown <= STANDBY_ITERATIONS / 2 && self.is_in_reserve {
+            if countdown != self.streak.1 && self.extends_streak(countdown) {
+                (self.slot().countdown, self.standby_misses) = (0, MAX_STANDBY_MISSES);
+            }
+        } else if countdown > STANDBY_ITERATIONS / 2 {
             self.standby_misses += 1;
             if self.standby_misses >= MAX_STANDBY_MISSES {
                 self.slot().countdown = 0;
@@ -164,13 +172,18 @@ impl SliceState {
         if set_aside == 0 || !has_missed {
             return set_aside > 0;
         }
-        let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
-        self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);
-        let is_lost = self.streak.0 >= LOST_STREAK;
+        let is_lost = self.extends_streak(left);
         if is_lost {
             self.give_up();
         }
         !is_lost
+    }
+
+    /// Notes a miss with so many iterations `left`. True if so many have come in a row that no slice has been there.
+    fn extends_streak(&mut self, left: i64) -> bool {
+        let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
+        self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);
+        self.streak.0 >= LOST_STREAK
     }
 
     /// The slot in which a miss of a sector cuts the countdown short.
@@ -220,6 +233,7 @@ impl Runaheads {
             prefetch_gap: None,
             streak: (0, 0),
             standby_misses: 0,
+            is_in_reserve: false,
         };
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
         Self {
@@ -309,5 +323,32 @@ impl Runaheads {
     pub fn snapshot(&mut self, access: usize) -> &mut Snapshot {
         self.epoch = None;
         self.snapshots[access].get_or_insert_with(Snapshot::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether an inner slice is called to take over, once its loop has missed at each of these countdowns.
+    fn is_called_after(countdowns: &[i64]) -> bool {
+        let mut slot = Runahead::default();
+        // SAFETY: the slot outlives the state.
+        let mut runaheads = unsafe { Runaheads::new([NonNull::from(&mut slot)].into_iter(), 0, 0) };
+        let slice = &mut runaheads.slices[0];
+        slice.is_in_reserve = true;
+        for &countdown in countdowns {
+            slice.slot().countdown = countdown;
+            slice.hear_of_miss();
+        }
+        slice.slot().countdown == 0 && slice.has_stopped_standing_by()
+    }
+
+    #[test]
+    fn a_short_inner_loop_takes_over_only_if_it_misses_in_a_row() {
+        assert!(is_called_after(&[250, 249, 247, 246]));
+        assert!(!is_called_after(&[250, 250, 250, 250]), "one iteration");
+        assert!(!is_called_after(&[250, 200, 150, 100]), "far apart");
+        assert!(!is_called_after(&[250, 249, 255, 254]), "two entries");
     }
 }

@@ -5,7 +5,7 @@
 //! the outer loop's next iteration. So does the slice of a rehash, or of a walk along a list. A record is found only by
 //! its address, so it does not matter which slice requested it.
 
-use farside_abi::{Kind, SliceDescriptor, Takeover};
+use farside_abi::{SliceDescriptor, Takeover};
 
 use super::Frame;
 
@@ -22,16 +22,17 @@ impl Frame {
             return true;
         }
         let is_at_once = descriptor.takeover == Takeover::AtOnce;
-        if !is_at_once && !self.runaheads.slices[runahead].has_stopped_standing_by() {
-            self.runaheads.slices[runahead].stand_by();
+        let slice = &mut self.runaheads.slices[runahead];
+        slice.is_in_reserve = !is_at_once && !slice.has_stopped_standing_by();
+        if slice.is_in_reserve {
+            slice.stand_by();
             return false;
         }
         let outer = descriptor.outer as usize;
         self.end_takeover(outer);
         self.runaheads.slices[outer].give_up();
         let fed = self.sections.iter_mut().filter(|section| section.runahead() == Some(outer));
-        fed.filter(|section| section.spec.kind == Kind::Gather || is_at_once && section.spec.kind == Kind::Shared)
-            .for_each(|section| section.inner_slice = Some(runahead));
+        fed.filter(|section| section.takes_rounds()).for_each(|section| section.inner_slice = Some(runahead));
         self.set_alarm();
         true
     }
@@ -40,7 +41,10 @@ impl Frame {
     #[inline]
     fn end_takeover(&mut self, runahead: usize) {
         for section in self.sections.iter_mut().filter(|section| section.spec.runahead as usize == runahead) {
-            section.inner_slice.take().into_iter().for_each(|inner_slice| self.runaheads.slices[inner_slice].give_up());
+            if let Some(inner_slice) = section.inner_slice.take() {
+                self.runaheads.slices[inner_slice].give_up();
+                self.runaheads.slices[inner_slice].is_in_reserve = true;
+            }
         }
         self.set_alarm();
     }

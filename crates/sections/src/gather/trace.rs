@@ -260,8 +260,14 @@ impl Trace {
         let is_in_step = iteration_of(cursor) <= iteration && iteration <= iteration_of(cursor + 1).saturating_add(1);
         let found = match search(cursor, NEAR_ENTRIES) {
             Some(entry) if iteration_of(entry) <= iteration + 1 => Some(entry),
-            None if is_in_step && iteration_of(cursor + NEAR_ENTRIES) > iteration => return None,
-            _ => search(orders.partition_point(|&other| other < order), FAR_ENTRIES),
+            near => {
+                // A slice sees no stores, so the loop may take an iteration's records in another order, as after sorting a list.
+                // A search of even the longest iteration costs less than the round trip of a miss.
+                let start = orders.partition_point(|&other| other < order);
+                let own = orders[start..].partition_point(|other| other.iteration() <= iteration);
+                let has_seen_next = near.is_none() && is_in_step && iteration_of(cursor + NEAR_ENTRIES) > iteration;
+                search(start, if has_seen_next { own } else { own.max(FAR_ENTRIES) })
+            }
         }?;
         let place = entries[found].place;
         self.head().cursor = first.wrapping_add(found);
@@ -307,6 +313,27 @@ mod tests {
         assert_eq!(trace.find(record(80, 2), Order::of(80)), Some(record(80, 2) + 7));
         assert_eq!(trace.find(record(4, 1), Order::of(4)), Some(record(4, 1) + 7));
         assert_eq!(trace.find(record(4, 2), Order::of(4)), None);
+    }
+
+    #[test]
+    fn an_iterations_records_are_found_in_any_order() {
+        let mut memory = vec![0u64; Trace::bytes_for(400) / 8];
+        // SAFETY: `memory` outlives the trace.
+        let mut trace = unsafe { Trace::new(memory.as_mut_ptr() as usize, 400) };
+        let record = |iteration: u16, element: usize| FAR_BASE + 1000 * usize::from(iteration) + element;
+        for iteration in 0..3 {
+            for element in 0..101 {
+                let record = record(iteration, element);
+                trace.push(GatherEntry { record, place: record + 7 }, Order::of(iteration));
+            }
+        }
+        trace.take_round();
+        trace.seal();
+        for iteration in 0..3 {
+            for record in (0..101).map(|step| record(iteration, step * 37 % 101)) {
+                assert_eq!(trace.find(record, Order::of(iteration)), Some(record + 7));
+            }
+        }
     }
 
     #[test]

@@ -148,12 +148,13 @@ pub fn choose<'a>(
     }
     for (number, outer) in (0..).zip(0..specs.len()) {
         for inner in loops.all() {
-            let is_taken_over =
-                |kind: Kind| kind == Kind::Gather || kind == Kind::Shared && chooser.is_skipped_by_outer(inner);
+            let kind = |index: usize| layout.sections[index].kind;
             let is_fed =
-                |&index: &usize| runaheads[index] == Some(number) && is_taken_over(layout.sections[index].kind);
+                |&index: &usize| runaheads[index] == Some(number) && matches!(kind(index), Kind::Gather | Kind::Shared);
             let fed: Vec<_> = (0..runaheads.len()).filter(is_fed).collect();
-            if specs.iter().all(|spec: &SliceSpec| spec.region.covered.id != inner.id)
+            // Only a gather's misses call for a takeover. Sectors go along, as its addresses may come from them.
+            if (chooser.is_skipped_by_outer(inner) || fed.iter().any(|&index| kind(index) == Kind::Gather))
+                && specs.iter().all(|spec: &SliceSpec| spec.region.covered.id != inner.id)
                 && let Some(takeover) = chooser.takeover(inner, &specs[outer], &fed)
             {
                 specs.push(SliceSpec { takes_over_from: Some(number), ..takeover });
