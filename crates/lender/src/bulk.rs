@@ -14,7 +14,7 @@ const LEAST_BYTES: usize = 2 << 10;
 /// The processor's own prefetcher stops at the end of each 4 KiB.
 const AHEAD_BYTES: usize = 2 << 10;
 
-type Line = [__m128i; LINE_BYTES / size_of::<__m128i>()];
+pub(crate) type Line = [__m128i; LINE_BYTES / size_of::<__m128i>()];
 
 /// Fills `out` from a slab.
 ///
@@ -72,12 +72,28 @@ unsafe fn stream(lines: impl Iterator<Item = Line>, to: *mut u8) {
     // SAFETY: as the caller promises.
     unsafe {
         for (index, line) in lines.enumerate() {
-            let to = to.add(index * LINE_BYTES).cast::<__m128i>();
-            line.into_iter().enumerate().for_each(|(part, bytes)| _mm_stream_si128(to.add(part), bytes));
+            stream_line(line, to.add(index * LINE_BYTES));
         }
-        // These stores are not ordered with later ones, such as those that tell another thread of them.
-        _mm_sfence();
     }
+    fence();
+}
+
+/// Stores one line past the cache. A [`fence`] must follow.
+///
+/// # Safety
+/// `to` is aligned to a line, and valid for one.
+#[inline(always)]
+pub(crate) unsafe fn stream_line(line: Line, to: *mut u8) {
+    for (part, bytes) in line.into_iter().enumerate() {
+        // SAFETY: as the caller promises.
+        unsafe { _mm_stream_si128(to.cast::<__m128i>().add(part), bytes) };
+    }
+}
+
+/// Orders stores that went past the cache before later ones, such as those that tell another thread of them.
+pub(crate) fn fence() {
+    // SAFETY: every x86-64 processor has the instruction.
+    unsafe { _mm_sfence() };
 }
 
 #[cfg(test)]

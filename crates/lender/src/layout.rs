@@ -4,12 +4,17 @@
 //! So a copy that is mostly scanned in this way is *transposed* in place: in each block of records, all the first words come
 //! first, then all the second words, and so on. A field then lies in one run of memory.
 //!
+//! A unit of zeros has every layout. So if the job's plan foresees such scans, and says so before it first writes to a unit, the
+//! records go into columns as they arrive, and nothing is rearranged. A wrong hint is undone like any other wrong guess.
+//!
 //! The layout is this lender's own affair. Requests name offsets as the job wrote them, the two copies of a slab may lie
 //! differently, and no memory is added. Every kind of request works in either layout, only at another speed.
 //!
 //! Invariant: a unit is rearranged only while no request is using any part of its copy.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use farside_wire::data::{Pattern, Shape};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -22,9 +27,13 @@ pub(crate) const UNIT_BYTES: usize = farside_wire::SLAB_UNIT_BYTES as usize;
 pub(crate) const WORD_BYTES: usize = size_of::<u64>();
 /// A block's column is long enough to be read at the memory's full speed, and the block is transposed within the cache.
 const BLOCK_RECORDS: usize = 256;
+/// From one column of a block to the next.
+pub(crate) const COLUMN_BYTES: usize = BLOCK_RECORDS * WORD_BYTES;
+/// A *tile* is so many records, whose part of each column is one line of the processor's cache.
+pub(crate) const TILE_RECORDS: usize = LINE_BYTES / WORD_BYTES;
 /// Blocks of longer records would outgrow the second-level cache.
 const MAX_RECORD_BYTES: usize = 1 << 10;
-/// A range is copied out of columns a word at a time, which takes about so many times as long.
+/// A byte of a range that is read out of columns counts as so many. See journal/lender-records-by-field.md.
 const RANGE_SLOWDOWN: usize = 16;
 
 /// How the words of one unit lie. Those beyond its last whole block are never moved.
@@ -58,6 +67,11 @@ impl Layout {
 
     pub fn block_bytes(self) -> usize {
         BLOCK_RECORDS * self.record_bytes()
+    }
+
+    /// How far from a unit's start its words are transposed.
+    pub fn transposed_bytes(self) -> usize {
+        self.records * self.record_bytes()
     }
 
     /// Where the byte at `offset` of the copy lies, if its unit has this layout. The rest of its word follows it.
@@ -95,7 +109,7 @@ impl Layout {
                 std::slice::from_raw_parts_mut(start.cast::<[u8; WORD_BYTES]>(), old.len())
             };
             // A few rows at a time, so that each cache line is finished before it is left.
-            let tile_rows = LINE_BYTES / WORD_BYTES;
+            let tile_rows = TILE_RECORDS;
             for (tile, words) in old.chunks(tile_rows * columns).enumerate() {
                 for (column, into) in new.chunks_exact_mut(rows).enumerate() {
                     let into = into[tile * tile_rows..].iter_mut();
@@ -124,6 +138,8 @@ impl Policy {
             self.candidate = suited.unwrap_or_default();
         }
         let (saved, lost) = match shape.pattern {
+            // Its whole tiles are stored as quickly in columns as in rows.
+            Pattern::Range if shape.is_write && items >= TILE_RECORDS * MAX_RECORD_BYTES => (0, 0),
             Pattern::Range => (0, RANGE_SLOWDOWN),
             // Writes earn nothing, so a copy that is only being filled stays plain.
             Pattern::Rows if suited == Some(self.candidate) && shape.is_write => (0, 0),
@@ -145,9 +161,26 @@ impl Policy {
 pub(crate) struct Units {
     layouts: Vec<Layout>,
     transposed: usize,
+    /// By unit. One that is not set holds only zeros.
+    may_be_written: Vec<AtomicBool>,
 }
 
 impl Units {
+    /// Call it before these bytes of the copy are written.
+    pub fn note_write(&self, bytes: Range<usize>) {
+        let marks = self.may_be_written.iter().take(bytes.end.div_ceil(UNIT_BYTES)).skip(bytes.start / UNIT_BYTES);
+        for mark in marks.filter(|mark| !mark.load(Relaxed)) {
+            mark.store(true, Relaxed);
+        }
+    }
+
+    /// Returns the layout that the unit had. Its bytes are not moved.
+    fn replace(&mut self, unit: usize, layout: Layout) -> Layout {
+        let old = std::mem::replace(&mut self.layouts[unit], layout);
+        self.transposed = self.transposed + usize::from(!layout.is_plain()) - usize::from(!old.is_plain());
+        old
+    }
+
     #[inline(always)]
     pub fn layout_at(&self, offset: usize) -> Layout {
         self.layouts[offset / UNIT_BYTES]
@@ -171,10 +204,21 @@ pub(crate) struct Layouts {
 impl Layouts {
     pub fn new(units: usize) -> Self {
         let layouts = vec![Layout::default(); units];
+        let may_be_written = (0..units).map(|_| AtomicBool::new(false)).collect();
         Self {
             bytes: units * UNIT_BYTES,
             policy: Mutex::default(),
-            units: RwLock::new(Units { layouts, transposed: 0 }),
+            units: RwLock::new(Units { layouts, transposed: 0, may_be_written }),
+        }
+    }
+
+    /// Heeds a hint that the unit at `offset` will hold records that are scanned by field, unless it has been written to.
+    pub fn expect_scans(&self, offset: usize, record_bytes: usize) {
+        let Some(layout) = Layout::by_field(record_bytes) else { return };
+        let (mut units, unit) = (self.units.write(), offset / UNIT_BYTES);
+        if units.may_be_written.get(unit).is_some_and(|mark| !mark.load(Relaxed)) {
+            units.replace(unit, layout);
+            *self.policy.lock() = Policy { candidate: layout, saved_bytes: self.bytes, wanted: layout };
         }
     }
 
@@ -197,14 +241,13 @@ impl Layouts {
         drop(units);
 
         let (mut units, unit) = (self.units.write(), offset / UNIT_BYTES);
-        let old = std::mem::replace(&mut units.layouts[unit], wanted);
+        let old = units.replace(unit, wanted);
         if old != wanted {
             // SAFETY: as the caller promises; and no guard is held.
             unsafe {
                 old.transpose(copy.add(unit * UNIT_BYTES), true);
                 wanted.transpose(copy.add(unit * UNIT_BYTES), false);
             }
-            units.transposed = units.transposed + usize::from(!wanted.is_plain()) - usize::from(!old.is_plain());
         }
         RwLockWriteGuard::downgrade(units)
     }

@@ -13,6 +13,8 @@
 //! A read may ask for its data to be [packed](crate::packing). The data then comes as blocks that unpack to that length.
 //! A write of a range may be packed too. Its header gives both lengths, and its checksum is that of the unpacked data.
 //!
+//! A write of no rows is a *hint*: the 2 MiB at its offset are about to be filled with records of its stride, which will be scanned by field.
+//!
 //! A *bundle* reads elements of several slabs. Its list has a [`Part`] for each slab, and then all the offsets. It is done only if every
 //! part is, and the slab and the epoch in its header mean nothing.
 
@@ -118,6 +120,11 @@ impl Shape {
             return Err(FrameError::Oversized);
         }
         Ok(())
+    }
+
+    /// Whether it is a hint that records of its stride will be scanned by field.
+    pub fn is_scan_hint(&self) -> bool {
+        self.is_write && self.pattern == Pattern::Rows && self.count == 0
     }
 
     /// The data that is read or written.

@@ -51,6 +51,8 @@ pub(crate) struct Access<'a> {
     units: RwLockReadGuard<'a, Units>,
     /// None of the items lies in a transposed unit.
     is_plain: bool,
+    /// The bytes of the copy outside which no item lies.
+    span: Range<usize>,
     #[cfg(feature = "regenerating")]
     regenerated: Option<&'a crate::regenerating::Regenerated>,
     shape: &'a Shape,
@@ -73,11 +75,16 @@ impl<'a> Access<'a> {
             Pattern::Rows => shape.offset as usize + items.start * shape.stride as usize,
             Pattern::Elements => body.offsets[items.clone()].first().map_or(0, |offset| offset.get() as usize),
         };
+        if shape.is_scan_hint() {
+            region.layouts.expect_scans(first, shape.stride as usize);
+        }
+        let span = start.try_into().ok()?..reach.try_into().ok()?;
         // SAFETY: the first item has just been opened. Nothing but accesses uses a region.
         let units = unsafe { region.layouts.hold(slab, shape, first, items.len()) };
         Some(Self {
             slab,
-            is_plain: units.are_plain(start.try_into().ok()?..reach.try_into().ok()?),
+            is_plain: units.are_plain(span.clone()),
+            span,
             units,
             #[cfg(feature = "regenerating")]
             regenerated: region.regenerated.as_ref(),
@@ -124,6 +131,7 @@ impl<'a> Access<'a> {
         if let Some(regenerated) = self.regenerated {
             return regenerated.write(self.shape, self.body, items);
         }
+        self.units.note_write(self.span.clone());
         let first = self.slab.wrapping_add(offset as usize);
         // SAFETY: `new` checked that the items lie in the region, and `data` has just been checked to hold them.
         unsafe {

@@ -104,6 +104,31 @@ fn every_request_sees_the_same_bytes_in_any_layout() {
 }
 
 #[test]
+fn hinted_records_arrive_in_columns_and_a_late_hint_changes_nothing() {
+    for stride in [64, 96, 128, 1000] {
+        let (region, rng) = (region(), fastrand::Rng::with_seed(1));
+        let hint = |offset| {
+            let (pattern, stride) = (Pattern::Rows, narrow(stride));
+            let shape = Shape { pattern, stride, ..Shape::range(true, narrow(offset), 0) };
+            let body = Body { fields: None, parts: &[], offsets: &[], data: &[], mask: None };
+            let access = Access::new(&region, &shape, &body, 0..0).unwrap();
+            access.write();
+            !access.units.layout_at(offset).is_plain()
+        };
+        let mut trial = Trial { region: &region, own: UNIT_BYTES..BYTES, model: vec![0; BYTES], rng, pieces: [0; 2] };
+        trial.request(Pattern::Range, true, 0, BYTES);
+        assert_eq!([UNIT_BYTES, 0].map(hint), [false, true]);
+
+        (trial.own, trial.pieces) = (0..UNIT_BYTES, [0; 2]);
+        (0..8).for_each(|_| trial.request(Pattern::Range, true, 0, BYTES));
+        trial.request(Pattern::Rows, false, stride, usize::MAX);
+        assert_eq!(trial.pieces[1], 0, "the unit has stayed in columns");
+        trial.own = 0..BYTES;
+        (0..20).for_each(|_| trial.request(Pattern::Range, false, 0, 20_000));
+    }
+}
+
+#[test]
 fn fields_of_short_rows_are_read_whole() {
     let (region, rng) = (region(), fastrand::Rng::with_seed(1));
     let mut trial = Trial { region: &region, own: 0..20_000, model: vec![0; BYTES], rng, pieces: [0; 2] };

@@ -1,7 +1,7 @@
 //! The loops for a request that touches [transposed](crate::layout) units.
 //!
 //! Only within a word do bytes still lie side by side. Rows whose stride is the layout's own are copied a column at a time,
-//! which is what the layout is for. Everything else is copied a word at a time.
+//! which is what the layout is for. So are a range's whole [tiles](TILE_RECORDS). Everything else is copied a word at a time.
 
 use std::ops::Range;
 use std::ptr::copy_nonoverlapping;
@@ -9,8 +9,8 @@ use std::ptr::copy_nonoverlapping;
 use farside_wire::data::{Pattern, Shape};
 
 use super::{Access, ELEMENTS_AHEAD, is_set, prefetch, store_masked};
-use crate::bulk::LINE_BYTES;
-use crate::layout::{Layout, UNIT_BYTES, WORD_BYTES};
+use crate::bulk::{self, LINE_BYTES};
+use crate::layout::{COLUMN_BYTES, Layout, TILE_RECORDS, UNIT_BYTES, WORD_BYTES};
 
 /// One word's part of a field, in some consecutive rows.
 struct Run {
@@ -20,6 +20,16 @@ struct Run {
     rows: Range<usize>,
     /// Which bytes of the field it is.
     part: Range<usize>,
+}
+
+/// How some consecutive bytes of a range lie.
+enum Stretch {
+    /// As the job wrote them.
+    Plain,
+    /// They are whole tiles of one block, whose records have this size.
+    Tiles { record_bytes: usize },
+    /// They are a part of a tile.
+    Words,
 }
 
 /// The parts, none of which crosses a word, of `bytes` from `offset`. They are counted from `offset`.
@@ -44,7 +54,20 @@ impl Access<'_> {
             }
         };
         match pattern {
-            Pattern::Range => load(offset as usize + self.items.start, out),
+            Pattern::Range => {
+                for (stretch, items) in self.stretches() {
+                    let start = offset as usize + items.start;
+                    let into = &mut out[items.start - self.items.start..][..items.len()];
+                    // SAFETY: as above; and the stretch lies as it says.
+                    unsafe {
+                        match stretch {
+                            Stretch::Plain => bulk::load(self.place(start), into),
+                            Stretch::Tiles { record_bytes } => load_tiles(self.place(start), record_bytes, into),
+                            Stretch::Words => load(start, into),
+                        }
+                    }
+                }
+            }
             Pattern::Elements => {
                 let elements = self.elements().zip(out.chunks_exact_mut(width as usize));
                 elements.for_each(|((_, offset), into)| load(offset, into));
@@ -88,9 +111,32 @@ impl Access<'_> {
             }
         };
         match self.shape.pattern {
-            Pattern::Range => store(self.shape.offset as usize + self.items.start, self.items.clone(), None),
+            Pattern::Range => {
+                for (stretch, items) in self.stretches() {
+                    let start = self.shape.offset as usize + items.start;
+                    // SAFETY: as above; and the stretch lies as it says.
+                    unsafe {
+                        match stretch {
+                            Stretch::Plain => bulk::store(&data[items], self.place(start)),
+                            Stretch::Tiles { record_bytes } => {
+                                store_tiles(&data[items], record_bytes, self.place(start))
+                            }
+                            Stretch::Words => store(start, items, None),
+                        }
+                    }
+                }
+                bulk::fence();
+            }
             Pattern::Elements => {
-                self.elements().for_each(|(index, offset)| store(offset, index * width..(index + 1) * width, mask));
+                for (index, offset) in self.elements() {
+                    let bytes = index * width..(index + 1) * width;
+                    if mask.is_none() && offset % WORD_BYTES + width <= WORD_BYTES {
+                        // SAFETY: as above; and the element lies in one word.
+                        unsafe { by_width!(copy(width, data[bytes].as_ptr(), self.place(offset))) };
+                    } else {
+                        store(offset, bytes, mask);
+                    }
+                }
             }
             Pattern::Rows => self.for_each_run(0, width, |Run { place, pitch, rows, part }| {
                 for (index, row) in rows.enumerate().filter(|&(_, row)| mask.is_none_or(|mask| is_set(mask, row))) {
@@ -105,6 +151,27 @@ impl Access<'_> {
     #[inline(always)]
     fn place(&self, offset: usize) -> *mut u8 {
         self.slab.wrapping_add(self.units.layout_at(offset).place(offset))
+    }
+
+    /// Divides the items of a range.
+    fn stretches(&self) -> impl Iterator<Item = (Stretch, Range<usize>)> {
+        let mut rest = self.items.clone();
+        std::iter::from_fn(move || {
+            let offset = self.shape.offset as usize + rest.clone().next()?;
+            let (layout, within) = (self.units.layout_at(offset), offset % UNIT_BYTES);
+            let tile_bytes = TILE_RECORDS * layout.record_bytes();
+            let (stretch, bytes) = if within >= layout.transposed_bytes() {
+                (Stretch::Plain, UNIT_BYTES - within)
+            } else if within.is_multiple_of(tile_bytes) && rest.len() >= tile_bytes {
+                let bytes = (layout.block_bytes() - within % layout.block_bytes()).min(rest.len());
+                (Stretch::Tiles { record_bytes: layout.record_bytes() }, bytes - bytes % tile_bytes)
+            } else {
+                (Stretch::Words, tile_bytes - within % tile_bytes)
+            };
+            let items = rest.start..rest.end.min(rest.start + bytes);
+            rest.start = items.end;
+            Some((stretch, items))
+        })
     }
 
     /// The index and the offset of each element. It prefetches later ones.
@@ -144,6 +211,43 @@ impl Access<'_> {
                 (0..rows.len() * WORD_BYTES).step_by(LINE_BYTES).for_each(|at| prefetch(next_block.wrapping_add(at)));
                 row = rows.end;
                 visit(Run { place, pitch, rows, part: part.clone() });
+            }
+        }
+    }
+}
+
+/// Stores whole tiles in their columns, past the cache. It finishes one column before the next: tile by tile, the stores would
+/// lie a column apart, and took four times as long.
+///
+/// # Safety
+/// `to` is the place of their first word, in a unit whose layout is for such records. They lie in one block.
+unsafe fn store_tiles(records: &[u8], record_bytes: usize, to: *mut u8) {
+    for column in 0..record_bytes / WORD_BYTES {
+        for (index, tile) in records.chunks_exact(TILE_RECORDS * record_bytes).enumerate() {
+            // SAFETY: as the caller promises; and each record has this word.
+            unsafe {
+                let word = |row| tile.as_ptr().add(row * record_bytes).cast::<u64>().add(column).read_unaligned();
+                let words: [u64; TILE_RECORDS] = std::array::from_fn(word);
+                bulk::stream_line(zerocopy::transmute!(words), to.add(column * COLUMN_BYTES + index * LINE_BYTES));
+            }
+        }
+    }
+}
+
+/// Puts the records of whole tiles together again.
+///
+/// # Safety
+/// As for [`store_tiles`].
+unsafe fn load_tiles(from: *const u8, record_bytes: usize, records: &mut [u8]) {
+    for column in 0..record_bytes / WORD_BYTES {
+        for (index, tile) in records.chunks_exact_mut(TILE_RECORDS * record_bytes).enumerate() {
+            // SAFETY: as the caller promises; and each record has this word.
+            unsafe {
+                let line = from.add(column * COLUMN_BYTES + index * LINE_BYTES);
+                prefetch(line.wrapping_add(COLUMN_BYTES));
+                for (row, word) in line.cast::<[u64; TILE_RECORDS]>().read().into_iter().enumerate() {
+                    tile.as_mut_ptr().add(row * record_bytes).cast::<u64>().add(column).write_unaligned(word);
+                }
             }
         }
     }
