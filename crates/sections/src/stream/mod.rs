@@ -34,6 +34,11 @@ use crate::kept::columns::Sparing;
 const RING_CHUNKS: usize = 8;
 /// A ring of larger chunks would not stay in the processor's cache.
 const LARGEST_CHUNK_BYTES: usize = 256 << 10;
+/// Each request costs the loop tens of microseconds, as it finds the runtime and the kernel out of the processor's cache. So a long,
+/// quick sweep changes to a ring of few long chunks. See journal/the-cost-of-bulk.md.
+const LONG_CHUNK_BYTES: usize = 1 << 20;
+const LONG_RING_CHUNKS: usize = 4;
+const LONG_RING_BYTES: usize = LONG_RING_CHUNKS * LONG_CHUNK_BYTES;
 /// A smaller chunk would cost much more to request than to receive.
 const SMALLEST_CHUNK_BYTES: usize = 16 << 10;
 /// A stream starts at a multiple of this before its first byte, for loops that look at their neighbours.
@@ -73,8 +78,12 @@ pub(crate) struct Stream {
     unversioned: bool,
     /// For an access that straddles two chunks.
     joined: Box<[u8; MAX_WIDTH]>,
-    /// Last, so that it outlives the chunks' requests.
-    _memory: BufferMemory,
+    /// It has tried to change to long chunks.
+    has_lengthened: bool,
+    /// Last, so that they outlive the chunks' requests.
+    memory: BufferMemory,
+    /// That of the short chunks, while any of those is left.
+    old_memory: Option<BufferMemory>,
 }
 
 impl Stream {
@@ -108,7 +117,9 @@ impl Stream {
             unversioned: false,
             joined: Box::new([0; MAX_WIDTH]),
             shape,
-            _memory: memory,
+            has_lengthened: false,
+            memory,
+            old_memory: None,
         })
     }
 
@@ -145,6 +156,10 @@ impl Stream {
             self.chunks[position].hold = Some(self.job.cache.pager.hold(self.chunks[position].rows.first));
         }
 
+        if !self.has_lengthened && !self.chunks[position].rows.mapped && self.suits_long_chunks() {
+            self.lengthen_chunks();
+        }
+
         // Two chunks at a time, since a send costs as much as 40 KiB.
         self.reclaim_buffers();
         if self.job.config.prefetch && (self.free_buffers.len() >= 2 || self.chunks.len() <= 3) {
@@ -155,6 +170,24 @@ impl Stream {
         }
         self.job.cache.lane().flush();
         Some(position)
+    }
+
+    /// A slice would wait longer for its first rows, and the gathers behind it for the link.
+    fn suits_long_chunks(&self) -> bool {
+        self.shape.is_whole()
+            && self.slice_rows == 0
+            && self.run.reached_rows() >= LONG_RING_BYTES
+            && self.lead_time.rows() >= LONG_CHUNK_BYTES
+            && self.job.most_bytes(Use::StreamBuffer) >= LONG_RING_BYTES
+    }
+
+    fn lengthen_chunks(&mut self) {
+        self.has_lengthened = true;
+        let Some(memory) = BufferMemory::new(self.job, LONG_RING_BYTES) else { return };
+        self.free_buffers = (0..LONG_RING_CHUNKS).map(|buffer| memory.address() + buffer * LONG_CHUNK_BYTES).collect();
+        self.old_memory = Some(std::mem::replace(&mut self.memory, memory));
+        self.run.allow_rows(LONG_CHUNK_BYTES);
+        self.counters.set_unit_bytes(LONG_CHUNK_BYTES);
     }
 
     fn lead_rows(&self) -> usize {
@@ -229,8 +262,10 @@ impl Stream {
         else {
             return false;
         };
-        if self.free_buffers.is_empty() {
-            self.leaving.front_mut().into_iter().for_each(|chunk| chunk.transfer.wait());
+        while self.free_buffers.is_empty()
+            && let Some(chunk) = self.leaving.front_mut()
+        {
+            chunk.transfer.wait();
             self.reclaim_buffers();
         }
         let Some(buffer) = self.free_buffers.pop() else { return false };
@@ -257,9 +292,14 @@ impl Stream {
     }
 
     fn reclaim_buffers(&mut self) {
+        let ring = self.memory.address()..self.memory.address() + self.memory.bytes();
         while let Some(chunk) = self.leaving.pop_front_if(|chunk| chunk.transfer.is_done()) {
-            self.free_buffers.push(chunk.rows.buffer);
+            if ring.contains(&chunk.rows.buffer) {
+                self.free_buffers.push(chunk.rows.buffer);
+            }
         }
+        self.old_memory
+            .take_if(|_| self.chunks.iter().chain(&self.leaving).all(|chunk| ring.contains(&chunk.rows.buffer)));
     }
 
     /// Points a view at a chunk, and returns the place of `address` in it. `None` if its bytes could not be fetched.
