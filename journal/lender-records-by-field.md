@@ -33,6 +33,19 @@ Other jobs pay two uncontended locks for each piece of a request.
 charged a range only its bytes, although it is copied out of columns a word at a time. Charged sixteen times as much, ranges turn the layout back sooner, and the phase takes 2.3 s.
 The rest is the price of converting twice, which this program's few scans do not earn back.
 
+## Columns on arrival
+
+**Problem.** Reads are shared between the two copies, so `rollup` made five or six slow scans before both had changed, and then paid for the change. With 60 lenders that was about 8 of their 59 core-seconds.
+
+The option that was not built above had two faults, and neither is needed. A unit of zeros has every layout, so a hint need only come before a unit's first write, and it only sets where the rule starts: a wrong one is undone like any other guess.
+And a write of no rows, which was always valid, can carry it. That goes to both copies ahead of the data, so the protocol, the reservations and repair stay as they were. A write buffer sends one before its first block in a line that has never been written.
+
+`rollup` at 8 GiB, 8 threads, 60 lenders and 50 Gbit/s, one run each: 10.2 → 8.5 s, of which the scans 8.1 → 6.5. At 16 GiB with 120 lenders, the lenders' user time fell from 71-80 s to 61-63 in three runs each, on a host that was too busy to time anything.
+
+- **A wrong guess:** we first stored eight records at a time, a cache line in each column. Those lines lie 2 KiB apart, and that took 3.4 core-seconds where rows take 0.8. It now finishes one column of a block before the next.
+- Ranges are read out of columns in the same way, not a word at a time. They are still charged sixteenfold, which was measured before that.
+- A copy that is repaired starts in rows, and changes by the old rule.
+
 ## Checks
 
 `access/tests.rs` runs random requests of every kind against a plain array while the layout keeps changing, from two threads that share a unit.

@@ -54,7 +54,8 @@ pub struct Section {
     pub runahead: u32,
     /// Fields: from one row to the next, in bytes. List ranking: from where a link points to the next link.
     pub stride: i32,
-    /// Gather: the bytes that are fetched for each address.
+    /// Gather: the bytes that are fetched for each address. Combining and partition: the size of the records, if other loops will
+    /// scan those by field; else zero.
     pub record_bytes: u32,
     /// Gather: how the loop finds a record again.
     pub lookup: Lookup,

@@ -428,7 +428,7 @@ fn create_buffers(
         Kind::Stream => Box::new(Stream::new(job, Shape::bytes(), handles, counters())?),
         Kind::Fields if !job.config.fields => return None,
         Kind::Fields => Box::new(Stream::new(job, Shape::fields(section.stride, handles)?, handles, counters())?),
-        Kind::Combining | Kind::Partition => Box::new(CombiningBuffer::new(job, section.kind, handles, counters())?),
+        Kind::Combining | Kind::Partition => Box::new(CombiningBuffer::new(job, section, handles, counters())?),
         Kind::Growth => Box::new(GrowthLog::new(job, handles, counters())?),
         Kind::Gather if section.lookup == Lookup::Hashed => {
             Box::new(HashedGather::new(job, section, handles, counters())?)

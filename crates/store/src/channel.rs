@@ -1,5 +1,7 @@
 //! A queue of requests to the lenders. The thread that calls does the socket work; there is no other.
 
+mod send_window;
+
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,6 +12,7 @@ use farside_wire::Class;
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 
+use self::send_window::SendWindow;
 use crate::clock::Clock;
 use crate::control::{Control, Order};
 use crate::link::Link;
@@ -49,6 +52,7 @@ pub struct Channel {
     /// `None` before the first round.
     kept: Option<Arc<Kept>>,
     packer: Packer,
+    send_window: SendWindow,
     clock: Clock,
     spinner: Spinner,
     late_replies: u32,
@@ -66,6 +70,7 @@ impl Channel {
         let seed = shared.seed.fetch_add(1, Ordering::Relaxed);
         let requests = Dispatcher::new(Arc::clone(&shared.view), &shared.config, seed);
         let packer = Packer::new(shared.config.packing);
+        let send_window = SendWindow::new(Arc::clone(&shared.unanswered_write_bytes));
         let (links, spinner, late_replies, order, sockets, readable) = Default::default();
         Self {
             control,
@@ -73,6 +78,7 @@ impl Channel {
             links,
             kept: None,
             packer,
+            send_window,
             clock: Clock::new(),
             spinner,
             new_sends: 0,
@@ -81,6 +87,17 @@ impl Channel {
             sockets,
             readable,
         }
+    }
+
+    /// From now on it sends no further write while the store's channels have `window_bytes` of them unanswered. A connection counts
+    /// for at most `socket_bytes`, the size of its send buffer.
+    pub fn limit_sends(&mut self, window_bytes: usize, socket_bytes: usize) {
+        (self.send_window.window_bytes, self.send_window.socket_bytes) = (window_bytes, socket_bytes);
+    }
+
+    /// Whether a further write would have to wait for a reply, before it is sent.
+    pub fn has_sent_enough(&self) -> bool {
+        self.send_window.is_full()
     }
 
     /// Queues a request. It makes no system call.
@@ -191,6 +208,7 @@ impl Channel {
                     break;
                 }
             }
+            self.recount(id);
             if self.requests.admitted(id) == 0
                 && let Some(link) = self.links.remove(&id)
             {
@@ -278,11 +296,30 @@ impl Channel {
     /// True if there is more to send.
     fn send(&mut self, id: LinkId) -> Result<bool, Loss> {
         let link = self.links.get_mut(&id).expect("the link is open");
-        if link.can_send(&self.requests) {
-            self.new_sends += 1;
-            link.send(&mut self.requests, &mut self.packer)?;
+        if !link.can_send(&self.requests) {
+            return Ok(false);
         }
-        Ok(link.can_send(&self.requests))
+        let may_begin = id.class != Class::WriteBack || !self.send_window.is_full();
+        if !may_begin && link.is_between_requests() {
+            if link.unanswered_bytes() == 0 {
+                // The lender has not been asked, so this is not its silence.
+                self.requests.handle_progress(id);
+            }
+            return Ok(false);
+        }
+        self.new_sends += 1;
+        link.send(&mut self.requests, &mut self.packer, may_begin)?;
+        let has_more = link.can_send(&self.requests);
+        self.recount(id);
+        Ok(has_more)
+    }
+
+    /// Tells the window how much of a link's writes may now be in its socket.
+    fn recount(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(&id).filter(|_| id.class == Class::WriteBack) {
+            let unanswered_bytes = link.unanswered_bytes();
+            self.send_window.recount(&mut link.counted_bytes, unanswered_bytes);
+        }
     }
 
     /// True if there may be more to receive.
@@ -302,7 +339,11 @@ impl Channel {
     }
 
     fn close(&mut self, id: LinkId) {
-        let socket = self.links.remove(&id).map(|link| link.socket).or_else(|| self.take_kept(id));
+        let mut link = self.links.remove(&id);
+        if let Some(link) = &mut link {
+            self.send_window.recount(&mut link.counted_bytes, 0);
+        }
+        let socket = link.map(|link| link.socket).or_else(|| self.take_kept(id));
         self.control.shared.pool().discard(id, socket);
     }
 

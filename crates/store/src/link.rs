@@ -36,7 +36,11 @@ pub(crate) struct Link {
     pub socket: Socket,
     /// The socket is full.
     pub is_blocked: bool,
+    /// What it counts for in the window of writes.
+    pub counted_bytes: usize,
     id: LinkId,
+    /// The length of the requests that have been sent, wholly or in part, and not answered.
+    unanswered_bytes: usize,
     /// How many of the link's requests are wholly sent, and how much of the next.
     sent_requests: usize,
     sent_bytes: usize,
@@ -60,7 +64,9 @@ impl Link {
         Self {
             socket,
             is_blocked,
+            counted_bytes: 0,
             id,
+            unanswered_bytes: 0,
             sent_requests,
             sent_bytes,
             sent_block_bytes: 0,
@@ -77,11 +83,27 @@ impl Link {
         self.sent_requests < requests.admitted(self.id) && !self.is_blocked && self.socket.is_open()
     }
 
-    /// Sends one piece, of as many requests as it takes.
-    pub fn send(&mut self, requests: &mut Dispatcher<Transfer>, packer: &mut Packer) -> Result<(), Loss> {
+    /// Whether its next byte is the first of a request.
+    pub fn is_between_requests(&self) -> bool {
+        self.sent_bytes == 0
+    }
+
+    /// The length of the requests that have been begun, and not answered.
+    pub fn unanswered_bytes(&self) -> usize {
+        self.unanswered_bytes
+    }
+
+    /// Sends one piece, of as many requests as it takes. Unless it `may_begin` one, it only goes on with the last.
+    pub fn send(
+        &mut self,
+        requests: &mut Dispatcher<Transfer>,
+        packer: &mut Packer,
+        may_begin: bool,
+    ) -> Result<(), Loss> {
         let (mut parts, mut buffer) = (ArrayVec::<Part, SLICES_PER_SEND>::new(), Vec::new());
         let (mut framed_bytes, mut used_bytes, mut start) = (0, 0, self.sent_bytes);
-        for place in self.sent_requests..requests.admitted(self.id) {
+        let end_place = if may_begin { requests.admitted(self.id) } else { self.sent_requests + 1 };
+        for place in self.sent_requests..end_place {
             if framed_bytes >= PIECE_BYTES || parts.remaining_capacity() < MAX_PIECES {
                 break;
             }
@@ -110,6 +132,7 @@ impl Link {
                 parts.push(Part { plain, blocks });
             });
         }
+        let mut is_counted = !self.is_between_requests();
         let result = self.send_parts(&parts, &buffer);
         if !buffer.is_empty() {
             packer.keep_buffer(buffer);
@@ -119,6 +142,9 @@ impl Link {
         }
         while self.sent_bytes > 0 {
             let request_bytes = requests.payload(self.id, self.sent_requests).shape.request_bytes();
+            if !std::mem::take(&mut is_counted) {
+                self.unanswered_bytes += request_bytes;
+            }
             let Some(beyond_bytes) = self.sent_bytes.checked_sub(request_bytes) else { break };
             (self.sent_requests, self.sent_bytes) = (self.sent_requests + 1, beyond_bytes);
         }
@@ -262,6 +288,7 @@ impl Link {
         for trailer in trailers {
             let transfer = requests.payload(self.id, 0);
             let (header, data_bytes) = (transfer.header, transfer.shape.reply_data_bytes());
+            let request_bytes = transfer.shape.request_bytes();
             let reply_bytes = data_bytes + self.trailer_bytes();
             let (start, end) = (self.received_bytes, reply_bytes.min(self.received_bytes + bytes));
             bytes -= end - start;
@@ -279,6 +306,7 @@ impl Link {
             let replies = self.id.peers().zip(trailer).map(|(_, trailer)| trailer.decode(header.tag(), checksum));
             let replies: ArrayVec<_, 2> = replies.collect::<Result<_, _>>()?;
             (self.received_bytes, self.sent_requests) = (0, self.sent_requests - 1);
+            self.unanswered_bytes -= request_bytes;
             requests.handle_replies(self.id, &replies);
         }
         Ok(())

@@ -34,7 +34,7 @@ fn slack_bytes(budget_bytes: usize) -> usize {
 }
 
 /// The part of the slack that is for socket buffers.
-pub(crate) fn socket_share_bytes(budget_bytes: usize) -> usize {
+fn socket_share_bytes(budget_bytes: usize) -> usize {
     slack_bytes(budget_bytes) / 3 * 2
 }
 
@@ -58,6 +58,11 @@ pub fn receive_buffer_bytes(budget_bytes: usize) -> Option<usize> {
 pub fn send_buffer_bytes(budget_bytes: usize) -> usize {
     const LEAST_BYTES: usize = 192 << 10;
     (socket_share_bytes(budget_bytes) / 32).max(LEAST_BYTES)
+}
+
+/// The most that writes may have in flight, counted for each socket that they are sent on.
+pub(crate) fn send_window_bytes(budget_bytes: usize) -> usize {
+    socket_share_bytes(budget_bytes) / 4 * 3
 }
 
 /// How many lines may be mapped in part, each with a page table of its own. At 8% local, all of them may.

@@ -10,7 +10,6 @@
 
 pub mod prefetch_window;
 mod rounds;
-mod send_window;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -26,10 +25,9 @@ use farside_critical::SpinWait;
 use farside_store::{Channel, Class, Completion, Op, Request, Slab, Store, Unreachable};
 
 use crate::budget::Budget;
-use crate::budget::footprint::{prefetch_window_bytes, receive_buffer_bytes};
+use crate::budget::footprint::{prefetch_window_bytes, receive_buffer_bytes, send_buffer_bytes, send_window_bytes};
 use crate::config::Config;
 use crate::lanes::prefetch_window::{PrefetchWindow, window_bytes};
-use crate::lanes::send_window::SendWindow;
 use crate::stats::Counters;
 use crate::sys::{self, Guard, Lock};
 
@@ -186,8 +184,6 @@ struct Token {
     window_bytes: usize,
     /// What its reply may take in a socket.
     reply_bytes: usize,
-    /// What it takes of the window of writes.
-    unsent_bytes: usize,
 }
 
 struct Inner {
@@ -212,10 +208,10 @@ pub struct Lane {
     most_requests: usize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
-    /// Its part of the window of writes.
-    unsent_bytes: AtomicUsize,
     /// How many lines its threads have reserved.
     pub(crate) reservations: AtomicUsize,
+    /// How many drains its threads have begun.
+    pub(crate) drains: AtomicU64,
     /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
     was_polled: AtomicBool,
     next: OnceLock<&'static Lane>,
@@ -265,7 +261,7 @@ impl Lane {
     }
 
     /// A drain of scattered stores is a request for each, and nothing else bounds their number.
-    fn wait_for_room(&'static self) {
+    pub(crate) fn wait_for_room(&'static self) {
         let mut stall = None;
         while self.requests.load(Relaxed) >= self.most_requests {
             stall.get_or_insert_with(|| self.lanes.counters.stall());
@@ -279,19 +275,8 @@ impl Lane {
     }
 
     /// Whether it has as many writes in flight as the job's sockets may hold for it.
-    pub(crate) fn has_sent_enough(&self) -> bool {
-        self.lanes.send_window.is_full(&self.unsent_bytes, 0)
-    }
-
-    /// Waits until a write may begin, even if others of `earlier_bytes` begin before it.
-    pub fn wait_to_write(&'static self, earlier_bytes: usize) {
-        let mut stall = None;
-        while self.lanes.send_window.is_full(&self.unsent_bytes, earlier_bytes) {
-            stall.get_or_insert_with(|| self.lanes.counters.stall());
-            self.lock().wait();
-        }
-        drop(stall);
-        self.wait_for_room();
+    pub(crate) fn has_sent_enough(&'static self) -> bool {
+        self.is_writing() && self.lock().inner.channel.has_sent_enough()
     }
 
     fn is_own(&self) -> bool {
@@ -403,7 +388,7 @@ impl LaneGuard {
         let index = inner.free_tokens.pop().unwrap_or_else(|| {
             let slot =
                 Box::leak(Box::new(Slot { completed: AtomicU64::new(0), token: inner.tokens.len() as u64, lane }));
-            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0, unsent_bytes: 0 });
+            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0 });
             inner.tokens.len() - 1
         });
         lane.requests.fetch_add(1, Relaxed);
@@ -428,7 +413,6 @@ impl LaneGuard {
         let request = Request { slab, class, op, token: inner.tokens[index].for_store() };
         inner.tokens[index].window_bytes = window_bytes(&request);
         inner.tokens[index].reply_bytes = lane.lanes.reply_bytes(&request);
-        inner.tokens[index].unsent_bytes = lane.lanes.send_window.take(op, &lane.unsent_bytes);
         if self.lane.lanes.admit(&request) {
             // SAFETY: passed on to the caller.
             unsafe { lane.lanes.send(&mut inner.channel, request) };
@@ -486,7 +470,6 @@ impl LaneGuard {
             lane.writes.fetch_sub(1, Relaxed);
         }
         lane.lanes.prefetch_window.release(token.window_bytes);
-        lane.lanes.send_window.release(token.unsent_bytes, &lane.unsent_bytes);
         lane.lanes.budget.replies().remove(token.reply_bytes);
         if let Some(callback) = purpose.callback {
             callback(token.ticket(), result);
@@ -519,7 +502,6 @@ pub(crate) struct Lanes {
     /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
     exit_key: libc::pthread_key_t,
     prefetch_window: PrefetchWindow,
-    send_window: SendWindow,
     no_reads_ahead_until_ns: AtomicU64,
     /// Submits a write that is being held back, if there is one.
     pub send_held_write: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -558,7 +540,6 @@ impl Lanes {
                 choosing: Lock::new(()),
                 exit_key,
                 prefetch_window: PrefetchWindow::default(),
-                send_window: SendWindow::new(budget, config.budget_bytes),
                 no_reads_ahead_until_ns: AtomicU64::new(0),
                 send_held_write: OnceLock::new(),
                 store,
@@ -595,6 +576,8 @@ impl Lanes {
     /// As for [`Lane::read`].
     unsafe fn send(&self, channel: &mut Channel, request: Request) {
         self.budget.expect_reply(self.reply_bytes(&request));
+        // Sockets keep the size that they were given for the largest budget.
+        channel.limit_sends(send_window_bytes(self.budget.total_bytes()), send_buffer_bytes(self.config.budget_bytes));
         // SAFETY: passed on to the caller.
         unsafe { channel.submit(request) };
     }
@@ -652,8 +635,8 @@ impl Lanes {
             requests: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),
             write_back_bytes: AtomicUsize::new(0),
-            unsent_bytes: AtomicUsize::new(0),
             reservations: AtomicUsize::new(0),
+            drains: AtomicU64::new(0),
             was_polled: AtomicBool::new(false),
             next: OnceLock::new(),
         }

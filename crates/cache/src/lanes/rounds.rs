@@ -43,7 +43,7 @@ impl LaneGuard {
         let purpose = if is_needed { Some(Purpose::read(|_| then(true))) } else { self.purpose_ahead(then) };
         let Some(index) = purpose.map(|purpose| self.take_token(purpose)) else { return Ticket::DONE };
         let (lanes, token) = (self.lane.lanes, &mut self.inner.tokens[index]);
-        (token.window_bytes, token.unsent_bytes) = (0, 0);
+        token.window_bytes = 0;
         token.reply_bytes = gathers.iter().map(|gather| lanes.socket_bytes(gather.into.len())).sum();
         lanes.budget.expect_reply(token.reply_bytes);
         let token = token.for_store();

@@ -10,14 +10,16 @@
 
 use std::ops::Range;
 use std::ptr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+
+use smallvec::SmallVec;
 
 use crate::lanes::Lane;
 
 /// A drain's place in the queues.
 #[derive(Clone)]
 pub(crate) struct Turn {
+    /// Among its lane's drains.
     serial: u64,
     lane: &'static Lane,
     /// The offsets in the slab outside which it writes nothing.
@@ -26,8 +28,11 @@ pub(crate) struct Turn {
 
 impl Turn {
     pub fn new(lane: &'static Lane, span: Range<u32>) -> Self {
-        static SERIALS: AtomicU64 = AtomicU64::new(0);
-        Self { serial: SERIALS.fetch_add(1, Relaxed), lane, span }
+        Self { serial: lane.drains.fetch_add(1, Relaxed), lane, span }
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        ptr::eq(self.lane, other.lane) && self.serial == other.serial
     }
 
     fn conflicts_with(&self, other: &Self) -> bool {
@@ -35,25 +40,23 @@ impl Turn {
     }
 }
 
-/// One line's drains, oldest first.
+/// One line's drains, oldest first. A partition's block, or a scatter over a large table, is alone in its lines.
 #[derive(Default)]
-pub(crate) struct Turns(Vec<Turn>);
+pub(crate) struct Turns(SmallVec<[Turn; 1]>);
 
 impl Turns {
     pub fn join(&mut self, turn: &Turn) {
-        // A scatter over a large table is alone in each of thousands of lines.
-        self.0.reserve_exact(usize::from(self.0.is_empty()));
         self.0.push(turn.clone());
     }
 
     /// The lane of a drain that must complete before this one is sent.
     pub fn ahead_of(&self, turn: &Turn) -> Option<&'static Lane> {
-        let mut ahead = self.0.iter().take_while(|other| other.serial != turn.serial);
+        let mut ahead = self.0.iter().take_while(|other| !other.is(turn));
         ahead.find(|other| other.conflicts_with(turn)).map(|other| other.lane)
     }
 
     pub fn leave(&mut self, turn: &Turn) {
-        self.0.retain(|other| other.serial != turn.serial);
+        self.0.retain(|other| !other.is(turn));
         if self.0.is_empty() {
             *self = Self::default();
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use farside_critical::SpinWait;
 use farside_store::{Class, Op, Slab};
+use smallvec::SmallVec;
 
 use crate::address::{LineId, narrow};
 use crate::lanes::{Purpose, Ticket};
@@ -22,11 +23,11 @@ impl Pager {
     /// As for [`Lane::read`](crate::Lane::read); and the operation writes only to those lines.
     pub unsafe fn drain(&self, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
         let (lane, records) = (self.lanes.own(), self.lines);
-        let mut ids: Vec<_> = lines.iter().map(|&address| LineId::of(address)).collect::<Option<_>>()?;
+        let mut ids: SmallVec<[_; 1]> = lines.iter().map(|&address| LineId::of(address)).collect::<Option<_>>()?;
         ids.sort_unstable_by_key(|id| id.index());
         // SAFETY: the caller's.
         let turn = Turn::new(lane, unsafe { span_of(op) });
-        lane.wait_to_write(0);
+        lane.wait_for_room();
         'again: loop {
             // Other threads wait for a drain that has joined a queue, so no signal handler may come between.
             let signals = SignalMask::block();

@@ -10,8 +10,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH};
-use farside_cache::{Holders, Object, SignalMask, Slab};
+use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH, Section};
+use farside_cache::{Holders, Home, Object, Op, SignalMask, Slab};
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
 
@@ -83,6 +83,8 @@ pub(crate) struct CombiningBuffer {
     counters: &'static Counters,
     handles: Vec<AccessHandle>,
     has_keys: bool,
+    /// The size of its records, if the plan expects them to be scanned by field; else zero.
+    scanned_record_bytes: u32,
     level: usize,
     /// By their number: their address shifted down.
     open: FxHashMap<usize, Block>,
@@ -98,13 +100,20 @@ pub(crate) struct CombiningBuffer {
     filling: Group,
     sent: VecDeque<Group>,
     free: Vec<usize>,
+    /// Empty lists of extents, so that a block costs no allocation.
+    spare_lists: Vec<Vec<Extent>>,
     collisions: u32,
     /// Last, so that it outlives the requests.
     memory: Vec<BufferMemory>,
 }
 
 impl CombiningBuffer {
-    pub fn new(job: &'static Job, kind: Kind, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
+    pub fn new(
+        job: &'static Job,
+        section: &Section,
+        handles: &[AccessHandle],
+        counters: &'static Counters,
+    ) -> Option<Self> {
         let level = SHIFTS
             .iter()
             .position(|shift| 1 << shift <= job.most_bytes(Use::WriteCombining) / MAX_LARGE_BLOCKS)
@@ -114,7 +123,8 @@ impl CombiningBuffer {
             job,
             counters,
             handles: handles.to_vec(),
-            has_keys: kind == Kind::Partition,
+            has_keys: section.kind == Kind::Partition,
+            scanned_record_bytes: section.record_bytes,
             level,
             open: FxHashMap::default(),
             table: Array::new(job, MIN_ENTRIES)?,
@@ -125,6 +135,7 @@ impl CombiningBuffer {
             filling: Group::new(job, counters),
             sent: VecDeque::new(),
             free: Vec::new(),
+            spare_lists: Vec::new(),
             collisions: 0,
             memory: Vec::new(),
         };
@@ -193,28 +204,40 @@ impl CombiningBuffer {
     }
 
     fn close(&mut self, block: usize) {
-        let Some(Block { buffer, extents }) = self.open.remove(&block) else { return };
-        let vacate = |Extent { range, entry }| {
-            let Some(entry) = entry else { return range };
-            self.owners[entry] = [0; 2];
-            range.start..std::mem::take(&mut self.table[entry])[0]
-        };
-        let mut extents: Vec<_> = extents.into_iter().map(vacate).collect();
-        let _signals = SignalMask::block();
-        extents.sort_unstable_by_key(|extent| extent.start);
-        extents.dedup_by(|next, extent| {
-            let touches = next.start <= extent.end;
-            extent.end = if touches { extent.end.max(next.end) } else { extent.end };
+        let Some(Block { buffer, mut extents }) = self.open.remove(&block) else { return };
+        for extent in &mut extents {
+            if let Some(entry) = extent.entry {
+                self.owners[entry] = [0; 2];
+                extent.range.end = std::mem::take(&mut self.table[entry])[0];
+            }
+        }
+        extents.sort_unstable_by_key(|extent| extent.range.start);
+        extents.dedup_by(|Extent { range: next, .. }, Extent { range, .. }| {
+            let touches = next.start <= range.end;
+            range.end = if touches { range.end.max(next.end) } else { range.end };
             touches
         });
-        for extent in extents {
+        let (_signals, start) = (SignalMask::block(), block << self.shift());
+        self.hint_scans(start);
+        for Extent { range, .. } in extents.drain(..) {
             // SAFETY: the program stored the extent, and the group keeps the buffer.
-            unsafe { self.filling.transfer.drain(extent.clone(), buffer + (extent.start - (block << self.shift()))) };
+            unsafe { self.filling.transfer.drain(range.clone(), buffer + (range.start - start)) };
         }
+        self.spare_lists.push(extents);
         self.filling.has_readers |= self.job.cache.object_at(block << self.shift()).is_none_or(Object::has_readers);
         self.filling.buffers.push(buffer);
         if self.filling.buffers.len() >= self.limits().send_blocks {
             self.send_group();
+        }
+    }
+
+    /// Before the first write to a line, tells its lenders to store its records in columns.
+    fn hint_scans(&mut self, address: usize) {
+        if self.scanned_record_bytes != 0 && self.job.cache.home(address) == Home::Zero {
+            let stride = self.scanned_record_bytes;
+            let op = |offset| Op::WriteField { offset, stride, rows: 0, width: 1, from: &[], mask: None };
+            // SAFETY: it writes nothing.
+            let _ = unsafe { self.filling.transfer.drain_to_lenders(address, 0, op) };
         }
     }
 
@@ -226,10 +249,12 @@ impl CombiningBuffer {
 
     fn hold(&mut self, block: usize) {
         let cache = self.job.cache;
-        match cache.place(block << self.shift()) {
-            Some((slab, _)) => self.held.push(*self.holders.entry(slab).or_insert_with(|| cache.holders(slab)), block),
-            None => self.close(block),
-        }
+        let Some((slab, _)) = cache.place(block << self.shift()) else { return self.close(block) };
+        let holders = self.holders.entry(slab).or_insert_with(|| {
+            let _signals = SignalMask::block();
+            cache.holders(slab)
+        });
+        self.held.push(*holders, block);
     }
 
     /// Sends the held blocks that are due, and leaves at most so many.
@@ -238,8 +263,7 @@ impl CombiningBuffer {
         while let Some((load, blocks)) =
             self.held.pop(Limits { most_blocks: most_blocks.min(limits.most_blocks), ..limits })
         {
-            // A wait between two of them would send them apart.
-            self.job.cache.lane().wait_to_write(blocks.len().saturating_sub(1) << self.shift());
+            let _signals = SignalMask::block();
             self.send_group();
             self.filling.load = Some(load);
             blocks.into_iter().for_each(|block| self.close(block));
@@ -358,7 +382,6 @@ impl CombiningBuffer {
         if address == block << self.shift()
             && let Some(left) = self.find(block - 1, |extent| extent.end == address)
         {
-            let _signals = SignalMask::block();
             self.open[&(block - 1)].extents[left].entry.into_iter().for_each(|entry| self.vacate(entry));
             self.hold(block - 1);
             self.send_held(usize::MAX);
@@ -386,7 +409,7 @@ impl CombiningBuffer {
         }
         let open = self.open.entry(block).or_insert_with(|| Block {
             buffer: self.free.pop().expect("`make_room` has left one"),
-            extents: Vec::new(),
+            extents: self.spare_lists.pop().unwrap_or_default(),
         });
         let extent = continued.unwrap_or_else(|| {
             open.extents.push(Extent { range: address..address, entry: None });

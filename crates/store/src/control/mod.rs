@@ -71,6 +71,8 @@ pub(crate) struct Shared {
     pub slab_limits: [AtomicU64; 2],
     /// See [`crate::Stats::sends`].
     pub sends: AtomicU64,
+    /// What its channels have taken of the window of writes.
+    pub unanswered_write_bytes: Arc<AtomicUsize>,
     /// By [`Peer`].
     traffic: Mutex<Vec<Traffic>>,
     pool: Mutex<Pool>,
@@ -205,6 +207,7 @@ impl Control {
             lenders: AtomicUsize::new(0),
             slab_limits: slab_limits(&[]).map(AtomicU64::new),
             sends: AtomicU64::new(0),
+            unanswered_write_bytes: Arc::default(),
             traffic: Mutex::default(),
             pool: Mutex::default(),
             desk: Mutex::default(),

@@ -6,6 +6,7 @@ mod proxy;
 mod repairs;
 mod slowness;
 mod tls;
+mod window;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Barrier};
