@@ -20,6 +20,29 @@ pub struct Plan {
     pub general: BTreeMap<FunctionId, GeneralPlan>,
 }
 
+impl Plan {
+    /// The sites that are used mostly by scans of a few fields, apart from being filled, and the size of their records. Lenders had
+    /// better store those in columns from the start.
+    pub fn scanned_records(&self) -> BTreeMap<SiteId, u32> {
+        // How often each site is accessed: by the stride of a scan of fields, or else under `None`.
+        let mut uses: BTreeMap<SiteId, BTreeMap<Option<u32>, u128>> = BTreeMap::new();
+        for access in self.functions.values().flat_map(|function| function.accesses.values()) {
+            let stride = match access.pattern {
+                _ if access.inferred => continue,
+                Pattern::Combining { .. } => continue,
+                Pattern::Fields { stride } => Some(stride),
+                _ => None,
+            };
+            *uses.entry(access.site).or_default().entry(stride).or_default() += u128::from(access.count);
+        }
+        let majority = |counts: &BTreeMap<Option<u32>, u128>| {
+            let total: u128 = counts.values().sum();
+            *counts.iter().find(|(_, count)| **count > total / 2)?.0
+        };
+        uses.iter().filter_map(|(&site, counts)| Some((site, majority(counts)?))).collect()
+    }
+}
+
 /// A function that gets a speculative twin, and general versions of itself or of its loops.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GeneralPlan {
@@ -255,5 +278,37 @@ impl Document for Plan {
             require(tags.all(exists), "a call is tagged with an unknown site")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The size of the scanned records of a site with these patterns and counts.
+    fn scanned_record_bytes(uses: &[(Pattern, u64)]) -> Option<u32> {
+        let access = |&(pattern, count): &(Pattern, u64)| AccessPlan {
+            pattern,
+            source_pattern: None,
+            site: SiteId(0),
+            group: 0,
+            source_group: 0,
+            count,
+            inferred: false,
+            density: 0.0,
+            obstacle: None,
+            location: Location::default(),
+        };
+        let function = FunctionPlan { accesses: (0..).zip(uses.iter().map(access)).collect(), ..Default::default() };
+        let plan = Plan { functions: [(FunctionId::new("main"), function)].into(), ..Plan::default() };
+        plan.scanned_records().get(&SiteId(0)).copied()
+    }
+
+    #[test]
+    fn a_site_is_for_columns_only_if_scans_of_fields_are_most_of_its_use() {
+        let (fill, scan) = ((Pattern::Combining { count: 1 }, 1000), (Pattern::Fields { stride: 128 }, 10));
+        assert_eq!(scanned_record_bytes(&[fill, scan, (Pattern::Shared, 9)]), Some(128));
+        assert_eq!(scanned_record_bytes(&[fill, scan, (Pattern::Shared, 10)]), None);
+        assert_eq!(scanned_record_bytes(&[fill]), None);
     }
 }

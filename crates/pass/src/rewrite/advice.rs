@@ -2,8 +2,8 @@
 
 use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::Numbering};
 use crate::ir::{Block, Value};
-use farside_plan::{CallPlan, FunctionPlan, LoopPlan, Ordinal, Pattern};
-use std::collections::{HashMap, HashSet};
+use farside_plan::{CallPlan, FunctionPlan, LoopPlan, Ordinal, Pattern, SiteId};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// What the plan asks for one access.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,8 @@ pub struct PlannedAccess {
     /// How often it ran.
     pub count: u64,
     pub density: f32,
+    /// The size of its site's records, if those are mostly scanned by field; else zero.
+    pub scanned_record_bytes: u32,
 }
 
 /// The plan for one function.
@@ -26,8 +28,8 @@ pub struct Advice {
 }
 
 impl Advice {
-    /// Ordinals that name nothing suitable are ignored.
-    pub fn new(plan: &FunctionPlan, numbering: &Numbering, loops: &Loops) -> Self {
+    /// Ordinals that name nothing suitable are ignored. `scanned` are the [scanned records](farside_plan::Plan::scanned_records).
+    pub fn new(plan: &FunctionPlan, scanned: &BTreeMap<SiteId, u32>, numbering: &Numbering, loops: &Loops) -> Self {
         let mut by_operand = HashMap::new();
         for (&ordinal, planned) in &plan.accesses {
             let accesses = numbering.instruction(ordinal).map(Access::observed).unwrap_or_default();
@@ -40,7 +42,9 @@ impl Advice {
                 // A growth log serves both halves of a copy that is not turned into a load and a store.
                 let is_logged = planned.pattern == Pattern::Growth && !access.is_narrow();
                 let Some(pattern) = pattern.filter(|_| access.writes() || !is_logged) else { continue };
-                let found = PlannedAccess { ordinal, pattern, object, count: planned.count, density: planned.density };
+                let (count, density) = (planned.count, planned.density);
+                let scanned_record_bytes = scanned.get(&planned.site).copied().unwrap_or(0);
+                let found = PlannedAccess { ordinal, pattern, object, count, density, scanned_record_bytes };
                 by_operand.insert((access.instruction, access.operand), found);
             }
         }

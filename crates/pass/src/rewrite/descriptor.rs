@@ -34,11 +34,15 @@ fn index(unit: Unit, number: usize) -> Value {
 
 fn section(unit: Unit, section: &Section, place: &str) -> Value {
     let label = section.hottest().map_or(place.into(), |member| location(member.access.instruction).to_string());
+    let record_bytes = match (section.kind, section.hottest()) {
+        (Kind::Combining | Kind::Partition, Some(member)) => member.planned.scanned_record_bytes,
+        _ => section.line_bytes,
+    };
     unit.constant_struct(&[
         unit.i32(section.kind as u32),
         unit.i32(section.runahead.unwrap_or(NO_RUNAHEAD)),
         unit.i32(section.stride.cast_unsigned()),
-        unit.i32(section.line_bytes),
+        unit.i32(record_bytes),
         unit.i32(if section.aligned { Lookup::Hashed } else { Lookup::InOrder } as u32),
         unit.f32(section.range_share),
         unit.f32(section.density),

@@ -54,11 +54,11 @@ use crate::ir::{Block, Builder, Function, Unit};
 use advice::Advice;
 use checks::Layout;
 use farside_abi::Switching;
-use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Remark};
+use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Remark, SiteId};
 use general::Twins;
 use polls::Polls;
 use protocol::Frame;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use version::General;
 
 /// A program that handles faults buffers nothing, but the runtime excuses the handler of Rust's standard library.
@@ -71,9 +71,15 @@ fn announce_start_of_rust(unit: Unit) {
     }
 }
 
-fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defines: Defines) -> Vec<Remark> {
+fn rewrite_function(
+    function: Function,
+    plan: &FunctionPlan,
+    scanned: &BTreeMap<SiteId, u32>,
+    twins: &Twins,
+    defines: Defines,
+) -> Vec<Remark> {
     let numbering = Numbering::new(function);
-    let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
+    let mut advice = Advice::new(plan, scanned, &numbering, &Loops::new(function));
     let plain_copy = (frames::may_recurse(function) && !plain::has_copy(function) && plain::can_have_copy(function))
         .then(|| function.copy("plain"));
     picked::correct(&Loops::new(function), &mut advice);

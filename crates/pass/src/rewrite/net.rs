@@ -93,11 +93,12 @@ fn rewrite_each(
     crate::settle::note_negations(unit);
     fast_paths::link(unit);
     let twins = Twins::new(unit, plan, defines);
+    let scanned = plan.scanned_records();
     let (mut remarks, mut too_large) = (Vec::new(), Vec::new());
     for one @ &Planned { function, plan, .. } in planned {
         let targets = function.computed_targets();
         let work = || {
-            let remarks = rewrite_function(function, plan, &twins, defines);
+            let remarks = rewrite_function(function, plan, &scanned, &twins, defines);
             let made = [function].into_iter().chain(twins.twin(function));
             made.for_each(|one| effort::spend_on_compiling(fast_paths::blocks_when_inlined(one)));
             remarks
@@ -267,7 +268,7 @@ mod tests {
         let (function, twins) =
             (module.unit().function("report").unwrap(), Twins::new(module.unit(), &nothing, &|_| false));
         let before = effort::steps_left();
-        let remarks = rewrite_function(function, &plan, &twins, &|_| false);
+        let remarks = rewrite_function(function, &plan, &Default::default(), &twins, &|_| false);
         assert!(matches!(&remarks[0].outcome, Outcome::Rewritten(sections) if sections[0].obstacle.is_none()));
         before - effort::steps_left()
     }
