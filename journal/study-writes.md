@@ -1,6 +1,6 @@
 # Study: writes and bulk transfer
 
-Of 902e5cdf, with a throwaway prototype. 8 GiB, 8 threads, 8 lenders and 8% local, on a shared Xeon whose speed varied by 10%. Mostly single runs. [What was built](the-cost-of-bulk.md) has a page of its own.
+Of 902e5cdf, with a throwaway prototype. 8 GiB, 8 threads, 8 lenders and 8% local, on a shared Xeon whose speed varied by 10%. Mostly single runs. [What was built](store-cost-of-bulk.md) has a page of its own.
 
 **It found no single cause.** `pagerank` is bound by the job's cores, and its largest overhead goes by the message, about 80 µs each. `rollup` generates at the pace of the lenders' cores.
 

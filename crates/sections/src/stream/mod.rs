@@ -35,7 +35,7 @@ const RING_CHUNKS: usize = 8;
 /// A ring of larger chunks would not stay in the processor's cache.
 const LARGEST_CHUNK_BYTES: usize = 256 << 10;
 /// Each request costs the loop tens of microseconds, as it finds the runtime and the kernel out of the processor's cache. So a long,
-/// quick sweep changes to a ring of few long chunks. See journal/the-cost-of-bulk.md.
+/// quick sweep changes to a ring of few long chunks. See journal/store-cost-of-bulk.md.
 const LONG_CHUNK_BYTES: usize = 1 << 20;
 const LONG_RING_CHUNKS: usize = 4;
 const LONG_RING_BYTES: usize = LONG_RING_CHUNKS * LONG_CHUNK_BYTES;
