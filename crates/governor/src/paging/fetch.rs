@@ -7,7 +7,7 @@
 //! | A fault | Takes |
 //! |---|---|
 //! | on a page that has come straight back, while most of what the job fetches keeps doing so | that page: the job is thrashing, and more would push out what is in use |
-//! | alone, in a line that draws many faults, or whose bytes are still local | what is missing of the aligned run around it; or the whole line, once half of that has come so, unless the job's pages keep coming back |
+//! | alone, in a line that draws many faults, or whose bytes are still local | what is missing of the aligned run around it; or the whole line, once most of that has come so, unless the job's pages keep coming back |
 //! | of a thread that mostly reads on from where it faults | the rest of its extent, with margins, and on into the next line; all but the first piece is mapped after the thread has woken |
 //! | any other | twice as many pages as lead up to it |
 
@@ -188,7 +188,9 @@ impl Miss {
             // Many cursors half fill their lines too, and would have all of each written again and again.
             let fits = !job.0.is_above(2 * RECENT_FAULTS);
             let block = Fetch::only(available.within(&block_around(page).into()));
-            return Fetch { is_table: is_random && fits && 2 * mapped.len() >= LINE_PAGES, ..block };
+            // Any thread's lone faults prove a table by filling most of a line. In small pages its probes take twice as long.
+            let is_filled = 4 * mapped.len() >= 3 * LINE_PAGES && !job.0.is_above(4);
+            return Fetch { is_table: is_filled || is_random && fits && 2 * mapped.len() >= LINE_PAGES, ..block };
         }
         if self.is_local || !reads_on {
             return Fetch::only(run(page, &mapped, &available, outside, if self.is_local { MAX_RUN_PAGES } else { 1 }));
@@ -295,6 +297,16 @@ mod tests {
         assert!(is_table(Heat::default()));
         (0..RECENT_FAULTS).for_each(|_| _ = is_table(Heat::ALL[2]));
         assert!(!is_table(Heat::default()));
+    }
+
+    #[test]
+    fn a_thread_that_also_reads_on_makes_a_table_only_of_a_line_that_is_nearly_full() {
+        let (habits, job): (Habits, _) = Default::default();
+        let is_table = |pages| {
+            habits.reads_on.note(true, 1, RECENT_FAULTS);
+            miss(500, (0..pages).into()).fetch(&habits, &job, |_| true).is_table
+        };
+        assert_eq!([LINE_PAGES / 2, LINE_PAGES / 4 * 3].map(is_table), [false, true]);
     }
 
     #[test]

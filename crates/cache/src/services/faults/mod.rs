@@ -84,6 +84,16 @@ impl Faults {
         })
     }
 
+    fn sweep_pages(&self) -> usize {
+        fetch::sweep_pages(self.budget.capacity_bytes() / PAGE_BYTES)
+    }
+
+    /// How many pages in a row are mapped behind a stream that enters `line`, as far as it takes to make a sweep.
+    fn history(&self, line: LineId, direction: Direction) -> usize {
+        let behind = |steps: isize| self.lines.line_at(line.step(-steps * direction as isize)?.start());
+        direction.history((1..).map_while(behind).map(|line| line.pages().mapped), self.sweep_pages())
+    }
+
     fn progress(&self) -> Progress {
         let fetched_bytes = self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes);
         Progress { fetched_bytes, capacity_bytes: self.budget.capacity_bytes() as u64 }
@@ -171,18 +181,14 @@ impl Handler {
         }
         // With room to spare nothing will be written back, so tracking writes to fresh memory is a waste.
         let is_fresh = faults.budget.fits_locally() && faults.table.home(fault.address) == Home::Zero;
-        let sweep_pages = fetch::sweep_pages(faults.budget.capacity_bytes() / PAGE_BYTES);
         let access = Access {
-            sweep_pages,
+            sweep_pages: faults.sweep_pages(),
             line,
             page,
             intent: if fault.write || is_fresh { Intent::Write } else { Intent::Read },
             missing: fault.missing,
             habits: &faults.habits[fault.thread_id as usize % THREAD_SLOTS],
-            approach: Direction::entering_at(page, EDGE_PAGES).map(|direction| {
-                let behind = |steps: isize| faults.lines.line_at(line.step(-steps * direction as isize)?.start());
-                (direction, direction.history((1..).map_while(behind).map(|line| line.pages().mapped), sweep_pages))
-            }),
+            approach: Direction::entering_at(page, EDGE_PAGES).map(|way| (way, faults.history(line, way))),
         };
         let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));

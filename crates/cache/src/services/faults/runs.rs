@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Extents;
-use farside_governor::paging::fetch::{Fetch, MAX_PIECE_PAGES, Miss, next_piece};
+use farside_governor::paging::fetch::{Direction, Fetch, MAX_PIECE_PAGES, Miss, next_piece};
 use farside_store::{Class, Op};
 
 use super::{Access, Handler};
@@ -82,6 +82,10 @@ impl Handler {
         let Some(mut order) = self.order.take() else { return };
         self.finish(&mut order);
         let (Some(look), Some(next)) = (self.look_ahead.take(), order.line.step(1)) else { return };
+        // A stream that is long enough must fault at the next line's edge, or it would never be seen to be a sweep.
+        if self.faults.history(next, Direction::Up) >= self.faults.sweep_pages() {
+            return;
+        }
         let Some(line) = self.faults.lines.line_at(next.start()) else { return };
         let is_plain = line.machine().may_fetch_pages() && line.holds + line.waiters == 0 && !line.is_ceded();
         if is_plain
