@@ -4,9 +4,7 @@
 //!
 //! | Module | Decides | From |
 //! |---|---|---|
-//! | [`trials`] | which version of a loop runs, and how each of its sections is served | measured time for each iteration |
-//! | [`traffic`] | whether a wait is the fault of a section, or of the link | bytes moved and bytes used |
-//! | [`congestion`] | whether a nest is left on its plan while lenders are crowded | long waits, and bytes for each wait |
+//! | [`escape`] | when a loop that crawls moves to another version | its round trips, and what each version has cost |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
 //! | [`grants`] | how the rest is divided between paged memory and other keepers of data | the time that each has at stake |
@@ -25,12 +23,10 @@ pub mod allowance;
 pub mod backoff;
 pub mod batch;
 pub mod budget;
-pub mod congestion;
+pub mod escape;
 pub mod grants;
 pub mod line;
 pub mod paging;
 pub mod processes;
 pub mod runs;
-pub mod traffic;
-pub mod trials;
 pub mod trips;

@@ -14,5 +14,7 @@ mod stack;
 mod ticker;
 
 pub use farside_launch::Cost;
-pub use slot::{FaultScope, Scope, count, enter, mark_own_thread, own_fault_time, serve_fault, step_out, totals};
+pub use slot::{
+    FaultScope, Scope, count, enter, mark_own_thread, own_fault_time, own_waits, serve_fault, step_out, totals,
+};
 pub use ticker::{start, take_samples};

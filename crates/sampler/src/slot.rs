@@ -35,6 +35,8 @@ pub(crate) struct Slot {
     pub subject: AtomicU32,
     /// How long the owner has waited for faults, exactly. The threads that serve them add to it.
     fault_ns: AtomicU64,
+    /// How often it has waited for far memory, in a fault or otherwise. It wraps around.
+    waits: AtomicU32,
     /// Each has one writer: the sampler for times, the owner for events.
     totals: [AtomicU64; Cost::COUNT],
     /// The part of each total that stacks already stand for.
@@ -79,6 +81,7 @@ impl Slot {
             owner: AtomicU32::new(0),
             subject: AtomicU32::new(0),
             fault_ns: AtomicU64::new(0),
+            waits: AtomicU32::new(0),
             totals: [const { AtomicU64::new(0) }; Cost::COUNT],
             charged: [const { AtomicU64::new(0) }; Cost::COUNT],
         }
@@ -156,6 +159,9 @@ pub struct Scope {
 pub fn enter(activity: Cost) -> Scope {
     let slot = Slot::own();
     let outer = slot.activity.load(Relaxed);
+    if activity == Cost::WaitTime {
+        slot.waits.fetch_add(1, Relaxed);
+    }
     slot.activity.store(outer.max(activity as u8 + 1), Release);
     Scope { slot, outer, _on_one_thread: PhantomData }
 }
@@ -203,12 +209,18 @@ pub fn own_fault_time() -> Duration {
     Duration::from_nanos(Slot::own().fault_ns.load(Relaxed))
 }
 
+/// How often the calling thread has waited for far memory. Only the wrapping difference between two readings means anything.
+pub fn own_waits() -> u32 {
+    Slot::own().waits.load(Relaxed)
+}
+
 impl Drop for FaultScope {
     /// The faulting thread cannot copy its own stack. The sampler does, and needs it to stay where it is.
     fn drop(&mut self) {
         let subject = self.0.slot.subject.load(Relaxed);
         if let Some(slot) = slots().iter().find(|slot| slot.owner.load(Relaxed) == subject) {
             slot.fault_ns.fetch_add(self.1.elapsed().as_nanos().try_into().unwrap_or(0), Relaxed);
+            slot.waits.fetch_add(1, Relaxed);
         }
         let is_wanted = || self.0.slot.wanted.load(Acquire) != 0;
         if let Some(sampler) = SAMPLER.get().filter(|_| is_wanted()) {

@@ -1,6 +1,5 @@
 //! Statistics of each section, summed over threads; and the [boundaries](crate::boundaries) that its streams share.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,7 +11,6 @@ use farside_sampler::{Cost, Scope};
 use parking_lot::Mutex;
 
 use crate::boundaries::Boundaries;
-use crate::governing::meter::{MissWatch, Stopwatch};
 
 #[derive(Default)]
 pub(crate) struct Counters {
@@ -26,19 +24,6 @@ pub(crate) struct Counters {
     misses: AtomicU64,
     used_bytes: AtomicU64,
     wasted_bytes: AtomicU64,
-}
-
-thread_local! {
-    static MOVED_BYTES: Cell<u64> = const { Cell::new(0) };
-}
-
-/// A request costs about as much to make and to serve as moving this many bytes, so a shorter one counts as this long. A loop
-/// that writes a few words at a time is then not taken for one that waits for a busy link.
-const SHORTEST_REQUEST_BYTES: usize = 512;
-
-/// The bytes that this thread's sections have fetched or written since it last asked.
-pub(crate) fn take_own_moved_bytes() -> u64 {
-    MOVED_BYTES.take()
 }
 
 static ALL: Mutex<BTreeMap<(String, &'static str), &'static Counters>> = Mutex::new(BTreeMap::new());
@@ -73,18 +58,11 @@ impl Counters {
     }
 
     pub fn fetched(&self, bytes: usize) {
-        self.fetched_in_parts([bytes].into_iter());
-    }
-
-    pub fn fetched_in_parts(&self, parts_bytes: impl Iterator<Item = usize> + Clone) {
-        self.fetched_bytes.fetch_add(parts_bytes.clone().sum::<usize>() as u64, Relaxed);
-        MOVED_BYTES
-            .set(MOVED_BYTES.get() + parts_bytes.map(|bytes| bytes.max(SHORTEST_REQUEST_BYTES) as u64).sum::<u64>());
+        self.fetched_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     pub fn wrote(&self, bytes: usize) {
         self.written_bytes.fetch_add(2 * bytes as u64, Relaxed);
-        MOVED_BYTES.set(MOVED_BYTES.get() + 2 * bytes.max(SHORTEST_REQUEST_BYTES) as u64);
     }
 
     /// The bytes that have been fetched or written since any thread last asked.
@@ -104,8 +82,8 @@ impl Counters {
 
     /// Counts a miss. The time until the result is dropped is charged to serving it.
     #[must_use]
-    pub fn serve_miss(&self) -> (Scope, MissWatch) {
-        let serving = (farside_sampler::enter(Cost::MissTime), MissWatch(Stopwatch::start()));
+    pub fn serve_miss(&self) -> Scope {
+        let serving = farside_sampler::enter(Cost::MissTime);
         self.missed();
         serving
     }

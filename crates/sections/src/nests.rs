@@ -11,9 +11,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 use farside_abi::{Access, Kind, Lookup, Nest, Section, Switching};
+use farside_launch::Governing;
 use parking_lot::Mutex;
 
-use crate::governing::modes::Governed;
+use crate::governing::ways::Governed;
 use crate::job::Job;
 
 pub(crate) struct NestState {
@@ -87,13 +88,8 @@ fn record(nest: &Nest) -> &'static NestState {
         .any(|section| matches!(section.kind, Kind::Stream | Kind::Fields | Kind::Gather | Kind::Shared));
     let copy = all.iter().copied().find(|other| looks_ahead && other.description == description);
     let known = find(nest).or(copy).unwrap_or_else(|| {
-        let site = description.sections.first().map(|section| section.site.to_string_lossy()).unwrap_or_default();
-        let site = format!("{site} ({})", all.len());
-        let age = Job::current().map(Job::now).unwrap_or_default();
-        let governed = Governed::new(site, parts(nest), nest.runahead_count, nest.switching, age);
-        if Job::current().is_some_and(|job| job.config.governing == farside_launch::Governing::General) {
-            governed.begin_general();
-        }
+        let governing = Job::current().map_or(&Governing::Off, |job| &job.config.governing);
+        let governed = Governed::new(parts(nest).0, nest.switching, governing);
         let known = &*Box::leak(Box::new(NestState { number: all.len(), governed, description }));
         all.push(known);
         known

@@ -4,17 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD, PAGE_BYTES};
+use farside_abi::{Effect, Kind, LINE_BYTES, Lookup, NO_RUNAHEAD, PAGE_BYTES};
 use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Fallback};
-use farside_governor::trials::PERIOD;
 
 use crate::buffers::{Batched, Buffer};
 use crate::counters::Counters;
 use crate::gather::hashed::HashedGather;
 use crate::gather::ordered::OrderedGather;
-use crate::governing::meter;
-use crate::governing::modes::Mode;
+use crate::governing::meter::RENEWAL;
 use crate::handle::{AccessHandle, RowLimit, Side};
 use crate::job::Job;
 use crate::mapped::pinned::{PINNED, Pin, Request};
@@ -48,12 +46,10 @@ pub(crate) struct Section {
     /// While its nest has such a section: the iterations that have run.
     waited_iterations: Option<usize>,
     pub writes: bool,
-    pub mode: Mode,
-    /// The time that it has taken since the frame's last report.
-    pub cycles: u64,
-    /// The earlier loop's runahead slice that may fetch for it, and whether the governor lets it.
+    /// Its nest has left its plan, so it works in place, by page faults.
+    pub is_paged: bool,
+    /// The earlier loop's runahead slice that may fetch for it.
     pub forecaster: Option<usize>,
-    pub takes_forecasts: bool,
     /// The inner loop's slice that has taken it over for the moment.
     pub inner_slice: Option<usize>,
     pub buffers: Option<Box<dyn Buffer>>,
@@ -69,7 +65,7 @@ pub(crate) struct Section {
     pub is_tangled: bool,
     /// A range that holds every object that it has reached through sectors.
     shared: Option<Range<usize>>,
-    /// It can have no buffers for the moment, whatever its mode. It asks again when it is renewed.
+    /// It can have no buffers for the moment. It asks again when it is renewed.
     is_starved: bool,
     /// How often rivals have ended its claim since it was renewed.
     evictions: u32,
@@ -93,9 +89,7 @@ impl Section {
             waited_iterations: nest.iter().any(is_needy).then_some(0),
             writes: handles.iter().any(|handle| handle.stores()),
             forecaster: handles.iter().find_map(|handle| handle.forecaster()),
-            mode: Mode::all(spec.kind)[0],
-            cycles: 0,
-            takes_forecasts: false,
+            is_paged: false,
             inner_slice: None,
             handles,
             buffers: None,
@@ -125,8 +119,7 @@ impl Section {
 
     /// The buffers that a slice fills for it, if it has claimed an object.
     pub fn fed_by(&mut self, runahead: usize) -> Option<&mut dyn Batched> {
-        let (is_own, is_forecast) =
-            (self.runahead() == Some(runahead), self.takes_forecasts && self.forecaster == Some(runahead));
+        let (is_own, is_forecast) = (self.runahead() == Some(runahead), self.forecaster == Some(runahead));
         let buffers = self.buffers.as_deref_mut().filter(|_| !self.claimed.is_empty())?;
         if is_own { buffers.batched() } else { buffers.forecast().filter(|_| is_forecast) }
     }
@@ -173,12 +166,11 @@ impl Section {
     }
 
     pub fn may_buffer(&self) -> bool {
-        self.mode == Mode::Buffered && !self.is_starved
-    }
-
-    /// Whether its mode makes any difference, if it has just taken this many cycles.
-    pub fn is_in_use(&self, cycles: u64) -> bool {
-        cycles > 0 && (self.buffers.is_some() || self.tile.is_some()) || self.mode != Mode::all(self.spec.kind)[0]
+        match self.spec.kind {
+            Kind::Guard | Kind::Tile => false,
+            Kind::ListRanking => !self.is_starved,
+            _ => !self.is_starved && !self.is_paged,
+        }
     }
 
     /// Makes the buffers if there are none yet. False if there can be none.
@@ -231,23 +223,18 @@ impl Section {
     }
 
     /// Changes how it is served. It has been cleared.
-    pub fn set_mode(&mut self, mode: Mode, takes_forecasts: bool) {
-        if std::mem::replace(&mut self.mode, mode) != mode {
-            self.do_without_buffers();
-            (self.is_starved, self.tile) = (false, None);
-        }
-        self.takes_forecasts = takes_forecasts;
+    pub fn set_paged(&mut self, is_paged: bool) {
+        self.do_without_buffers();
+        (self.is_paged, self.is_starved, self.tile) = (is_paged, false, None);
     }
 
     /// Gives back all memory, and forgets what it has learnt. It has been cleared.
     pub fn rest(&mut self) {
         self.handles.iter().for_each(|handle| handle.close());
-        let (mode, takes_forecasts) = (self.mode, self.takes_forecasts);
-        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.handles), self.nest) };
+        *self = Self { is_paged: self.is_paged, ..Self::new(self.spec, std::mem::take(&mut self.handles), self.nest) };
     }
 
-    /// How it reaches a random object that is not pinned. This goes by its kind and not by its mode, or a trial of page
-    /// faults would displace the object of a loop that has no other way to run.
+    /// How it reaches a random object that is not pinned.
     fn fallback(&self) -> Fallback {
         let needs_runahead = match self.spec.kind {
             Kind::Shared => self.handles.iter().any(|handle| handle.access.effect == Effect::ReadModifyWrite),
@@ -304,7 +291,7 @@ impl Section {
     fn bid(&mut self, job: &Job, object: Object, bid: Option<Bid>) -> bool {
         let (start, now) = (object.range().start, job.now());
         // A bid takes a lock that all threads share, and an access in place may ask for one at every line.
-        if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_pinned() {
+        if self.refused.0 == start && now < self.refused.1 + RENEWAL && !object.is_pinned() {
             return false;
         }
         let bid = bid.filter(|bid| bid.fallback != Fallback::Buffers || !self.lets_others_bid_first(object));
@@ -321,8 +308,7 @@ impl Section {
         }
         let counters = Counters::named(self.spec, "pinned");
         counters.set_unit_bytes(object.committed_bytes());
-        let mut fetched_bytes = 0;
-        meter::invest(|| fetched_bytes = PINNED.load(job, &pin, self.intent(), counters));
+        let fetched_bytes = PINNED.load(job, &pin, self.intent(), counters);
         PINNED.charge(if has_buffers { fetched_bytes } else { 0 });
         self.pins.retain(|old| old.range != pin.range);
         self.pins.push(pin);
@@ -343,7 +329,7 @@ impl Section {
         self.evictions = 0;
         let before = self.pins.len();
         self.pins.retain(|pin| pin.renew(now) && pin.fits(cache));
-        let was_refused = self.refused.0 != 0 && now >= self.refused.1 + PERIOD;
+        let was_refused = self.refused.0 != 0 && now >= self.refused.1 + RENEWAL;
         let is_in_place = self.buffers.is_none() || self.spec.kind == Kind::Shared;
         let had_given_up = self.tile.as_mut().is_some_and(Tile::renew);
         if std::mem::take(&mut self.is_starved)
@@ -375,9 +361,10 @@ impl Section {
         if self.spec.kind == Kind::Shared {
             return self.share(object.range());
         }
-        // A random access that has no buffers for the moment would waste nearly all of each line.
+        // A random access would waste nearly all of each line. The lines of an arena hold other blocks too, which a tile would
+        // retire from under their users.
         let is_random = self.spec.density > 0.0 || self.spec.kind == Kind::Growth;
-        if self.mode == Mode::Faulting || self.mode == Mode::Buffered && is_random {
+        if self.is_paged || is_random || (job.config.block_around)(bytes.start, LINE_BYTES).is_some() {
             return object.range();
         }
         let (spec, intent) = (self.spec, self.intent());

@@ -98,7 +98,7 @@ pub(crate) fn with_original<T>(known: &nests::NestState, visit: impl FnOnce(&mut
     if HAS_OWN.get() { THREAD.try_with(lend).ok()? } else { None }
 }
 
-/// Starts to time a nest's original version in the governor's present modes. Returns the first allowance.
+/// Starts to time a nest's original version in the governor's present way. Returns the first allowance.
 pub(crate) fn begin_original(known: &'static nests::NestState) -> Option<usize> {
     let job = Job::current()?;
     let begin = |thread: &Thread| {

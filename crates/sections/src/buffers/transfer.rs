@@ -11,7 +11,6 @@ use farside_cache::{Cache, Class, Gather, Home, Op, Slab, Ticket};
 
 use super::{copy, narrow, span, zero};
 use crate::counters::Counters;
-use crate::governing::meter::Stopwatch;
 
 /// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
 ///
@@ -116,7 +115,7 @@ impl Transfer {
     ///
     /// Their memory must be left alone until `wait`.
     pub unsafe fn gather(&mut self, width: usize, mut gathers: Vec<Gather>) {
-        self.counters.fetched_in_parts(gathers.iter().map(|gather| gather.into.len()));
+        self.counters.fetched(gathers.iter().map(|gather| gather.into.len()).sum());
         let needed: Vec<_> = gathers.extract_if(.., |gather| Some(gather.slab) == self.needed).collect();
         for (gathers, has_failed) in [(needed, None), (gathers, Some(&self.has_failed))] {
             if !gathers.is_empty() {
@@ -223,10 +222,9 @@ impl Transfer {
     pub fn wait_timed(&mut self) -> Duration {
         let mut took = Duration::ZERO;
         if !self.is_done() {
-            let (began, stopwatch) = (Instant::now(), Stopwatch::start());
+            let began = Instant::now();
             self.tickets.iter().for_each(|ticket| ticket.wait());
             took = began.elapsed();
-            stopwatch.end_wait();
             self.counters.stalled(took);
         }
         self.tickets.clear();

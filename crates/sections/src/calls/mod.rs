@@ -23,7 +23,7 @@ use farside_critical::Critical;
 use farside_sampler::Cost;
 
 use crate::frame::Frame;
-use crate::governing::overstay;
+use crate::governing::{meter::OriginalMeter, overstay};
 use crate::job::Job;
 use crate::mapped::expect::start_sweep;
 use crate::mapped::pinned::PINNED;
@@ -131,8 +131,9 @@ extern "C" fn farside_ran(nest: &'static Nest, iterations: usize) {
         && thread::with_original(known, |meter| meter.ran(iterations)) == Some(true)
     {
         outside_nest(|| {
-            // General code renews no pin, so those that a plan has left behind lapse.
-            if thread::with_original(known, |meter| meter.poll() && meter.is_general()) == Some(true) {
+            // A nest that has left its plan renews no pin, so those lapse.
+            let has_left = |meter: &mut OriginalMeter| meter.poll() && (known.governed.has_plan || meter.is_general());
+            if thread::with_original(known, has_left) == Some(true) {
                 Job::current().inspect(|job| PINNED.expire(job.cache, job.now()));
             }
         });
@@ -225,7 +226,7 @@ unsafe extern "C" fn farside_reach(slot: *mut AccessSlot, address: usize, bytes:
     // SAFETY: the caller's.
     unsafe {
         if let Some((frame, index)) = owner(slot) {
-            in_nest(move || frame.miss_in_place(index, address, bytes));
+            in_nest(move || frame.reach(index, address, bytes));
         }
     }
 }

@@ -31,12 +31,7 @@ pub(crate) fn start(cache: &Cache) {
 
 #[inline]
 pub(crate) fn cache() -> Option<&'static Cache> {
-    let job = Job::current().filter(|_| !stack::is_unfit())?;
-    if meter::declines_sharing() {
-        farside_critical::run(|| meter::expire_declining(job.now()));
-        return None;
-    }
-    Some(job.cache)
+    Job::current().filter(|job| !stack::is_unfit() && !meter::declines_sharing(job)).map(|job| job.cache)
 }
 
 /// As [`cache`], unless the address is in a page that a fault has mapped. Finding that out under a lock takes a microsecond.
@@ -45,7 +40,7 @@ fn cache_for(address: usize) -> Option<&'static Cache> {
     cache().filter(|cache| !cache.table.is_in_split_page(address))
 }
 
-/// Runs work on sectors that may make system calls, and tells the governor what that cost. If it misses a sector, the loop is made to
+/// Runs work on sectors that may make system calls. If it misses a sector, the loop is made to
 /// run ahead sooner.
 #[inline(never)]
 pub fn slowly<T>(work: impl FnOnce() -> T) -> T {
@@ -53,17 +48,13 @@ pub fn slowly<T>(work: impl FnOnce() -> T) -> T {
         let _sampled = farside_sampler::enter(farside_sampler::Cost::RuntimeTime);
         let misses = farside_cache::own_sector_misses();
         let (stopwatch, result) = (Stopwatch::start(), work());
-        stopwatch.charge_shared_cache();
         if Job::current().is_some_and(|job| job.cache.shared.take_has_passed_landmark()) {
             crate::general::note_landmark();
         }
         if farside_cache::own_sector_misses() != misses {
             crate::general::note_miss(stopwatch.cycles());
-            drop(meter::MissWatch(stopwatch));
             alarm::raise();
-            let stopwatch = Stopwatch::start();
             Job::current().inspect(|job| trips::charge(job.cache));
-            stopwatch.charge_shared_cache();
         }
         result
     })

@@ -22,15 +22,13 @@ use farside_abi::{
     Access, AccessSlot, FAR_RANGE, Header, Kind, LINE_BYTES, Lookup, MAX_WIDTH, NO_RUNAHEAD, Nest, Order,
 };
 use farside_cache::{Intent, Object};
-use farside_governor::traffic::Traffic;
 
 pub(crate) use self::look_ahead::look_ahead;
-use self::polls::Departure;
 use self::runaheads::{Runaheads, SliceState};
 use self::tangles::Tangle;
 use crate::buffers::{Miss, Served};
 use crate::claims::{Claim, Claims};
-use crate::governing::meter::{Meter, Stopwatch};
+use crate::governing::meter::Meter;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 use crate::mapped::expect::start_sweep;
@@ -55,10 +53,6 @@ pub(crate) struct Frame {
     is_sharing: bool,
     runaheads: Runaheads,
     meter: Meter,
-    traffic: Traffic,
-    /// How often it has been entered or resumed since its last report.
-    entries: u64,
-    departure: Departure,
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
@@ -108,9 +102,6 @@ impl Frame {
             is_sharing: false,
             runaheads,
             meter: Meter::new(job, &nests::get(nest).governed),
-            traffic: Traffic::default(),
-            entries: 0,
-            departure: Departure::default(),
         };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
@@ -120,7 +111,7 @@ impl Frame {
             handle.edit(|slot| (slot.frame, slot.index) = (address, index));
         }
         frame.runaheads.adopt(address);
-        frame.adopt_modes();
+        frame.adopt_way();
         NonNull::from(frame)
     }
 
@@ -138,7 +129,6 @@ impl Frame {
     /// The loop begins, or goes on after a call.
     #[inline]
     pub fn enter(&mut self) {
-        self.entries += 1;
         self.acquire();
         if self.holding().is_some() {
             self.heed_restrictions();
@@ -166,9 +156,7 @@ impl Frame {
     #[inline]
     pub fn acquire(&mut self) {
         while let Some(section) = self.stale_section() {
-            let stopwatch = Stopwatch::start();
             self.clear_stale(section);
-            self.sections[section].cycles += stopwatch.overhead_cycles();
         }
     }
 
@@ -214,10 +202,9 @@ impl Frame {
     pub fn release(&mut self) {
         if self.may_hold_stores() {
             for section in self.sections.iter_mut().filter(|section| section.writes) {
-                let Some(buffers) = &mut section.buffers else { continue };
-                let stopwatch = Stopwatch::start();
-                buffers.release();
-                section.cycles += stopwatch.overhead_cycles();
+                if let Some(buffers) = &mut section.buffers {
+                    buffers.release();
+                }
             }
         }
     }
@@ -266,26 +253,10 @@ impl Frame {
     #[inline]
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let handle = self.handles[index];
-        self.timed(index, |frame| {
-            frame.serve(handle, address).unwrap_or_else(|| {
-                frame.reach(index, address, handle.width());
-                address
-            })
+        self.serve(handle, address).unwrap_or_else(|| {
+            self.reach(index, address, handle.width());
+            address
         })
-    }
-
-    /// Serves an access that always runs in place, and has missed its view.
-    #[inline]
-    pub fn miss_in_place(&mut self, index: usize, address: usize, bytes: usize) {
-        self.timed(index, |frame| frame.reach(index, address, bytes));
-    }
-
-    /// Charges the time of a call to the section of the access that made it.
-    #[inline(always)]
-    fn timed<T>(&mut self, index: usize, call: impl FnOnce(&mut Self) -> T) -> T {
-        let (stopwatch, result) = (Stopwatch::start(), call(self));
-        self.sections[self.handles[index].access.section as usize].cycles += stopwatch.overhead_cycles();
-        result
     }
 
     /// Whether all that an access's section has buffered is the latest at this moment.
@@ -299,22 +270,18 @@ impl Frame {
 
     /// Forgets what an access's section has buffered, and prepares for the access to run in place.
     pub fn reach_past_stale(&mut self, index: usize, address: usize) {
-        self.timed(index, |frame| {
-            frame.clear_stale(frame.handles[index].access.section as usize);
-            frame.reach(index, address, frame.handles[index].width());
-        });
+        self.clear_stale(self.handles[index].access.section as usize);
+        self.reach(index, address, self.handles[index].width());
     }
 
     /// Serves a call that reads `bytes` from a hashed gather. Returns where they are, unless that is in place.
     pub fn find_range(&mut self, index: usize, address: usize, bytes: usize) -> Option<usize> {
         let width = u32::try_from(bytes).ok().filter(|_| (1..=MAX_WIDTH).contains(&bytes));
-        self.timed(index, |frame| {
-            let found = width.and_then(|width| frame.serve(frame.handles[index].with_width(width), address));
-            if found.is_none() && bytes > 0 {
-                frame.reach(index, address, bytes);
-            }
-            found
-        })
+        let found = width.and_then(|width| self.serve(self.handles[index].with_width(width), address));
+        if found.is_none() && bytes > 0 {
+            self.reach(index, address, bytes);
+        }
+        found
     }
 
     /// Where the buffers have the bytes of an access.
@@ -360,7 +327,7 @@ impl Frame {
     }
 
     /// Prepares for an access in place, and widens its view as far as the claims allow.
-    fn reach(&mut self, index: usize, address: usize, bytes: usize) {
+    pub fn reach(&mut self, index: usize, address: usize, bytes: usize) {
         let (handle, bytes) = (self.handles[index], address..address.saturating_add(bytes.max(1)));
         if self.tangle.is_due() && self.pass_through_tangle(None, &bytes, handle.stores()) {
             return;
@@ -478,10 +445,8 @@ impl Frame {
                 let countdown = self.header().countdown;
                 self.tangle.note_eviction(address, countdown);
             }
-            let stopwatch = Stopwatch::start();
             self.clear(section);
             self.sections[section].note_eviction();
-            self.sections[section].cycles += stopwatch.cycles();
         }
     }
 

@@ -157,11 +157,9 @@ pub(super) unsafe fn run_ahead(
         let speculation = speculation.get_or_insert_with(|| Speculation::new(job));
         speculation.pass.memory.overlay.episode.stack_limit = stack.start.midpoint(stack.end);
         speculation.pass.base = base;
-        let stopwatch = Stopwatch::start();
         let mut outcome = None;
         // SAFETY: the caller's.
         thread::with_any_reader(job, |reader| outcome = unsafe { speculation.pace(reader, pace, launch, pause) })?;
-        stopwatch.charge_shared_cache();
         outcome
     };
     SPECULATION.try_with(run).ok()?

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 
 use super::prefetch::prefetch;
 use crate::counters::Counters;
-use crate::governing::meter::Loading;
 use crate::job::Job;
 
 /// Weighing a bid takes a time that grows with the number of pins, under a lock that all threads share. So beyond this many
@@ -213,14 +212,12 @@ impl PinnedObjects {
         let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
         let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
         let (mut mine, mut fetched_lines, began) = (std::collections::VecDeque::new(), 0, Instant::now());
-        let mut loading = None;
         for line in lines.iter().copied().take_while(lasts) {
             if prefetch(cache, line, intent, counters) {
                 mine.push_back(line);
                 fetched_lines += 1;
             }
             if mine.len() > AHEAD_LINES {
-                loading.get_or_insert_with(Loading::begin);
                 mine.pop_front().into_iter().for_each(|line| _ = cache.pager.require(line, intent));
             }
         }

@@ -22,7 +22,6 @@ use self::links::{Links, is_link};
 use crate::buffers::memory::Array;
 use crate::buffers::{Ahead, Buffer, Miss, Served, narrow};
 use crate::counters::Counters;
-use crate::governing::meter;
 use crate::job::Job;
 
 /// An index is made when one round trip has been wasted for this many slots. Making it follows about that many in each
@@ -125,13 +124,11 @@ impl ListRanking {
             (self.len, self.at) = (self.len - forgotten, self.at - forgotten);
         }
         let (last, before) = (self.order[self.at], self.len);
-        let stopwatch = meter::Stopwatch::start();
         let walked = self.index.clone().and_then(|index| self.walk_sublists(&index, last));
         let rounds = walked.unwrap_or_else(|| self.step(last));
         let wasted_rounds = rounds.saturating_sub((self.len - before) / MIN_ROUND_LINKS);
         if wasted_rounds > 0 {
             self.counters.missed();
-            drop(meter::MissWatch(stopwatch));
             self.wasted_rounds += wasted_rounds;
             self.consider_index();
         } else {
@@ -210,7 +207,9 @@ impl ListRanking {
         if newer.is_some() || is_due {
             (self.index, self.wasted_rounds) = (None, 0);
             self.index = newer.or_else(|| SplitterIndex::begin(self.job, layout, bytes));
-            meter::invest(|| self.index.iter().for_each(|index| index.complete(&mut self.links)));
+            if let Some(index) = &self.index {
+                index.complete(&mut self.links);
+            }
         }
     }
 }

@@ -1,0 +1,262 @@
+//! Gets a loop nest out of a crawl. It is the only choice among a nest's versions that is made while the job runs.
+//!
+//! A nest begins in the [`Way`] that its plan or an earlier run has chosen, and stays there unless it *crawls*: it waits for a
+//! round trip every few hundred iterations, and that takes most of its time. Round trips are counted, not timed. So a loop
+//! that waits for a busy link, a slow lender or a core does not crawl, however long it waits.
+//!
+//! Each other way keeps a *debt*: what the nest would have saved there. That goes by the way's cost during its whole last
+//! stay, or by hope if it has had none. The nest moves once a debt reaches the *price*, and each move doubles the price.
+//! So all its mistakes together cost about as much as the last, and a stay soon outlasts the change of home that it begins with.
+//!
+//! For example, a stream that meets random addresses waits in each iteration. After a tenth of a second its nest moves to the
+//! general version. Had that cost more than the stream, the nest would have left it after losing a fifth of a second.
+//!
+//! See journal/escape-from-a-crawl.md.
+
+use std::time::Duration;
+
+/// What a nest must have lost before its first move. A healthy one loses less while its batches grow.
+const FIRST_PRICE: Duration = Duration::from_millis(100);
+/// No wait counts for more than this towards a crawl: a slow round trip for a page.
+const ROUND_TRIP: Duration = Duration::from_micros(100);
+/// The same towards a way's cost, where a wait may be for whole lines. Any longer one is an outage.
+const LONGEST_WAIT: Duration = Duration::from_millis(2);
+/// What the general version adds to an iteration that misses, and how many times over it does the program's own work.
+const GENERAL_ITERATION: Duration = Duration::from_nanos(200);
+const GENERAL_FACTOR: f64 = 2.0;
+/// A way that has lost may have been unlucky, or the program may have changed its behaviour. So hope still counts, by this share.
+const RENEWED_HOPE: f64 = 1.0 / 16.0;
+
+/// How a nest runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// With the sections of its plan.
+    Planned,
+    /// In its general version.
+    General,
+    /// In place, by page faults.
+    Paged,
+}
+
+impl Way {
+    /// In the order in which a nest that crawls turns to them.
+    pub const ALL: [Self; 3] = [Self::Planned, Self::General, Self::Paged];
+}
+
+/// What one thread has done in a nest since its last report.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Report {
+    /// When it ended, on a clock that all threads share.
+    pub now: Duration,
+    /// How long the thread ran, without waiting for far memory or for a core.
+    pub running: Duration,
+    /// How long it waited for far memory.
+    pub waited: Duration,
+    /// How often.
+    pub waits: u32,
+    /// The nest's iterations.
+    pub iterations: u32,
+    /// Those of all nests, such as the ones that it calls.
+    pub all_iterations: u32,
+}
+
+/// Reports, summed over threads.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Spent {
+    /// Running and waiting.
+    pub seconds: f64,
+    /// The nest's iterations in that time.
+    pub iterations: u64,
+}
+
+impl Spent {
+    /// The seconds of an iteration.
+    fn cost(self) -> Option<f64> {
+        (self.iterations > 0).then(|| self.seconds / self.iterations as f64)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    is_offered: bool,
+    /// In its last stay, or in the present one.
+    stay: Spent,
+    /// In seconds.
+    debt: f64,
+}
+
+/// The policy of one nest, for all its threads.
+pub struct Escape {
+    way: Way,
+    accounts: [Account; 3],
+    /// In seconds.
+    price: f64,
+    reported_at: Duration,
+}
+
+impl Escape {
+    /// For a nest that can run in these ways, and begins in the first.
+    pub fn new(offered: &[Way]) -> Self {
+        let accounts = Way::ALL.map(|way| Account { is_offered: offered.contains(&way), ..Account::default() });
+        Self { way: offered[0], accounts, price: FIRST_PRICE.as_secs_f64(), reported_at: Duration::ZERO }
+    }
+
+    /// How the nest is to run.
+    pub fn way(&self) -> Way {
+        self.way
+    }
+
+    /// Moves the nest, if it can run in that way.
+    pub fn move_to(&mut self, way: Way) {
+        if self.accounts[way as usize].is_offered && way != self.way {
+            for account in &mut self.accounts {
+                account.debt = 0.0;
+            }
+            self.accounts[way as usize].stay = Spent::default();
+            self.way = way;
+        }
+    }
+
+    /// Takes in a report that was measured in the present way, and may move the nest.
+    pub fn report(&mut self, report: &Report) {
+        let seconds = (report.running + report.waited.min(LONGEST_WAIT * report.waits)).as_secs_f64();
+        let stay = &mut self.accounts[self.way as usize].stay;
+        stay.seconds += seconds;
+        stay.iterations += u64::from(report.iterations);
+
+        // Threads lose their time side by side.
+        let elapsed = report.now.saturating_sub(self.reported_at).as_secs_f64();
+        let share = (elapsed / seconds).min(1.0);
+        self.reported_at = self.reported_at.max(report.now);
+
+        let (present, crawl, idleness) = (self.way, self.crawl_seconds(report), self.idle_seconds(report));
+        for way in Way::ALL.into_iter().filter(|&way| way != present) {
+            let account = &mut self.accounts[way as usize];
+            let saving = match account.stay.cost() {
+                Some(cost) => (seconds - cost * f64::from(report.iterations)).max(RENEWED_HOPE * crawl.max(idleness)),
+                None => crawl,
+            };
+            // One report may include other code's waits, so it never moves a nest alone.
+            account.debt = (account.debt + (share * saving).min(self.price / 4.0)).max(0.0);
+        }
+
+        let is_due = |&way: &Way| {
+            let account = &self.accounts[way as usize];
+            account.is_offered && account.debt >= self.price
+        };
+        if let Some(way) = Way::ALL.into_iter().find(is_due) {
+            self.price *= 2.0;
+            self.move_to(way);
+        }
+    }
+
+    /// What a way without lone round trips would save. It is negative unless the nest crawls.
+    fn crawl_seconds(&self, report: &Report) -> f64 {
+        // In any other way, much of the running time is Farside's own, and would be saved too.
+        let factor = if self.way == Way::Paged { GENERAL_FACTOR } else { 1.0 / GENERAL_FACTOR };
+        let added = report.running.mul_f64(factor) + GENERAL_ITERATION * report.all_iterations;
+        report.waited.min(ROUND_TRIP * report.waits).as_secs_f64() - added.as_secs_f64()
+    }
+
+    /// What any other way would save, if general code finds all its data at hand. It is negative otherwise.
+    fn idle_seconds(&self, report: &Report) -> f64 {
+        let is_idle = self.way == Way::General && report.waits == 0;
+        report.running.as_secs_f64() * if is_idle { 1.0 } else { -1.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An iteration's nanoseconds of running and of waiting, and the iterations between two waits.
+    type Behaviour = (u64, u64, u64);
+
+    const HEALTHY: Behaviour = (20, 10, 4000);
+    const CRAWLING: Behaviour = (3000, 50_000, 1);
+    const GENERAL: Behaviour = (400, 50, 2000);
+
+    /// Runs four threads for some seconds, with a behaviour for each of [`Way::ALL`]. Returns the share of that time in each way.
+    fn run(escape: &mut Escape, seconds: u64, behaviours: [Behaviour; 3]) -> [f64; 3] {
+        let (began, mut spent) = (escape.reported_at, [0.0; 3]);
+        let (mut now, end) = (began, began + Duration::from_secs(seconds));
+        while now < end {
+            let way = escape.way();
+            let (running_ns, waited_ns, gap) = behaviours[way as usize];
+            let count = (1_000_000 / (running_ns + waited_ns)).max(gap);
+            let [running, waited] = [running_ns, waited_ns].map(|ns| Duration::from_nanos(ns * count));
+            let [iterations, waits] = [count, count / gap].map(|count| u32::try_from(count).unwrap());
+            now += (running + waited) / 4;
+            spent[way as usize] += (running + waited).as_secs_f64() / 4.0;
+            escape.report(&Report { now, running, waited, waits, iterations, all_iterations: iterations });
+        }
+        spent.map(|part| part / (now - began).as_secs_f64())
+    }
+
+    #[test]
+    fn a_plan_that_waits_in_bulk_is_never_left_however_slow_the_link() {
+        for waited_ns in [10, 1000, 100_000] {
+            let shares = run(&mut Escape::new(&Way::ALL), 100, [(20, waited_ns, 4000), GENERAL, HEALTHY]);
+            assert_eq!(shares[1..], [0.0; 2]);
+        }
+    }
+
+    #[test]
+    fn a_sweep_by_page_faults_is_not_taken_for_a_crawl() {
+        let mut escape = Escape::new(&[Way::Paged, Way::General]);
+        assert_eq!(run(&mut escape, 100, [HEALTHY, GENERAL, (5, 130, 8000)])[1], 0.0);
+    }
+
+    #[test]
+    fn a_crawl_ends_in_the_general_version() {
+        assert!(run(&mut Escape::new(&Way::ALL), 10, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
+    }
+
+    #[test]
+    fn a_crawl_ends_in_page_faults_if_the_general_version_crawls_too_or_there_is_none() {
+        for offered in [&Way::ALL[..], &[Way::Planned, Way::Paged]] {
+            assert!(run(&mut Escape::new(offered), 10, [CRAWLING, CRAWLING, HEALTHY])[2] > 0.95);
+        }
+    }
+
+    #[test]
+    fn a_crawl_that_no_way_can_end_loses_little_to_worse_ones() {
+        let worse = (3000, 500_000, 1);
+        assert!(run(&mut Escape::new(&Way::ALL), 100, [CRAWLING, worse, worse])[0] > 0.85);
+    }
+
+    #[test]
+    fn a_general_version_that_costs_more_than_the_crawl_is_left() {
+        let mut escape = Escape::new(&[Way::Paged, Way::General]);
+        assert!(run(&mut escape, 100, [HEALTHY, (3000, 0, 1000), (100, 500, 100)])[2] > 0.9);
+    }
+
+    #[test]
+    fn the_plan_comes_back_once_general_code_has_nothing_to_fetch() {
+        let mut escape = Escape::new(&Way::ALL);
+        run(&mut escape, 10, [CRAWLING, GENERAL, CRAWLING]);
+        let idle = Report { running: Duration::from_millis(1), iterations: 5000, ..Report::default() };
+        for _ in 0..10_000 {
+            let now = escape.reported_at + idle.running;
+            escape.report(&Report { now, ..idle });
+        }
+        assert_eq!(escape.way(), Way::Planned);
+    }
+
+    #[test]
+    fn an_outage_moves_no_nest_back_into_a_crawl() {
+        let mut escape = Escape::new(&Way::ALL);
+        run(&mut escape, 10, [CRAWLING, GENERAL, CRAWLING]);
+        for _ in 0..16 {
+            let waited = Duration::from_secs(60);
+            escape.report(&Report {
+                now: escape.reported_at + waited,
+                waited,
+                waits: 1,
+                iterations: 1,
+                ..Report::default()
+            });
+        }
+        assert_eq!(escape.way(), Way::General);
+    }
+}

@@ -1,0 +1,100 @@
+//! The ways in which one nest can run, and the one that is chosen.
+
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+use farside_abi::{Kind, Section, Switching};
+use farside_governor::escape::{Escape, Report, Way};
+use farside_launch::Governing;
+use parking_lot::Mutex;
+
+/// One nest's governor, for all threads and the whole job.
+pub(crate) struct Governed {
+    escape: Mutex<Escape>,
+    /// A copy of its way, which threads read without the lock.
+    way: AtomicU8,
+    pub has_plan: bool,
+    /// A nest that walks long lists keeps its frame in every way. If a list has outgrown the budget, each of millions of links
+    /// would cost its original version a page fault.
+    keeps_frame: bool,
+}
+
+impl Governed {
+    pub fn new(sections: &[Section], switching: Switching, governing: &Governing) -> Self {
+        let mut escape = Escape::new(match switching {
+            Switching::OnEntry | Switching::BetweenIterations => &[Way::Planned, Way::Paged],
+            Switching::WithGeneral => &Way::ALL,
+            Switching::OnlyToGeneral => &[Way::Paged, Way::General],
+        });
+        if *governing == Governing::General {
+            escape.move_to(Way::General);
+        }
+        Self {
+            way: AtomicU8::new(escape.way() as u8),
+            escape: Mutex::new(escape),
+            has_plan: switching != Switching::OnlyToGeneral,
+            keeps_frame: sections.iter().any(|section| section.kind == Kind::ListRanking),
+        }
+    }
+
+    #[inline]
+    pub fn way(&self) -> Way {
+        Way::ALL[usize::from(self.way.load(Relaxed))]
+    }
+
+    /// Whether a version without a frame is to run: the original, or the general one.
+    #[inline]
+    pub fn runs_original(&self) -> bool {
+        self.way() != Way::Planned && !self.keeps_frame
+    }
+
+    /// Whether the planned version cannot stand in for the one that is to run.
+    #[inline]
+    pub fn needs_no_frame(&self) -> bool {
+        !self.has_plan || self.way() == Way::General
+    }
+
+    /// Hands in a report that was measured in `way`, unless the nest has left that meanwhile.
+    pub fn report(&self, governing: &Governing, way: Way, report: &Report) {
+        let mut escape = self.escape.lock();
+        match governing {
+            _ if escape.way() != way => {}
+            Governing::Off => {}
+            // A loop that has no general version is governed as usual.
+            Governing::General if way == Way::General => {}
+            Governing::Restless => escape.move_to(Way::ALL[fastrand::usize(..Way::ALL.len())]),
+            Governing::Measured | Governing::General | Governing::Recorded(_) => escape.report(report),
+        }
+        self.way.store(escape.way() as u8, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// A nest of one section, after a second in which each iteration has waited.
+    fn after_a_crawl(kind: Kind, switching: Switching, governing: &Governing) -> Governed {
+        // SAFETY: zero is valid for each field.
+        let nest = Governed::new(&[Section { kind, ..unsafe { std::mem::zeroed() } }], switching, governing);
+        let waited = Duration::from_millis(1);
+        for number in 1..1000 {
+            let report = Report { now: number * waited, waited, waits: 20, iterations: 20, ..Report::default() };
+            nest.report(governing, Way::Planned, &report);
+        }
+        nest
+    }
+
+    #[test]
+    fn a_loop_that_is_not_general_is_governed_as_usual() {
+        assert_eq!(after_a_crawl(Kind::Tile, Switching::OnEntry, &Governing::General).way(), Way::Paged);
+    }
+
+    #[test]
+    fn a_nest_that_walks_long_lists_is_never_given_its_original_version() {
+        let runs_original =
+            |kind| after_a_crawl(kind, Switching::BetweenIterations, &Governing::Measured).runs_original();
+        assert_eq!([Kind::Shared, Kind::ListRanking].map(runs_original), [true, false]);
+    }
+}
