@@ -33,7 +33,8 @@ pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopO
 pub use plan::{AccessPlan, CallPlan, FunctionPlan, GeneralPlan, LoopPlan, Pattern, Plan, SitePlan};
 pub use planner::{layered, plan};
 pub use profile::{
-    AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,
+    AccessProfile, Context, ContextId, FunctionProfile, LOCAL_SHARE_VARIABLE, Layout, Motion, PROFILE_VARIABLE,
+    Profile, Snapshot,
 };
 pub use random::random_plan;
 pub use remark::{Obstacle, Outcome, Remark, SectionKind, SectionRemark};

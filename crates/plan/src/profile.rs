@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 /// process leaves its own.
 pub const PROFILE_VARIABLE: &str = "FARSIDE_PROFILE";
 
+/// The environment variable that tells such a program the share of its heap that the real job will have in local memory.
+pub const LOCAL_SHARE_VARIABLE: &str = "FARSIDE_PROFILE_LOCAL_SHARE";
+
 /// A position in [`Profile::contexts`].
 pub type ContextId = u32;
 
@@ -73,6 +76,8 @@ pub struct AccessProfile {
     /// How often it went to a page that was not in a simulated cache of under a hundredth of the heap, and that read-ahead
     /// would not have brought. Each would have cost a round trip.
     pub lone_misses: u64,
+    /// The same for an ideal pager with the job's share of memory.
+    pub page_faults: u64,
     /// How often it touched what each context had allocated.
     pub contexts: BTreeMap<ContextId, f64>,
     /// How its heap addresses moved.
@@ -178,6 +183,7 @@ impl Profile {
                 sum.count += access.count;
                 sum.bulk_bytes += access.bulk_bytes;
                 sum.lone_misses += access.lone_misses;
+                sum.page_faults += access.page_faults;
                 sum.threads = sum.threads.max(access.threads);
                 access.contexts = renumbered(access.contexts, &new_ids);
                 sum.absorb(&access, 1.0);

@@ -7,10 +7,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use farside_plan::{Context, ContextId, Profile, Snapshot};
+use farside_plan::{Context, ContextId, LOCAL_SHARE_VARIABLE, Profile, Snapshot};
 use parking_lot::{Mutex, RwLock};
 
-use crate::recency::RECENCY;
+use crate::recency;
 use crate::shadow::{GRANULE_BYTES, OWNER_LIMIT, Owner, Shadow};
 use crate::timeline::Timeline;
 
@@ -50,6 +50,7 @@ pub struct Heap {
     turnover_bytes: AtomicU64,
     timeline: Mutex<Timeline>,
     started: Instant,
+    local_share: f64,
 }
 
 impl Heap {
@@ -64,6 +65,10 @@ impl Heap {
             turnover_bytes: AtomicU64::new(0),
             timeline: Mutex::default(),
             started: Instant::now(),
+            local_share: std::env::var(LOCAL_SHARE_VARIABLE)
+                .ok()
+                .and_then(|share| share.parse().ok())
+                .unwrap_or_default(),
         }
     }
 
@@ -157,7 +162,7 @@ impl Heap {
 
     fn snapshot(&self) {
         let context_count = self.contexts.lock().len();
-        RECENCY.note_peak(self.peak_bytes());
+        recency::note_peak(self.peak_bytes(), self.local_share);
         let least_bytes = self.peak_bytes() / SNAPSHOT_RESOLUTION;
         let mut timeline = self.timeline.lock();
         let held =

@@ -5,7 +5,7 @@
 //!
 //! * `heap` knows what each calling context holds, and `shadow` who owns any address;
 //! * `thread` keeps each thread's counts, `probe` samples an access in bursts, and `burst` measures one;
-//! * `recency` simulates a small local cache, for every access.
+//! * `recency` simulates local caches, for every access.
 //!
 //! **Invariant:** the profiler measures and never judges. Every threshold that decides a section is in the planner.
 

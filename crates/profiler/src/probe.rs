@@ -12,7 +12,7 @@ use farside_plan::AccessProfile;
 
 use crate::burst::{self, Sample};
 use crate::heap::Heap;
-use crate::recency::RECENCY;
+use crate::recency::{PAGER, SMALL};
 
 /// Long enough to see several appends to each of a few thousand cursors.
 const BURST_LENGTH: u32 = 16_384;
@@ -37,6 +37,7 @@ pub struct Probe {
     pub count: AtomicU64,
     pub bulk_bytes: AtomicU64,
     pub lone_misses: AtomicU64,
+    pub page_faults: AtomicU64,
     /// Executions up to this count are not sampled.
     quiet_until: AtomicU64,
     last_address: AtomicUsize,
@@ -47,8 +48,10 @@ impl Probe {
     #[inline]
     pub fn hit(&self, address: usize) -> bool {
         let (from, to) = (self.last_address.load(Relaxed) / PAGE_BYTES, address / PAGE_BYTES);
-        if from != to && RECENCY.is_lone_miss(to, from.abs_diff(to) == 1) {
-            bump(&self.lone_misses, 1);
+        if from != to {
+            let is_step = from.abs_diff(to) == 1;
+            bump(&self.lone_misses, SMALL.is_lone_miss(to, is_step).into());
+            bump(&self.page_faults, PAGER.is_lone_miss(to, is_step).into());
         }
         self.last_address.store(address, Relaxed);
         bump(&self.count, 1) > self.quiet_until.load(Relaxed)

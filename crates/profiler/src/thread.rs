@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::heap::{CallStack, Heap};
 use crate::probe::{Probe, Sampler, bump};
-use crate::recency::RECENCY;
+use crate::recency;
 use crate::recording::{Inside, recording, unseen, with_heap};
 
 /// Tables of functions grow by this many at a time.
@@ -146,6 +146,7 @@ impl Record {
             access.count += probe.count.load(Relaxed);
             access.bulk_bytes += probe.bulk_bytes.load(Relaxed);
             access.lone_misses += probe.lone_misses.load(Relaxed);
+            access.page_faults += probe.page_faults.load(Relaxed);
             access.absorb(sampler.profile(probe, heap), 1.0);
         }
     }
@@ -185,6 +186,6 @@ extern "C" fn farside_profile_bulk(record: &Record, probe: u32, address: usize, 
     if bytes > 0 {
         bump(&record.probes[probe as usize].bulk_bytes, bytes as u64);
         farside_profile_access(record, probe, address);
-        RECENCY.sweep(address, bytes);
+        recency::sweep(address, bytes);
     }
 }

@@ -68,6 +68,9 @@ struct Tune {
     /// Run the program with these arguments too, split as a shell would, and merge the profiles (may be repeated)
     #[arg(long, value_name = "ARGUMENTS", allow_hyphen_values = true)]
     also: Vec<String>,
+    /// How much of its memory the real job will have local
+    #[arg(long, value_name = "PERCENT", default_value = "8", value_parser = clap::value_parser!(u8).range(1..=100))]
+    local_percent: u8,
     /// Which code to tune
     #[arg(long, value_enum, default_value = "auto")]
     scope: Extent,
@@ -237,7 +240,7 @@ impl Tune {
             let words = shlex::split(line).with_context(|| format!("--also {line} has a quote that is not closed"))?;
             runs.push(words.into_iter().map(OsString::from).collect());
         }
-        Ok(Workload::new(self.program.clone(), runs))
+        Ok(Workload::new(self.program.clone(), runs, f64::from(self.local_percent) / 100.0))
     }
 
     fn unpack<'a>(

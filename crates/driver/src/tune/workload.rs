@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use farside_plan::{Document, PROFILE_VARIABLE, Profile};
+use farside_plan::{Document, LOCAL_SHARE_VARIABLE, PROFILE_VARIABLE, Profile};
 
 use super::program::{Program, original, restore};
 use crate::link::{replace, side_by_side};
@@ -28,6 +28,8 @@ pub struct Workload {
     input: Option<(fs::File, u64)>,
     python_path: Option<OsString>,
     trainings: Vec<Training>,
+    /// Of the real job's heap.
+    local_share: f64,
 }
 
 /// A run that did not succeed.
@@ -70,10 +72,10 @@ impl<'a> Instrumented<'a> {
 
 impl Workload {
     /// One run of the program `name` for each list of arguments.
-    pub fn new(name: OsString, runs: Vec<Vec<OsString>>) -> Self {
+    pub fn new(name: OsString, runs: Vec<Vec<OsString>>, local_share: f64) -> Self {
         let file = std::io::stdin().as_fd().try_clone_to_owned().ok().map(fs::File::from);
         let input = file.and_then(|mut file| file.stream_position().ok().map(|start| (file, start)));
-        Self { name, runs, input, python_path: None, trainings: Vec::new() }
+        Self { name, runs, input, python_path: None, trainings: Vec::new(), local_share }
     }
 
     /// Has every run load its Python packages by `path`, and adds the `trainings`.
@@ -92,7 +94,10 @@ impl Workload {
         let stand_ins = stand_ins.collect::<Result<Vec<_>>>()?;
         side_by_side(self.trainings.iter().map(Some).chain([None]), |training| {
             let folder = crate::scratch::folder()?;
-            let mut variables = vec![(PROFILE_VARIABLE, OsString::from(folder.path()))];
+            let mut variables = vec![
+                (PROFILE_VARIABLE, OsString::from(folder.path())),
+                (LOCAL_SHARE_VARIABLE, self.local_share.to_string().into()),
+            ];
             if !stand_ins.is_empty() {
                 // A runtime that only a library brings in comes too late to see `malloc`.
                 let mut preload = std::env::var_os(PRELOAD_VARIABLE).unwrap_or_default();

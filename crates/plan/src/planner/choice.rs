@@ -232,7 +232,7 @@ impl<'a> Choice<'a> {
     }
 }
 
-const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
+pub const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
 
 /// A short copy of a constant length counts, for the pass can turn it into a load and a store. It can also cut a random row into such.
 pub fn can_buffer(access: &FarAccess) -> bool {

@@ -7,7 +7,7 @@
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
-//! Then `growth` serves appends to vectors that grow, `sharing` finds a way for what is left to fault, and `copies` sees to the copies of those loops that did not run.
+//! Then `growth` serves appends to vectors that grow, `sharing` finds a way for what `paging` says would fault, and `copies` sees to the copies of those loops that did not run.
 //! Last, `general` chooses the code that the general tier can take over, should any of this be wrong.
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
@@ -19,6 +19,7 @@ mod general;
 mod growth;
 mod layers;
 mod nests;
+mod paging;
 mod program;
 mod shape;
 mod sharing;
@@ -87,6 +88,11 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
     // The next stage would fault on the lines that one stage has shared, and take them back.
     if pipeline.is_none() {
         sharing::share(&mut plan, &program, &sites);
+    }
+    for function in program.functions() {
+        if let Some(planned) = plan.functions.get_mut(&function.id) {
+            paging::drop_idle_nests(planned, function, &far_accesses(function, &sites));
+        }
     }
     copies::adopt(&mut plan, profile, outlines);
     plan.general = general::plan(&program, &sites, outlines);

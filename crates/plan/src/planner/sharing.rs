@@ -1,9 +1,11 @@
 //! Finds the nests whose random accesses can be neither buffered nor pinned, and gives them sectors.
 //!
 //! A byte that is in a sector is dear to reach in any other way. So such a nest takes with it all its other random
-//! accesses to those sites, and every function that it calls and that touches them.
+//! accesses to those sites, and every function that it calls and that touches them. A site that the pager would serve is used in place.
 
+use super::choice::RANDOM_TILE;
 use super::nests::{ACCESSES_PER_DRAIN, Nests};
+use super::paging::would_miss;
 use super::program::{Function, Program};
 use super::shape::{FarAccess, Shape};
 use super::sites::Sites;
@@ -72,7 +74,9 @@ fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: u
         if caller.calls(call) >= owner.iterations(nest) / OWN_NEST_ITERATIONS
             && caller.calls(call) >= MIN_SAMPLES.into()
         {
-            for access in accesses.iter().filter(|access| matches!(access.shape, Shape::Random { .. })) {
+            for access in
+                accesses.iter().filter(|&access| matches!(access.shape, Shape::Random { .. }) && would_miss([access]))
+            {
                 *picked.entry(access.site).or_default() += share * access.touches;
             }
             pending.extend((0..callee.outline.calls.len()).map(|call| (callee, call, share)));
@@ -111,7 +115,15 @@ fn share_nest(
         .iter()
         .filter(|access| access.profile.count >= busiest / u64::from(NEGLIGIBLE_RATIO) && is_stuck(access))
         .collect();
-    let mut shared: BTreeSet<_> = stuck.iter().map(|access| access.site).collect();
+    let misses =
+        |site| picked.contains_key(&site) || would_miss(inside.iter().copied().filter(|access| access.site == site));
+    let (mut shared, served): (BTreeSet<_>, BTreeSet<_>) =
+        stuck.iter().map(|access| access.site).partition(|&site| misses(site));
+    for access in inside.iter().filter(|access| served.contains(&access.site)) {
+        if matches!(pattern(&planned.accesses, access), Some(Pattern::Gather { .. } | Pattern::Scatter)) {
+            set_pattern(&mut planned.accesses, access, RANDOM_TILE);
+        }
+    }
     if shared.is_empty() {
         return BTreeSet::new();
     }
@@ -119,7 +131,7 @@ fn share_nest(
     // A table that grows in the nest was small for most of the profile, and so passed for a range that moves on.
     let growing: BTreeSet<_> = calls.iter().filter(|call| call.count > 0).filter_map(|call| call.site).collect();
     let drains = function.synchronisations(nest);
-    for access in inside {
+    for &access in &inside {
         let joins = match pattern(&planned.accesses, access) {
             Some(Pattern::Tile { random, range_share, .. }) => {
                 random
@@ -133,7 +145,7 @@ fn share_nest(
             }
             _ => false,
         };
-        if joins {
+        if joins && misses(access.site) {
             set_pattern(&mut planned.accesses, access, Pattern::Shared);
             shared.insert(access.site);
         }

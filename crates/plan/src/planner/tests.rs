@@ -98,6 +98,7 @@ impl Case {
             threads: 1,
             bulk_bytes: 0,
             lone_misses: COUNT,
+            page_faults: COUNT,
             contexts: [(object, motion.touches)].into(),
             motion,
             jumping: Motion::default(),
@@ -195,6 +196,20 @@ fn a_gather_from_what_its_own_loop_allocates_uses_sectors() {
     case.outline.calls[1].within = Some(0);
     case.function().counters[3] = COUNT / 16;
     assert_eq!(case.patterns(), [Pattern::Shared]);
+}
+
+#[test]
+fn only_the_table_that_would_miss_gets_sectors() {
+    let mut case = Case::new().word(AtomicUpdate, 0, random()).word(AtomicUpdate, 1, random());
+    case.function().accesses.get_mut(&1).unwrap().page_faults = COUNT / 1000;
+    assert_eq!(case.patterns(), [Pattern::Shared, super::choice::RANDOM_TILE]);
+}
+
+#[test]
+fn a_loop_that_only_sweeps_small_blocks_gets_no_section() {
+    let mut case = Case::new().word(Load, 0, sweep(8));
+    case.function().accesses.get_mut(&0).unwrap().layouts.clear();
+    assert_eq!(case.patterns(), [Pattern::Guard]);
 }
 
 #[test]
