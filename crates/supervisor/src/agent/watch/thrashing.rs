@@ -20,6 +20,11 @@ const TOLERATED: [(Cost, f64); 5] = [
 ];
 /// So much look-ahead, for each second in the program, is work that it would do in local memory too.
 const OWN_LOOK_AHEAD: f64 = 5.0;
+/// Code that uses sectors takes so many times as long for its own work, since its checks and hits are not sampled. Its look-ahead
+/// spares it nothing. See journal/warning-of-a-slow-job.md.
+const SECTORS_FACTOR: f64 = 2.0;
+/// A job that has taken this many times as long as in local memory says so, however that came about, once it has run for two windows.
+const SLOW: f64 = 3.0;
 /// Far memory must also keep at least this many threads busy. A job that mostly sleeps is not held up by far memory.
 const LEAST_BUSY_THREADS: f64 = 0.4;
 /// Each line is named once, and two notices are at least this far apart.
@@ -41,8 +46,28 @@ impl Period {
         self.costs.time_ns() as f64 / 1e9
     }
 
+    /// Whether its lines may have to be named.
     pub fn is_bad(&self) -> bool {
+        self.is_severe() || self.wall_seconds > SLOW * self.local_seconds()
+    }
+
+    fn is_severe(&self) -> bool {
         self.due_seconds() > self.program_seconds
+    }
+
+    /// The time, summed over threads, that its work would take in local memory too.
+    fn own_seconds(&self) -> f64 {
+        if self.costs[Cost::SharedMisses] > 0 {
+            return self.program_seconds / SECTORS_FACTOR;
+        }
+        self.program_seconds + (self.costs[Cost::LookAheadTime] as f64 / 1e9).min(OWN_LOOK_AHEAD * self.program_seconds)
+    }
+
+    /// How long it would have lasted in local memory. Time in which all threads slept stays as it is.
+    fn local_seconds(&self) -> f64 {
+        let busy_seconds = self.program_seconds + self.overhead_seconds();
+        let threads = (busy_seconds / self.wall_seconds).max(1.0);
+        self.wall_seconds - (busy_seconds - self.own_seconds()) / threads
     }
 
     /// The time in its own code that a healthy job would have for these costs.
@@ -56,11 +81,26 @@ pub struct Detector {
     window: VecDeque<Period>,
     blamed: BTreeSet<String>,
     quiet_seconds: f64,
+    /// Since the job's start.
+    wall_seconds: f64,
+    local_seconds: f64,
+    /// The wall time that each line has cost in bad periods, and in which ways.
+    delays: BTreeMap<String, (f64, Costs)>,
 }
 
 impl Detector {
     pub fn add(&mut self, period: Period) {
         self.quiet_seconds -= period.wall_seconds;
+        self.wall_seconds += period.wall_seconds;
+        self.local_seconds += period.local_seconds();
+        if period.is_bad() && self.blamed.is_empty() {
+            let all_ns = period.lines.values().map(Costs::time_ns).sum::<u64>().max(1);
+            for (site, &costs) in &period.lines {
+                let (seconds, sum) = self.delays.entry(site.clone()).or_default();
+                *seconds += (period.wall_seconds - period.local_seconds()) * costs.time_ns() as f64 / all_ns as f64;
+                *sum += costs;
+            }
+        }
         self.window.push_back(period);
         while self.sum(|period| period.wall_seconds) - self.window[0].wall_seconds >= WINDOW_SECONDS {
             self.window.pop_front();
@@ -73,29 +113,26 @@ impl Detector {
             && self.sum(Period::overhead_seconds) >= LEAST_BUSY_THREADS * wall_seconds
             && self.sum(Period::due_seconds) > self.sum(|period| period.program_seconds)
             // A short, sharp stall in a healthy job is not enough.
-            && self.sum(|period| if period.is_bad() { period.wall_seconds } else { 0.0 }) > wall_seconds / 2.0
+            && self.sum(|period| if period.is_severe() { period.wall_seconds } else { 0.0 }) > wall_seconds / 2.0
     }
 
     /// What to say now, if anything.
     pub fn notice(&mut self) -> Option<String> {
-        if !self.is_thrashing() || self.quiet_seconds > 0.0 {
+        if !self.is_thrashing() {
+            return self.notice_of_whole_run();
+        }
+        if self.quiet_seconds > 0.0 {
             return None;
         }
         let mut lines = BTreeMap::<&str, Costs>::new();
         // The window may begin in an earlier, healthy phase, whose lines are not to blame.
-        for (site, &costs) in self.window.iter().filter(|period| period.is_bad()).flat_map(|period| &period.lines) {
+        for (site, &costs) in self.window.iter().filter(|period| period.is_severe()).flat_map(|period| &period.lines) {
             *lines.entry(site).or_default() += costs;
         }
         let all_ns: u64 = lines.values().map(Costs::time_ns).sum();
         let worst = lines.into_iter().max_by_key(|(_, costs)| costs.time_ns()).filter(|_| all_ns > 0);
-        let blame = worst.map_or(String::new(), |(site, costs)| {
-            let (percent, overhead) = (100.0 * costs.time_ns() as f64 / all_ns as f64, costs.into());
-            format!(
-                ". {percent:.0}% of the delay is at {site}, mostly {}. {}",
-                cause(&overhead),
-                remedy(site, &overhead)
-            )
-        });
+        let blame =
+            worst.map_or(String::new(), |(site, costs)| blame(site, costs, costs.time_ns() as f64 / all_ns as f64));
         let slowdown = self.slowdown();
         let is_new = self.blamed.insert(worst.map_or("", |(site, _)| site).to_owned());
         is_new.then(|| {
@@ -104,17 +141,37 @@ impl Detector {
         })
     }
 
-    /// Of the window's bad periods. A thread's own time is known only to a hundredth.
+    /// For a job that is slow, but has had no other notice.
+    fn notice_of_whole_run(&mut self) -> Option<String> {
+        let slowdown = self.wall_seconds / self.local_seconds;
+        if !self.blamed.is_empty() || self.wall_seconds < 2.0 * WINDOW_SECONDS || slowdown <= SLOW {
+            return None;
+        }
+        let all_seconds: f64 = self.delays.values().map(|(seconds, _)| seconds).sum();
+        let (site, &(seconds, costs)) = self.delays.iter().max_by(|one, other| one.1.0.total_cmp(&other.1.0))?;
+        self.blamed.insert(site.clone());
+        let blame = blame(site, costs, seconds / all_seconds);
+        Some(format!(
+            "this job is thrashing, and has so far taken about {slowdown:.0} times as long as in local memory{blame}"
+        ))
+    }
+
+    /// Of the window's severe periods. A thread's own time is known only to a hundredth.
     fn slowdown(&self) -> f64 {
-        let sum = |figure: fn(&Period) -> f64| self.sum(|period| if period.is_bad() { figure(period) } else { 0.0 });
-        let (program, overhead) = (sum(|period| period.program_seconds), sum(Period::overhead_seconds));
-        let look_ahead = sum(|period| period.costs[Cost::LookAheadTime] as f64 / 1e9);
-        (program + overhead) / (program + look_ahead.min(OWN_LOOK_AHEAD * program)).max((program + overhead) / 100.0)
+        let sum = |figure: fn(&Period) -> f64| self.sum(|period| if period.is_severe() { figure(period) } else { 0.0 });
+        let busy_seconds = sum(|period| period.program_seconds + period.overhead_seconds());
+        busy_seconds / sum(Period::own_seconds).max(busy_seconds / 100.0)
     }
 
     fn sum(&self, figure: impl Fn(&Period) -> f64) -> f64 {
         self.window.iter().map(figure).sum()
     }
+}
+
+/// Names the line that has this `share` of the delay.
+fn blame(site: &str, costs: Costs, share: f64) -> String {
+    let (percent, overhead) = (100.0 * share, costs.into());
+    format!(". {percent:.0}% of the delay is at {site}, mostly {}. {}", cause(&overhead), remedy(site, &overhead))
 }
 
 #[cfg(test)]
@@ -165,6 +222,23 @@ mod tests {
             let said = notices(&[(10, 1, percentages, "a.c:2")]);
             assert!(said[0].1.contains(words), "{said:?}");
         }
+    }
+
+    #[test]
+    fn a_job_at_over_three_times_its_local_time_says_so_although_no_moment_is_severe() {
+        let (slow, slower) = ([30, 30, 0, 40, 0, 0], [15, 35, 0, 50, 0, 0]);
+        let said = notices(&[(8, 16, JOIN, "a.c:2"), (5, 16, slow, "a.c:3"), (100, 1, slower, "a.c:4")]);
+        assert!(matches!(&said[..], [(_, text)] if text.contains("3 times") && text.contains("at a.c:4")), "{said:?}");
+        assert_eq!(notices(&[(100, 16, [35, 25, 0, 40, 0, 0], "a.c:2")]), []);
+    }
+
+    #[test]
+    fn the_look_ahead_of_general_code_is_not_taken_for_the_programs_own_work() {
+        let mut period = Period { wall_seconds: 1.0, program_seconds: 0.4, ..Period::default() };
+        period.costs[Cost::LookAheadTime] = 600_000_000;
+        assert!(!period.is_bad());
+        period.costs[Cost::SharedMisses] = 1;
+        assert!(period.is_bad());
     }
 
     #[test]
