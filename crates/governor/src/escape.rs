@@ -11,6 +11,8 @@
 //! For example, a stream that meets random addresses waits in each iteration. After a tenth of a second its nest moves to the
 //! general version. Had that cost more than the stream, the nest would have left it after losing a fifth of a second.
 //!
+//! A job that repeats can [learn](Escape::learn) from its last run. That is how a nest leaves a way which is slow without crawling.
+//!
 //! See journal/escape-from-a-crawl.md.
 
 use std::time::Duration;
@@ -26,6 +28,8 @@ const GENERAL_ITERATION: Duration = Duration::from_nanos(200);
 const GENERAL_FACTOR: f64 = 2.0;
 /// A way that has lost may have been unlucky, or the program may have changed its behaviour. So hope still counts, by this share.
 const RENEWED_HOPE: f64 = 1.0 / 16.0;
+/// A nest that has run before may lose this share of that time in a way that it begins in.
+const LEARNING_SHARE: f64 = 1.0 / 32.0;
 
 /// How a nest runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,11 +69,20 @@ pub struct Report {
 pub struct Spent {
     /// Running and waiting.
     pub seconds: f64,
+    /// The same by the clock, where threads overlap.
+    pub wall_seconds: f64,
     /// The nest's iterations in that time.
     pub iterations: u64,
 }
 
 impl Spent {
+    /// Adds later work.
+    pub fn add(&mut self, other: Self) {
+        self.seconds += other.seconds;
+        self.wall_seconds += other.wall_seconds;
+        self.iterations = self.iterations.saturating_add(other.iterations);
+    }
+
     /// The seconds of an iteration.
     fn cost(self) -> Option<f64> {
         (self.iterations > 0).then(|| self.seconds / self.iterations as f64)
@@ -81,6 +94,8 @@ struct Account {
     is_offered: bool,
     /// In its last stay, or in the present one.
     stay: Spent,
+    /// In all stays of this run.
+    total: Spent,
     /// In seconds.
     debt: f64,
 }
@@ -99,6 +114,26 @@ impl Escape {
     pub fn new(offered: &[Way]) -> Self {
         let accounts = Way::ALL.map(|way| Account { is_offered: offered.contains(&way), ..Account::default() });
         Self { way: offered[0], accounts, price: FIRST_PRICE.as_secs_f64(), reported_at: Duration::ZERO }
+    }
+
+    /// Begins from what each way has cost in earlier runs: in the cheapest, or on page faults if those are untried and the nest
+    /// is long enough to repay a try. It falls back on the cheapest once it has lost the price.
+    pub fn learn(&mut self, earlier: [Spent; 3]) {
+        for (account, spent) in self.accounts.iter_mut().zip(earlier).filter(|(account, _)| account.is_offered) {
+            account.stay = spent;
+        }
+        let costs = Way::ALL.into_iter().filter_map(|way| Some((way, self.accounts[way as usize].stay.cost()?)));
+        let Some((cheapest, _)) = costs.min_by(|one, other| one.1.total_cmp(&other.1)) else { return };
+        let stake = LEARNING_SHARE * earlier[cheapest as usize].wall_seconds;
+        let is_untried = earlier[Way::Paged as usize].cost().is_none();
+        self.way = if is_untried && stake > self.price / 4.0 { Way::Paged } else { cheapest };
+        self.price = self.price.max(stake);
+        self.accounts[self.way as usize].stay = Spent::default();
+    }
+
+    /// What each way has cost in this run, or else in an earlier one.
+    pub fn record(&self) -> [Spent; 3] {
+        self.accounts.map(|account| if account.total.iterations > 0 { account.total } else { account.stay })
     }
 
     /// How the nest is to run.
@@ -120,14 +155,14 @@ impl Escape {
     /// Takes in a report that was measured in the present way, and may move the nest.
     pub fn report(&mut self, report: &Report) {
         let seconds = (report.running + report.waited.min(LONGEST_WAIT * report.waits)).as_secs_f64();
-        let stay = &mut self.accounts[self.way as usize].stay;
-        stay.seconds += seconds;
-        stay.iterations += u64::from(report.iterations);
-
         // Threads lose their time side by side.
         let elapsed = report.now.saturating_sub(self.reported_at).as_secs_f64();
         let share = (elapsed / seconds).min(1.0);
         self.reported_at = self.reported_at.max(report.now);
+
+        let spent = Spent { seconds, wall_seconds: share * seconds, iterations: report.iterations.into() };
+        self.accounts[self.way as usize].stay.add(spent);
+        self.accounts[self.way as usize].total.add(spent);
 
         let (present, crawl, idleness) = (self.way, self.crawl_seconds(report), self.idle_seconds(report));
         for way in Way::ALL.into_iter().filter(|&way| way != present) {
@@ -190,7 +225,7 @@ mod tests {
             spent[way as usize] += (running + waited).as_secs_f64() / 4.0;
             escape.report(&Report { now, running, waited, waits, iterations, all_iterations: iterations });
         }
-        spent.map(|part| part / (now - began).as_secs_f64())
+        spent.map(|part| part / spent.iter().sum::<f64>())
     }
 
     #[test]
@@ -241,6 +276,29 @@ mod tests {
             escape.report(&Report { now, ..idle });
         }
         assert_eq!(escape.way(), Way::Planned);
+    }
+
+    /// The share of each of three nights that a nest spends on its plan.
+    fn nights_on_plan(behaviours: [Behaviour; 3]) -> [f64; 3] {
+        let mut record = [Spent::default(); 3];
+        [(); 3].map(|()| {
+            let mut escape = Escape::new(&Way::ALL);
+            escape.learn(record);
+            let shares = run(&mut escape, 20, behaviours);
+            record = escape.record();
+            shares[0]
+        })
+    }
+
+    #[test]
+    fn one_recorded_run_ends_a_plan_that_is_slower_than_page_faults() {
+        assert_eq!(nights_on_plan([GENERAL, GENERAL, HEALTHY]), [1.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn a_good_plan_loses_a_little_of_its_second_night_and_nothing_later() {
+        let [first, second, third] = nights_on_plan([HEALTHY, GENERAL, CRAWLING]);
+        assert!(first == 1.0 && second > 0.95 && third == 1.0, "{first} {second} {third}");
     }
 
     #[test]
