@@ -41,7 +41,7 @@ pub use program::{HAS_SANITIZER, check_program, is_a_program, is_executable, sui
 pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};
-pub use stats::{BudgetSample, LenderStats, LineStats, Overhead, PrefetchStats, SectionStats, Stats};
+pub use stats::{BudgetSample, LenderStats, LineStats, LoopStats, Overhead, PrefetchStats, SectionStats, Stats};
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;

@@ -46,16 +46,16 @@ pub struct Settings {
 }
 
 /// How a job chooses among the ways of running each loop.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Governing {
-    /// By timing them.
+    /// Each keeps to its plan unless it crawls.
     #[default]
     Measured,
-    /// Likewise, and every report goes to this file as a line of JSON, to be replayed in a test.
-    Recorded(PathBuf),
+    /// Likewise, but each begins from what it has cost in an earlier run.
+    Learnt(Vec<crate::LoopStats>),
     /// It keeps to the plan.
     Off,
-    /// At random, once a millisecond. That tests that no change of mode alters a result.
+    /// At random, once a millisecond. That tests that no change of way alters a result.
     Restless,
     /// Every loop that has a general version runs that, so that the general tier can be tested and timed alone.
     General,

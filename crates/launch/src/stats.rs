@@ -68,6 +68,8 @@ pub struct Stats {
     pub prefetch: PrefetchStats,
     /// One entry for each section that was used.
     pub sections: Vec<SectionStats>,
+    /// What each tuned loop has cost in each way of running it, in this run or in one that it has learnt from.
+    pub loops: Vec<LoopStats>,
     /// One entry for each lender that was used.
     pub lenders: Vec<LenderStats>,
     /// How the budget was divided over time, oldest first.
@@ -203,6 +205,22 @@ pub struct SectionStats {
     pub stall_seconds: f64,
     /// Accesses whose bytes it had not fetched ahead.
     pub misses: u64,
+}
+
+/// One loop nest, in one way of running it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LoopStats {
+    /// Its `file:line`, and the kinds of its sections. A plan that serves the loop otherwise gives it another name.
+    pub site: String,
+    /// `planned`, `general` or `paged`.
+    pub way: String,
+    /// Running and waiting for far memory, summed over threads.
+    pub seconds: f64,
+    /// The same by the clock.
+    pub wall_seconds: f64,
+    /// The iterations in that time.
+    pub iterations: u64,
 }
 
 /// The job's traffic with one lender.

@@ -41,6 +41,12 @@ impl Stats {
                 add_fields!(to, from, faults, misses, fetch_rounds);
             },
         );
+        merge(
+            &mut self.loops,
+            &other.loops,
+            |it| (it.site.clone(), it.way.clone()),
+            |to, from| add_fields!(to, from, seconds, wall_seconds, iterations),
+        );
         self.lines.sort_by(|one, other| other.overhead.seconds().total_cmp(&one.overhead.seconds()));
     }
 }

@@ -14,7 +14,7 @@
 //! | [`shared`] | Random accesses among locks, atomics and calls, through the shared cache |
 //! | [`runahead`] | The slices that compute addresses ahead of a loop |
 //! | [`general`] | Loops that fit no pattern, whose twins run ahead of them |
-//! | [`governing`] | The measurements by which the governor chooses among all these |
+//! | [`governing`] | The measurements by which the governor gets a nest out of a crawl |
 //!
 //! # Why buffers never change an answer
 //!
@@ -68,7 +68,7 @@ pub use calls::shared::{IMITATED, slowly};
 pub use counters::{prefetch_stats, stats};
 pub use faults::{end_fault_handler, leave_by_jump, run_fault_handler};
 pub use job::{Blocks, Config, note_forked};
-pub use nests::{forbid_nests, has_entered_a_nest};
+pub use nests::{forbid_nests, has_entered_a_nest, loop_stats};
 pub use restrictions::{avoid, avoid_hole, quiesce};
 pub use thread::{empty_buffers, give_back_unused, is_any_thread_in_a_nest};
 

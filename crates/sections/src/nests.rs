@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 use farside_abi::{Access, Kind, Lookup, Nest, Section, Switching};
-use farside_launch::Governing;
+use farside_launch::{Governing, LoopStats};
 use parking_lot::Mutex;
 
 use crate::governing::ways::Governed;
@@ -31,6 +31,15 @@ struct Description {
     accesses: Vec<Access>,
     runahead_count: u32,
     switching: Switching,
+}
+
+impl Description {
+    /// Such as `job.c:12 Stream Gather`.
+    fn name(&self) -> String {
+        let site = self.sections.first().map(|section| section.site.to_string_lossy().into_owned());
+        let kinds = self.sections.iter().map(|section| format!("{:?}", section.kind));
+        site.into_iter().chain(kinds).collect::<Vec<_>>().join(" ")
+    }
 }
 
 /// A [`Section`] without the profile's estimates.
@@ -64,6 +73,11 @@ pub fn has_entered_a_nest() -> bool {
     crate::job::Job::current().is_some() && HAS_ANY.load(SeqCst)
 }
 
+/// What each nest has cost in each way.
+pub fn loop_stats() -> Vec<LoopStats> {
+    ALL.lock().iter().flat_map(|known| known.governed.stats()).collect()
+}
+
 /// A nest's state, if it has run before.
 #[inline]
 pub(crate) fn find(nest: &Nest) -> Option<&'static NestState> {
@@ -89,7 +103,7 @@ fn record(nest: &Nest) -> &'static NestState {
     let copy = all.iter().copied().find(|other| looks_ahead && other.description == description);
     let known = find(nest).or(copy).unwrap_or_else(|| {
         let governing = Job::current().map_or(&Governing::Off, |job| &job.config.governing);
-        let governed = Governed::new(parts(nest).0, nest.switching, governing);
+        let governed = Governed::new(description.name(), parts(nest).0, nest.switching, governing);
         let known = &*Box::leak(Box::new(NestState { number: all.len(), governed, description }));
         all.push(known);
         known

@@ -34,7 +34,7 @@ impl Timeline {
 impl Job {
     /// Its statistics without their long lists.
     pub(crate) fn totals(&self) -> Stats {
-        Stats { lines: Vec::new(), sections: Vec::new(), budget: Vec::new(), ..self.stats() }
+        Stats { lines: Vec::new(), sections: Vec::new(), loops: Vec::new(), budget: Vec::new(), ..self.stats() }
     }
 
     pub(super) fn stats(&self) -> Stats {
@@ -85,6 +85,7 @@ impl Job {
                 wasted_bytes: streams.wasted_bytes + cache.prefetch_wasted_bytes,
             },
             sections,
+            loops: if self.older.is_none() { farside_sections::loop_stats() } else { Vec::new() },
             lenders: self.store.traffic().into_iter().map(lender).collect(),
             budget: self.timeline.0.lock().0.clone(),
         }

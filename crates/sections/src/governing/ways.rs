@@ -3,12 +3,14 @@
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use farside_abi::{Kind, Section, Switching};
-use farside_governor::escape::{Escape, Report, Way};
-use farside_launch::Governing;
+use farside_governor::escape::{Escape, Report, Spent, Way};
+use farside_launch::{Governing, LoopStats};
 use parking_lot::Mutex;
 
 /// One nest's governor, for all threads and the whole job.
 pub(crate) struct Governed {
+    /// Its name in statistics. Copies of a loop may share one.
+    site: String,
     escape: Mutex<Escape>,
     /// A copy of its way, which threads read without the lock.
     way: AtomicU8,
@@ -19,16 +21,19 @@ pub(crate) struct Governed {
 }
 
 impl Governed {
-    pub fn new(sections: &[Section], switching: Switching, governing: &Governing) -> Self {
+    pub fn new(site: String, sections: &[Section], switching: Switching, governing: &Governing) -> Self {
         let mut escape = Escape::new(match switching {
             Switching::OnEntry | Switching::BetweenIterations => &[Way::Planned, Way::Paged],
             Switching::WithGeneral => &Way::ALL,
             Switching::OnlyToGeneral => &[Way::Paged, Way::General],
         });
-        if *governing == Governing::General {
-            escape.move_to(Way::General);
+        match governing {
+            Governing::General => escape.move_to(Way::General),
+            Governing::Learnt(loops) => escape.learn(Way::ALL.map(|way| spent(loops, &site, way))),
+            _ => {}
         }
         Self {
+            site,
             way: AtomicU8::new(escape.way() as u8),
             escape: Mutex::new(escape),
             has_plan: switching != Switching::OnlyToGeneral,
@@ -62,10 +67,41 @@ impl Governed {
             // A loop that has no general version is governed as usual.
             Governing::General if way == Way::General => {}
             Governing::Restless => escape.move_to(Way::ALL[fastrand::usize(..Way::ALL.len())]),
-            Governing::Measured | Governing::General | Governing::Recorded(_) => escape.report(report),
+            Governing::Measured | Governing::General | Governing::Learnt(_) => escape.report(report),
         }
         self.way.store(escape.way() as u8, Relaxed);
     }
+
+    /// What it has cost in each way in which it has run.
+    pub fn stats(&self) -> impl Iterator<Item = LoopStats> {
+        let ways = Way::ALL.into_iter().zip(self.escape.lock().record()).filter(|(_, spent)| spent.iterations > 0);
+        ways.map(|(way, Spent { seconds, wall_seconds, iterations })| LoopStats {
+            site: self.site.clone(),
+            way: name(way).into(),
+            seconds,
+            wall_seconds,
+            iterations,
+        })
+    }
+}
+
+fn name(way: Way) -> &'static str {
+    match way {
+        Way::Planned => "planned",
+        Way::General => "general",
+        Way::Paged => "paged",
+    }
+}
+
+/// What all copies of a loop have cost in one way.
+fn spent(loops: &[LoopStats], site: &str, way: Way) -> Spent {
+    let mut sum = Spent::default();
+    for &LoopStats { seconds, wall_seconds, iterations, .. } in
+        loops.iter().filter(|one| one.site == site && one.way == name(way))
+    {
+        sum.add(Spent { seconds, wall_seconds, iterations });
+    }
+    sum
 }
 
 #[cfg(test)]
@@ -77,7 +113,8 @@ mod tests {
     /// A nest of one section, after a second in which each iteration has waited.
     fn after_a_crawl(kind: Kind, switching: Switching, governing: &Governing) -> Governed {
         // SAFETY: zero is valid for each field.
-        let nest = Governed::new(&[Section { kind, ..unsafe { std::mem::zeroed() } }], switching, governing);
+        let nest =
+            Governed::new(String::new(), &[Section { kind, ..unsafe { std::mem::zeroed() } }], switching, governing);
         let waited = Duration::from_millis(1);
         for number in 1..1000 {
             let report = Report { now: number * waited, waited, waits: 20, iterations: 20, ..Report::default() };

@@ -95,13 +95,16 @@ pub struct Options {
     // See journal/what-each-technique-is-worth.md.
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     without: Vec<Mechanism>,
-    /// For tests: `restless` changes how each loop runs at random, `general` runs general versions, and a file's name records the governor's reports
-    // It reaches modes and changes of mode that a timed run seldom does, and records runs for tests to replay; the
-    // replays found two flaws that no timed run had shown. No gain in speed was measured. Off by default because
-    // `restless` and `general` ignore what is fastest, and a recording grows with the run. Turn it on to test or study
-    // the governor. See journal/governor.md.
+    /// Run each tuned loop in the way that was quickest in the run whose --stats file this is, if it exists. It may be this run's too
+    // It takes a loop off a plan that is slower than page faults. Off by default because it needs an earlier run's file. Turn it
+    // on for a job that repeats. See journal/escape-from-a-crawl.md.
+    #[arg(long, value_name = "FILE")]
+    learn_from: Option<PathBuf>,
+    /// For tests: choose how each loop runs otherwise
+    // It reaches versions and changes of version that a usual run seldom does; it gains no speed. Off by default because both
+    // ignore what is fastest. Turn it on to test the governor. See journal/governor.md.
     #[arg(long, hide = true, env = farside_cluster::variables::GOVERNOR)]
-    governor: Option<PathBuf>,
+    governor: Option<TestGovernor>,
     /// For tests: start no other agent if the first one dies
     // It lets tests show what holds for a job whose machine can start no more processes. Off by default because such a job cannot
     // `exec` or be cancelled. See journal/bugs/dead-agent-is-not-replaced.md.
@@ -130,6 +133,14 @@ enum Children {
     Far,
     /// In local memory, outside the budget
     Local,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum TestGovernor {
+    /// At random, once a millisecond
+    Restless,
+    /// In its general version
+    General,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -171,7 +182,11 @@ pub fn run(options: Options) -> Result<Infallible> {
     let cluster = options.cluster.cluster()?;
     let off = |mechanism| options.without.contains(&mechanism);
     let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let first_stats = Stats { program: program_name.clone(), local_memory_bytes, cut_short: true, ..Stats::default() };
+    // Before the file is written anew.
+    let earlier_loops = options.learn_from.as_deref().map(stats_file::read_loops).transpose()?;
+    let loops = earlier_loops.clone().unwrap_or_default();
+    let first_stats =
+        Stats { loops, program: program_name.clone(), local_memory_bytes, cut_short: true, ..Stats::default() };
     let reserved_bytes = options.reserve.unwrap_or(0);
     let prepare = |path| {
         stats_file::prepare(path, &first_stats)
@@ -202,10 +217,9 @@ pub fn run(options: Options) -> Result<Infallible> {
         },
         governing: match &options.governor {
             _ if off(Mechanism::Governor) => Governing::Off,
-            Some(word) if word.as_os_str() == "restless" => Governing::Restless,
-            Some(word) if word.as_os_str() == "general" => Governing::General,
-            Some(path) => Governing::Recorded(std::path::absolute(path)?),
-            None => Governing::Measured,
+            Some(TestGovernor::Restless) => Governing::Restless,
+            Some(TestGovernor::General) => Governing::General,
+            None => earlier_loops.map_or(Governing::Measured, Governing::Learnt),
         },
         stats_path,
         unseen_offsets: farside_gate::CLibrary::locate().offsets_that_hide_handlers(),

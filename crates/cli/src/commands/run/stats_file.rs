@@ -42,3 +42,15 @@ fn copy_if_it_writes_to(number: RawFd, path: &Path) -> Option<OwnedFd> {
     let writes = rustix::fs::fcntl_getfl(&copy).ok()?.intersects(OFlags::WRONLY | OFlags::RDWR);
     (writes && (own.st_dev, own.st_ino) == (named.st_dev, named.st_ino)).then_some(copy)
 }
+
+/// What the loops have cost in the run that wrote this file. A job's first run has none to learn from.
+pub fn read_loops(path: &Path) -> anyhow::Result<Vec<farside_launch::LoopStats>> {
+    use anyhow::Context;
+    let text = match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(Vec::new()),
+        text => text.with_context(|| format!("cannot read the --learn-from file {}", path.display()))?,
+    };
+    let stats: Stats = serde_json::from_slice(&text)
+        .with_context(|| format!("--learn-from {} is not a file that --stats has written", path.display()))?;
+    Ok(stats.loops)
+}
