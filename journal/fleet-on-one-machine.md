@@ -31,7 +31,7 @@ The [governor](governor.md) at first made this load four times as heavy. These a
 | a thrifty nest does not report for a while after any wait of 8 ms | 13-39 s | 30 GB | 8.7% | 0.05% | 1.1% |
 
 A trial lasts 4 ms, and a wait here 10 to 100. As we read the recordings, only threads that happen not to wait report during a trial, so rivals win by chance; streams then become mapped lines, and crowd everybody further.
-The first cure judged by the last eight reports, which are as noisy. The [second](../crates/governor/src/congestion.rs) judges by two seconds. The joins still went wrong when a batch had several shorter waits,
+The first cure judged by the last eight reports, which are as noisy. The second judges by two seconds. The joins still went wrong when a batch had several shorter waits,
 so it now looks at all the waits of a report. Only that last form was run at full size, just before 0f85707:
 
 | Right | Took | Highest peak | Served | Busiest lender | Connections | Unused, in all | The worst rollup | pagerank | join |

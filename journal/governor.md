@@ -1,5 +1,7 @@
 # One governor in place of twenty controllers
 
+**The trials that this page describes have been [replaced](escape-from-a-crawl.md).** The batches and the budget are as below.
+
 ## The problem
 
 A plan comes from a small input, and is a guess about the large one. Where the guess was wrong, the job fell off a cliff:
@@ -26,7 +28,7 @@ Measure what we care about, which is **time for each iteration**, and try the al
 - Blame decides only **what to try, and how soon**. A trial's measured time decides what stays. So wrong blame delays a good trial or
   causes a lost one, and lost trials are held to 3% of the nest's time.
 - [`governor`](../crates/governor/src/lib.rs) has no clock and no I/O. `FARSIDE_GOVERNOR=FILE` records a run's reports, and
-  [the tests](../crates/governor/tests/replay.rs) replay such recordings. Of two timed tests of tiles, one became a replay, and the other waits for its outcome with no mark on the time.
+  the tests replay such recordings. Of two timed tests of tiles, one became a replay, and the other waits for its outcome with no mark on the time.
 
 Three controllers are left: the trials, the length of a slice's batch, and the division of the budget. A fourth small one,
 the length of read-ahead after a fault, has no loop to time.
@@ -70,7 +72,7 @@ skis: if no further sweep comes, it has added a third to that object's traffic. 
 With 16 threads, or with 4 threads on two lender cores, a healthy `rollup` waits most of the time, and so its field streams were tried as mapped lines. Those move
 ten times the bytes and slow every other thread, and they sometimes won: it read 66-73 GB in place of 57, and 17-30 GB in place of 14. There were two causes.
 
-- Time was the only evidence. Now a nest that moves at most three times the bytes that it uses, in bulk, [has no section to blame](../crates/governor/src/traffic.rs).
+- Time was the only evidence. Now a nest that moves at most three times the bytes that it uses, in bulk, has no section to blame.
 - A nest's first report after a long absence included the time that the thread had waited in *other* nests. That raised its usual cost fivefold, so that any rival looked cheap.
 
 On two lender cores it now reads 14.2 GB, as it does with `--without governor`. When waits outlast a trial that is not enough: see [forty jobs](fleet-on-one-machine.md#with-the-governor).

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use farside_e2e::{Cluster, Program, Run, scratch};
-use farside_launch::Stats;
+use farside_launch::{LoopStats, Stats};
 
 /// Runs a tuned program far, checks that it prints what the stock build does, and returns its statistics.
 fn run(program: &Program, tuned: &Path, governor: &[&str], arguments: &[&str]) -> Stats {
@@ -98,4 +98,37 @@ fn a_callee_whose_loop_was_short_in_the_profile_has_a_general_version() {
 #[test]
 fn an_original_version_is_relieved_in_an_inner_loop() {
     assert_leaves_wrong_plan("outgrowing", &[]);
+}
+
+#[test]
+fn a_job_runs_its_loops_in_the_ways_that_were_cheapest_in_a_recorded_run() {
+    let (program, folder) = (Program::compile("rewrites/wrong_plan.c", &[]), scratch());
+    let (tuned, record) = (program.tune(&["16", "2000000"]), folder.path().join("record.json"));
+    let night = || run(&program, &tuned, &["--learn-from", record.to_str().unwrap()], &["96", "4000000"]);
+    let buffered_bytes = |stats: &Stats| -> u64 {
+        let buffers = stats.sections.iter().filter(|section| section.kind == "combining");
+        buffers.map(|section| section.written_bytes).sum()
+    };
+
+    let mut first = night();
+    assert!(buffered_bytes(&first) > 96 << 20, "{first:#?}");
+    // Page faults are to be far cheaper than the plan, and than they really are, so that no clock decides.
+    let paged = |one: &LoopStats| LoopStats { way: "paged".into(), seconds: 1.0, iterations: 1 << 40, ..one.clone() };
+    first.loops.retain(|one| one.way == "planned");
+    first.loops.iter_mut().for_each(|one| (one.seconds, one.iterations) = (1e6, 1));
+    first.loops.extend(Vec::from_iter(first.loops.iter().map(paged)));
+    first.write(&record).unwrap();
+    assert!(buffered_bytes(&night()) < buffered_bytes(&first) / 2);
+}
+
+#[test]
+fn a_record_that_is_no_file_of_statistics_is_refused() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    let record = folder.path().join("record.json");
+    std::fs::write(&record, "readings: 5").unwrap();
+    let options =
+        ["--local-memory", "48MiB", "--learn-from", record.to_str().unwrap(), "--stats", record.to_str().unwrap()];
+    let outcome = cluster.run(&options, "true").finish();
+    assert!(outcome.status != 0 && outcome.stderr.contains("is not a file that --stats has written"), "{outcome:#?}");
+    assert_eq!(std::fs::read_to_string(record).unwrap(), "readings: 5");
 }

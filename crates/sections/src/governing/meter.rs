@@ -5,7 +5,7 @@
 //! outside the nest, since a way of running the nest may well slow down the code around it.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_abi::UNTIMED_ALLOWANCE;
 use farside_governor::escape::{Report, Way};
@@ -50,10 +50,21 @@ impl Stopwatch {
 thread_local! {
     /// Those of all nests.
     static ITERATIONS: Cell<usize> = const { Cell::new(0) };
+    /// How often it has [mapped a line](map_line), and the time that took besides its stalls.
+    static MAPPED: Cell<(u32, Duration)> = const { Cell::new((0, Duration::ZERO)) };
     /// Until when the thread does without the shared cache. That lapses by itself, as nobody says when a nest is over for good.
     static DECLINES_SHARING_UNTIL: Cell<Option<Duration>> = const { Cell::new(None) };
     /// It wraps around.
     static DECLINED_CALLS: Cell<u8> = const { Cell::new(0) };
+}
+
+/// Does the work of mapping a line, and returns its time. That counts as one wait, as it would in a page fault.
+pub(crate) fn map_line(work: impl FnOnce()) -> Duration {
+    let (began, stall_time) = (Instant::now(), farside_cache::own_stall_time());
+    work();
+    let (took, (lines, time)) = (began.elapsed(), MAPPED.get());
+    MAPPED.set((lines.wrapping_add(1), time + took.saturating_sub(farside_cache::own_stall_time() - stall_time)));
+    took
 }
 
 /// Whether the nest that this thread ran last has left its plan for page faults. That covers the code which it calls.
@@ -81,12 +92,13 @@ struct Totals {
 
 impl Totals {
     fn read(now: Duration) -> Self {
+        let (lines, mapping_time) = MAPPED.get();
         Self {
             now,
             processor_time: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
             fault_time: farside_sampler::own_fault_time(),
-            stall_time: farside_cache::own_stall_time(),
-            waits: farside_sampler::own_waits(),
+            stall_time: farside_cache::own_stall_time() + mapping_time,
+            waits: farside_sampler::own_waits().wrapping_add(lines),
             iterations: ITERATIONS.get(),
         }
     }

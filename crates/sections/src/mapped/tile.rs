@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, Section};
 use farside_cache::{Cache, Hold, Intent, Reservation};
@@ -11,6 +11,7 @@ use farside_governor::budget::Use;
 
 use super::prefetch::prefetch;
 use crate::counters::Counters;
+use crate::governing::meter;
 use crate::job::Job;
 
 /// How many retired lines are remembered. A return to one shows that the tile is too narrow.
@@ -104,7 +105,7 @@ impl Tile {
             self.held.extend(hold);
             return;
         }
-        let (cache, began, returned) = (job.cache, Instant::now(), self.retired.contains(&line));
+        let (cache, returned) = (job.cache, self.retired.contains(&line));
         let share_lines = job.thread_share_bytes() / LINE_BYTES;
         self.width_lines += usize::from(returned && self.width_lines < job.most_bytes(Use::MappedLines) / LINE_BYTES);
         self.held.push_back((line, cache.pager.hold(line)));
@@ -116,20 +117,21 @@ impl Tile {
         let steady = self.last.is_some_and(|(_, before)| before.signum() == step.signum());
         let sweeping = step.abs() == 1 || (steady && step.unsigned_abs() <= LONGEST_STEP_LINES);
         self.last = Some((line, step));
-        prefetch(cache, line, self.intent, self.counters);
-        // Tiles that take more than their thread's share leave no room for a line ahead, unless threads share their lines.
-        let is_crowded = nest_lines >= share_lines && cache.pager.held_bytes() > cache.budget_bytes() / 4;
-        if sweeping && !is_crowded && job.config.prefetch {
-            self.run_ahead(job, object, line, step);
-        } else {
-            self.booked.clear();
-        }
-        if cache.pager.require(line, self.intent) {
-            self.counters.fetched(LINE_BYTES);
-        }
-        // Mapping what has arrived spares the threads that share this sweep a wait.
-        cache.lane().poll();
-        let took = began.elapsed();
+        let took = meter::map_line(|| {
+            prefetch(cache, line, self.intent, self.counters);
+            // Tiles that take more than their thread's share leave no room for a line ahead, unless threads share their lines.
+            let is_crowded = nest_lines >= share_lines && cache.pager.held_bytes() > cache.budget_bytes() / 4;
+            if sweeping && !is_crowded && job.config.prefetch {
+                self.run_ahead(job, object, line, step);
+            } else {
+                self.booked.clear();
+            }
+            if cache.pager.require(line, self.intent) {
+                self.counters.fetched(LINE_BYTES);
+            }
+            // Mapping what has arrived spares the threads that share this sweep a wait.
+            cache.lane().poll();
+        });
         self.counters.stalled(took);
         self.jumping += if sweeping && !returned { Duration::ZERO } else { took };
     }

@@ -1,0 +1,42 @@
+# One escape from a crawl, in place of trials
+
+## The problem
+
+[The first governor](governor.md) timed each alternative of a loop for a few milliseconds: its version, its use of sectors, three modes for each section, and each slice.
+[A study of twenty programs](study-new-programs.md) found that such a trial cannot measure what matters, which is a change of home: lines that become shared, or pages that become resident.
+
+- Trials of single sections prevailed in 4 of 83 nests.
+- One binary's `match` took 31 s in one run and 89 s in the next. A merge stayed in general code at 822 ns an iteration, although its original had measured 139.
+- Trials won by chance whenever lenders were crowded, so reports had *excuses*. An excused nest was never judged: two programs' `generate` took 22 to 31 s, and 4 to 17 without excuses.
+
+## The design
+
+A nest has three *ways*: planned, general and paged. It begins on its plan, or on page faults if it has none. [The policy](../crates/governor/src/escape.rs) moves it only out of a crawl.
+
+- **A crawl is counted, not timed.** No wait counts for more than 100 µs, and each iteration is allowed 200 ns. So a stream that waits for a slow link, or a sweep by page faults, never crawls: it waits once in thousands of iterations. That replaces all excuses.
+- **Running time is the thread's processor time,** so waiting for a core or a lock blames nobody. No call into the runtime reads a clock for the governor any more.
+- **A way is judged by its whole last stay.** A move needs a loss of 0.1 s, and each doubles that. So stays soon outlast a change of home of any size, and the mistakes add up to about the last one.
+- **A frame whose sections are all on page faults stands in for the original version.** So a thread no longer has to wait for a safe moment to leave its plan.
+
+## Learning from a run
+
+A plan that is slow without crawling can be told only by comparison. `--stats` lists each loop's seconds and iterations in each way, and `--learn-from FILE` starts from those.
+A loop that took over 0.8 s and has never run on page faults begins on them. If that loses a thirty-second of the loop's recorded time, and at least 0.1 s, it falls back on the cheapest known way, and later runs begin there.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Trials of the whole job, all tuned against all paged | Failed in the study: of 15 programs it helped 6, cost 5 a tenth or more, and doubled one |
+| Keep the trials, and drop their excuses | Not built: the excuses were what kept [forty jobs](fleet-on-one-machine.md#with-the-governor) on their plans |
+| Judge a crawl by the time in misses | Not built: on crowded lenders a healthy plan looks the same, and its recorded cost then makes any rival look cheap |
+| Leave general code now and then, to see whether it is still needed | Not built: a tax of 6% and a recall each time. It is left if it fetches nothing, crawls itself, or costs more than a known way |
+| Have `farside tune` time alternatives on a private cluster | Not built: at a tenth of the size, the budget is less than the runtime's own memory |
+| Keep the choices in the tuned file | Not built: a nightly job would rewrite its own executable, and the statistics have the figures already |
+
+## What it gives up
+
+- A nest with one bad section leaves its plan as a whole.
+- A plan that burns processor time and seldom waits is kept on a first run. The trials could leave it for general code; a recorded run can only leave it for page faults.
+- A slice always makes its processor prefetches and forecasts. The trials could switch those off.
+- Copies of a loop that have one line and the same kinds of section share their record.
