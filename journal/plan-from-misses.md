@@ -13,6 +13,9 @@ In [the study](study-new-programs.md), `basket-affinity`'s `products` took 6.6 s
   The runtime decides that, as it knows the block. The planner drops the nests that have nothing else, to spare them their frames.
 - Private buffers are planned as before. They cost little where they are not needed, and won wherever the real pager thrashed.
 
+**A wrong first try** reused the profile's small cache with a larger window. There a visit renews a page, and only misses move the clock, so any set under 2.7 windows soon stops missing for good.
+`call-rating`'s table showed 2,315 faults in 2,097,152 random probes, and lost its sectors. Pages now leave in the order in which they came, much as in the real pager.
+
 ## What it gets wrong
 
 - A table of fixed size is ten times larger, against the simulated cache, than in the real run. So it may get sectors that it does not need; it is then pinned, as before.

@@ -51,7 +51,7 @@ impl Probe {
         if from != to {
             let is_step = from.abs_diff(to) == 1;
             bump(&self.lone_misses, SMALL.is_lone_miss(to, is_step).into());
-            bump(&self.page_faults, PAGER.is_lone_miss(to, is_step).into());
+            bump(&self.page_faults, PAGER.is_lone_fault(to, is_step).into());
         }
         self.last_address.store(address, Relaxed);
         bump(&self.count, 1) > self.quiet_until.load(Relaxed)

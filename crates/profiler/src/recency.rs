@@ -21,13 +21,13 @@ const VISIT_BITS: u32 = 3;
 /// A comparison may stop long before the end of its range.
 const MAX_SWEPT_PAGES: usize = 1024;
 
-const VISITS_MASK: u32 = (1 << VISIT_BITS) - 1;
+/// A lone access might be served without its page, so the next few to come there would miss too.
+const LONE_VISITS: u32 = (1 << VISIT_BITS) - 1;
 
-/// A lone access might be served without its page, so the next few to come there miss too. Both caches are all zeros, so they take
-/// no memory in a run that is not profiled.
-pub static SMALL: Recency<PAGES, VISITS_MASK> = Recency::new();
+/// Both caches are all zeros, so they take no memory in a run that is not profiled.
+pub static SMALL: Recency<PAGES> = Recency::new();
 /// An ideal pager, with the job's share of memory.
-pub static PAGER: Recency<PAGES, 1> = Recency::new();
+pub static PAGER: Recency<PAGES> = Recency::new();
 
 /// Sizes both caches for a heap of which the job will have `local_share` in local memory.
 pub fn note_peak(bytes: u64, local_share: f64) {
@@ -40,12 +40,12 @@ pub fn sweep(address: usize, bytes: usize) {
     let pages = address / PAGE_BYTES + 1..address.saturating_add(bytes).div_ceil(PAGE_BYTES);
     for page in pages.take(MAX_SWEPT_PAGES) {
         SMALL.is_lone_miss(page, true);
-        PAGER.is_lone_miss(page, true);
+        PAGER.is_lone_fault(page, true);
     }
 }
 
-/// A page is in use after `LONE_VISITS` visits, and until a window's worth of others have been brought in after the last.
-pub struct Recency<const N: usize, const LONE_VISITS: u32> {
+/// Pages that stay until a window's worth of others have been brought in.
+pub struct Recency<const N: usize> {
     /// The time of each page's last visit, and in the low bits how many it has had lately.
     pages: [AtomicU32; N],
     /// Counts the pages that have been brought in, in the high bits.
@@ -53,7 +53,7 @@ pub struct Recency<const N: usize, const LONE_VISITS: u32> {
     window_pages: AtomicU32,
 }
 
-impl<const N: usize, const LONE_VISITS: u32> Recency<N, LONE_VISITS> {
+impl<const N: usize> Recency<N> {
     const fn new() -> Self {
         Self { pages: [const { AtomicU32::new(0) }; N], clock: AtomicU32::new(0), window_pages: AtomicU32::new(0) }
     }
@@ -69,8 +69,8 @@ impl<const N: usize, const LONE_VISITS: u32> Recency<N, LONE_VISITS> {
         let (now, window) = (self.clock.load(Relaxed), self.window_pages.load(Relaxed).max(LEAST_WINDOW_PAGES));
         let visits = |page: usize| {
             let entry = self.pages[page % N].load(Relaxed);
-            let age = now.wrapping_sub(entry & !VISITS_MASK).cast_signed() >> VISIT_BITS;
-            if age.unsigned_abs() <= window { entry & VISITS_MASK } else { 0 }
+            let age = now.wrapping_sub(entry & !LONE_VISITS).cast_signed() >> VISIT_BITS;
+            if age.unsigned_abs() <= window { entry & LONE_VISITS } else { 0 }
         };
         let before = visits(page);
         let is_lone =
@@ -84,6 +84,21 @@ impl<const N: usize, const LONE_VISITS: u32> Recency<N, LONE_VISITS> {
         }
         is_lone
     }
+
+    /// The same where a visit renews nothing, so that pages leave in the order in which they came. Only then is the window their
+    /// number: a set that renews itself stops the clock, however large it is.
+    pub fn is_lone_fault(&self, page: usize, is_step: bool) -> bool {
+        let (now, window) = (self.clock.load(Relaxed), self.window_pages.load(Relaxed).max(LEAST_WINDOW_PAGES));
+        let is_resident = |page: usize| {
+            let entry = self.pages[page % N].load(Relaxed);
+            entry != 0 && (now.wrapping_sub(entry).cast_signed() >> VISIT_BITS).unsigned_abs() <= window
+        };
+        if is_resident(page) {
+            return false;
+        }
+        self.pages[page % N].store(self.clock.fetch_add(1 << VISIT_BITS, Relaxed) | 1, Relaxed);
+        !is_step && !is_resident(page.wrapping_sub(1)) && !is_resident(page + 1)
+    }
 }
 
 #[cfg(test)]
@@ -92,7 +107,7 @@ mod tests {
 
     #[test]
     fn probes_miss_and_neither_scratch_nor_a_sweep_does() {
-        let recency = Recency::<{ 1 << 14 }, VISITS_MASK>::new();
+        let recency = Recency::<{ 1 << 14 }>::new();
         let batch = |number: usize| {
             let [scratch, swept, probed] = [5, 100 + number, 4096 + number * 7919 % 8192];
             [scratch, swept, probed].map(|page| recency.is_lone_miss(page, number == 0 && page == swept))
@@ -104,11 +119,12 @@ mod tests {
     #[test]
     fn a_pager_serves_random_accesses_to_a_table_only_if_that_fits() {
         let misses = |table_pages: usize| {
-            let pager = Recency::<{ 1 << 14 }, 1>::new();
+            let pager = Recency::<{ 1 << 14 }>::new();
             pager.resize((1000 * PAGE_BYTES) as f64);
-            let page = |number: usize| (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % table_pages;
-            (0..100_000).filter(|&number| pager.is_lone_miss(page(number), false)).count()
+            let mix = |x: usize| (x ^ x >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let page = |number: usize| (mix(mix(number)) >> 40) % table_pages;
+            (0..100_000).filter(|&number| pager.is_lone_fault(page(number), false)).count()
         };
-        assert!(misses(800) <= 800 && misses(16_000) > 50_000, "{} and {}", misses(800), misses(16_000));
+        assert!(misses(800) <= 800 && misses(2000) > 5000, "{} and {}", misses(800), misses(2000));
     }
 }

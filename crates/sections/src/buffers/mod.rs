@@ -118,11 +118,6 @@ pub(crate) trait Batched {
         true
     }
 
-    /// Of a forecast: whether the later loop uses most of what it fetches.
-    fn is_right(&self) -> bool {
-        false
-    }
-
     /// The loop moves on to the batch that was the next.
     fn promote(&mut self) {}
 }

@@ -54,7 +54,7 @@ pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, runahead
     if !slice.resume() && !slice.extend_countdown() {
         let stopwatch = Stopwatch::start();
         running.advance(runahead, launch);
-        running.frame().runaheads.slices[runahead].cycles += stopwatch.overhead_cycles();
+        running.frame().runaheads.slices[runahead].cycles += stopwatch.cycles();
     }
 }
 
@@ -212,7 +212,7 @@ impl Frame {
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
         let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)));
         slice.is_local = batch.is_local;
-        if !self.job.config.prefetch || batch.is_local && (!slice.prefetches || slice.slot().strips_prefetch) {
+        if !self.job.config.prefetch || slice.is_local && (!slice.prefetches || slice.slot().strips_prefetch) {
             return None;
         }
         if GroupPrefetch::is_for(batch.iterations) {

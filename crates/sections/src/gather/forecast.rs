@@ -38,9 +38,6 @@ pub(crate) struct Forecast {
     next: (usize, usize),
     /// The records and the iterations of the last batch.
     last: (usize, usize),
-    /// The records that it has fetched, and those that the gather has used. Both fade.
-    fetched: usize,
-    served: usize,
     /// It held all of the gather's last wants.
     is_exact: bool,
     /// The loop follows the batch `next.0`, whose cursor then stands for `next.1`.
@@ -56,7 +53,6 @@ impl Forecast {
         counters: &'static Counters,
     ) -> Self {
         let (filling, ready, spare, next) = Default::default();
-        let (last, fetched, served) = ((1, 1), 0, 0);
         let (is_exact, is_followed, following) = Default::default();
         Self {
             job,
@@ -68,9 +64,7 @@ impl Forecast {
             ready,
             spare,
             next,
-            last,
-            fetched,
-            served,
+            last: (1, 1),
             is_exact,
             is_followed,
             following,
@@ -172,7 +166,6 @@ impl Source for Forecast {
                 index += 1;
             }
         }
-        self.served += wants.len() - unpredicted.len();
         self.is_exact = unpredicted.is_empty() && (self.is_exact || !wants.is_empty());
         unpredicted
     }
@@ -235,14 +228,7 @@ impl Batched for Forecast {
         let Some(mut batch) = self.set_filling(None) else { return };
         batch.seal();
         self.last = (batch.used() << u32::from(batch.overflowed), batch.iterations);
-        // The gather has had its chance to use the batch before this one.
-        self.fetched = self.fetched / 8 * 7 + self.ready.back().map_or(0, |before| before.trace.len());
-        self.served = self.served / 8 * 7;
         self.ready.push_back(batch);
-    }
-
-    fn is_right(&self) -> bool {
-        self.is_followed || 2 * self.served >= self.fetched
     }
 
     fn has_trace(&self) -> bool {

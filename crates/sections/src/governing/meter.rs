@@ -40,11 +40,6 @@ impl Stopwatch {
     pub fn cycles(self) -> u64 {
         Self::start().0.saturating_sub(self.0)
     }
-
-    #[inline]
-    pub fn overhead_cycles(self) -> u64 {
-        self.cycles()
-    }
 }
 
 thread_local! {
