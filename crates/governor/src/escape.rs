@@ -2,7 +2,8 @@
 //!
 //! A nest begins in the [`Way`] that its plan or an earlier run has chosen, and stays there unless it *crawls*: it waits for a
 //! round trip every few hundred iterations, and that takes most of its time. Round trips are counted, not timed. So a loop
-//! that waits for a busy link, a slow lender or a core does not crawl, however long it waits.
+//! that waits for a busy link, a slow lender or a core does not crawl, however long it waits. A plan also crawls if its buffers
+//! are used against their grain, so that the runtime's work takes most of the time.
 //!
 //! Each other way keeps a *debt*: what the nest would have saved there. That goes by the way's cost during its whole last
 //! stay, or by hope if it has had none. The nest moves once a debt reaches the *price*, and each move doubles the price.
@@ -54,6 +55,10 @@ pub struct Report {
     pub now: Duration,
     /// How long the thread ran, without waiting for far memory or for a core.
     pub running: Duration,
+    /// The part of that in the runtime. It is sampled, so it is right only on average.
+    pub in_runtime: Duration,
+    /// The part in looking ahead; likewise.
+    pub looking_ahead: Duration,
     /// How long it waited for far memory.
     pub waited: Duration,
     /// How often.
@@ -164,11 +169,12 @@ impl Escape {
         self.accounts[self.way as usize].stay.add(spent);
         self.accounts[self.way as usize].total.add(spent);
 
-        let (present, crawl, idleness) = (self.way, self.crawl_seconds(report), self.idle_seconds(report));
+        let (present, crawl, idleness) = (self.way, Self::crawl_seconds(report), self.idle_seconds(report));
         for way in Way::ALL.into_iter().filter(|&way| way != present) {
             let account = &mut self.accounts[way as usize];
             let saving = match account.stay.cost() {
                 Some(cost) => (seconds - cost * f64::from(report.iterations)).max(RENEWED_HOPE * crawl.max(idleness)),
+                None if way == Way::Paged && present == Way::Planned => crawl.max(Self::labour_seconds(report)),
                 None => crawl,
             };
             // One report may include other code's waits, so it never moves a nest alone.
@@ -186,11 +192,19 @@ impl Escape {
     }
 
     /// What a way without lone round trips would save. It is negative unless the nest crawls.
-    fn crawl_seconds(&self, report: &Report) -> f64 {
-        // In any other way, much of the running time is Farside's own, and would be saved too.
-        let factor = if self.way == Way::Paged { GENERAL_FACTOR } else { 1.0 / GENERAL_FACTOR };
-        let added = report.running.mul_f64(factor) + GENERAL_ITERATION * report.all_iterations;
-        report.waited.min(ROUND_TRIP * report.waits).as_secs_f64() - added.as_secs_f64()
+    fn crawl_seconds(report: &Report) -> f64 {
+        report.waited.min(ROUND_TRIP * report.waits).as_secs_f64() - Self::added_seconds(report)
+    }
+
+    /// What a way without buffers would save. It is negative unless they are used against their grain.
+    fn labour_seconds(report: &Report) -> f64 {
+        report.in_runtime.as_secs_f64() - Self::added_seconds(report)
+    }
+
+    /// What another way must be expected to add.
+    fn added_seconds(report: &Report) -> f64 {
+        let own_seconds = report.running.as_secs_f64() - (report.in_runtime + report.looking_ahead).as_secs_f64();
+        GENERAL_FACTOR * own_seconds + (GENERAL_ITERATION * report.all_iterations).as_secs_f64()
     }
 
     /// What any other way would save, if general code finds all its data at hand. It is negative otherwise.
@@ -223,7 +237,15 @@ mod tests {
             let [iterations, waits] = [count, count / gap].map(|count| u32::try_from(count).unwrap());
             now += (running + waited) / 4;
             spent[way as usize] += (running + waited).as_secs_f64() / 4.0;
-            escape.report(&Report { now, running, waited, waits, iterations, all_iterations: iterations });
+            escape.report(&Report {
+                now,
+                running,
+                waited,
+                waits,
+                iterations,
+                all_iterations: iterations,
+                ..Report::default()
+            });
         }
         spent.map(|part| part / spent.iter().sum::<f64>())
     }
@@ -252,6 +274,30 @@ mod tests {
         for offered in [&Way::ALL[..], &[Way::Planned, Way::Paged]] {
             assert!(run(&mut Escape::new(offered), 10, [CRAWLING, CRAWLING, HEALTHY])[2] > 0.95);
         }
+    }
+
+    #[test]
+    fn a_plan_is_left_for_page_faults_if_its_buffers_labour_over_each_iteration() {
+        let way_after_a_second = |iterations| {
+            let (mut escape, running) = (Escape::new(&Way::ALL), Duration::from_millis(1));
+            for number in 1..1000 {
+                // The sampler finds the thread in the runtime nine times in ten.
+                let in_runtime = if number % 10 == 0 { 9 * running } else { Duration::ZERO };
+                let report = Report {
+                    now: number * running,
+                    running,
+                    in_runtime,
+                    iterations,
+                    all_iterations: iterations,
+                    ..Report::default()
+                };
+                if escape.way() == Way::Planned {
+                    escape.report(&report);
+                }
+            }
+            escape.way()
+        };
+        assert_eq!([1000, 20_000].map(way_after_a_second), [Way::Paged, Way::Planned]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod ticker;
 
 pub use farside_launch::Cost;
 pub use slot::{
-    FaultScope, Scope, count, enter, mark_own_thread, own_fault_time, own_waits, serve_fault, step_out, totals,
+    FaultScope, Scope, count, enter, mark_own_thread, own_fault_time, own_time_in, own_waits, serve_fault, step_out,
+    totals,
 };
 pub use ticker::{start, take_samples};

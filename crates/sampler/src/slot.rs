@@ -214,6 +214,11 @@ pub fn own_waits() -> u32 {
     Slot::own().waits.load(Relaxed)
 }
 
+/// How long the calling thread has been seen in an activity. It grows in steps of the sampler's period.
+pub fn own_time_in(activity: Cost) -> Duration {
+    Duration::from_nanos(Slot::own().totals[activity as usize].load(Relaxed))
+}
+
 impl Drop for FaultScope {
     /// The faulting thread cannot copy its own stack. The sampler does, and needs it to stay where it is.
     fn drop(&mut self) {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use farside_abi::UNTIMED_ALLOWANCE;
 use farside_governor::escape::{Report, Way};
+use farside_sampler::Cost;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::ways::Governed;
@@ -18,7 +19,7 @@ use crate::job::Job;
 const REPORT_GAP: Duration = Duration::from_millis(1);
 /// What a thread asks for or declines at a report holds for this long, unless a later report renews it.
 pub(crate) const RENEWAL: Duration = REPORT_GAP.saturating_mul(4);
-/// If an allowance has lasted this long, the thread was busy elsewhere, and says nothing about this nest.
+/// A report that has taken this long, and not in Farside, shows that the thread was busy elsewhere.
 const ABSENCE: Duration = Duration::from_millis(50);
 /// Iterations in a new way may each take a round trip, so it starts with few.
 const FIRST_ALLOWANCE: usize = 8;
@@ -81,6 +82,8 @@ struct Totals {
     processor_time: Duration,
     fault_time: Duration,
     stall_time: Duration,
+    runtime_time: Duration,
+    look_ahead_time: Duration,
     waits: u32,
     iterations: usize,
 }
@@ -93,6 +96,8 @@ impl Totals {
             processor_time: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
             fault_time: farside_sampler::own_fault_time(),
             stall_time: farside_cache::own_stall_time() + mapping_time,
+            runtime_time: farside_sampler::own_time_in(Cost::RuntimeTime),
+            look_ahead_time: farside_sampler::own_time_in(Cost::LookAheadTime),
             waits: farside_sampler::own_waits().wrapping_add(lines),
             iterations: ITERATIONS.get(),
         }
@@ -101,10 +106,17 @@ impl Totals {
     fn report_since(self, began: Self, iterations: usize) -> Report {
         let (stall_time, narrow) =
             (self.stall_time - began.stall_time, |count| u32::try_from(count).unwrap_or(u32::MAX));
+        let processor_time = self.processor_time.saturating_sub(began.processor_time);
+        // The sampler also sees a thread that is waiting for a core.
+        let wall_time = (self.now - began.now).max(processor_time).max(Duration::from_nanos(1));
+        let sampled =
+            |ended: Duration, began| ended.saturating_sub(began).mul_f64(processor_time.div_duration_f64(wall_time));
         Report {
             now: self.now,
             // A thread that stalls mostly spins, or does its own socket work.
-            running: self.processor_time.saturating_sub(began.processor_time).saturating_sub(stall_time),
+            running: processor_time.saturating_sub(stall_time),
+            in_runtime: sampled(self.runtime_time, began.runtime_time),
+            looking_ahead: sampled(self.look_ahead_time, began.look_ahead_time),
             waited: stall_time + self.fault_time.saturating_sub(began.fault_time),
             waits: self.waits.wrapping_sub(began.waits),
             iterations: narrow(iterations),
@@ -123,15 +135,15 @@ pub(crate) struct Meter {
     began: Totals,
     /// Since the last report.
     pub iterations: usize,
-    /// The next report is not handed in: the thread has been absent, or has only just changed its way.
-    is_void: bool,
+    /// This is its first report in this way. It is not handed in, as it mostly shows the cost of the change.
+    is_first: bool,
 }
 
 impl Meter {
     pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
         let (now, way) = (job.now(), governed.way());
         let began = Totals::read(now);
-        Self { job, governed, way, allowance: FIRST_ALLOWANCE, polled_at: now, began, iterations: 0, is_void: true }
+        Self { job, governed, way, allowance: FIRST_ALLOWANCE, polled_at: now, began, iterations: 0, is_first: true }
     }
 
     /// Whether the governor has moved the nest since its way was adopted.
@@ -156,7 +168,6 @@ impl Meter {
         let gap = now - std::mem::replace(&mut self.polled_at, now);
         self.iterations += iterations;
         ITERATIONS.set(ITERATIONS.get().wrapping_add(iterations));
-        self.is_void |= gap > ABSENCE && self.allowance > 1;
         let fitting = iterations as u128 * (REPORT_GAP / 2).as_nanos() / gap.as_nanos().max(1);
         self.allowance = usize::try_from(fitting).unwrap_or(usize::MAX).min(2 * self.allowance).clamp(1, MAX_ALLOWANCE);
         now - self.began.now >= REPORT_GAP
@@ -165,15 +176,15 @@ impl Meter {
     /// Reports, and starts on the next report.
     pub fn report(&mut self) {
         let ended = Totals::read(self.polled_at);
-        if !self.is_void {
-            self.governed.report(
-                &self.job.config.governing,
-                self.way,
-                &ended.report_since(self.began, self.iterations),
-            );
+        let report = ended.report_since(self.began, self.iterations);
+        let has_run_others = report.all_iterations.saturating_sub(report.iterations) as usize > MAX_ALLOWANCE;
+        let has_run_long = report.running > ABSENCE + report.in_runtime + report.looking_ahead && report.iterations > 1;
+        let was_absent = has_run_long || has_run_others && ended.now - self.began.now > ABSENCE;
+        if !self.is_first && !was_absent {
+            self.governed.report(&self.job.config.governing, self.way, &report);
         }
         self.apply_sharing();
-        (self.began, self.iterations, self.is_void) = (ended, 0, false);
+        (self.began, self.iterations, self.is_first) = (ended, 0, false);
     }
 
     fn apply_sharing(&self) {
