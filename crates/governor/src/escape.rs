@@ -174,11 +174,14 @@ impl Escape {
             let account = &mut self.accounts[way as usize];
             let saving = match account.stay.cost() {
                 Some(cost) => (seconds - cost * f64::from(report.iterations)).max(RENEWED_HOPE * crawl.max(idleness)),
-                None if way == Way::Paged && present == Way::Planned => crawl.max(Self::labour_seconds(report)),
                 None => crawl,
             };
-            // One report may include other code's waits, so it never moves a nest alone.
-            account.debt = (account.debt + (share * saving).min(self.price / 4.0)).max(0.0);
+            // One report may include other code's waits, so those never move a nest at once. But a buffer's work comes in lumps.
+            let mut saving = (share * saving).min(self.price / 4.0);
+            if (present, way) == (Way::Planned, Way::Paged) && account.stay.cost().is_none() && report.all_iterations == report.iterations {
+                saving = saving.max(share * Self::labour_seconds(report));
+            }
+            account.debt = (account.debt + saving).max(0.0);
         }
 
         let is_due = |&way: &Way| {
