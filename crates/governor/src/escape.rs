@@ -22,7 +22,9 @@ use std::time::Duration;
 const FIRST_PRICE: Duration = Duration::from_millis(100);
 /// No wait counts for more than this towards a crawl: a slow round trip for a page.
 const ROUND_TRIP: Duration = Duration::from_micros(100);
-/// The same towards a way's cost, where a wait may be for whole lines. Any longer one is an outage.
+/// A page fault may bring a run of pages, and write another back.
+const FAULT: Duration = ROUND_TRIP.saturating_mul(4);
+/// The most that either counts towards a way's cost, where a wait may be for whole lines. Any longer one is an outage.
 const LONGEST_WAIT: Duration = Duration::from_millis(2);
 /// What the general version adds to an iteration that misses, and how many times over it does the program's own work.
 const GENERAL_ITERATION: Duration = Duration::from_nanos(200);
@@ -63,6 +65,8 @@ pub struct Report {
     pub waited: Duration,
     /// How often.
     pub waits: u32,
+    /// How many of those were page faults.
+    pub faults: u32,
     /// The nest's iterations.
     pub iterations: u32,
     /// Those of all nests, such as the ones that it calls.
@@ -178,7 +182,10 @@ impl Escape {
             };
             // One report may include other code's waits, so those never move a nest at once. But a buffer's work comes in lumps.
             let mut saving = (share * saving).min(self.price / 4.0);
-            if (present, way) == (Way::Planned, Way::Paged) && account.stay.cost().is_none() && report.all_iterations == report.iterations {
+            if (present, way) == (Way::Planned, Way::Paged)
+                && account.stay.cost().is_none()
+                && report.all_iterations == report.iterations
+            {
                 saving = saving.max(share * Self::labour_seconds(report));
             }
             account.debt = (account.debt + saving).max(0.0);
@@ -196,7 +203,8 @@ impl Escape {
 
     /// What a way without lone round trips would save. It is negative unless the nest crawls.
     fn crawl_seconds(report: &Report) -> f64 {
-        report.waited.min(ROUND_TRIP * report.waits).as_secs_f64() - Self::added_seconds(report)
+        report.waited.min(ROUND_TRIP * report.waits.saturating_sub(report.faults) + FAULT * report.faults).as_secs_f64()
+            - Self::added_seconds(report)
     }
 
     /// What a way without buffers would save. It is negative unless they are used against their grain.

@@ -35,8 +35,9 @@ pub(crate) struct Slot {
     pub subject: AtomicU32,
     /// How long the owner has waited for faults, exactly. The threads that serve them add to it.
     fault_ns: AtomicU64,
-    /// How often it has waited for far memory, in a fault or otherwise. It wraps around.
-    waits: AtomicU32,
+    /// How often it has waited for far memory, outside faults and in them. Both wrap around.
+    stalls: AtomicU32,
+    faults: AtomicU32,
     /// Each has one writer: the sampler for times, the owner for events.
     totals: [AtomicU64; Cost::COUNT],
     /// The part of each total that stacks already stand for.
@@ -81,7 +82,8 @@ impl Slot {
             owner: AtomicU32::new(0),
             subject: AtomicU32::new(0),
             fault_ns: AtomicU64::new(0),
-            waits: AtomicU32::new(0),
+            stalls: AtomicU32::new(0),
+            faults: AtomicU32::new(0),
             totals: [const { AtomicU64::new(0) }; Cost::COUNT],
             charged: [const { AtomicU64::new(0) }; Cost::COUNT],
         }
@@ -160,7 +162,7 @@ pub fn enter(activity: Cost) -> Scope {
     let slot = Slot::own();
     let outer = slot.activity.load(Relaxed);
     if activity == Cost::WaitTime {
-        slot.waits.fetch_add(1, Relaxed);
+        slot.stalls.fetch_add(1, Relaxed);
     }
     slot.activity.store(outer.max(activity as u8 + 1), Release);
     Scope { slot, outer, _on_one_thread: PhantomData }
@@ -209,9 +211,9 @@ pub fn own_fault_time() -> Duration {
     Duration::from_nanos(Slot::own().fault_ns.load(Relaxed))
 }
 
-/// How often the calling thread has waited for far memory. Only the wrapping difference between two readings means anything.
-pub fn own_waits() -> u32 {
-    Slot::own().waits.load(Relaxed)
+/// How often the calling thread has waited for far memory, outside faults and in them. Only the wrapping difference between two readings means anything.
+pub fn own_waits() -> (u32, u32) {
+    (Slot::own().stalls.load(Relaxed), Slot::own().faults.load(Relaxed))
 }
 
 /// How long the calling thread has been seen in an activity. It grows in steps of the sampler's period.
@@ -225,7 +227,7 @@ impl Drop for FaultScope {
         let subject = self.0.slot.subject.load(Relaxed);
         if let Some(slot) = slots().iter().find(|slot| slot.owner.load(Relaxed) == subject) {
             slot.fault_ns.fetch_add(self.1.elapsed().as_nanos().try_into().unwrap_or(0), Relaxed);
-            slot.waits.fetch_add(1, Relaxed);
+            slot.faults.fetch_add(1, Relaxed);
         }
         let is_wanted = || self.0.slot.wanted.load(Acquire) != 0;
         if let Some(sampler) = SAMPLER.get().filter(|_| is_wanted()) {

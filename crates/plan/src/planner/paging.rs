@@ -4,12 +4,13 @@
 
 use super::nests::Nests;
 use super::program::Function;
-use super::shape::{FarAccess, MOVES_PER_FAULT};
+use super::shape::FarAccess;
+use crate::scales::NEGLIGIBLE_RATIO;
 use crate::{FunctionPlan, Pattern};
 
-/// Whether the page faults of these accesses would cost more than sectors.
+/// Whether the page faults of these accesses could cost more than sectors. The real pager is no ideal one, so they must be negligible.
 pub fn would_miss<'a>(accesses: impl IntoIterator<Item = &'a FarAccess<'a>>) -> bool {
-    let excess = |access: &FarAccess| access.profile.page_faults as f64 * MOVES_PER_FAULT - access.touches;
+    let excess = |access: &FarAccess| access.profile.page_faults as f64 * f64::from(NEGLIGIBLE_RATIO) - access.touches;
     accesses.into_iter().map(excess).sum::<f64>() > 0.0
 }
 

@@ -201,7 +201,7 @@ fn a_gather_from_what_its_own_loop_allocates_uses_sectors() {
 #[test]
 fn only_the_table_that_would_miss_gets_sectors() {
     let mut case = Case::new().word(AtomicUpdate, 0, random()).word(AtomicUpdate, 1, random());
-    case.function().accesses.get_mut(&1).unwrap().page_faults = COUNT / 1000;
+    case.function().accesses.get_mut(&1).unwrap().page_faults = COUNT / 10_000;
     assert_eq!(case.patterns(), [Pattern::Shared, super::choice::RANDOM_TILE]);
 }
 

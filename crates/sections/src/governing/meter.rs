@@ -85,12 +85,13 @@ struct Totals {
     runtime_time: Duration,
     look_ahead_time: Duration,
     waits: u32,
+    faults: u32,
     iterations: usize,
 }
 
 impl Totals {
     fn read(now: Duration) -> Self {
-        let (lines, mapping_time) = MAPPED.get();
+        let ((lines, mapping_time), (stalls, faults)) = (MAPPED.get(), farside_sampler::own_waits());
         Self {
             now,
             processor_time: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
@@ -98,7 +99,8 @@ impl Totals {
             stall_time: farside_cache::own_stall_time() + mapping_time,
             runtime_time: farside_sampler::own_time_in(Cost::RuntimeTime),
             look_ahead_time: farside_sampler::own_time_in(Cost::LookAheadTime),
-            waits: farside_sampler::own_waits().wrapping_add(lines),
+            waits: stalls.wrapping_add(faults).wrapping_add(lines),
+            faults,
             iterations: ITERATIONS.get(),
         }
     }
@@ -119,6 +121,7 @@ impl Totals {
             looking_ahead: sampled(self.look_ahead_time, began.look_ahead_time),
             waited: stall_time + self.fault_time.saturating_sub(began.fault_time),
             waits: self.waits.wrapping_sub(began.waits),
+            faults: self.faults.wrapping_sub(began.faults),
             iterations: narrow(iterations),
             all_iterations: narrow(self.iterations.wrapping_sub(began.iterations)),
         }
