@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Effect, Kind, LINE_BYTES, Lookup, NO_RUNAHEAD, PAGE_BYTES};
+use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD, PAGE_BYTES};
 use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Fallback};
 
@@ -361,10 +361,9 @@ impl Section {
         if self.spec.kind == Kind::Shared {
             return self.share(object.range());
         }
-        // A random access would waste nearly all of each line. The lines of an arena hold other blocks too, which a tile would
-        // retire from under their users.
+        // A random access that has no buffers for the moment would waste nearly all of each line.
         let is_random = self.spec.density > 0.0 || self.spec.kind == Kind::Growth;
-        if self.is_paged || is_random || (job.config.block_around)(bytes.start, LINE_BYTES).is_some() {
+        if self.is_paged || is_random && self.spec.kind != Kind::Tile {
             return object.range();
         }
         let (spec, intent) = (self.spec, self.intent());

@@ -89,11 +89,6 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
     if pipeline.is_none() {
         sharing::share(&mut plan, &program, &sites);
     }
-    for function in program.functions() {
-        if let Some(planned) = plan.functions.get_mut(&function.id) {
-            paging::drop_idle_nests(planned, function, &far_accesses(function, &sites));
-        }
-    }
     copies::adopt(&mut plan, profile, outlines);
     plan.general = general::plan(&program, &sites, outlines);
     program.functions().for_each(|function| note_general_accesses(&mut plan, function));

@@ -206,13 +206,6 @@ fn only_the_table_that_would_miss_gets_sectors() {
 }
 
 #[test]
-fn a_loop_that_only_sweeps_small_blocks_gets_no_section() {
-    let mut case = Case::new().word(Load, 0, sweep(8));
-    case.function().accesses.get_mut(&0).unwrap().layouts.clear();
-    assert_eq!(case.patterns(), [Pattern::Guard]);
-}
-
-#[test]
 fn code_that_sweeps_for_one_caller_and_jumps_for_another_gathers() {
     let mut shared = Case::new().word(Load, 0, sweep(8));
     let rarely =

@@ -25,6 +25,7 @@ const LONGEST_JUMPING: Duration = Duration::from_millis(250);
 /// One thread's place in a tile section.
 pub(crate) struct Tile {
     intent: Intent,
+    is_random: bool,
     counters: &'static Counters,
     /// The lines in use, the most recent last.
     held: VecDeque<(usize, Hold)>,
@@ -47,6 +48,7 @@ impl Tile {
         counters.set_unit_bytes(LINE_BYTES);
         Self {
             intent,
+            is_random: spec.density > 0.0,
             counters,
             held: VecDeque::new(),
             width_lines: if spec.range_share > 0.0 { 3 } else { 2 },
@@ -154,7 +156,10 @@ impl Tile {
     fn retire_oldest(&mut self, cache: &Cache) {
         let Some((line, hold)) = self.held.pop_front() else { return };
         drop(hold);
-        cache.pager.retire(line);
+        // A search leaves lines that a merge is about to use.
+        if !self.is_random {
+            cache.pager.retire(line);
+        }
         // Each counts once, or the frequent would crowd out the rest.
         self.retired.retain(|&other| other != line);
         if self.retired.len() == REMEMBERED_LINES {
