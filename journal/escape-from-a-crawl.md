@@ -13,7 +13,8 @@
 
 A nest has three *ways*: planned, general and paged. It begins on its plan, or on page faults if it has none. [The policy](../crates/governor/src/escape.rs) moves it only out of a crawl.
 
-- **A crawl is counted, not timed.** No wait counts for more than 100 µs, and each iteration is allowed 200 ns. So a stream that waits for a slow link, or a sweep by page faults, never crawls: it waits once in thousands of iterations. That replaces all excuses.
+- **A crawl is counted, not timed.** No wait counts for more than 100 µs, nor a fault for more than 400, and each iteration is allowed 200 ns and twice its own time. So a stream that waits for a slow link, or a sweep by page faults, never crawls: it waits once in thousands of iterations. That replaces all excuses.
+- **A plan also crawls if the runtime's own work exceeds that allowance.** It then turns to page faults first. The sampler has that time already.
 - **Running time is the thread's processor time,** so waiting for a core or a lock blames nobody. No call into the runtime reads a clock for the governor any more.
 - **A way is judged by its whole last stay.** A move needs a loss of 0.1 s, and each doubles that. So stays soon outlast a change of home of any size, and the mistakes add up to about the last one.
 - **A frame whose sections are all on page faults stands in for the original version.** So a thread no longer has to wait for a safe moment to leave its plan.
@@ -22,6 +23,17 @@ A nest has three *ways*: planned, general and paged. It begins on its plan, or o
 
 A plan that is slow without crawling can be told only by comparison. `--stats` lists each loop's seconds and iterations in each way, and `--learn-from FILE` starts from those.
 A loop that took over 0.8 s and has never run on page faults begins on them. If that loses a thirty-second of the loop's recorded time, and at least 0.1 s, it falls back on the cheapest known way, and later runs begin there.
+
+## Wrong guesses
+
+Each was found by the first runs of real programs, and by no simulated nest.
+
+| Guess | What happened |
+|---|---|
+| Every wrong plan waits often | `seller-trust`'s write buffer took 610 ns an iteration, nearly all of it running. On page faults that loop takes 35 ns, and its phase 2.0 s in place of 12.2 |
+| A tile that thrashes is waiting | It is mapping, so its time counted as the program's. A line now counts as one wait |
+| A fault costs a round trip | It cost 370 µs in `ledger_reconcile`, whose probe therefore never crawled |
+| A long gap between polls means that the thread was elsewhere | It was looking ahead, or in a crawl, and those reports were dropped |
 
 ## Options
 
@@ -37,6 +49,6 @@ A loop that took over 0.8 s and has never run on page faults begins on them. If 
 ## What it gives up
 
 - A nest with one bad section leaves its plan as a whole.
-- A plan that burns processor time and seldom waits is kept on a first run. The trials could leave it for general code; a recorded run can only leave it for page faults.
+- A plan that is slow, but within 200 ns an iteration, is kept on a first run.
 - A slice always makes its processor prefetches and forecasts. The trials could switch those off.
 - Copies of a loop that have one line and the same kinds of section share their record.

@@ -8,13 +8,29 @@ In [the study](study-new-programs.md), `basket-affinity`'s `products` took 6.6 s
 ## The design
 
 - **The profile simulates a pager** with three quarters of the job's share of the heap: 8% unless `farside tune --local-percent` says otherwise. It counts each access's faults that read-ahead would not have brought. The cache is a share of the heap, so the ratio holds for a larger input.
-- **A site gets sectors in a nest only if it would fault once in 512 accesses.** That is about the price of a fault over that of a hit in a sector. Otherwise it is pinned if it fits, and left to page faults if not.
-- **A tile serves neither an arena nor a random access.** An arena's lines hold other blocks, which a tile retired from under their users. A random tile fetched 2 MiB for each access until a trial stopped it.
-  The runtime decides that, as it knows the block. The planner drops the nests that have nothing else, to spare them their frames.
+- **A site gets sectors in a nest unless it would fault less than once in 4,096 accesses.** Otherwise it is pinned if it fits, and gets a tile if not.
 - Private buffers are planned as before. They cost little where they are not needed, and won wherever the real pager thrashed.
 
-**A wrong first try** reused the profile's small cache with a larger window. There a visit renews a page, and only misses move the clock, so any set under 2.7 windows soon stops missing for good.
+## What failed
+
+**The first simulation** reused the profile's small cache with a larger window. There a visit renews a page, and only misses move the clock, so any set under 2.7 windows soon stops missing for good.
 `call-rating`'s table showed 2,315 faults in 2,097,152 random probes, and lost its sectors. Pages now leave in the order in which they came, much as in the real pager.
+
+**A mark of one fault in 512 accesses,** which is about an ideal fault's price over that of a hit in a sector, took the sectors from `call-rating`'s subscribers. The real pager then faulted 109,000 times in place of 4,000, and that phase took 11 s.
+It has less room than the simulated one, brings runs of pages, and writes them back.
+
+**No tiles on arenas, and none for random accesses,** as the study proposed, with no frame for a nest that has nothing else. That was the commit before "Give arenas and random accesses their tiles back".
+Single runs at 2 GiB, with 4 threads and the lenders on 8 cores:
+
+| | No tiles on arenas | With them | With random tiles too |
+|---|---|---|---|
+| `audience-reach`, `index` | over 27 s | 9.3 s | 12.2 s |
+| `ledger_reconcile`, faults of its probe | 76,265 | 12,374 | 13,000 in the whole job |
+| `stock-ledger`, faults | 10,000 | under 1,000 | under 1,000 |
+| `call-rating`, faults | 109,000 | not run | 65,000 |
+
+A tile holds the lines in use, and the real pager evicts them in their turn. The study had compared tiles with an ideal pager, and with one phase in which they thrash.
+That phase is now left to [a recorded run](escape-from-a-crawl.md#learning-from-a-run). It is worth trying again once the pager keeps hot pages.
 
 ## What it gets wrong
 
