@@ -726,3 +726,10 @@ By reading the changes against their first forms.
 | `doctor`'s unit test of hosts | All six clusters remain, and two hosts of two lenders are judged more strictly. **Narrower:** four of them now give one verdict, so it no longer tells a failure from a warning, nor checks which host is named |
 | `the_largest_rack_decides…` | The bounds of 250 and 100 are held from both sides. **Narrower:** the weakest host's name is not checked |
 | `qsort_fetches_keys_behind_indices…` | Stricter: the same load and budget, a bound on misses, and it runs in `make test`. Only the Rust case still forces the general version |
+
+## The end of the trials
+
+| Test | Change |
+|---|---|
+| `crates/governor/tests/replay.rs`, its three recordings, and the unit tests of `traffic.rs`, `congestion.rs` and the meter's drivers | Deleted with [the trials](escape-from-a-crawl.md). `escape.rs` holds what still applies: a healthy plan is never left however slow the link, a crawl ends, hopeless rivals take a small share, and the plan comes back. Nothing holds that a useless slice is switched off, as it no longer is. No second reader |
+| The two unit tests of `modes.rs` | They moved to `ways.rs`, and demand the same of the new policy. No second reader |
