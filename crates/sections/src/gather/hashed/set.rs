@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use farside_abi::{GatherEntry, HashedState, INDEX_FACTOR, IndexHead, LINE_BYTES, PAGE_BYTES, TRACE_AHEAD};
+use farside_abi::{GatherEntry, HashedState, INDEX_FACTOR, IndexHead, LINE_BYTES, TRACE_AHEAD};
 use farside_cache::{Cache, Home};
 use rustc_hash::FxHashSet;
 
@@ -215,23 +215,15 @@ impl HashedSet {
         self.head().len - self.len
     }
 
-    /// Notes more beyond each noted record that continues a run: upwards as in a long probe, or downwards as in a list that was built
-    /// from its end. It notes as much as the run has already, and at least `bytes`, so a long run takes few rounds.
+    /// Notes `bytes` more after each noted record that follows on from one that is here, as in a long run of probes.
     pub fn note_onwards(&mut self, bytes: usize, spare: usize) {
-        let (head, record_bytes) = (*self.head(), self.record_bytes.cast_signed());
+        let (head, record_bytes) = (*self.head(), self.record_bytes);
         let object = head.low..head.low + head.span;
         for number in self.len..head.len {
             let record = self.list()[number].record;
-            let mut is_behind = |distance: isize| self.find(record.wrapping_add_signed(-distance)).is_some();
-            let Some(step) = [record_bytes, -record_bytes].into_iter().find(|&step| is_behind(step)) else { continue };
-            let mut records = 1;
-            while 2 * records * record_bytes <= PAGE_BYTES.cast_signed() && is_behind(2 * records * step) {
-                records *= 2;
-            }
-            let onwards = (1..=records.max(bytes.cast_signed() / record_bytes))
-                .map(|count| record.wrapping_add_signed(count * step));
-            for next in onwards.take_while(|next| object.contains(&record) && object.contains(next)) {
-                self.note(next, &object, spare);
+            if object.contains(&record) && self.find(record - record_bytes).is_some() {
+                let onwards = record + record_bytes..(record + record_bytes + bytes).min(object.end);
+                onwards.step_by(record_bytes).for_each(|next| _ = self.note(next, &object, spare));
             }
         }
     }
