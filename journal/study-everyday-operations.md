@@ -21,7 +21,7 @@ Made at 902e5cdf, at 2 GiB with 4 threads, on crowded cores. A slowdown may be o
 **A wrong guess: that scouts beside stock code could prefetch pages.** Sixteen perfect ones took a gather from 265 µs a row to 36, where a local one takes 0.08. A page costs at least 3.3 µs, so 2x needs 97% of accesses to hit.
 
 **The wheel's own kernel on one partition at a time** did work, in a prototype that patched Python: 1.3x for `drop_duplicates`, 2.0x for `tocsr` and 0.5x for `unique`. A group-by that was partitioned only for numbering still thrashed.
-It saw no design for the default `argsort`.
+It saw no design for the default `argsort`. [There is one.](driver-python-parts.md)
 
 **The pager** took these processor seconds for each GB of TPC-H, with 4 threads. The floor is about 0.55.
 

@@ -63,10 +63,11 @@ def only(functions: str, source: str) -> str:
 def compile_part(entry: dict[str, str], functions: str, is_plain: bool, number: int) -> Path:
     # Both Meson and CMake end a command with its outputs and its input.
     flags = shlex.split(re.split(" -MD | -o ", entry["command"])[0])[1:]
-    compiler, suffix = (os.environ["CC"], "i") if entry["file"].endswith(".c") else (os.environ["CXX"], "ii")
+    is_c = entry["file"].endswith(".c")
+    compiler, suffix, language = (os.environ["CC"], "i", "cpp-output") if is_c else (os.environ["CXX"], "ii", "c++-cpp-output")
     source = Path(f"graft{number}.{suffix}")
     source.write_text(only(functions, run(compiler, *flags, "-E", entry["file"], folder=entry["directory"])), encoding="utf-8")
-    command = [os.environ["PLAIN_CXX"], *flags, "-fexceptions"] if is_plain else [compiler, *flags]
+    command = [os.environ["PLAIN_CXX"], *flags, "-fexceptions", f"-x{language}"] if is_plain else [compiler, *flags]
     run(*command, "-w", "-Qunused-arguments", "-fvisibility=hidden", "-c", source)
     return source.with_suffix(".o")
 

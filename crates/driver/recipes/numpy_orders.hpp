@@ -1,6 +1,6 @@
-// numpy's stable argsorts move indices and look each key up at random, and its searches take one key at a time: each step is a round trip.
+// numpy's scalar argsorts move indices and look each key up at random, and its searches take one key at a time: each step is a round trip.
 // A stable order, and a place in a sorted table, each have only one right answer. These find it by sweeps and gathers, with numpy's own
-// comparisons, and leave the call to numpy if they have no room.
+// comparisons, and leave the call to numpy if they have no room. Its quicksort of items takes the same steps as that of indices, ties included.
 #pragma once
 
 #include <algorithm>
@@ -9,16 +9,14 @@
 #include <memory>
 #include <new>
 
+#include "room.h"
+
 namespace farside {
 
 // So many items stay in a processor's cache, and are left to numpy's own code.
 constexpr ptrdiff_t FEW = 1 << 16;
 
-// Whether even those are served here. It gains no speed, and so is off by default: tests turn it on, so that numpy's own suite
-// reaches this code. See journal/driver-python-exactness.md.
-static const bool SERVES_ALL = getenv("TUNED_NUMPY_ALL_SIZES");
-
-static inline bool are_few(ptrdiff_t count) { return count <= (SERVES_ALL ? 0 : FEW); }
+static inline bool are_few(ptrdiff_t count) { return count <= (farside_serves_all() ? 0 : FEW); }
 
 // Null if there is no room.
 template <class T> std::unique_ptr<T[]> room_for(size_t count) { return std::unique_ptr<T[]>(new (std::nothrow) T[count]); }

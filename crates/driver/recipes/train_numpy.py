@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 COUNT = 1 << 19
+WAYS: Any = "stable", None
 rng = np.random.default_rng(1)
 at = rng.integers(0, COUNT, COUNT)
 
@@ -60,7 +61,8 @@ def ties(kind: str) -> None:
         keys = (at[: COUNT // 3] % distinct).astype(kind)
         for name, rare in ("none", keys[:1]), ("ends", ends), ("NaN", [np.nan] if "f" in kind else []):
             keys.put(at[:1000] // 3, np.array(rare, kind))
-            show(f"ties of {distinct} and {name} {kind}", [it.argsort(kind="stable") for it in (keys, np.sort(keys))])
+            show(f"ties of {distinct} and {name} {kind}", [it.argsort(kind=way) for it in (keys, np.sort(keys)) for way in WAYS])
+            show(f"distinct of {distinct} and {name} {kind}", np.unique(keys))
             places = [table.searchsorted(keys, side) for table in (keys, np.sort(keys)[distinct % 7 :: 2]) for side in ("left", "right")]
             show(f"places among {distinct} and {name} {kind}", places)
 
@@ -133,8 +135,8 @@ for kind in "i4", "i8", "f4", "f8":
     updates(kind)
     orders(kind)
 orders("i2")
-show("bincount", [np.bincount(at), np.bincount(at, at / 7)])
 if "FARSIDE_PROFILE" not in os.environ:
+    show("bincount", [np.bincount(at), np.bincount(at, at / 7)])
     for kind in "i4", "u4", "i8", "u8", "f4", "f8", "M8[s]":
         ties(kind)
     with np.errstate(all="ignore"):

@@ -61,6 +61,20 @@ def corners(kind: str) -> None:
             show(f"corners of group {operation} {kind}", getattr(grouped, operation)(skipna=skipna))
 
 
+def parts(kind: str) -> None:
+    """Trains nothing. It shows whether keys that are numbered a part at a time get the installed package's numbers."""
+    keys = rng.integers(0, 5000, 20_000).astype(kind)
+    if "f" in kind or "M" in kind:
+        keys.put(rng.integers(0, len(keys), 500), np.array([np.nan, -np.nan, -0.0, 0.0] if "f" in kind else ["NaT"], kind))
+    column = pd.Series(keys[::-2], copy=False)
+    for has_sentinel in True, False:
+        for name, answer in zip(("labels", "keys"), pd.factorize(column, use_na_sentinel=has_sentinel), strict=True):
+            show(f"{name} by parts {kind}", answer)
+    show(f"duplicates by parts {kind}", {keep: column.duplicated(keep) for keep in ("first", "last", False)})
+    show(f"distinct by parts {kind}", column.unique())
+    show(f"groups by parts {kind}", column.groupby([column, column.index % 97], sort=False).ngroup())
+
+
 for kind in "i8", "i4", "u8", "f8":
     merges(kind)
 groups()
@@ -69,3 +83,5 @@ for kind in "?", "i1", "i4", "i8", "f4", "f8":
 if "FARSIDE_PROFILE" not in os.environ:
     for kind in "f4", "f8", "c16":
         corners(kind)
+    for kind in "i2", "i4", "u4", "i8", "u8", "f4", "f8", "M8[s]":
+        parts(kind)

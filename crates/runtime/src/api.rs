@@ -62,6 +62,17 @@ unsafe extern "C" fn farside_stats(text: *mut u8, room_bytes: usize) -> c_int {
     c_int::try_from(json.len() - 1).unwrap_or(0)
 }
 
+/// For tuned Python packages, which choose their code by whether a table fits: the local memory that the heap may use just now.
+/// A profiling run has none.
+#[unsafe(no_mangle)]
+extern "C" fn farside_capacity_bytes() -> usize {
+    match (Mode::get(), JOB.get()) {
+        (Mode::Profiling, _) => 0,
+        (Mode::Far, Some(job)) => job.cache.budget_bytes(),
+        _ => usize::MAX,
+    }
+}
+
 /// A shared library has a `farside_sync` of its own, which calls this if it is there.
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync_for_library() -> c_int {

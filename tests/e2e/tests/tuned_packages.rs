@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use farside_e2e::{Cluster, Run, Signal, command, is_alive, root, scratch, wait_for, wait_until};
+use farside_e2e::{Cluster, Program, Run, Signal, command, is_alive, root, scratch, wait_for, wait_until};
 
 const TUNE: &str = "farside tune --packages 'our packages' -- python3 source/job.py 2000000 20";
 const SMALL_RUN: &str = "python3 source/job.py 1000 1";
@@ -280,4 +280,11 @@ fn scipys_recipe_fails_if_any_compiler_does() {
     for broken in ["csr.cxx", "other.cxx", "scipy_methods.cpp", "graft.link"] {
         user.shell(build).arg(&recipe).env("BROKEN", broken).finish().failure(1, &[]);
     }
+}
+
+#[test]
+fn recipes_split_only_the_tables_that_outgrow_a_jobs_room() {
+    let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("python/parts.c", &["-lm"]));
+    assert_eq!(program.stock_output(&[]), "0 0 0\n");
+    assert_eq!(cluster.run(&["--local-memory=96MiB"], &program.stock).success(), "0 1 1\n");
 }

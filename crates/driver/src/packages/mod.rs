@@ -14,7 +14,7 @@ mod survey;
 mod survivor;
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -99,7 +99,9 @@ impl<'a> Packages<'a> {
         let paths = [self.overlay.stock_path()?, self.overlay.draft_path()?];
         let choices = keep_if(self.choices, |choice| {
             let Some(training) = Training::of(choice) else { return Ok(()) };
-            let answers = side_by_side(&paths, |path| toolchain::capture(&mut training.command(path)))?;
+            // Outside a job everything fits, and so would be left to the wheel's code.
+            let answer = |path: &OsString| toolchain::capture(training.command(path).env("TUNED_NUMPY_ALL_SIZES", "1"));
+            let answers = side_by_side(&paths, answer)?;
             let other = answers[0].lines().zip(answers[1].lines()).filter(|(stock, tuned)| stock != tuned);
             let names: Vec<_> = other.filter_map(|(line, _)| Some(line.rsplit_once(' ')?.0)).collect();
             ensure!(

@@ -58,7 +58,7 @@ const RECIPES: [Recipe; 3] = [
         versions: ["2.4.6"],
         modules: ["_multiarray_umath"],
         tools: ["cython", "ninja==1.13.2"],
-        aids: by_name!("graft.py", "numpy_nans.h", "numpy_orders.hpp")
+        aids: by_name!("graft.py", "room.h", "numpy_argsort.hpp", "numpy_orders.hpp", "numpy_unique.hpp", "numpy_updates.h")
     ),
     recipe!(
         "scipy",
@@ -72,7 +72,7 @@ const RECIPES: [Recipe; 3] = [
         versions: ["3.1.2"],
         modules: ["algos", "groupby", "hashtable", "join"],
         tools: ["cython", "meson==1.13.1", "ninja==1.13.2", "numpy==2.4.6", "versioneer[toml]==0.30"],
-        aids: by_name!("pandas_arithmetic.py", "pandas_tables.py")
+        aids: by_name!("room.h", "pandas_parts.h", "pandas_parts.pxi", "pandas_tables.py", "pandas_wheel.py")
     ),
 ];
 

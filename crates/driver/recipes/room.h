@@ -1,0 +1,80 @@
+/* Whether a table that is used at random fits in the job's local memory.
+ *
+ * While it does, the wheel's own code is the fastest: the pager's threads fetch its sweeps on other cores. No answer here changes a result. */
+#pragma once
+
+#include <dlfcn.h>
+#include <math.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+/* Whether even small inputs are treated as if they did not fit. It gains no speed, and so is off by default: tests turn it on, so that
+ * the packages' own suites reach our code. See journal/driver-python-exactness.md. */
+static inline int farside_serves_all(void) {
+    static int answer = -1;
+    return answer < 0 ? answer = getenv("TUNED_NUMPY_ALL_SIZES") != NULL : answer;
+}
+
+/* The most that a table may take. The sweeps beside it need the last quarter. A profiling run has no room, so that it sees the tuned loops. */
+static inline size_t farside_room(void) {
+    static size_t (*capacity)(void);
+    static int is_known;
+    if (!__atomic_load_n(&is_known, __ATOMIC_ACQUIRE)) {
+        capacity = (size_t (*)(void))dlsym(NULL, "farside_capacity_bytes");
+        __atomic_store_n(&is_known, 1, __ATOMIC_RELEASE);
+    }
+    return farside_serves_all() ? 0 : capacity ? capacity() / 4 * 3 : SIZE_MAX;
+}
+
+/* Numbers of four or eight bytes. */
+typedef struct {
+    const char *start;
+    ptrdiff_t stride;
+    size_t count, width;
+    int is_float;
+} farside_keys;
+
+/* Keys that pandas takes for equal have one hash: both zeros, and all NaNs. */
+static inline uint64_t farside_hash(farside_keys keys, size_t at, uint64_t seed) {
+    const char *key = keys.start + (ptrdiff_t)at * keys.stride;
+    uint64_t bits, sign = keys.width == 8 ? 1ull << 63 : 1u << 31, infinity = keys.width == 8 ? 0x7ffull << 52 : 0xffu << 23;
+    uint32_t narrow;
+    bits = keys.width == 8 ? *(uint64_t *)memcpy(&bits, key, 8) : *(uint32_t *)memcpy(&narrow, key, 4);
+    if (keys.is_float) bits = (bits & ~sign) > infinity ? infinity + 1 : bits == sign ? 0 : bits;
+    bits = (bits ^ seed) * 0x9e3779b97f4a7c15;
+    return (bits ^ bits >> 32) * 0xd6e8feb86659fd93;
+}
+
+enum { FARSIDE_BLOCK = 1024, FARSIDE_SAMPLED_BLOCKS = 256, FARSIDE_MARK_BITS = 20 };
+
+/* About how many distinct keys there are in the blocks that begin `step` apart, unless those are over `enough`. Of many keys, it counts only
+ * those with some bits of their hash clear. */
+static inline size_t farside_count_distinct(farside_keys keys, size_t step, size_t enough) {
+    size_t distinct = 0, share = 1;
+    while (keys.count / step * FARSIDE_BLOCK / share > 1 << (FARSIDE_MARK_BITS - 3)) share *= 2;
+    uint8_t *marks = (uint8_t *)calloc(1 << (FARSIDE_MARK_BITS - 3), 1);
+    for (size_t first = 0; marks && first < keys.count && distinct <= enough; first += step) {
+        for (size_t at = first; at < first + FARSIDE_BLOCK && at < keys.count; at++) {
+            const uint64_t hash = farside_hash(keys, at, 0), mark = hash >> (64 - FARSIDE_MARK_BITS);
+            if (hash >> 16 & (share - 1) || marks[mark / 8] >> mark % 8 & 1) continue;
+            marks[mark / 8] |= 1 << mark % 8;
+            distinct += share;
+        }
+    }
+    free(marks);
+    return distinct;
+}
+
+/* Whether a table with so many bytes for each distinct key would outgrow the room. To know takes a sweep, so a sample comes first:
+ * new keys never come faster than they did between its two halves. */
+static inline int farside_outgrows(farside_keys keys, size_t bytes_each) {
+    const size_t most = farside_room() / bytes_each, step = keys.count / FARSIDE_SAMPLED_BLOCKS;
+    if (keys.count <= most) return 0;
+    if (step > FARSIDE_BLOCK) {
+        const double all = farside_count_distinct(keys, step, SIZE_MAX), half = farside_count_distinct(keys, 2 * step, SIZE_MAX);
+        if (half > 0 && all * pow((double)step / FARSIDE_BLOCK, log2(all / half)) <= most) return 0;
+    }
+    return farside_count_distinct(keys, FARSIDE_BLOCK, most) > most;
+}
