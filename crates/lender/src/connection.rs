@@ -22,7 +22,7 @@ use crate::outbox::Outbox;
 use crate::relay::Relay;
 use crate::scheduler::Queue;
 use crate::service::{Service, Turn};
-use crate::state::State;
+use crate::state::{State, Tally};
 use crate::{pull, reach, rounds};
 
 /// How long a connection that belongs to no job may stay; or be idle, if it is a caretaker's.
@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     /// The limited link of the job at its other end.
     job_link: Option<JobLink>,
     opened_at: Instant,
+    /// Its part of [`Tally::arriving_bytes`].
+    arriving_bytes: u64,
     /// Its next command is a fence that has had to wait, and the workers have been told.
     is_fencing: bool,
     phase: Phase,
@@ -88,6 +90,7 @@ impl Connection {
             crossed_at: now,
             job_link: None,
             opened_at: now,
+            arriving_bytes: 0,
             is_fencing: false,
             phase,
         })
@@ -159,6 +162,19 @@ impl Connection {
 
     /// Works until the turn is spent. False if the connection has to wait for its socket before it can do more.
     pub fn take_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
+        let result = self.work(turn);
+        // On a full link many writes arrive side by side for seconds. Without them the lender would seem to move nothing meanwhile.
+        self.count_arriving(if self.is_for_writes() { self.inbox.bytes().len() as u64 } else { 0 }, turn.tally());
+        result
+    }
+
+    fn count_arriving(&mut self, bytes: u64, tally: &Tally) {
+        if bytes != self.arriving_bytes {
+            tally.arriving_bytes.add(bytes.wrapping_sub(std::mem::replace(&mut self.arriving_bytes, bytes)));
+        }
+    }
+
+    fn work(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
         while turn.work_bytes > 0 {
             let is_applying = matches!(&self.phase, Phase::Data(service) if service.is_applying());
             if self.outbox.is_full() && !is_applying {
@@ -193,7 +209,8 @@ impl Connection {
     }
 
     pub fn answer(&mut self, answer: Answer, state: &State, buffers: &Rc<Buffers>) {
-        let written_bytes = state.tallies.iter().map(|tally| tally.written_bytes.get()).sum();
+        let counts = state.tallies.iter().flat_map(|tally| [tally.written_bytes.get(), tally.arriving_bytes.get()]);
+        let written_bytes = counts.fold(0, u64::wrapping_add);
         let answer = Answer { written_bytes, slowest_request: state.slowest.get(Instant::now()), ..answer };
         self.outbox.push(buffers.copy(&control::encode(&answer)));
     }
@@ -207,6 +224,7 @@ impl Connection {
     /// A write that was begun is completed first.
     pub fn close(mut self, state: &State, buffers: &Rc<Buffers>) {
         self.finish_write(buffers);
+        self.count_arriving(0, &state.tallies[0]);
         if let Some(job) = self.job().map(JobId::job) {
             let mut connected = state.connected.lock();
             let count = connected.get_mut(&job).expect("counted at its handshake");

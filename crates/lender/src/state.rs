@@ -99,6 +99,8 @@ pub(crate) struct State {
 #[repr(align(128))]
 pub(crate) struct Tally {
     pub written_bytes: Count,
+    /// What has come of the writes that are not applied yet. It wraps, and only the sum of all workers' means anything.
+    pub arriving_bytes: Count,
     pub requests: Count,
     pub opened_connections: Count,
     pub closed_connections: Count,

@@ -217,7 +217,7 @@ pub enum Command {
     Deliver(Place, Piece),
     /// Says that the job has acted on the [`News`] up to this serial number, and asks for more.
     CatchUp(u64),
-    /// Whether the job finds this lender far slower than the others, for operators to see. It is answered as a ping.
+    /// Whether the job finds this lender far slower than the others, for [its verdict](Room::is_slow). It is answered as a ping.
     FindSlow(bool),
     /// The slabs with these [serial numbers](SlabId::serial) are gone for good, wherever they were. It is answered as a ping.
     Release(Vec<Range<u64>>),
@@ -379,7 +379,7 @@ pub struct Answer {
     pub room: Room,
     /// All that it has served so far, to any job. From this a job tells which lenders are hot.
     pub served_bytes: u64,
-    /// Likewise, all that has been written to it.
+    /// Likewise, all that has been written to it, with what has arrived of the next writes.
     pub written_bytes: u64,
     /// How many connections it has closed because it was crowded. Losing one of those says nothing against the way to it.
     pub shed_connections: u64,
@@ -409,6 +409,8 @@ pub struct Room {
     pub appeal: Option<Help>,
     /// It has [`News`] for the job.
     pub has_news: bool,
+    /// A third or more of the heaps that use it have [found](Command::FindSlow) it slow. So all jobs leave it.
+    pub is_slow: bool,
     /// The number of the job's account there. Another number than before means that the old one was closed, with its news.
     pub account: u64,
 }

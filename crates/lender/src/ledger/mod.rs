@@ -286,6 +286,13 @@ impl<M> Ledger<M> {
         self.accounts.values().filter(|account| account.finds_slow).count() as u64
     }
 
+    /// See [`Room::is_slow`]. A heap that has left it for that still counts as a user.
+    fn is_slow(&self) -> bool {
+        let users = || self.accounts.values().filter(|it| it.finds_slow || !it.copies.is_empty()).count() as u64;
+        let findings = self.slowed_jobs();
+        findings > 0 && 3 * findings >= users()
+    }
+
     /// Every copy, complete or not.
     pub fn copies(&self) -> impl Iterator<Item = (JobId, SlabId, &Replica<M>)> {
         self.accounts.iter().flat_map(|(job, account)| account.copies.iter().map(|(id, copy)| (*job, *id, &**copy)))
@@ -591,6 +598,7 @@ impl<M> Ledger<M> {
             held_bytes: self.unfilled_bytes_of(job),
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
             is_draining: self.is_draining,
+            is_slow: self.is_slow(),
             appeal,
             has_news: self.accounts.get(&job).is_some_and(|account| account.absence.has_news()),
             account: self.accounts.get(&job).map_or(0, |account| account.number),

@@ -65,3 +65,28 @@ fn a_read_that_is_late_goes_to_the_other_copy_before_its_lender_is_suspected() {
     }
     assert_eq!(store.stats().under_replicated_bytes, 0);
 }
+
+#[test]
+fn a_later_job_keeps_off_a_lender_that_an_earlier_one_has_found_slow() {
+    let cluster = LocalCluster::start(7, 64 << 20);
+    let config = farside_lender::Config::new(64 << 20, cluster.secret());
+    let slow =
+        farside_lender::start(farside_lender::Config { bandwidth_bytes_per_s: Some(500_000), ..config }).unwrap();
+    let members = [cluster.members(), vec![slow.member("slow")]].concat();
+    let [first, later] = [1, 2].map(|number| {
+        let config = patient(&cluster);
+        Store::new(Config { job: farside_wire::JobId(config.job.0 + number), ..config }).unwrap()
+    });
+    [&first, &later].into_iter().for_each(|store| store.set_members(members.clone()));
+    let heap_with_a_slow_copy = |store| {
+        let before_bytes = slow.counters().used_bytes;
+        std::iter::repeat_with(|| Heap::new(store, 8)).find(|_| slow.counters().used_bytes > before_bytes).unwrap()
+    };
+    // The later job never writes, and so never waits.
+    let (mut heap, _idle) = (heap_with_a_slow_copy(&first), heap_with_a_slow_copy(&later));
+    eventually(|| {
+        heap.write(|| ());
+        slow.counters().used_bytes == 0
+    });
+    heap.check();
+}

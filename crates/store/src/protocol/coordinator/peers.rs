@@ -116,6 +116,8 @@ pub(super) struct Lender {
     pub lags: u32,
     pub is_doubted: bool,
     pub is_slow: bool,
+    /// What it was last told by [`Command::FindSlow`].
+    pub was_found_slow: bool,
     pub load: Load,
     /// Sessions lost since its last answer.
     strikes: u32,
@@ -170,6 +172,7 @@ impl Lender {
             lags: 0,
             is_doubted: false,
             is_slow: false,
+            was_found_slow: false,
             load: Load::default(),
             strikes: 0,
             was_refused: false,

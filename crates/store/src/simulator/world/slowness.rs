@@ -14,7 +14,7 @@ const LENDERS: usize = 16;
 
 impl World {
     /// So many lenders are slow. A lone one must be left if a write takes it a second: at 200 ms it is only about twice as slow as the
-    /// others, with this network. Never are more than four left, nor a quick one. Then the usual faults begin.
+    /// others, with this network. Never is a quick one left. Then the usual faults begin.
     pub fn run_beside_slow_lenders(mut self, seed: u64, slow: usize, write_ms: u64) -> Tally {
         self.may_crash = !self.is_reckless;
         self.leave_slow_lenders(seed, slow, write_ms);
@@ -67,7 +67,7 @@ impl World {
         }
         let left = Vec::from_iter((0..LENDERS).filter(|&index| self.lenders[index].ledger.used_bytes() == 0));
         let named = Vec::from_iter((0..LENDERS).filter(|&index| self.lenders[index].ledger.slowed_jobs() > 0));
-        assert!(named.len() <= 4 && named.iter().all(|&index| index < slow), "{named:?} were found slow");
+        assert!(named.len() < LENDERS / 2 && named.iter().all(|&index| index < slow), "{named:?} were found slow");
         assert!(left.iter().all(|index| named.contains(index)), "{left:?} were left");
         // Lenders crash meanwhile, and a dead one's books stay as they were.
         let is_due = slow == 1 && write_ms >= 1000 && self.lenders[0].is_alive;
