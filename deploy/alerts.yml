@@ -25,6 +25,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanize1024 }}B of {{ $labels.instance }} has only one copy. The job's log says why."
+      - alert: FarsideSilentJob
+        # A job whose machine has died serves no metrics, so the lenders have to tell of it.
+        expr: max(farside_lender_silent_jobs) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A job that is suspended or dead keeps memory from the others. `farside doctor` names it, with the cure."
       - alert: FarsideNoRoomForRepair
         expr: farside_job_no_standby_bytes > 0
         for: 5m

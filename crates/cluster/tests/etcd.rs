@@ -100,19 +100,7 @@ fn a_lender_that_has_missed_the_notice_of_an_exit_finds_the_job_in_the_history()
     wait_for_state(&mut watch, JobId(2), JobState::Running);
     watch.keep_listed(&both);
     drop(leases);
-    let ended = EndedJob {
-        id: JobId(1).to_string(),
-        name: "job".into(),
-        owner: "alice".into(),
-        host: "host".into(),
-        ended_at: 0,
-        seconds: 0,
-        status: None,
-        local_memory_bytes: 0,
-        peak_local_bytes: 0,
-        peak_reserved_bytes: 0,
-        thrashing_seconds: 0.0,
-    };
+    let ended = EndedJob::new(&job(1), 0);
     directory.remember(&ended).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let mut client = etcd_client::Client::connect([etcd.address()], None).await.unwrap();

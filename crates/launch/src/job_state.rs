@@ -48,6 +48,8 @@ pub struct SharedJobState {
     pub has_had_workers: AtomicBool,
     /// The most that the heaps have had on lenders together.
     pub peak_reserved_bytes: AtomicU64,
+    /// The most that they would have had with an allocation that was refused. 0 if none was.
+    pub refused_peak_bytes: AtomicU64,
     /// The first is that of the process which `farside run` became.
     pub slots: [ProcessSlot; SLOTS],
     /// The agent's, for the heap in which it [saves](crate::proxy) those of local children.

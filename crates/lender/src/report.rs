@@ -37,6 +37,8 @@ pub struct Counters {
     pub held_bytes: u64,
     /// The size of all slabs here.
     pub used_bytes: u64,
+    /// The jobs for which it keeps memory, and from which it has heard nothing lately.
+    pub silent_jobs: u64,
     /// Payload read by jobs and by other lenders.
     pub served_bytes: u64,
     /// Payload written by jobs and by repair.

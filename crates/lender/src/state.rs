@@ -197,6 +197,7 @@ impl State {
             slack_bytes: ledger.needed_slack_bytes(),
             held_bytes: ledger.held_bytes(),
             used_bytes: ledger.used_bytes(),
+            silent_jobs: ledger.silent_holders().len() as u64,
             served_bytes: ledger.served_bytes(),
             written_bytes: sum(&|tally| &tally.written_bytes),
             requests: sum(&|tally| &tally.requests),

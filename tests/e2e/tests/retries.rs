@@ -160,3 +160,46 @@ fn a_jobs_metrics_carry_its_name_and_owner() {
     let page = wait_for("the metrics", || listening(cluster.agents()[0]).find_map(scrape));
     assert!(page.contains(r#"farside_job_info{name="the \"big\\one",owner="alice"} 1"#), "{page}");
 }
+
+#[test]
+fn the_history_tells_a_full_cluster_from_a_bug_and_gives_what_was_wanted() {
+    let cluster = Cluster::start(3, "128MiB");
+    for (name, command, answer) in [("modest", "allocate 8", "ok"), ("greedy", "allocate 3000", "refused")] {
+        let mut job = Ledger::start(&cluster, &["--name", name]);
+        assert_eq!(job.ask(command), answer);
+        job.finish();
+    }
+    assert_eq!(ended(&cluster, "modest").wanted_bytes, None);
+    let greedy = ended(&cluster, "greedy");
+    assert!(greedy.wanted_bytes >= Some(3000 << 20) && greedy.peak_reserved_bytes < 200 << 20, "{greedy:?}");
+}
+
+#[test]
+fn the_history_gives_the_time_in_the_queue_apart() {
+    let cluster = Cluster::start(3, "256MiB");
+    let mut first = Ledger::start(&cluster, &["--reserve=160MiB"]);
+    first.run(&["allocate 8"]);
+    let second = cluster.run(&["--local-memory=48MiB", "--name=second", "--reserve=160MiB"], "true").start();
+    second.wait_for_output("waiting for");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    first.finish();
+    second.finish().success();
+    let second = ended(&cluster, "second");
+    assert!((2..=second.seconds).contains(&second.queued_seconds), "{second:?}");
+}
+
+#[test]
+fn doctor_names_a_silent_job_and_the_history_keeps_it_once_it_is_forgotten() {
+    let cluster = Cluster::start(3, "160MiB");
+    let job = Ledger::filled(&cluster, &["--name=nightly", farside_e2e::ONLY_ONE_AGENT]);
+    let doctor = || cluster.farside(&["doctor"]).finish().stdout;
+    assert!(!doctor().contains("nightly"));
+    let cure = format!("farside cancel --forget {}", cluster.status().jobs[0].id);
+    cluster.agents().into_iter().chain([job.process.pid()]).for_each(|pid| farside_e2e::signal(pid, Signal::STOP));
+    wait_until("doctor to name the job", || doctor().contains(&cure));
+
+    cluster.farside(&Vec::from_iter(cure.split(' ').skip(1))).success();
+    let entry = ended(&cluster, "nightly");
+    assert!(entry.was_given_up && entry.status.is_none(), "{entry:?}");
+    cluster.agents().into_iter().for_each(|pid| farside_e2e::signal(pid, Signal::CONT));
+}

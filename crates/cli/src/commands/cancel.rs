@@ -73,7 +73,7 @@ pub fn run(options: &Options) -> Result<()> {
             }
             Some(_) => {}
         }
-        directory.announce_exit(job.id).map_err(cluster::with_cure)?;
+        directory.give_up(job).map_err(cluster::with_cure)?;
         eprintln!("The lenders are taking back the memory of {wanted}.");
         return Ok(());
     }
@@ -107,7 +107,7 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
             && directory.jobs()?.leased.iter().all(|it| it.id != job.id)
             && jobs::presence(job, &mut caller, directory, secret)? == Some(Presence::Unknown)
         {
-            return directory.announce_exit(job.id).map(|()| true);
+            return directory.give_up(job).map(|()| true);
         } else if Instant::now() >= deadline {
             return Ok(false);
         }

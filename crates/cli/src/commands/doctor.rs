@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
-use farside_cluster::directory::{Directory, LenderRecord};
+use farside_cluster::directory::{Directory, JobRecord, LenderRecord};
 use farside_lender::Report;
 use farside_wire::{Member, Risks, Secret};
 
@@ -283,6 +283,7 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     };
     let risks = risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &secret);
     data_at_risk(risks).into_iter().try_for_each(|finding| examination.note("data", finding))?;
+    jobs.lapsed.iter().filter_map(|job| silent_job(job, &reports)).try_for_each(|it| examination.note("job", it))?;
     let tolerance = Tolerance::assess(&serving, &reports, risks);
     examination.note("failures", if tolerance.weakness.is_some() { Warning } else { Good }(tolerance.to_string()))
 }
@@ -383,6 +384,23 @@ fn encryption(lenders: usize, in_the_clear: &[SocketAddr]) -> Finding {
             in_the_clear.len()
         )),
     }
+}
+
+/// A job without a lease matters if it keeps memory from others, and no lender hears from it.
+fn silent_job(job: &JobRecord, reports: &[(&Member, &Report)]) -> Option<Finding> {
+    let holders = Vec::from_iter(reports.iter().map(|&(_, report)| report).filter(|it| it.holders.contains(&job.id)));
+    let kept_bytes = |report: &&Report| {
+        let used_bytes = report.copies.iter().filter(|copy| copy.job.job() == job.id).map(|copy| copy.bytes).sum();
+        report.accounts.iter().filter(|it| it.job == job.id).map(|it| it.held_bytes).fold(used_bytes, u64::max)
+    };
+    let JobRecord { id, name, pid, host, .. } = job;
+    (!holders.is_empty() && holders.iter().all(|report| report.silent.contains(id))).then(|| {
+        Warning(format!(
+            "{name} (process {pid} on {host}) is suspended or dead, and keeps {} of the lenders' memory from other jobs. \
+             If it is dead, run it again with --replaces, or: farside cancel --forget {id}",
+            show_size(holders.iter().map(kept_bytes).sum())
+        ))
+    })
 }
 
 /// Judges the slabs that exist now.

@@ -31,19 +31,35 @@ pub fn render(jobs: &[EndedJob]) -> String {
     if jobs.is_empty() {
         return "No job has ended in the last week.\n".to_owned();
     }
-    let header = ["ENDED", "NAME", "OWNER", "HOST", "STATUS", "TIME", "THRASHED", "LOCAL", "PEAK LOCAL", "PEAK FAR"];
+    let header = [
+        "ENDED",
+        "NAME",
+        "OWNER",
+        "HOST",
+        "STATUS",
+        "QUEUED",
+        "TIME",
+        "THRASHED",
+        "LOCAL",
+        "PEAK LOCAL",
+        "PEAK FAR",
+        "WANTED",
+    ];
     let row = |job: &EndedJob| {
         [
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(job.ended_at)).to_string(),
             job.name.clone(),
             job.owner.clone(),
             job.host.clone(),
-            job.status.map_or("killed".to_owned(), |status| status.to_string()),
-            show_age(job.seconds),
+            job.status
+                .map_or(if job.was_given_up { "silent" } else { "killed" }.to_owned(), |status| status.to_string()),
+            show_age(job.queued_seconds),
+            show_age(job.seconds.saturating_sub(job.queued_seconds)),
             show_age(Duration::from_secs_f64(job.thrashing_seconds).as_secs()),
             show_size(job.local_memory_bytes),
             show_size(job.peak_local_bytes),
             show_size(job.peak_reserved_bytes),
+            job.wanted_bytes.map_or("-".to_owned(), show_size),
         ]
     };
     table::render(header, 4, jobs.iter().rev().map(row))

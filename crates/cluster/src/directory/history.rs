@@ -31,16 +31,46 @@ pub struct EndedJob {
     pub ended_at: u64,
     /// How long it took, its wait for a reservation included.
     pub seconds: u64,
+    /// The part of that before its program started.
+    #[serde(default)]
+    pub queued_seconds: u64,
+    /// It was silent, and another job or an operator took its memory. Its figures are then the last that it listed.
+    #[serde(default)]
+    pub was_given_up: bool,
     /// `None` if it ended without a word, as by a signal.
     pub status: Option<u8>,
     /// Its `--local-memory`.
     pub local_memory_bytes: u64,
     /// The most that it used of that.
     pub peak_local_bytes: u64,
-    /// What its `--reserve` would have had to cover.
+    /// The most far memory that it had.
     pub peak_reserved_bytes: u64,
+    /// The most that it would have had, if no allocation had been refused. `None` if none was.
+    pub wanted_bytes: Option<u64>,
     /// The wall time for which it was thrashing.
     pub thrashing_seconds: f64,
+}
+
+impl EndedJob {
+    /// A job of which only its entry is known.
+    pub fn new(job: &JobRecord, ended_at: u64) -> Self {
+        Self {
+            id: job.id.to_string(),
+            name: job.name.clone(),
+            owner: job.owner.clone(),
+            host: job.host.clone(),
+            ended_at,
+            seconds: ended_at.saturating_sub(job.submitted_at),
+            queued_seconds: 0,
+            was_given_up: false,
+            status: None,
+            local_memory_bytes: job.local_memory_bytes,
+            peak_local_bytes: 0,
+            peak_reserved_bytes: job.far_bytes.unwrap_or(0),
+            wanted_bytes: None,
+            thrashing_seconds: 0.0,
+        }
+    }
 }
 
 fn prefix_of(ended_at: u64) -> String {
@@ -63,6 +93,16 @@ impl Directory {
     pub fn remember(&self, job: &EndedJob) -> Result<(), Error> {
         let key = prefix_of(job.ended_at) + &job.id;
         self.put(&key, &records::encode(job), Some(KEEPING_TIME))
+    }
+
+    /// Announces the exit of a job that is silent, and lists it in the history, unless it has done that itself.
+    pub fn give_up(&self, job: &JobRecord) -> Result<(), Error> {
+        self.announce_exit(job.id)?;
+        // The memory is free, whatever becomes of the note.
+        if !job.is_waiting && self.wait_for(has_ended(&self.connection, job)).is_ok_and(|is_listed| !is_listed) {
+            let _ = self.remember(&EndedJob { was_given_up: true, ..EndedJob::new(job, crate::host::unix_seconds()) });
+        }
+        Ok(())
     }
 
     /// The last thousand jobs to have ended, the latest first.

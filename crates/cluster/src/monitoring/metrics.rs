@@ -97,6 +97,7 @@ impl Collector for LenderMetrics {
         out.gauge("slack_bytes", "The part of the capacity that only repair may use.", counters.slack_bytes as f64)?;
         out.gauge("held_bytes", "Free, but kept for jobs that have reserved it.", counters.held_bytes as f64)?;
         out.gauge("used_bytes", "The size of all its slabs.", counters.used_bytes as f64)?;
+        out.gauge("silent_jobs", "Jobs that hold its memory and say nothing.", counters.silent_jobs as f64)?;
         out.gauge("connections", "Connections open now.", counters.connections as f64)?;
         out.counter("served_bytes", "Payload read by jobs and other lenders.", counters.served_bytes as f64)?;
         out.counter("written_bytes", "Payload written by jobs and by repair.", counters.written_bytes as f64)?;

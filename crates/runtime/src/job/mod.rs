@@ -275,6 +275,9 @@ fn map_pool(budget_bytes: usize) -> Result<Range<usize>, String> {
 #[cold]
 pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
     static QUIET_UNTIL_SECONDS: AtomicU64 = AtomicU64::new(0);
+    if let Some(state) = JOB.get().map(|job| job.place.job_state) {
+        state.refused_peak_bytes.fetch_max(state.reserved_bytes().saturating_add(bytes as u64), Relaxed);
+    }
     let now_seconds = JOB.get().map_or(0, |job| job.started.elapsed().as_secs());
     if QUIET_UNTIL_SECONDS.swap(now_seconds + REFUSAL_QUIET_SECONDS, Relaxed) <= now_seconds {
         Thread::current().inside(|| {

@@ -110,7 +110,7 @@ impl<'a> Fence<'a> {
         let JobRecord { id, name, pid, host, .. } = self.job;
         let job = format!("the job {name} ({id}, process {pid} on {host})");
         if looked_at >= self.safe_at {
-            self.directory.announce_exit(*id)?;
+            self.directory.give_up(self.job)?;
             say(format!(
                 "{job} shows no life, and is presumed dead. If it is only frozen and out of reach, it runs for a moment \
                  when it wakes"

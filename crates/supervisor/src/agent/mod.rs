@@ -523,6 +523,7 @@ impl Agent {
         if !self.has_begun.load(Ordering::Relaxed) {
             let _ = link.send(&Verdict::Admitted);
         }
+        self.watch.note_start();
         let (job_state, watch) = (tree.job_state(), self.watch.clone());
         listing.publish_activity(job_state, self.watch.scraper(), move || watch.step(job_state));
         let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
@@ -559,11 +560,12 @@ impl Agent {
             }
         });
         self.request.record.local_memory_bytes = job_state.highest_budget_bytes();
+        let refused_peak_bytes = job_state.refused_peak_bytes.load(Ordering::Relaxed);
         // A job whose program has never started is no part of the history.
         let entry = self
             .has_begun
             .load(Ordering::Relaxed)
-            .then(|| self.watch.outcome().of(&self.request.record, status, host::unix_seconds()));
+            .then(|| self.watch.outcome().of(&self.request.record, status, refused_peak_bytes, host::unix_seconds()));
         self.checkpoint.write(Key::Ended, &entry, &[]);
         if let Some(permit) = &self.permit {
             permit.surrender();

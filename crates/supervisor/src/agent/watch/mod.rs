@@ -129,6 +129,11 @@ impl Watch {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Only the first call of all the job's agents counts.
+    pub fn note_start(&self) {
+        self.state().outcome.started_at.get_or_insert_with(farside_cluster::host::unix_seconds);
+    }
+
     /// Takes over the figures of an earlier agent, and starts a thread that notes them for the next.
     pub fn keep_figures(&self, pages: &Pages, checkpoint: Checkpoint) {
         let (mut noted, watch): ((Outcome, Stats, Findings), _) =

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
+    /// When its first program started, in seconds since 1970.
+    pub started_at: Option<u64>,
     peak_local_bytes: u64,
     peak_reserved_bytes: u64,
     /// The wall time in which any of them has thrashed.
@@ -21,20 +23,16 @@ impl Outcome {
         }
     }
 
-    pub fn of(self, job: &JobRecord, status: Option<u8>, ended_at: u64) -> EndedJob {
-        let Self { peak_local_bytes, peak_reserved_bytes, thrashing_seconds } = self;
+    pub fn of(self, job: &JobRecord, status: Option<u8>, refused_peak_bytes: u64, ended_at: u64) -> EndedJob {
+        let Self { started_at, peak_local_bytes, peak_reserved_bytes, thrashing_seconds } = self;
         EndedJob {
-            id: job.id.to_string(),
-            name: job.name.clone(),
-            owner: job.owner.clone(),
-            host: job.host.clone(),
-            ended_at,
-            seconds: ended_at.saturating_sub(job.submitted_at),
+            queued_seconds: started_at.map_or(0, |at| at.saturating_sub(job.submitted_at)),
             status,
-            local_memory_bytes: job.local_memory_bytes,
             peak_local_bytes,
             peak_reserved_bytes,
+            wanted_bytes: (refused_peak_bytes > 0).then(|| refused_peak_bytes.max(peak_reserved_bytes)),
             thrashing_seconds,
+            ..EndedJob::new(job, ended_at)
         }
     }
 }
