@@ -166,7 +166,7 @@ impl Cache {
         far.leak();
         faults::start_handlers(leak(Faults::new(pager, space, cores)?))?;
         janitor::start(evictor)?;
-        keeper::start(evictor, store.clone(), cores)?;
+        keeper::start(evictor, store.clone())?;
         sharing.start()?;
         Ok(leak(Cache {
             table,

@@ -1,11 +1,9 @@
-//! The threads that keep lines' old bytes for forked children: they make [versions](crate::lines::history), and free them.
+//! The thread that keeps lines' old bytes for forked children: it makes [versions](crate::lines::history), and frees them.
 //!
 //! A version is far memory like any other: it has two copies, and counts against the job's quota. Evictions and frees
-//! wait for these threads, so they take neither memory from the budget nor the lock of the layout.
-//!
-//! Each copies one line at a time. There is one until lines have to wait for it. See journal/fork-keepers.md.
+//! wait for this thread, so it takes neither memory from the budget nor the lock of the layout.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -22,42 +20,22 @@ use crate::eviction::failures::{Failures, is_outage};
 use crate::lanes::{Lanes, Purpose};
 use crate::lines::Lines;
 use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf, Spot};
-use crate::sys::{self, Lock};
+use crate::sys;
 
 /// A line is copied in pieces of this size.
 const PIECE_BYTES: usize = 512 << 10;
-/// There is at most one keeper for this much of the budget, so that their buffers take under a sixtieth of it.
-const BUDGET_BYTES_PER_KEEPER: usize = 64 * PIECE_BYTES;
 /// A new shelf has room for a quarter as many versions as there are, up to this many.
 const MAX_SHELF_LINES: usize = 128;
 /// Lenders that have long been silent are not waited for. Those that have just come back get this long to be noticed.
 const OUTAGE_NS: u64 = 3_000_000_000;
 
-pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>, cores: usize) -> io::Result<()> {
+pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>) -> io::Result<()> {
     let (config, lines, lanes, failures) = (evictor.config, evictor.lines, evictor.lanes, &evictor.failures);
-    let shelves = Arc::new(Lock::new(Shelves { placement: Placement::new(0), free: Vec::new() }));
-    let crew = Arc::new(Lock::new(Crew { threads: 1, ..Crew::default() }));
-    let keeper =
-        Keeper { config, lines, lanes, failures, store, shelves, crew, max_threads: cores.min(4), buffer: Vec::new() };
     sys::spawn("farside-keeper", move || {
         lines.repair_requests.keeper.get_or_init(std::thread::current);
-        keeper.run()
+        let (placement, free, buffer) = (Placement::new(0), Vec::new(), Vec::new());
+        Keeper { config, lines, lanes, failures, store, placement, free, buffer }.run()
     })
-}
-
-/// The room for further versions.
-struct Shelves {
-    placement: Placement,
-    free: Vec<Spot>,
-}
-
-#[derive(Default)]
-struct Crew {
-    threads: usize,
-    /// The keepers that have found nothing to do.
-    idle: Vec<std::thread::Thread>,
-    /// The lines that a keeper is copying.
-    taken: BTreeSet<LineId>,
 }
 
 struct Keeper {
@@ -66,10 +44,8 @@ struct Keeper {
     lanes: &'static Lanes,
     failures: &'static Failures,
     store: Arc<Store>,
-    shelves: Arc<Lock<Shelves>>,
-    crew: Arc<Lock<Crew>>,
-    /// One for each core, as no more of the program's threads can be waiting.
-    max_threads: usize,
+    placement: Placement,
+    free: Vec<Spot>,
     buffer: Vec<u8>,
 }
 
@@ -77,51 +53,16 @@ impl Keeper {
     fn run(mut self) -> ! {
         loop {
             self.sweep_if_due();
-            let since_ns = sys::now_ns();
-            if let Some(id) = self.take_line() {
-                self.keep(id, since_ns);
-                self.crew.lock().taken.remove(&id);
-            } else {
-                if !self.lines.forks.has_snapshots() {
-                    self.buffer = Vec::new();
+            let (since_ns, next) = (sys::now_ns(), self.lines.repair_requests.to_copy.lock().pop_first());
+            match next {
+                Some(id) => self.keep(id, since_ns),
+                None => {
+                    if !self.lines.forks.has_snapshots() {
+                        self.buffer = Vec::new();
+                    }
+                    std::thread::park();
                 }
-                std::thread::park();
             }
-        }
-    }
-
-    /// The next line to copy. Without one this keeper counts as idle. One that another has taken stays queued, for that one to look at again.
-    fn take_line(&self) -> Option<LineId> {
-        let (mut crew, this) = (self.crew.lock(), std::thread::current());
-        crew.idle.retain(|thread| thread.id() != this.id());
-        let id = self.lines.repair_requests.to_copy.lock().extract_if(.., |id| !crew.taken.contains(id)).next();
-        match id {
-            Some(id) => _ = crew.taken.insert(id),
-            None => crew.idle.push(this),
-        }
-        id
-    }
-
-    /// Wakes or starts another keeper, if a line is waiting for one. Only the first keeper hears of new lines.
-    fn call_for_help(&self) {
-        let mut crew = self.crew.lock();
-        if self.lines.repair_requests.to_copy.lock().is_subset(&crew.taken) {
-            return;
-        }
-        if let Some(thread) = crew.idle.pop() {
-            thread.unpark();
-        } else if crew.threads < (self.config.budget_bytes / BUDGET_BYTES_PER_KEEPER).min(self.max_threads) {
-            // If none can be started, those that there are do the work.
-            crew.threads += 1;
-            drop(crew);
-            let keeper = Self {
-                buffer: Vec::new(),
-                store: Arc::clone(&self.store),
-                shelves: Arc::clone(&self.shelves),
-                crew: Arc::clone(&self.crew),
-                ..*self
-            };
-            let _ = sys::spawn("farside-keeper", move || keeper.run());
         }
     }
 
@@ -131,16 +72,13 @@ impl Keeper {
             return;
         }
         let lines: Vec<_> = self.lines.repair_requests.with_history.lock().iter().copied().collect();
-        let mut freed = Vec::new();
-        lines.into_iter().for_each(|id| self.lines.line(id).sweep_history(&mut freed));
-        let free = &mut self.shelves.lock().free;
-        free.append(&mut freed);
+        lines.into_iter().for_each(|id| self.lines.line(id).sweep_history(&mut self.free));
         let mut free_spots = HashMap::<Slab, usize>::new();
-        free.iter().for_each(|spot| *free_spots.entry(spot.shelf.slab).or_default() += 1);
+        self.free.iter().for_each(|spot| *free_spots.entry(spot.shelf.slab).or_default() += 1);
         let is_in_use = |spot: &Spot| Arc::strong_count(&spot.shelf) > free_spots[&spot.shelf.slab];
-        let stay: Vec<_> = free.iter().map(|spot| spot.shelf.is_reusable && is_in_use(spot)).collect();
+        let stay: Vec<_> = self.free.iter().map(|spot| spot.shelf.is_reusable && is_in_use(spot)).collect();
         let mut stay = stay.into_iter();
-        free.retain(|_| stay.next() == Some(true));
+        self.free.retain(|_| stay.next() == Some(true));
     }
 
     /// If the lenders are out of reach and a sync hears of that, the line is left as it is.
@@ -163,18 +101,17 @@ impl Keeper {
                         if !self.failures.report(&error, since_ns) {
                             self.config.end_job(&error);
                         }
-                        return self.give_back(spot);
+                        return self.free.push(spot);
                     }
                     // A fork that has listed the old place must have told of it first.
-                    let (thawed, mut line) = (self.lines.forks.keep_thawed(), self.lines.line(id));
+                    let (_thawed, mut line) = (self.lines.forks.keep_thawed(), self.lines.line(id));
                     return if line.machine().epoch == epoch {
                         let places = [(place.slab, place.offset), (spot.shelf.slab, spot.offset)];
                         let [from, to] = places.map(|place| line.stored_at(place, &self.store));
                         (self.config.forks.redirect_snapshots)(from, to);
                         line.add_version(Some(spot))
                     } else {
-                        drop((line, thawed));
-                        self.give_back(spot)
+                        self.free.push(spot)
                     };
                 }
                 Err(refused)
@@ -192,10 +129,7 @@ impl Keeper {
                         self.config
                             .end_with(EXIT_UNREACHABLE, format_args!("far memory cannot be written twice: {refused}"));
                     }
-                    // One rescue serves all keepers, and a second would find nothing to do.
-                    let _alone = self.shelves.lock();
-                    let is_needed = self.lines.line(id).lacks_copy();
-                    if !is_needed || (self.config.forks.rescue_snapshots)() {
+                    if (self.config.forks.rescue_snapshots)() {
                         return;
                     }
                     self.config.end_with(
@@ -215,35 +149,24 @@ impl Keeper {
         }
     }
 
-    fn take_spot(&self) -> Result<Spot, Refused> {
-        let shelves = &mut *self.shelves.lock();
-        if shelves.free.is_empty() {
+    fn take_spot(&mut self) -> Result<Spot, Refused> {
+        if self.free.is_empty() {
             let lines = (self.lines.repair_requests.with_history.lock().len() / 4).clamp(1, MAX_SHELF_LINES);
-            self.add_shelf(shelves, lines)
-                .or_else(|refused| if lines > 1 { self.add_shelf(shelves, 1) } else { Err(refused) })?;
+            self.add_shelf(lines).or_else(|refused| if lines > 1 { self.add_shelf(1) } else { Err(refused) })?;
         }
-        Ok(shelves.free.pop().expect("a shelf has a spot"))
+        Ok(self.free.pop().expect("a shelf has a spot"))
     }
 
-    /// Another keeper may have swept meanwhile, and kept the shelf for this spot's sake.
-    fn give_back(&self, spot: Spot) {
-        self.shelves.lock().free.push(spot);
-        self.lines.repair_requests.ask_for_sweep();
-    }
-
-    fn add_shelf(&self, shelves: &mut Shelves, lines: usize) -> Result<(), Refused> {
-        let slab = self.store.reserve(&[(lines * LINE_BYTES) as u64], &mut shelves.placement)?[0];
+    fn add_shelf(&mut self, lines: usize) -> Result<(), Refused> {
+        let slab = self.store.reserve(&[(lines * LINE_BYTES) as u64], &mut self.placement)?[0];
         let shelf = Shelf::new(slab, true, &self.store, &self.lines.repair_requests);
-        shelves
-            .free
-            .extend((0..lines).map(|line| Spot { shelf: Arc::clone(&shelf), offset: narrow(line * LINE_BYTES) }));
+        self.free.extend((0..lines).map(|line| Spot { shelf: Arc::clone(&shelf), offset: narrow(line * LINE_BYTES) }));
         Ok(())
     }
 
     fn copy(&mut self, (slab, offset): (Slab, u32), to: &Spot) -> Result<(), Unreachable> {
         self.buffer.resize(PIECE_BYTES, 0);
         for start in (0..LINE_BYTES).step_by(PIECE_BYTES).map(narrow) {
-            self.call_for_help();
             let buffer = &raw mut self.buffer[..];
             // SAFETY: the buffer is ours.
             unsafe {
