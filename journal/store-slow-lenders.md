@@ -4,7 +4,7 @@
 
 **Chosen.** Each channel counts how long it waits for each lender. Once a second [the coordinator](../crates/store/src/protocol/coordinator/pace.rs) compares that with the median.
 A lender *lags* if a byte and [a round trip](bugs/healthy-lender-is-called-slow.md) both take it three times as long, and its load does not explain that: another bears as much without being late. After two lags more than not, its writes are no longer relayed,
-so that the blame falls on one lender. After four it is left, by the same moves as a hot one. At most four are left, or a quarter of all.
+so that the blame falls on one lender. After four it is left, by the same moves as a hot one. At most four were left, or a quarter of all, until [the verdict was shared](#by-the-rate-of-service-with-one-verdict).
 
 A read that alone is late by an eighth of the patience, 50 ms on a quick network, goes to the other copy. A reply lands in the caller's memory, so both cannot be asked at once, and the first connection is closed.
 
@@ -47,3 +47,36 @@ The flood's `records` ran once for each figure, on five cores of a crowded machi
 
 All three miss the mark for the wait at the small size. The collapse at the full size is older than late reads, and [has been mended since](store-overload.md).
 A reader that follows a writer while lenders pause never read a stale value (`flapping.rs`). [The simulator's story](changed-tests.md#the-slow-lender-may-be-one-of-the-last-two) demanded too much on three seeds.
+
+## By the rate of service, with one verdict
+
+A second study of failures, at 902e5cdf, found the rule above wrong in both directions.
+
+| Seen | Cause | Now |
+|---|---|---|
+| Ten jobs on 30 equal lenders with full links of 20 Mbit/s named 7 of them slow. In the flood, 7-13 were named and copies moved | A late lender's load excused it only if no punctual one bore as much. But all full links bear the same, however long their queues | A late lender lags only if what it moves for all jobs, in the time for which it is awaited, is under half of what the others move. The ten jobs name none |
+| With six of 16 lenders running a tenth of the time, a job kept 0.17 of its speed for good | It left at most four. And six slow lenders with their relays make twelve look slow, the median among them | Any number under half may be left. Relayed waits are compared with the lower quartile |
+| Every job had to suffer a slow lender for itself | The finding went only to `farside status` | A lender that a third of its users find slow says so in every answer, and all jobs leave it. So they do a host or a rack of which most lenders are slow |
+
+A lender's count of written bytes now includes what has arrived of writes that are not complete. By reasoning, not by a measurement: on a full link the jobs' writes advance side by side, and end together after seconds in which it would seem to move nothing.
+
+| Option | Against it |
+|---|---|
+| Each lender measures its own bytes for each busy second, and nobody waits for anything | It would delete the jobs' counts of waits. But a lender cannot see a slow way in, the usual real fault; and a half-received write may as well be a slow job's, or a slow relay's. Bytes for each second also differ tenfold between gathers and ranges |
+| One job's finding is the verdict | One compute node with a bad cable would move everybody's data |
+| Jobs also vote for a lender | A job with small reads finds a narrow link punctual, and would outvote the writers |
+| Only the verdict counts, and not a job's own finding | A job whose own way to a lender is slow would stay there all night |
+
+These four were judged on paper. So the evidence is still each job's; only the verdict is shared.
+
+**Measured,** one run each on a machine with a load of 200. Four threads rewrite 1.5 GiB on 16 lenders with links of 250 Mbit/s, and six lenders of one host then run a tenth of the time. Every word was right.
+
+| | The six are named after | Speed in the last 8 s |
+|---|---|---|
+| The study, on a quieter machine | Four at most | 0.17 |
+| With the changes above | 23-35 s | 0.16, after 35 s |
+| Also, a lull acquits nobody | 7-18 s | 0.39, after 45 s |
+
+The first try counted a period in which a lender was hardly awaited in its favour. But among six slow lenders the job waits for one after another, so each count went down about as often as up.
+
+**The mark of 0.8 within 10 s is missed.** With these links ten lenders can give only 0.63, and the job's copies of 1.1 GiB move one at a time from each source, over the same links. No run went on until they all had. Next: one finding on a host should make its other suspects slow at once, and writes should not wait for a slow copy that is being replaced. The flood was not run again.
