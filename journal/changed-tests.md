@@ -733,3 +733,10 @@ By reading the changes against their first forms.
 |---|---|
 | `crates/governor/tests/replay.rs`, its three recordings, and the unit tests of `traffic.rs`, `congestion.rs` and the meter's drivers | Deleted with [the trials](escape-from-a-crawl.md). `escape.rs` holds what still applies: a healthy plan is never left however slow the link, a crawl ends, hopeless rivals take a small share, and the plan comes back. Nothing holds that a useless slice is switched off, as it no longer is. No second reader |
 | The two unit tests of `modes.rs` | They moved to `ways.rs`, and demand the same of the new policy. No second reader |
+
+## Slow lenders
+
+| Test | Change |
+|---|---|
+| `a_lender_that_is_late_because_it_carries_more_than_the_others_does_not_lag` | It demanded the bug: that a late lender lags although it moves as much as the others. That one case is reversed, and the other three are the same. No second reader |
+| The simulator's story of slow lenders | It allowed four to be named, which was the deleted limit, and now allows fewer than half. It still allows no quick one. No second reader |
