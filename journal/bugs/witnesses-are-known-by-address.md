@@ -1,6 +1,6 @@
-# Witnesses are known only by their addresses
+# Witnesses were known only by their addresses
 
-**Open.** A job's [witnesses](replaced-job-publishes-before-it-hears.md#witnesses) are addresses, fixed at its start. Neither the job nor its rerun can learn what has become of a lender from its address alone. That shows in three ways.
+**Mended.** A job's [witnesses](replaced-job-publishes-before-it-hears.md#witnesses) were addresses, fixed at its start. Neither the job nor its rerun could learn what has become of a lender from its address alone. That showed in three ways.
 
 Each node below had its own namespaces of network, processes and host name, on one bridge, and the partitions were rules of `nft`.
 
@@ -14,9 +14,19 @@ Where the firewall drops packets, the rerun waits, as it should.
 
 The last two are not rare. [The lenders of Kubernetes](../../deploy/kubernetes/lenders.yaml) listen at their pods' addresses, so one rolling update retires all witnesses of every running job.
 
-The reproducers are [`refusing-firewall-lets-a-replaced-job-run`](../../tests/bugs/refusing-firewall-lets-a-replaced-job-run/run) and [`job-outlives-its-witnesses`](../../tests/bugs/job-outlives-its-witnesses/run).
+## The fix
 
-## What might mend it
+A witness is now a host. Any lender speaks for it that has its name, or else its first lender's address, since a machine without `--host` boots under a new name.
+A rerun waits while a quorum of witnesses have lenders in the roster, and none of those has its order. Lenders that left in good order are not in the roster, so nobody waits for them.
 
-Not built: let the witnesses be *hosts*. Any lender of such a host could renew the permit, and a rerun would wait until it has given its order to the lenders of enough of them.
-That outlasts a rolling update, and takes no refusal for a death. But a rerun would also wait where those lenders have really been killed, and a host with several lenders needs a rule.
+| Option, by reasoning | Verdict |
+|---|---|
+| Take a refused call for a death, as before | A firewall can refuse too, and the result is a wrong answer. Deleted |
+| Tell every lender of a host before it counts | A pod that crashed last month stays in the roster, and would hold up every rerun |
+| Hosts by name alone | A rolling reboot would retire all witnesses |
+| A list that follows the membership | [Weighed before](replaced-job-publishes-before-it-hears.md#witnesses) |
+
+- **Tests:** `a_job_runs_on_without_etcd_after_all_lenders_have_moved…` and `a_rerun_takes_no_refusal_of_calls_for_a_witnesss_death`.
+- **Cost:** a dead job's rerun now also waits if the lenders of a quorum were killed and have not returned. It names them, and `farside cancel --forget`.
+- **What is left,** by reading: a host is taken to be cut off whole, or not at all. A job whose witnesses' machines have nearly all been replaced by others still stands still without etcd.
+  And just after etcd has lost its data, a witness that has yet to register again passes for retired.

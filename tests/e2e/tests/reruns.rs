@@ -155,6 +155,22 @@ fn a_rerun_waits_while_the_old_job_could_be_running_beside_lenders_that_are_cut_
     rerun.finish().success();
 }
 
+/// A firewall can refuse calls just as a dead lender's machine does.
+#[test]
+fn a_rerun_takes_no_refusal_of_calls_for_a_witnesss_death() {
+    let mut cluster = Cluster::start(4, "64MiB");
+    let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], ONLY_ONE_AGENT]);
+    signal(cluster.agents()[0], Signal::KILL);
+    drop(old);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    let rerun = cluster.run(&NIGHTLY, "echo").arg("ready").start();
+    wait_until("its verdict", || rerun.stderr().contains("cut off together") || !rerun.stdout().is_empty());
+    std::thread::sleep(PRESUMING_TIME);
+    assert_eq!(rerun.stdout(), "", "{}", rerun.stderr());
+    cluster.add_lender_on("host0", "64MiB");
+    rerun.finish().success();
+}
+
 /// The job wakes before its agent does, and has only to exit.
 #[test]
 fn a_job_that_was_replaced_while_it_was_frozen_and_out_of_reach_does_not_report_success() {

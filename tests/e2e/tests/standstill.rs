@@ -86,6 +86,24 @@ fn a_job_that_is_cut_off_together_with_one_of_three_lenders_stands_still() {
     job.wait_for_output("published");
 }
 
+/// As in a rolling update of pods.
+#[test]
+fn a_job_runs_on_without_etcd_after_all_lenders_have_moved_to_new_addresses() {
+    let mut cluster = Cluster::start(4, "64MiB");
+    let mut job = cluster.run(&["--local-memory=48MiB"], "cat").start();
+    job.send_line("ready");
+    job.wait_for_output("ready");
+    for old in 0..4 {
+        assert_eq!(cluster.stop(old), 0);
+        cluster.add_lender_on(&format!("host{old}"), "64MiB");
+    }
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.etcd.kill();
+    std::thread::sleep(Duration::from_secs(15));
+    job.send_line("published");
+    job.wait_for_output("published");
+}
+
 #[test]
 fn a_job_that_stands_still_can_be_interrupted_or_killed() {
     let cluster = Cluster::proxied(2, "64MiB");

@@ -38,7 +38,7 @@ pub use local::LocalEtcd;
 pub use members::{MemberWatch, Standing};
 pub use mirror::{JobState, JobWatch};
 pub use orders::{OrderWatch, Orders};
-pub use records::{Activity, BudgetOrder, Cancellation, JobRecord, Jobs, LenderRecord, Step};
+pub use records::{Activity, BudgetOrder, Cancellation, JobRecord, Jobs, LenderRecord, Step, Witness};
 use records::{Entries, Lenders, MARK};
 pub use text::{printable, whole_name};
 

@@ -111,9 +111,18 @@ pub struct JobRecord {
     pub step: Option<Step>,
     /// Where lenders can find out whether it is suspended.
     pub agent_address: Option<SocketAddr>,
-    /// The lenders on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
+    /// The hosts on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
     #[serde(default)]
-    pub witnesses: Vec<SocketAddr>,
+    pub witnesses: Vec<Witness>,
+}
+
+/// One of a job's witnesses. It keeps its name if its lender returns at another address, and its address if it boots under another name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// As its lender has named it.
+    pub host: String,
+    /// That of its lender when the job began.
+    pub address: SocketAddr,
 }
 
 /// What a job has done between the last two looks at it.

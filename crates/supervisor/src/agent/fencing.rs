@@ -5,13 +5,11 @@
 //! enough of the job's [`witnesses`] to have the order.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord};
-use farside_wire::{JobId, LenderId, Secret};
+use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::process::Signal;
 
 use super::{permit, standstill, witnesses};
@@ -38,8 +36,6 @@ pub struct Fence<'a> {
     ordered_at: Instant,
     /// The lenders that have the order.
     told: BTreeSet<LenderId>,
-    /// The job's witnesses that lack it.
-    untold_witnesses: Vec<SocketAddr>,
     /// If the job shows no life after this, it is dead, frozen, or standing still.
     safe_at: Instant,
     /// The last line for the user.
@@ -67,7 +63,6 @@ impl<'a> Fence<'a> {
             caller: Caller::default(),
             ordered_at,
             told: BTreeSet::new(),
-            untold_witnesses: job.witnesses.clone(),
             safe_at,
             said: None,
         })
@@ -91,9 +86,10 @@ impl<'a> Fence<'a> {
 
     /// Looks for signs of life once. If there has been none for long enough, it has the lenders refuse the job.
     fn is_taken_for_dead(&mut self, say: impl Fn(String)) -> Result<bool, Error> {
-        self.spread_order()?;
+        let roster = Vec::from_iter(self.directory.roster()?.into_iter().map(|lender| lender.member));
+        self.spread_order(&roster)?;
         self.kill_leftovers();
-        let companions = self.possible_companions();
+        let companions = self.possible_companions(&roster);
         let looked_at = Instant::now();
         let presence = match jobs::presence(self.job, &mut self.caller, self.directory, self.secret)? {
             Some(Presence::Unknown) if self.has_lease()? => None,
@@ -137,15 +133,16 @@ impl<'a> Fence<'a> {
         Ok(false)
     }
 
-    /// Names the witnesses that may be running without the order, if they are enough to renew the job's permit.
-    fn possible_companions(&self) -> Option<String> {
-        let may_be_running = |&address: &SocketAddr| {
-            let call = TcpStream::connect_timeout(&address, cluster::QUERY_TIMEOUT);
-            (!call.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)).then(|| address.to_string())
-        };
-        let companions =
-            Vec::from_iter(cluster::ask_all(self.untold_witnesses.iter(), may_be_running).into_iter().flatten());
-        (companions.len() >= witnesses::quorum(&self.job.witnesses)).then(|| companions.join(", "))
+    /// Names the lenders of witnesses that lack the order, if they are enough to renew the job's permit.
+    ///
+    /// Those that have left in good order are not in the `roster`. One that refuses calls may be dead, or behind a firewall.
+    fn possible_companions(&self, roster: &[Member]) -> Option<String> {
+        let told_hosts = BTreeSet::from_iter(roster.iter().filter(|it| self.told.contains(&it.id)).map(|it| &it.host));
+        let is_companion =
+            |it: &&Member| !told_hosts.contains(&it.host) && witnesses::of(it, &self.job.witnesses).is_some();
+        let companions = roster.iter().filter(is_companion);
+        witnesses::are_enough(companions.clone(), &self.job.witnesses)
+            .then(|| Vec::from_iter(companions.map(|it| it.address.to_string())).join(", "))
     }
 
     /// Kills the job's processes on this machine if its gatekeeper has died, as no helper of its own may be left to do that.
@@ -171,7 +168,7 @@ impl<'a> Fence<'a> {
     }
 
     /// Gives the order to whoever lacks it. Until then that one may have renewed the job's permit.
-    fn spread_order(&mut self) -> Result<(), Error> {
+    fn spread_order(&mut self, roster: &[Member]) -> Result<(), Error> {
         // The order may have run out, or have been lost with etcd's data. Another rerun's is as good.
         let is_lost = self.directory.cancellation(self.job.id)?.is_none_or(|order| !order.grace.is_zero());
         if is_lost {
@@ -179,9 +176,7 @@ impl<'a> Fence<'a> {
             self.directory.cancel_job(self.job.id, self.order)?;
             self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
         }
-        let mut lenders = self.directory.roster()?;
-        lenders.retain(|lender| !self.told.contains(&lender.member.id));
-        let answers = cluster::ask_all(lenders.iter().map(|lender| &lender.member), |lender| {
+        let answers = cluster::ask_all(roster.iter().filter(|lender| !self.told.contains(&lender.id)), |lender| {
             farside_lender::exchange_fate(
                 lender,
                 self.secret,
@@ -189,12 +184,11 @@ impl<'a> Fence<'a> {
                 Some(&self.order.by),
                 cluster::QUERY_TIMEOUT,
             )
-            .map(|_| (lender.id, lender.address))
+            .map(|_| lender.id)
         });
-        for (lender, address) in answers.into_iter().flatten() {
+        for lender in answers.into_iter().flatten() {
             self.safe_at = Instant::now() + permit::TERM + STOPPING_TIME;
             self.told.insert(lender);
-            self.untold_witnesses.retain(|&witness| witness != address);
         }
         Ok(())
     }

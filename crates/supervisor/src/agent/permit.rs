@@ -3,13 +3,12 @@
 //! **Invariant:** a job without a permit [stands still](super::standstill), and a rerun [outwaits](super::fencing) the last one that
 //! can have been given. So the two never run side by side, unless the old job was frozen while it was out of reach.
 
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farside_cluster::directory::{Cancellation, LEASE_TIME};
+use farside_cluster::directory::{Cancellation, LEASE_TIME, Witness};
 use farside_lender::Fate;
 use farside_wire::{JobId, Secret};
 
@@ -34,7 +33,7 @@ pub struct Permit {
     /// When the question was asked whose answer has renewed it last.
     renewed_at: Mutex<Option<Instant>>,
     /// As the job's entry names them.
-    witnesses: Vec<SocketAddr>,
+    witnesses: Vec<Witness>,
     /// The order of the job's rerun, once that has been heard of.
     revocation: OnceLock<Cancellation>,
     /// The job has no process left.
@@ -43,7 +42,7 @@ pub struct Permit {
 
 impl Permit {
     /// It is not valid until it is renewed.
-    pub fn new(job: JobId, witnesses: Vec<SocketAddr>, secret: Secret, audience: Audience) -> Arc<Self> {
+    pub fn new(job: JobId, witnesses: Vec<Witness>, secret: Secret, audience: Audience) -> Arc<Self> {
         Arc::new(Self {
             job,
             secret,
@@ -109,7 +108,7 @@ impl Permit {
     /// Asks some lenders, and revokes or renews the permit by their answers. One that knows of a rerun outweighs all others.
     pub fn ask_lenders(&self, timeout: Duration) {
         let (mut lenders, mut others): (Vec<_>, Vec<_>) =
-            self.audience.members().into_iter().partition(|lender| self.witnesses.contains(&lender.address));
+            self.audience.members().into_iter().partition(|lender| witnesses::of(lender, &self.witnesses).is_some());
         fastrand::shuffle(&mut others);
         lenders.extend(others.into_iter().take(MAX_OTHER_LENDERS));
 
@@ -122,13 +121,12 @@ impl Permit {
                 Ok(Fate::Replaced(by)) => self.revoke(farside_cluster::directory::printable(&by)),
                 Ok(fate) => {
                     has_stayed_listed |= fate == Fate::Kept;
-                    answering.push(lender.address);
+                    answering.push(lender);
                 }
                 Err(_) => {}
             }
         }
-        let heard = self.witnesses.iter().filter(|witness| answering.contains(witness)).count();
-        if has_stayed_listed && heard >= witnesses::quorum(&self.witnesses) {
+        if has_stayed_listed && witnesses::are_enough(answering, &self.witnesses) {
             self.renew(asked_at);
         }
     }
