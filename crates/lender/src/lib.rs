@@ -38,6 +38,7 @@ mod reader;
 #[cfg(feature = "regenerating")]
 mod regenerating;
 mod relay;
+mod repair_requests;
 mod report;
 mod reruns;
 mod rounds;

@@ -25,15 +25,14 @@
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
-mod repair_requests;
 mod slab;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use crate::repair_requests::{Condition, Held, RepairRequest, Stock, Task};
 use farside_wire::{JobId, LenderId, Member, SlabId, partners};
 use rangemap::RangeSet;
-pub use repair_requests::{Condition, Held, RepairRequest, Stock, Task};
 use slab::{Planner, Sighting, Site};
 
 use crate::ledger::Ledger;

@@ -10,7 +10,7 @@ use farside_wire::control::{Claim, Pull, Room};
 use farside_wire::{JobId, LenderId, Member, SlabId};
 
 use super::PATIENCE;
-use super::repair_requests::{Condition, Held, Stock, Task};
+use crate::repair_requests::{Condition, Held, Stock, Task};
 use crate::slack::Promise;
 
 /// The most clones that one leader has under way for one job. Their lenders fill a few at a time.

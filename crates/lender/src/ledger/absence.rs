@@ -12,7 +12,7 @@ use farside_wire::{JobId, LenderId, SlabId};
 use rangemap::RangeSet;
 
 use super::{Account, Ledger, Replica};
-use crate::caretaker::{Condition, Held, RepairRequest, Stock, Task};
+use crate::repair_requests::{Condition, Held, RepairRequest, Stock, Task};
 
 /// So many ends are remembered, for the caretakers of lenders that have missed them.
 const REMEMBERED_ENDS: usize = 1 << 14;
