@@ -56,7 +56,7 @@ That costs a job whose agent has been stopped for over 10 s those 3 s. The test 
 
 ## What is left
 
-- A firewall that *refuses* calls, where a partition drops them, makes a witness pass for one that has ended.
+- A firewall that *refuses* calls made a witness pass for one that has ended. That is [mended](witnesses-are-known-by-address.md).
 - A job whose agent is stopped or gone does not stand still. Its rerun waits while it is connected.
 - Where the agent may not trace a process, as a step under Yama, somebody's `SIGCONT` lets that run for 250 ms.
 

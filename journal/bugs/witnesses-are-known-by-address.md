@@ -26,7 +26,8 @@ A rerun waits while a quorum of witnesses have lenders in the roster, and none o
 | Hosts by name alone | A rolling reboot would retire all witnesses |
 | A list that follows the membership | [Weighed before](replaced-job-publishes-before-it-hears.md#witnesses) |
 
-- **Tests:** `a_job_runs_on_without_etcd_after_all_lenders_have_moved…` and `a_rerun_takes_no_refusal_of_calls_for_a_witnesss_death`.
+- **Tests:** `a_job_runs_on_without_etcd_after_all_lenders_have_moved…` and `a_rerun_takes_no_refusal_of_calls_for_a_witnesss_death`. The two reproducers that they replace failed before the fix, and passed after it.
+  The second test has dead lenders refuse the calls, where its reproducer had `nft` do so in namespaces, which took root and four minutes.
 - **Cost:** a dead job's rerun now also waits if the lenders of a quorum were killed and have not returned. It names them, and `farside cancel --forget`.
 - **What is left,** by reading: a host is taken to be cut off whole, or not at all. A job whose witnesses' machines have nearly all been replaced by others still stands still without etcd.
   And just after etcd has lost its data, a witness that has yet to register again passes for retired.
