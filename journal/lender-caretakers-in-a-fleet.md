@@ -43,5 +43,6 @@ The watch is not cheaper in processor time at this size: it looks every 1-2 s, w
 
 ## What is left
 
+- **1,000 lenders with 200 jobs have not run.** One try, on 16 cores of a machine with a load of 230, had 500 lenders up after 18 s, but not 600 a minute later, and so started no job. That looks like [the open bug](bugs/large-cluster-keeps-etcd-behind.md) of an etcd that falls behind; it was not traced.
 - A slab that can get no standby keeps its caretaker asking all, at the old rate of ten lenders a second.
 - An agent still has a thread for each lender while it tells them that a child's heap has ended.

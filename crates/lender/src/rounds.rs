@@ -66,7 +66,8 @@ fn run(state: &Arc<State>) {
             caretaker.handle_members(&lenders);
             copy_members_at = Instant::now() + COPYING_PAUSE.mul_f64(lenders.len() as f64);
         }
-        let round = caretaker.begin_round(&jobs, &ledger, started_at.elapsed());
+        let sharers = jobs.iter().flat_map(|&job| ledger.sharers(job));
+        let round = caretaker.begin_round(&jobs, sharers, ledger.owed_bytes().is_some(), started_at.elapsed());
         drop(ledger);
         if let Some(members) = round {
             let rounds = Rounds { state, connections: &connections, keeps: &|lender| caretaker.is_in_circle(lender) };

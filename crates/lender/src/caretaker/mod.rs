@@ -35,8 +35,6 @@ use farside_wire::{JobId, LenderId, Member, SlabId, partners};
 use rangemap::RangeSet;
 use slab::{Planner, Sighting, Site};
 
-use crate::ledger::Ledger;
-
 /// A job that has sent a lender no command for this long is silent there. A running job sends each one every second.
 pub const SILENCE: Duration = Duration::from_secs(2);
 /// A lender that does not answer a caretaker within this time counts as lost, for that round.
@@ -99,10 +97,15 @@ impl Caretaker {
         }
     }
 
-    /// Takes the `jobs` that are silent in this lender's `ledger`. If a round is due, it returns whom to ask for their stock of each,
-    /// this lender included.
-    pub fn begin_round<M>(&mut self, jobs: &[JobId], ledger: &Ledger<M>, now: Duration) -> Option<Vec<Member>> {
-        let is_leaving = ledger.owed_bytes().is_some();
+    /// Takes the `jobs` that are silent here, and the lenders that are `known_sharers` of their slabs. If a round is due, it returns whom
+    /// to ask for their stock of each, this lender included.
+    pub fn begin_round(
+        &mut self,
+        jobs: &[JobId],
+        known_sharers: impl Iterator<Item = LenderId>,
+        is_leaving: bool,
+        now: Duration,
+    ) -> Option<Vec<Member>> {
         if (jobs, is_leaving) != (&self.jobs, self.was_leaving) {
             (self.jobs, self.was_leaving, self.due_at) = (jobs.to_vec(), is_leaving, self.soonest_at);
         }
@@ -115,8 +118,7 @@ impl Caretaker {
             return None;
         }
         let partners = self.partners.get_or_insert_with(|| partners_of(self.id, &self.members));
-        let told = jobs.iter().flat_map(|&job| ledger.sharers(job));
-        self.circle = told.chain(partners.iter().chain(&self.sharers).copied()).chain([self.id]).collect();
+        self.circle = known_sharers.chain(partners.iter().chain(&self.sharers).copied()).chain([self.id]).collect();
         let asks_all = self.is_troubled || is_leaving || self.members.len() <= FEW_LENDERS;
         // The whole circle may have missed a release, or the job's end. Any other lender can tell of that.
         let outsider = self.members[self.rng.usize(..self.members.len())].id;

@@ -44,7 +44,8 @@ impl Rounds {
         let Some(round) = &mut self.round else {
             let ledger = &mut lenders[own].ledger;
             let jobs: Vec<_> = ledger.silent_jobs(now, SILENCE).into_iter().filter(|&job| job == JOB).collect();
-            self.round = self.caretaker.begin_round(&jobs, ledger, now).map(|members| Round {
+            let (sharers, is_leaving) = (ledger.sharers(JOB), ledger.owed_bytes().is_some());
+            self.round = self.caretaker.begin_round(&jobs, sharers, is_leaving, now).map(|members| Round {
                 awaited: members.into_iter().map(|member| (arrival(network), member)).collect(),
                 stocks: Vec::new(),
                 ends_at: now + PATIENCE,
