@@ -51,6 +51,11 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
         #ifdef __cplusplus
         for (u64 row = 0; row < count; row++) rows[row].filler[0] = row;
         std::stable_sort(rows, rows + count, [](const Sorted &a, const Sorted &b) {{ return {no_order}; }});
+        struct Named {{ u64 key; std::string name; }};
+        std::vector<Named> named(count / 2);
+        for (u64 row = 0; row < count / 2; row++) named[row] = {{rows[row].row % {keys}, std::string(row % 19, 'a' + row % 26)}};
+        std::stable_sort(named.begin(), named.end(), [](const Named &a, const Named &b) {{ return a.key < b.key; }});
+        for (const Named &one : named) sum = sum * 31 + one.name.size() + one.name[one.name.size() / 2];
         #endif
         Sorted **pointers = (Sorted **)malloc(count * sizeof(Sorted *));
         for (u64 row = 0; row < count; row++) pointers[row] = &rows[mix(row) % count];
