@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use farside_abi::SECTOR_BYTES;
 
-use crate::SharedCache;
 use crate::misses::pieces;
 use crate::owner::{Lenders, Lines};
 use crate::primitives::Critical;
@@ -15,6 +14,7 @@ use crate::ring::Way;
 use crate::sector::Sector;
 use crate::table::edit;
 use crate::traffic::own_predictor;
+use crate::{SharedCache, recent};
 
 /// A longer copy is quicker by faults and whole lines.
 const MAX_COPY_BYTES: usize = 512 << 10;
@@ -28,15 +28,34 @@ fn is_in_one_sector(address: usize, bytes: usize) -> bool {
 }
 
 impl<L: Lines, B: Lenders> SharedCache<L, B> {
+    /// Loads bytes if they lie in one sector that this thread has just used, and are valid there.
+    #[inline(always)]
+    pub fn try_load_again(&self, address: usize, into: &mut [u8]) -> bool {
+        self.sectors.note_use();
+        let Some(way) = recent::find(address).filter(|_| is_in_one_sector(address, into.len())) else { return false };
+        way.read(address, into)
+    }
+
     /// Loads bytes if they lie in one sector whose way this thread predicts, and are valid there.
     #[inline(always)]
     pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
-        let table = &self.sectors.table;
-        self.sectors.note_use();
-        let predicted =
-            if is_in_one_sector(address, into.len()) { table.follow(own_predictor(), address, false) } else { None };
-        let Some((way, _)) = predicted else { return false };
+        let Some(way) = self.guess_way(address, into.len(), false) else { return false };
         way.read(address, into)
+    }
+
+    /// The way in which this thread expects some bytes that it is about to use, if they lie in one sector.
+    #[inline(always)]
+    fn guess_way(&self, address: usize, bytes: usize, writes: bool) -> Option<&'static Way> {
+        self.sectors.note_use();
+        if !is_in_one_sector(address, bytes) {
+            return None;
+        }
+        if let Some(way) = recent::find(address).filter(|way| way.tag().is_for(address)) {
+            return Some(way);
+        }
+        let (way, _) = self.sectors.table.follow(own_predictor(), address, writes)?;
+        recent::note(address, way);
+        Some(way)
     }
 
     /// Likewise, but only if the line is shared. The sectors of a line whose recall was given up can still be loaded, and not changed: a
@@ -121,12 +140,10 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     /// The program may write them.
     #[inline(always)]
     pub unsafe fn try_store(&self, address: usize, from: &[u8]) -> bool {
-        let table = &self.sectors.table;
-        self.sectors.note_use();
-        let predicted =
-            if is_in_one_sector(address, from.len()) { table.follow(own_predictor(), address, true) } else { None };
         // Without closures, so that a constant width reaches the write.
-        let (Some((way, _)), critical) = (predicted, Critical::begin()) else { return false };
+        let (Some(way), critical) = (self.guess_way(address, from.len(), true), Critical::begin()) else {
+            return false;
+        };
         let Some(mut sector) = way.lock_if(&critical, |tag| tag.is_for(address)) else { return false };
         let is_shared = self.is_shared(address);
         if is_shared {
@@ -166,7 +183,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     /// The program may write the bytes, of which there are as many as in both slices.
     #[inline(always)]
     pub unsafe fn exchange(&self, address: usize, old: &[u8], new: &[u8]) -> bool {
-        let predicted = self.sectors.table.follow(own_predictor(), address, true).map(|(way, _)| way);
+        let predicted = self.guess_way(address, new.len(), true);
         let way = predicted.filter(|way| way.tag().is_for(address)).or_else(|| self.find_way(address));
         // Without closures, so that a constant width reaches the write.
         let (Some(way), critical) = (way.filter(|_| is_in_one_sector(address, new.len())), Critical::begin()) else {

@@ -19,6 +19,7 @@
 //! | `sector` | The state of one sector, which `tests::model` checks against two copies and a reordering network |
 //! | `ring`, `index`, `predictor` | The *ways* that hold sectors; the set-associative index of those; each thread's guesses |
 //! | `table` | Those three together: look-up and replacement |
+//! | `recent` | The ways that each thread has just used |
 //! | `memory`, `fetch`, `outbox`, `owner` | The sizes of those parts, a round of sectors, their write-backs, and the interface above |
 //! | `traffic` | Fetches, write-backs and flushes |
 //! | `misses`, `runahead`, `access` | What programs and their runahead slices call |
@@ -41,6 +42,7 @@ mod outbox;
 mod owner;
 mod predictor;
 mod primitives;
+mod recent;
 mod ring;
 mod runahead;
 mod sector;

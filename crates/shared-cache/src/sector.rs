@@ -50,10 +50,10 @@ impl Tag {
         }
     }
 
-    /// Whether it is for the sector that an address is in.
+    /// Whether it is for the sector that a far address is in.
     #[inline]
     pub fn is_for(self, address: usize) -> bool {
-        self.address() == address - address % SECTOR_BYTES
+        self.0 & Self::ADDRESS == (address - address % SECTOR_BYTES).wrapping_sub(Self::LOWERING).wrapping_mul(2) as u64
     }
 
     /// The address and the lap, which tell this sector from every other that the way has held or will hold.

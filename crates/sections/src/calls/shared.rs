@@ -78,8 +78,20 @@ macro_rules! fixed_widths {
     ($($bytes:literal: $load:ident, $store:ident;)*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $load(address: usize, _: usize, into: *mut u8) {
-            // SAFETY: the caller's.
-            unsafe { load(address, $bytes, into) }
+            /// It is apart, so that a load from a sector that was just used saves no register.
+            #[inline(never)]
+            unsafe extern "C" fn anew(address: usize, _: usize, into: *mut u8) {
+                // SAFETY: the arguments are those of the function around it.
+                unsafe { load(address, $bytes, into) }
+            }
+
+            // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
+            unsafe {
+                let Some(job) = Job::current() else { return anew(address, $bytes, into) };
+                if !job.cache.shared.try_load_again(address, from_raw_parts_mut(into, $bytes)) {
+                    anew(address, $bytes, into);
+                }
+            }
         }
 
         #[unsafe(no_mangle)]
