@@ -15,13 +15,19 @@ Sorting half a million indices of 256-byte rows in 56 MiB had not ended after te
 
 glibc gets the same arguments and the same comparator, so nothing can be told. [The rewrite](../crates/pass/src/rewrite/general/comparators.rs) is made where the plan expects a comparator's look-ups to be random.
 
+**A miss of ours,** found by a test from outside: the textbook sort of `char *` by `strcmp` was not served, as no profile sees what the C library reads. Such a comparator now counts as random whenever it has run.
+
 ## What it gains
 
 That sort takes 2.9 s on the same crowded cores, with 3 faults and 981 misses for 524,291 rows.
+
+`ledger_recon`, a stranger's join that sorts each merchant's payments through pointers, took **5.0, 6.6 and 5.4 times** its local time. Before, all three runs were stopped at 14x.
+That was on a quiet machine of 32 cores, at 3 GiB with 8% local, 4 threads and 4 lenders, beside three other jobs. Those runs also had [cheaper hits](cost-of-the-general-tier.md).
 
 ## What is left
 
 - **Rows of over 32 bytes still [crawl](bugs/qsort-of-wide-rows-crawls.md).** glibc sorts pointers of its own to them, which we cannot see, and then moves each row along its cycle by a page fault.
   Fetching ahead can mend neither. What could: have glibc sort our own pointers with the same comparator, which makes the same comparisons, and then move the rows in batches.
   That is a stand-in again. It must fall back on quicksort exactly where glibc does, and needs room for a second array.
+- A test from outside found that one protected page just behind the array of indices stops the fetching: 117,190 misses for 547. The cause is not known.
 - The comparator must be named at the call, in the same module, and the width be a constant.

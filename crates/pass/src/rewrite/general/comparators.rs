@@ -15,7 +15,7 @@ use farside_plan::{FunctionId, Pattern, Plan};
 
 use super::Twins;
 use super::version::{Launch, count_step};
-use crate::analysis::confinement::is_confined;
+use crate::analysis::{confinement::is_confined, known::Known};
 use crate::ir::{Builder, Function, Opcode, Predicate, Unit, Value};
 use crate::rewrite::sections::is_random;
 
@@ -33,10 +33,16 @@ pub fn find(unit: Unit, plan: &mut Cow<Plan>) -> Vec<Comparator> {
     let sorts = ["qsort", "qsort_r"].into_iter().filter_map(|name| unit.function(name));
     let mut found = Vec::<Comparator>::new();
     for (compare, width) in sorts.flat_map(|sort| sort.as_value().users()).filter_map(comparator_of) {
+        // No profile sees what the C library reads.
+        let has_run = plan.functions.contains_key(&FunctionId::new(&compare.name()));
+        let picks_texts =
+            has_run && reached_by(compare).into_iter().flat_map(Function::instructions).any(reads_linked_text);
         let reached: Vec<_> =
             reached_by(compare).into_iter().map(|function| FunctionId::new(&function.name())).collect();
         let mut accesses = reached.iter().filter_map(|id| plan.functions.get(id)).flat_map(|one| one.accesses.values());
-        if found.iter().any(|other| other.compare == compare) || !accesses.any(|access| is_random(access.pattern)) {
+        if found.iter().any(|other| other.compare == compare)
+            || !(picks_texts || accesses.any(|access| is_random(access.pattern)))
+        {
             continue;
         }
         let (plan, onward) = (plan.to_mut(), add_onward(compare, width));
@@ -64,6 +70,14 @@ fn comparator_of(call: Value) -> Option<(Function, u64)> {
     let parameters = compare.parameters();
     let is_typed = parameters.len() >= 2 && parameters.iter().all(|parameter| parameter.ty().is_pointer());
     (is_typed && !is_confined(compare, &parameters[..2])).then_some((compare, width))
+}
+
+/// Whether a call has the C library read a string whose address has just been loaded.
+fn reads_linked_text(call: Value) -> bool {
+    use Known::{CompareStrings, CompareStringsUpTo, ReadStrings};
+    let reads_texts = matches!(Known::imported_by(call), Some(CompareStrings | CompareStringsUpTo | ReadStrings));
+    let is_linked = |text: Value| text.is_load() || text.is_gep() && text.operand(0).is_load();
+    reads_texts && call.arguments().into_iter().take(2).any(is_linked)
 }
 
 /// A function, and all of the module's that it may call directly.
