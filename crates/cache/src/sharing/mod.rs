@@ -69,10 +69,7 @@ pub struct Sharing {
 impl Sharing {
     pub(crate) fn new(evictor: &'static Evictor, bytes: usize, cores: usize) -> io::Result<Self> {
         let &Evictor { table, budget, lanes, lines, .. } = evictor;
-        let layout = match std::env::var_os("FARSIDE_LARGE_RING") {
-            Some(_) => Layout::new(bytes / 3, 16 * cores),
-            None => Layout::new(bytes / BUDGET_DIVISOR, cores),
-        };
+        let layout = Layout::new(bytes / BUDGET_DIVISOR, cores);
         let reserve = |bytes| Region::aligned(bytes).and_then(Region::for_sectors).map(Region::leak);
         let (index, data) = (reserve(layout.index_bytes())?, reserve(layout.data_bytes())?);
         let lenders = SectorLanes { table, lanes, evictor, counters: evictor.counters };
