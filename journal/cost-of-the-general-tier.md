@@ -25,7 +25,7 @@ The timed runs are on a quiet machine of 32 cores, at 3 GiB with 8% local, 4 thr
 | Option | Outcome |
 |---|---|
 | **[A table of the ways that a thread has just used](../crates/shared-cache/src/recent.rs),** before its predictor | **Kept.** A repeated load takes about 55 instructions and no call, for about 150. `claims_adjudication` sorts each member's claims through pointers: that phase took 11.7, 11.5 and 11.2 s, against 14.4, 16.4 and 16.2. It takes 1 KiB of each thread's stack |
-| A shared cache of a third of the budget, not 5% | **Lost.** `care_pathways` read 5% less, in 1.2 million rounds for 0.66, and took 113, 117 and 111 s, against 98, 108 and 107. It had the table above too. Probably the ring took the room that is granted to strands, which shortens their windows. The code is `87b762ca`, on the branch `sorts-ring` |
+| A shared cache of a third of the budget, not 5% | **Lost.** `care_pathways` read 5% less, in 1.2 million rounds for 0.66, and took 113, 117 and 111 s, against 98, 108 and 107. It had the table above too. Probably the ring took the room that is granted to strands, which shortens their windows. The code is 6e22917b |
 | The same table in compiled code, with no call | Not built. It would save perhaps 30 instructions more, and enlarge every access |
 
 **A wrong guess:** that a larger ring must help skewed keys. But the doubled rounds say where to look next: at 3 GiB a round of `care_pathways` holds only about 400 sectors. Its windows are bounded by their grant of memory, or by the predictor.

@@ -31,7 +31,6 @@ Of nine sorts that we compiled at `-O2` and `-O3`, clang kept `__merge_sort_with
 |---|---|
 | A comparator or a move that counts, prints, allocates or throws | [Confinement](../crates/pass/src/analysis/confinement.rs) allows no store but to the elements and to variables, and no call but those that only read |
 | A comparator that reads the array, through a captured reference or a link in an element | It follows no such pointer. "Free of effects" would have let this through: `by_the_middle_row` in the test |
-| A move of a `std::string` or a vector | It touches only a text that its element owns, which the type of the access tells. It may call `delete`, but a move's target is always empty |
 | One that reads a global array | The array must be far |
 | One that writes to a `mutable` member | Each element meets the same others in the same order. The test keeps a hash of them |
 | A handler of faults | The runtime then gives the library's order |
@@ -40,14 +39,19 @@ Of nine sorts that we compiled at `-O2` and `-O3`, clang kept `__merge_sort_with
 ## What it gains
 
 One thread, 128 MiB of 24-byte rows in a budget of 64, written 8 and 9 times over in all, for the two shapes. The library's order has 21 levels.
-Rows with a string and a vector were written 14 times, for 41. At first they gained nothing: tuning drops the types of accesses before the pass runs, so those loads are now marked earlier.
 
 `watch_sessions` on a quiet machine of 32 cores, at 3 GiB with 8% local, 4 threads and 4 lenders, beside three other jobs: **6.7, 6.5 and 6.5 times** its local time. Before, all three runs were stopped at 14x.
 Its sort takes 26 s against 3.3, and the job reads 57 GB and writes 32. That is twice the roofline's sweeps, and far from the study's 1.8x, whose machine was crowded. We have not seen how much belongs to the three last merges, which are planned as before.
 
+## What failed: rows that own memory
+
+b899ec80 also let a move copy a `std::string`'s text, and call `delete`. Rows with a string and a vector were then written 14 times, for 41. **It gave a wrong answer, and was reverted within minutes.**
+We had argued that a move's target is always empty, so that nothing is really freed. A test from outside had a row that drops its cache when it is moved, and an `operator delete` of its own, which saw the frees in another order.
+A call that may be replaced, even by a shared library, is an effect. To try again, the runtime must say that `delete` is the usual one; and the order of frees would still show in the addresses of later blocks.
+
 ## What is left
 
-- Comparators that capture a reference or read a string's text keep the library's order. Their look-ups are random, so they would need a plan as well.
+- Rows that own memory, and comparators that capture a reference or read a string's text, keep the library's order. Such look-ups are random, so they would need a plan as well.
 - Each merge's destination is fetched before it is overwritten, and its dead source is written back. Telling the pager would halve the bytes.
 - Levels come in pairs, so on average half a level more sweeps than must.
 - A comparator that reads beyond its element, as by `strcmp` on a full field, may find another neighbour there at the edge of a part.

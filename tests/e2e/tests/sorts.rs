@@ -59,12 +59,11 @@ fn a_stable_sort_of_any_length_makes_the_librarys_merges() {
 #[test]
 fn a_stable_sort_sweeps_far_memory_only_for_its_last_levels() {
     let (program, tuned) = merges();
-    // Owners take more sweeps to be made and destroyed: 41 in all, in the library's order.
-    for (case, most_sweeps) in [("operator", 13), ("lambda", 13), ("owners", 21)] {
-        // The library's own order writes the array once for each of its 20 levels or more. The statistics count both copies.
+    for case in ["operator", "lambda"] {
+        // The library's own order writes the array once for each of its 21 levels. The statistics count both copies.
         let sweeps =
             counted(&program, &tuned, "64MiB", &[case, &(2 * MIB).to_string()]).written_bytes / 2 / ((2 * MIB) << 20);
-        assert!(sweeps <= most_sweeps, "{case}: {sweeps} sweeps");
+        assert!(sweeps < 14, "{case}: {sweeps} sweeps");
     }
 }
 

@@ -47,28 +47,9 @@ static void by_the_middle_row(Row *first, Row *last) {
     std::stable_sort(first, last, [&](const Row &a, const Row &b) { return (a.number ^ middle.number) < (b.number ^ middle.number); });
 }
 
-// Its name is short or long, and it owns a list.
-struct Owner {
-    double key;
-    std::string name;
-    std::vector<uint32_t> list;
-};
-
-static void sort_owners(size_t count) {
-    std::vector<Owner> owners(count);
-    for (size_t number = 0; number < count; number++) {
-        Row row;
-        fill(&row, &row + 1);
-        owners[number] = {row.key, std::to_string(number) + std::string(number % 1000 ? 0 : 20, 'x'), std::vector<uint32_t>(number % 999 ? 0 : 3, number)};
-    }
-    std::stable_sort(owners.begin(), owners.end(), [](const Owner &a, const Owner &b) { return a.key < b.key; });
-    for (const Owner &owner : owners) digest = digest * 1000003 + std::hash<std::string>()(owner.name) + (owner.list.empty() ? 0 : owner.list[2]);
-}
-
 int main(int, char **words) {
     const std::string name = words[1];
-    const size_t bytes = std::atol(words[2]) << 20;
-    std::vector<Row> rows(name == "owners" ? 0 : bytes / sizeof(Row));
+    std::vector<Row> rows((std::atol(words[2]) << 20) / sizeof(Row));
     auto check = [&](void (*sort)(Row *, Row *), size_t count) {
         fill(rows.data(), rows.data() + count);
         sort(rows.data(), rows.data() + count);
@@ -79,9 +60,6 @@ int main(int, char **words) {
         for (auto sort : {by_operator, by_lambda, by_the_middle_row})
             for (size_t leaves : {0, 1, 2, 3, 4, 5, 8, 9, 16, 17, 32, 35})
                 for (size_t more : {0, 1, 2, 14, 15, 57, 3583}) check(sort, 2 * 1792 * leaves + more);
-        sort_owners(rows.size() / 3);
-    } else if (name == "owners") {
-        sort_owners(bytes / sizeof(Owner));
     } else {
         check(name == "operator" ? by_operator : by_lambda, rows.size());
     }

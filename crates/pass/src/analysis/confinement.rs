@@ -2,35 +2,11 @@
 //!
 //! Such a function may also use its own variables, and read global ones. It follows no other pointer: a comparator that has captured
 //! one, or finds one in an element, might be reading the very array that is being sorted.
-//!
-//! Elements may own memory, though. A move may copy a `std::string`'s text, which no other element has, and free what it overwrites.
 
 use std::collections::HashSet;
 
 use super::{access::Access, effects::only_reads_arguments, known::Known};
 use crate::ir::{Function, Opcode, Value};
-
-/// The class of `std::string`, whose only pointer is that to its text.
-const STRING: &str = "_ZTSNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEE";
-const TEXT_MARK: &str = "farside.text";
-
-/// Marks an instruction if it loads a string's pointer to its text. Call it before the types of accesses are forgotten.
-pub fn mark_if_text(instruction: Value) {
-    if instruction.is_load() && instruction.ty().is_pointer() && instruction.accessed_class().as_deref() == Some(STRING)
-    {
-        instruction.add_flag(TEXT_MARK);
-    }
-}
-
-/// What a pointer may lead to, besides the ranges and the function's variables.
-#[derive(Clone, Copy)]
-struct Also {
-    globals: bool,
-    /// A comparator that reads texts may be confined too. But it reads them at random, and is better served by its plan.
-    texts: bool,
-}
-
-const NOTHING_ELSE: Also = Also { globals: false, texts: false };
 
 /// Whether a function touches nothing else, and has no other effect, if `ranges` are the parameters that point into its ranges.
 pub fn is_confined(function: Function, ranges: &[Value]) -> bool {
@@ -53,15 +29,14 @@ impl Confinement<'_> {
 
     fn allows(&self, instruction: Value) -> bool {
         use Opcode::*;
+        let is_allowed = |access: &Access| self.may_touch(access.address(), access.writes());
         match instruction.opcode().expect("an instruction") {
             LLVMLoad | LLVMStore => {
-                matches!(&Access::of(instruction)[..], [access] if access.is_plain() && self.allows_access(access))
+                matches!(&Access::of(instruction)[..], [access] if access.is_plain() && is_allowed(access))
             }
             LLVMCall => self.allows_call(instruction),
             // The caller takes such a result for a pointer into its ranges.
-            LLVMRet => {
-                instruction.operands().into_iter().all(|it| !it.ty().is_pointer() || self.may_touch(it, NOTHING_ELSE))
-            }
+            LLVMRet => instruction.operands().into_iter().all(|it| !it.ty().is_pointer() || self.may_touch(it, true)),
             LLVMInvoke | LLVMCallBr | LLVMResume | LLVMFence | LLVMAtomicRMW | LLVMAtomicCmpXchg | LLVMVAArg => false,
             _ => true,
         }
@@ -72,34 +47,21 @@ impl Confinement<'_> {
         let arguments = call.arguments();
         if callee.is_defined() {
             let passed = callee.parameters().into_iter().zip(arguments);
-            let own =
-                passed.filter(|&(_, argument)| argument.ty().is_pointer() && self.may_touch(argument, NOTHING_ELSE));
+            let own = passed.filter(|&(_, argument)| argument.ty().is_pointer() && self.may_touch(argument, true));
             let ranges: Vec<_> = own.map(|(parameter, _)| parameter).collect();
             return Confinement { ranges: &ranges, callers: self.callers.clone() }.holds_for(callee);
         }
         let accesses = Access::of(call);
         if !accesses.is_empty() {
-            return accesses.iter().all(|access| self.allows_access(access));
+            return accesses.iter().all(|access| self.may_touch(access.address(), access.writes()));
         }
-        let is_readable = |it: Value| !it.ty().is_pointer() || self.may_touch(it, Also { globals: true, texts: false });
-        matches!(Known::called_by(call), Some(Known::Marker | Known::Free))
+        let is_readable = |argument: Value| !argument.ty().is_pointer() || self.may_touch(argument, false);
+        Known::called_by(call) == Some(Known::Marker)
             || only_reads_arguments(call) && arguments.into_iter().all(is_readable)
     }
 
-    fn allows_access(&self, access: &Access) -> bool {
-        let instruction = access.instruction;
-        let only_moves = access.writes()
-            || Known::called_by(instruction) == Some(Known::Copy)
-            || instruction.is_load() && instruction.users().into_iter().all(Value::is_store);
-        self.may_touch(access.address(), Also { globals: !access.writes(), texts: only_moves })
-    }
-
-    fn is_own_text(&self, load: Value) -> bool {
-        load.has_metadata(TEXT_MARK) && self.may_touch(load.operand(0), NOTHING_ELSE)
-    }
-
-    /// Whether a pointer is derived, on every path, from one that may be used.
-    fn may_touch(&self, pointer: Value, also: Also) -> bool {
+    /// Whether a pointer is derived, on every path, from one that may be used so.
+    fn may_touch(&self, pointer: Value, writes: bool) -> bool {
         let (mut seen, mut pending) = (HashSet::new(), vec![pointer]);
         while let Some(value) = pending.pop() {
             match value.opcode() {
@@ -109,8 +71,7 @@ impl Confinement<'_> {
                 Some(Opcode::LLVMSelect) => pending.extend(&value.operands()[1..]),
                 Some(Opcode::LLVMAlloca) => {}
                 Some(Opcode::LLVMCall) if value.callee().is_some_and(Function::is_defined) => {}
-                Some(Opcode::LLVMLoad) if also.texts && self.is_own_text(value) => {}
-                None if also.globals && value.is_global() => {}
+                None if value.is_global() && !writes => {}
                 _ => return false,
             }
         }
@@ -135,15 +96,10 @@ mod tests {
                ret ptr %next
              }}
              declare void @free(ptr)
-             !0 = !{{!1, !2, i64 0}}
-             !1 = !{{!\"{STRING}\", !2, i64 0}}
-             !2 = !{{!\"pointer\", !3, i64 0}}
-             !3 = !{{!\"root\"}}
              define ptr @find() {{ ret ptr @global }}
              define void @f(ptr %range, ptr %captured) {{\n{body}\n ret void }}"
         );
         let module = Module::parse(text.as_bytes()).unwrap();
-        crate::forget_types(&module);
         let function = module.unit().function("f").unwrap();
         is_confined(function, &function.parameters()[..1])
     }
@@ -155,7 +111,6 @@ mod tests {
             "%next = call ptr @step(ptr %range)\n store i64 1, ptr %next",
             "%copy = alloca i64\n call void @llvm.memmove.p0.p0.i64(ptr %copy, ptr %range, i64 8, i1 false)",
             "%order = call i32 @strcmp(ptr %range, ptr @global)",
-            "%text = load ptr, ptr %range, !tbaa !0\n store i8 0, ptr %text\n call void @free(ptr %text)",
         ] {
             assert!(holds(body), "{body}");
         }
@@ -167,15 +122,13 @@ mod tests {
             "store i64 1, ptr @global",
             "%value = load i64, ptr %captured",
             "%link = load ptr, ptr %range\n %value = load i64, ptr %link",
-            "%link = load ptr, ptr %range\n store i8 0, ptr %link",
-            "%text = load ptr, ptr %range, !tbaa !0\n %order = call i32 @strcmp(ptr %text, ptr %range)",
-            "%text = load ptr, ptr @global, !tbaa !0\n store i8 0, ptr %text",
             "%value = load volatile i64, ptr @global",
             "%next = call ptr @step(ptr %captured)",
             "%found = call ptr @find()\n store i64 1, ptr %found",
             "call void @llvm.memmove.p0.p0.i64(ptr @global, ptr %range, i64 8, i1 false)",
             "%order = call i32 @strcmp(ptr %range, ptr %captured)",
             "%order = call i32 @strcoll(ptr %range, ptr %range)",
+            "call void @free(ptr %range)",
             "call void %captured(ptr %range)",
             "call void @f(ptr %range, ptr %range)",
         ] {

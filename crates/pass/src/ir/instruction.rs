@@ -275,16 +275,6 @@ impl Value {
         self.is_instruction() && !ffi!(LLVMGetMetadata(self.0, self.metadata_kind(kind))).is_null()
     }
 
-    /// The mangled name of the C++ class whose member an access names, if the compiler has noted that.
-    pub fn accessed_class(self) -> Option<String> {
-        let tag =
-            self.has_metadata("tbaa").then(|| Value(ffi!(LLVMGetMetadata(self.0, self.metadata_kind("tbaa")))))?;
-        let first_operand = |node: Value| *node.node_operands().first()?;
-        let (name, mut length) = (first_operand(first_operand(tag)?)?, 0);
-        let start = ffi!(LLVMGetMDString(name.0, &mut length));
-        (!start.is_null()).then(|| super::text(start, length as usize))
-    }
-
     /// Gives an instruction metadata of this kind, with nothing in it.
     pub fn add_flag(self, kind: &str) {
         let node = ffi!(LLVMMetadataAsValue(self.context(), LLVMMDNodeInContext2(self.context(), null_mut(), 0)));

@@ -54,7 +54,6 @@ impl Module {
 /// inlined, LLVM would reorder them, even if both are the caller's own. What the first compilation has made of the rule stays.
 pub fn forget_types(module: &Module) {
     for access in module.unit().definitions().into_iter().flat_map(Function::instructions) {
-        crate::analysis::confinement::mark_if_text(access);
         access.remove_metadata("tbaa");
         access.remove_metadata("tbaa.struct");
     }

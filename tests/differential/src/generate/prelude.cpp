@@ -1,8 +1,6 @@
 /* Lets `prelude.c` be C++, where `void *` becomes no other pointer by itself. */
 #include <algorithm>
 #include <stdlib.h>
-#include <string>
-#include <vector>
 
 struct any_pointer {
     void *address;

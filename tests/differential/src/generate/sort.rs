@@ -1,5 +1,5 @@
 //! Stable sorts of an array that does not fit, between sweeps of the same array. As C, a program uses `qsort`.
-//! Then its rows are sorted by what is no order or with strings, and through pointers in groups. At last short texts in its rows are sorted, copied and printed by the C library.
+//! Then its rows are sorted by what is no order, and through pointers in groups. At last short texts in its rows are sorted, copied and printed by the C library.
 
 use fastrand::Rng;
 
@@ -48,15 +48,9 @@ pub fn write(rng: &mut Rng, lines: &mut Vec<String>, main: &mut Vec<String>) {
         #endif
         for (u64 row = 0; row < count; row++) sum = sum * 31 + rows[row].row + (u64)rows[row].key;
         }}
-        #if defined __cplusplus && {filler} % 4 < 2
+        #ifdef __cplusplus
         for (u64 row = 0; row < count; row++) rows[row].filler[0] = row;
         std::stable_sort(rows, rows + count, [](const Sorted &a, const Sorted &b) {{ return {no_order}; }});
-        #elif defined __cplusplus
-        struct Named {{ u64 key; std::string name; }};
-        std::vector<Named> named(count / 2);
-        for (u64 row = 0; row < count / 2; row++) named[row] = {{rows[row].row % {keys}, std::string(row % 19, 'a' + row % 26)}};
-        std::stable_sort(named.begin(), named.end(), [](const Named &a, const Named &b) {{ return a.key < b.key; }});
-        for (const Named &one : named) sum = sum * 31 + one.name.size() + one.name[one.name.size() / 2];
         #endif
         Sorted **pointers = (Sorted **)malloc(count * sizeof(Sorted *));
         for (u64 row = 0; row < count; row++) pointers[row] = &rows[mix(row) % count];
