@@ -42,6 +42,9 @@ And a write of no rows, which was always valid, can carry it. That goes to both 
 
 `rollup` at 8 GiB, 8 threads, 60 lenders and 50 Gbit/s, one run each: 10.2 → 8.5 s, of which the scans 8.1 → 6.5. At 16 GiB with 120 lenders, the lenders' user time fell from 71-80 s to 61-63 in three runs each, on a host that was too busy to time anything.
 
+Those runs forced the hint by a switch, and the first pair had the slower way of storing below. With the hint from the plan, at 8 GiB on 8 lenders and crowded cores, the lenders' samples in transposing fell from 2,223 to 115,
+and those in all copying from 14,100 to 10,500. That form has not been timed on a quiet machine.
+
 - **A wrong guess:** we first stored eight records at a time, a cache line in each column. Those lines lie 2 KiB apart, and that took 3.4 core-seconds where rows take 0.8. It now finishes one column of a block before the next.
 - Ranges are read out of columns in the same way, not a word at a time. They are still charged sixteenfold, which was measured before that.
 - A copy that is repaired starts in rows, and changes by the old rule.

@@ -39,7 +39,7 @@ A stream of whole rows changes to a ring of four chunks of 1 MiB once its run is
 At 8 GiB, with the old window four times as wide, long chunks cut sends from 188,000 to 128,000, and ranking from 7.6 to 7.2 s, in single runs.
 
 The experiments gave every such stream the long ring from the start. That takes 4 MiB for the slow stream of offsets too, and in several runs the array of ranks lost its place in local memory for a while.
-So a stream now earns its long ring.
+So a stream now earns its long ring. In that form sends fall from 188,000 to 129,000 at 8 GiB. **It has not been timed on a quiet machine,** nor has anything else on this page.
 
 ### One window, where the bytes enter the sockets
 
