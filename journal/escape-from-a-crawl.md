@@ -24,6 +24,25 @@ A nest has three *ways*: planned, general and paged. It begins on its plan, or o
 A plan that is slow without crawling can be told only by comparison. `--stats` lists each loop's seconds and iterations in each way, and `--learn-from FILE` starts from those.
 A loop that took over 0.8 s and has never run on page faults begins on them. If that loses a thirty-second of the loop's recorded time, and at least 0.1 s, it falls back on the cheapest known way, and later runs begin there.
 
+## Measured
+
+Far seconds on a quiet machine of 32 cores: 2 GiB, 8% local, 4 threads, 4 lenders, four jobs at a time, three alternating runs. "After" is 7d034238, which also [plans from misses](plan-from-misses.md); the two changes were not timed apart.
+
+| | Before (5ccb32c4) | After |
+|---|---|---|
+| `ledger_reconcile` | 27.0; twice not done when the run was stopped | 16.2, 20.0, 24.6 |
+| `basket-affinity` | 10.2, 11.2, 10.8 | **23.2**, 6.6, **20.0** |
+| `stock-ledger` | 10.0, 9.3, 7.2 | 8.8, 11.7, 11.5 |
+| `join` | 4.5, 4.8, 5.1 | **6.4, 6.4, 6.7** |
+| `pagerank` | 5.8, 6.4, 5.4 | 6.1, 5.4, 6.6 |
+| `rollup` | 2.9, 2.9, 2.7 | 2.7, 2.8, 2.7 |
+
+So this is less code, but no gain across the board. `join`'s loss is [probably the planner's](plan-from-misses.md#what-failed), and has a cure that is not yet timed; if it stays, suspect the slices that trials switched off.
+`--learn-from` has not been timed on any program.
+
+**Open:** `basket-affinity`'s transposition spends 15 s in a write buffer in some runs, and escapes within a second in others. Its reports are counted, so why the debt does not reach the price is unknown.
+A nest that walks lists can also look ahead for seconds without a report that counts, as at `ledger_reconcile`'s line 127.
+
 ## Wrong guesses
 
 Each was found by the first runs of real programs, and by no simulated nest.

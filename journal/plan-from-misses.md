@@ -8,7 +8,7 @@ In [the study](study-new-programs.md), `basket-affinity`'s `products` took 6.6 s
 ## The design
 
 - **The profile simulates a pager** with three quarters of the job's share of the heap: 8% unless `farside tune --local-percent` says otherwise. It counts each access's faults that read-ahead would not have brought. The cache is a share of the heap, so the ratio holds for a larger input.
-- **A site gets sectors in a nest unless it would fault less than once in 4,096 accesses.** Otherwise it is pinned if it fits, and gets a tile if not.
+- **A site gets sectors in a nest unless it would fault less than once in 4,096 accesses.** Otherwise it gets a tile. But a site of up to a sixteenth of the heap keeps its section, as it will be pinned.
 - Private buffers are planned as before. They cost little where they are not needed, and won wherever the real pager thrashed.
 
 ## What failed
@@ -31,6 +31,9 @@ Single runs at 2 GiB, with 4 threads and the lenders on 8 cores:
 
 A tile holds the lines in use, and the real pager evicts them in their turn. The study had compared tiles with an ideal pager, and with one phase in which they thrash.
 That phase is now left to [a recorded run](escape-from-a-crawl.md#learning-from-a-run). It is worth trying again once the pager keeps hot pages.
+
+**A tile for a small hot table too** [cost `join` a third](escape-from-a-crawl.md#measured), by all appearances: its plan gave the counters a tile in one copy of the probe, and a tile has no slice to prefetch for the processor.
+Such a table now keeps its section. That change has not been timed.
 
 ## What it gets wrong
 

@@ -1,7 +1,7 @@
 //! Finds the nests whose random accesses can be neither buffered nor pinned, and gives them sectors.
 //!
 //! A byte that is in a sector is dear to reach in any other way. So such a nest takes with it all its other random
-//! accesses to those sites, and every function that it calls and that touches them. A site that the pager would serve is used in place.
+//! accesses to those sites, and every function that it calls and that touches them. A large site that the pager would serve is used in place.
 
 use super::choice::RANDOM_TILE;
 use super::nests::{ACCESSES_PER_DRAIN, Nests};
@@ -15,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A callee's nest with at least this many iterations for each entry is a phase of its own, such as a rehash.
 const OWN_NEST_ITERATIONS: u64 = 1024;
+/// A site of up to this share of the heap keeps its section although it would not miss. It is then pinned, so it uses no sectors,
+/// and its slice prefetches for the processor. See journal/plan-from-misses.md.
+const PINNABLE_SHARE: f32 = 1.0 / 16.0;
 /// The lender pairs for a site that is fetched by the sector. Each round makes a request of every slab.
 const STRIPE_WIDTH: u32 = 2;
 
@@ -115,10 +118,13 @@ fn share_nest(
         .iter()
         .filter(|access| access.profile.count >= busiest / u64::from(NEGLIGIBLE_RATIO) && is_stuck(access))
         .collect();
-    let misses =
-        |site| picked.contains_key(&site) || would_miss(inside.iter().copied().filter(|access| access.site == site));
+    let is_shared = |site: SiteId| {
+        plan.sites[site.index()].peak_share <= PINNABLE_SHARE
+            || picked.contains_key(&site)
+            || would_miss(inside.iter().copied().filter(|access| access.site == site))
+    };
     let (mut shared, served): (BTreeSet<_>, BTreeSet<_>) =
-        stuck.iter().map(|access| access.site).partition(|&site| misses(site));
+        stuck.iter().map(|access| access.site).partition(|&site| is_shared(site));
     for access in inside.iter().filter(|access| served.contains(&access.site)) {
         if matches!(pattern(&planned.accesses, access), Some(Pattern::Gather { .. } | Pattern::Scatter)) {
             set_pattern(&mut planned.accesses, access, RANDOM_TILE);
@@ -145,7 +151,7 @@ fn share_nest(
             }
             _ => false,
         };
-        if joins && misses(access.site) {
+        if joins && is_shared(access.site) {
             set_pattern(&mut planned.accesses, access, Pattern::Shared);
             shared.insert(access.site);
         }
