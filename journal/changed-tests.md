@@ -740,3 +740,14 @@ By reading the changes against their first forms.
 |---|---|
 | `a_lender_that_is_late_because_it_carries_more_than_the_others_does_not_lag` | It demanded the bug: that a late lender lags although it moves as much as the others. That one case is reversed, and the other three are the same. No second reader |
 | The simulator's story of slow lenders | It allowed four to be named, which was the deleted limit, and now allows fewer than half. It still allows no quick one. No second reader |
+
+## A second reading, at bdbd0c05
+
+| Test | Verdict |
+|---|---|
+| `replay.rs` and its recordings | They went with the trials. **Looser** where a demand remains: hopeless rivals could cost a good plan 4%, and may now take 15% of a crawling one's time; a healthy plan must lose nothing. No recording of a real job is replayed, and nothing holds that sections which thrash together are mended |
+| The two unit tests of `ways.rs` | As strict. They now judge the outcome of a crawl |
+| `a_late_lender_lags_only_if…` | Sound. One case is reversed with the rule, and three are the same |
+| The simulator's story of slow lenders | **Looser,** with the deleted limit: seven of 16 may be named, for four. Only its case with all lenders slow is affected in earnest. No quick one may be named, as before |
+| `job-outlives-its-witnesses` | As strict as a test: the same lenders, and 15 s without etcd |
+| `refusing-firewall-lets-a-replaced-job-run` | **Narrower** as a test. It demands that the rerun waits beside witnesses that refuse, but has no living job and no firewall |
