@@ -37,7 +37,8 @@ Far seconds on a quiet machine of 32 cores: 2 GiB, 8% local, 4 threads, 4 lender
 | `pagerank` | 5.8, 6.4, 5.4 | 6.1, 5.4, 6.6 |
 | `rollup` | 2.9, 2.9, 2.7 | 2.7, 2.8, 2.7 |
 
-So this is less code, but no gain across the board. `join`'s loss is [probably the planner's](plan-from-misses.md#what-failed), and has a cure that is not yet timed; if it stays, suspect the slices that trials switched off.
+So this is less code, but no gain across the board. **`join`'s loss is open.** It moves the same bytes, its hot loops have the same sections, and in one crowded run no nest left its plan.
+The first suspect is what trials used to switch off: a slice's processor prefetches, and forecasts. `--without governor` on 5ccb32c4 would tell, as it leaves those on. The second is [a copy of the probe that lost its section](plan-from-misses.md#what-failed).
 `--learn-from` has not been timed on any program.
 
 **Open:** `basket-affinity`'s transposition spends 15 s in a write buffer in some runs, and escapes within a second in others. Its reports are counted, so why the debt does not reach the price is unknown.

@@ -19,7 +19,7 @@ In [the study](study-new-programs.md), `basket-affinity`'s `products` took 6.6 s
 **A mark of one fault in 512 accesses,** which is about an ideal fault's price over that of a hit in a sector, took the sectors from `call-rating`'s subscribers. The real pager then faulted 109,000 times in place of 4,000, and that phase took 11 s.
 It has less room than the simulated one, brings runs of pages, and writes them back.
 
-**No tiles on arenas, and none for random accesses,** as the study proposed, with no frame for a nest that has nothing else. That was the commit before "Give arenas and random accesses their tiles back".
+**No tiles on arenas, and none for random accesses,** as the study proposed, with no frame for a nest that has nothing else. d40c7e04 has that design, and 43da0545 reverts it.
 Single runs at 2 GiB, with 4 threads and the lenders on 8 cores:
 
 | | No tiles on arenas | With them | With random tiles too |
@@ -32,8 +32,8 @@ Single runs at 2 GiB, with 4 threads and the lenders on 8 cores:
 A tile holds the lines in use, and the real pager evicts them in their turn. The study had compared tiles with an ideal pager, and with one phase in which they thrash.
 That phase is now left to [a recorded run](escape-from-a-crawl.md#learning-from-a-run). It is worth trying again once the pager keeps hot pages.
 
-**A tile for a small hot table too** [cost `join` a third](escape-from-a-crawl.md#measured), by all appearances: its plan gave the counters a tile in one copy of the probe, and a tile has no slice to prefetch for the processor.
-Such a table now keeps its section. That change has not been timed.
+**A tile for a small hot table too** gave `join`'s counters one in a rarely run copy of its probe, and a tile has no slice to prefetch for the processor. Such a table now keeps its section.
+That change has not been timed, and probably does not explain [`join`'s loss](escape-from-a-crawl.md#measured): the copy ran 3,769 of 403 million iterations in the one run that was looked at.
 
 ## What it gets wrong
 
