@@ -2,6 +2,8 @@
 //!
 //! A job sees nothing of a write between handing it to its socket and the reply, so it cannot tell a connection that
 //! is being served slowly from one that has been cut. The lender can: only requests that are moving are noted here.
+//!
+//! Any time above zero also tells jobs that the lender is *saturated*, so that they spread their busiest slabs off it.
 
 use std::time::{Duration, Instant};
 
@@ -28,6 +30,11 @@ impl Slowest {
         }
     }
 
+    /// A worker has had little time to spare, though its requests may all have been quick.
+    pub fn note_saturation(&self, now: Instant) {
+        self.update(Duration::from_nanos(1), now);
+    }
+
     /// The longest that a moving request has lately been waited for.
     pub fn get(&self, now: Instant) -> Duration {
         self.update(Duration::ZERO, now)
@@ -41,6 +48,41 @@ impl Slowest {
         }
         longest[0] = longest[0].max(taken);
         longest[0].max(longest[1])
+    }
+}
+
+/// How long a worker's core and its link have been in use, since any fixed moment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    pub core: Duration,
+    /// The link that `--bandwidth` imitates.
+    pub limited_link: Duration,
+    /// For so long, replies have been found waiting for the real link.
+    pub real_link: Duration,
+}
+
+/// Judges whether a worker is saturated, a quarter of a [`PERIOD`] at a time.
+pub(crate) struct Saturation {
+    since: Instant,
+    before: Usage,
+}
+
+impl Saturation {
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, before: Usage::default() }
+    }
+
+    /// True if such a time has just ended, and the core or the link was in use for two thirds of it. With random arrivals a request then
+    /// waits for two others on average.
+    pub fn judge(&mut self, now: Instant, usage: impl FnOnce() -> Usage) -> bool {
+        let time = now.saturating_duration_since(self.since);
+        if time < PERIOD / 4 {
+            return false;
+        }
+        let (before, after) = (self.before, usage());
+        *self = Self { since: now, before: after };
+        let link = (after.limited_link - before.limited_link).max(after.real_link - before.real_link);
+        3 * link.max(after.core - before.core) >= 2 * time
     }
 }
 

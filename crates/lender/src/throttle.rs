@@ -1,5 +1,6 @@
 //! One direction of a link of limited bandwidth, shared by all of a lender's threads.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -15,16 +16,28 @@ pub(crate) struct Throttle {
     link: Option<(u64, Mutex<Instant>)>,
     /// Held while a burst is on the link.
     burst: Mutex<()>,
+    carried_bytes: AtomicU64,
 }
 
 impl Throttle {
     pub fn new(bytes_per_s: Option<u64>) -> Self {
-        Self { link: bytes_per_s.map(|rate| (rate, Mutex::new(Instant::now()))), burst: Mutex::new(()) }
+        Self {
+            link: bytes_per_s.map(|rate| (rate, Mutex::new(Instant::now()))),
+            burst: Mutex::new(()),
+            carried_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// How long the link takes for all that it has been given so far.
+    pub fn time_in_use(&self) -> Duration {
+        let Some((bytes_per_s, _)) = self.link else { return Duration::ZERO };
+        Duration::from_secs_f64(self.carried_bytes.load(Relaxed) as f64 / bytes_per_s as f64)
     }
 
     /// Puts bytes on the link, and returns when they will have crossed it.
     pub fn carry(&self, bytes: usize, now: Instant) -> Instant {
         let Some((bytes_per_s, free_at)) = self.link.as_ref().filter(|_| bytes > 0) else { return now };
+        self.carried_bytes.fetch_add(bytes as u64, Relaxed);
         let mut free_at = free_at.lock();
         *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / *bytes_per_s as f64);
         *free_at

@@ -27,6 +27,7 @@ use crate::packer::Packer;
 use crate::polling::{Polling, preemptions};
 use crate::scheduler::{Queue, Scheduler};
 use crate::service::Turn;
+use crate::slowest::{Saturation, Usage};
 use crate::state::State;
 use crate::tempo::Tempo;
 use crate::{KEEPALIVE_IDLE, KEEPALIVE_INTERVAL};
@@ -34,6 +35,8 @@ use crate::{KEEPALIVE_IDLE, KEEPALIVE_INTERVAL};
 /// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for, or on
 /// a crowded core, where each yield forfeits a time slice.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
+/// A reply that has not left the machine after this long is waiting for a full link, and not for the card's next interrupt.
+const LEAVING_TIME: Duration = Duration::from_micros(500);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A peer's machine that has sent nothing for this long has vanished. It is when keepalive gives up, after Linux's nine probes.
 ///
@@ -103,6 +106,11 @@ struct Worker {
     started_at: Instant,
     now: Instant,
     polling: Polling,
+    saturation: Saturation,
+    /// The one connection at a time whose reply is watched for leaving the machine, and when that was sent.
+    watched: Option<(ConnectionId, Instant)>,
+    /// How long those replies were watched that had not left.
+    link_wait: Duration,
     sweep_at: Instant,
     sweeps: usize,
     /// When it last logged a shortage of descriptors.
@@ -115,6 +123,9 @@ impl Worker {
         let tempo = Tempo::new(state.config.bandwidth_bytes_per_s);
         Self {
             polling: Polling::new(tempo.poll_after_request, now),
+            saturation: Saturation::new(now),
+            watched: None,
+            link_wait: Duration::ZERO,
             tempo,
             buffers: Rc::new(Buffers::new(state.config.buffer_bytes)),
             state,
@@ -154,6 +165,7 @@ impl Worker {
                 self.tempo.handle_oversleep(late);
             }
             let since = if sleep.is_zero() { since } else { self.now };
+            self.watch_for_saturation();
             for event in events.drain(..) {
                 self.handle_event(event.data.u64(), event.flags, since);
             }
@@ -162,6 +174,23 @@ impl Worker {
             if self.now >= self.sweep_at {
                 self.sweep();
             }
+        }
+    }
+
+    fn watch_for_saturation(&mut self) {
+        if let Some((id, sent_at)) = self.watched.take_if(|(_, sent_at)| self.now >= *sent_at + LEAVING_TIME)
+            && find(&mut self.connections, id).is_some_and(|connection| tcp::waits_for_link(&connection.socket))
+        {
+            self.link_wait += self.now - sent_at;
+            self.watched = Some((id, self.now));
+        }
+        let usage = || Usage {
+            core: Duration::from_nanos(self.state.tallies[self.index].busy_ns.get()),
+            limited_link: self.state.outbound.time_in_use(),
+            real_link: self.link_wait,
+        };
+        if self.saturation.judge(self.now, usage) {
+            self.state.slowest.note_saturation(self.now);
         }
     }
 
@@ -407,6 +436,7 @@ impl Worker {
             Ok(true) if !connection.is_finished() => {
                 let started_at = std::mem::replace(&mut self.now, Instant::now());
                 connection.moved_at = self.now;
+                self.watched.get_or_insert((id, self.now));
                 self.count_busy(started_at);
                 if was_full {
                     self.enqueue(id);

@@ -3,14 +3,48 @@
 use std::time::{Duration, Instant};
 
 use farside_store::testing::{self, LocalCluster};
-use farside_store::{Placement, SLAB_UNIT_BYTES};
+use farside_store::{Channel, Class, Op, Placement, Request, SLAB_UNIT_BYTES, Slab};
+use farside_wire::Secret;
 
 const LENDERS: usize = 32;
 const READ_BYTES: usize = 256 << 10;
 
+fn on_slow_links(capacity_bytes: u64) -> LocalCluster {
+    let config = farside_lender::Config::new(capacity_bytes, Secret::from_bytes(b"only for tests"));
+    LocalCluster::start_with(LENDERS, &farside_lender::Config { bandwidth_bytes_per_s: Some(4 << 20), ..config })
+}
+
+/// Reads the start of a slab so many times at once that the links of all its copies are full, and checks that it holds `value`.
+fn flood(channel: &mut Channel, slab: Slab, value: u8) {
+    let (mut replies, mut completions) = (vec![vec![!value; READ_BYTES / 4]; 128], Vec::new());
+    for (token, into) in (0..).zip(&mut replies) {
+        let op = Op::Read { offset: (token % 4) * u32::try_from(into.len()).unwrap(), into: into.as_mut_slice() };
+        // SAFETY: the replies outlive the waits below, and are not touched before those end.
+        unsafe { channel.submit(Request { slab, class: Class::Demand, op, token: token.into() }) };
+    }
+    while channel.in_flight() > 0 {
+        channel.wait(&mut completions, Duration::MAX);
+    }
+    assert!(completions.iter().all(|completion| completion.result.is_ok()));
+    assert!(replies.iter().all(|reply| *reply == vec![value; READ_BYTES / 4]));
+}
+
+#[test]
+fn a_slab_keeps_two_copies_while_its_lenders_keep_up() {
+    let cluster = LocalCluster::start(LENDERS, 4 * SLAB_UNIT_BYTES);
+    let store = cluster.store();
+    let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
+    let mut channel = store.channel();
+    for _ in 0..100 {
+        testing::read(&mut channel, slab, 0, READ_BYTES).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        assert_eq!(cluster.used_bytes(), 2 * SLAB_UNIT_BYTES);
+    }
+}
+
 #[test]
 fn a_hot_slab_gets_more_copies_until_it_is_written() {
-    let cluster = LocalCluster::start(LENDERS, 4 * SLAB_UNIT_BYTES);
+    let cluster = on_slow_links(4 * SLAB_UNIT_BYTES);
     let store = cluster.store();
     let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let mut channel = store.channel();
@@ -19,7 +53,7 @@ fn a_hot_slab_gets_more_copies_until_it_is_written() {
 
     testing::write(&mut channel, slab, 0, &vec![1; READ_BYTES]).unwrap();
     while serving() < 6 {
-        assert!(testing::read(&mut channel, slab, 0, READ_BYTES).unwrap() == vec![1; READ_BYTES]);
+        flood(&mut channel, slab, 1);
         assert!(Instant::now() < deadline);
     }
     for value in (2..=u8::MAX).cycle().take_while(|_| cluster.used_bytes() > 2 * SLAB_UNIT_BYTES) {
@@ -32,20 +66,26 @@ fn a_hot_slab_gets_more_copies_until_it_is_written() {
 #[test]
 fn a_slab_moves_off_a_hot_spot_and_keeps_two_copies() {
     const COLD_READ_BYTES: usize = 256;
-    let mut cluster = LocalCluster::start(LENDERS, 8 * SLAB_UNIT_BYTES);
+    let mut cluster = on_slow_links(8 * SLAB_UNIT_BYTES);
     let store = cluster.store();
     let hot = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let used_bytes = |cluster: &LocalCluster, index| cluster.lender(index).counters().used_bytes;
     let first_holders: Vec<usize> = (0..LENDERS).filter(|&index| used_bytes(&cluster, index) > 0).collect();
     let cold = store.reserve(&[SLAB_UNIT_BYTES; LENDERS / 2], &mut Placement::new(LENDERS / 2)).unwrap();
-    let mut channel = store.channel();
+    let (mut channel, mut other) = (store.channel(), store.channel());
     let deadline = Instant::now() + Duration::from_secs(120);
 
     testing::write(&mut channel, hot, 0, &vec![1; READ_BYTES]).unwrap();
     // The reads may favour one of the two, and then only that one is hot.
     while first_holders.iter().all(|&index| used_bytes(&cluster, index) > SLAB_UNIT_BYTES) {
-        assert!(testing::read(&mut channel, hot, 0, READ_BYTES).unwrap() == vec![1; READ_BYTES]);
-        cold.iter().for_each(|&slab| drop(testing::read(&mut channel, slab, 0, COLD_READ_BYTES).unwrap()));
+        // A hot spot stands out among the lenders in use, so the others must be in use all the while.
+        std::thread::scope(|scope| {
+            let flooding = scope.spawn(|| flood(&mut channel, hot, 1));
+            while !flooding.is_finished() {
+                cold.iter().for_each(|&slab| drop(testing::read(&mut other, slab, 0, COLD_READ_BYTES).unwrap()));
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        });
         assert!(Instant::now() < deadline);
     }
     while cluster.used_bytes() > (2 + LENDERS as u64) * SLAB_UNIT_BYTES {
@@ -60,12 +100,12 @@ fn a_slab_moves_off_a_hot_spot_and_keeps_two_copies() {
 
 #[test]
 fn extra_copies_make_way_for_an_allocation() {
-    let cluster = LocalCluster::start(LENDERS, 3 * SLAB_UNIT_BYTES);
+    let cluster = on_slow_links(3 * SLAB_UNIT_BYTES);
     let store = cluster.store();
     let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
     while cluster.used_bytes() < 10 * SLAB_UNIT_BYTES {
-        testing::read(&mut channel, slab, 0, READ_BYTES).unwrap();
+        flood(&mut channel, slab, 0);
         assert!(Instant::now() < deadline);
     }
     store.reserve(&[SLAB_UNIT_BYTES; 42], &mut Placement::new(0)).unwrap();
@@ -74,12 +114,12 @@ fn extra_copies_make_way_for_an_allocation() {
 /// Each extra copy leaves its lender more than a quarter free, but too little for one of the other job's slabs.
 #[test]
 fn extra_copies_make_way_for_another_jobs_allocation() {
-    let cluster = LocalCluster::start(LENDERS, 4 * SLAB_UNIT_BYTES);
+    let cluster = on_slow_links(4 * SLAB_UNIT_BYTES);
     let (store, other) = (cluster.store(), cluster.store());
     let slab = store.reserve(&[2 * SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
     while cluster.used_bytes() < 24 * SLAB_UNIT_BYTES {
-        testing::read(&mut channel, slab, 0, READ_BYTES).unwrap();
+        flood(&mut channel, slab, 0);
         assert!(Instant::now() < deadline);
     }
     other.reserve(&[3 * SLAB_UNIT_BYTES; 11], &mut Placement::new(0)).unwrap();

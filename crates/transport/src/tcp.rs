@@ -86,6 +86,16 @@ pub fn silence(socket: &impl AsFd) -> io::Result<Duration> {
     Ok(Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()))
 }
 
+/// Whether some of the socket's packets are still queued for this machine's network card.
+pub fn waits_for_link(socket: &impl AsFd) -> bool {
+    let mut counts = [0_u32; libc::SK_MEMINFO_WMEM_ALLOC as usize + 1];
+    let mut bytes = libc::socklen_t::try_from(size_of_val(&counts)).expect("it is small");
+    let (file, space) = (socket.as_fd().as_raw_fd(), counts.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `bytes` to `counts`. If the call fails, they stay zeros.
+    unsafe { libc::getsockopt(file, libc::SOL_SOCKET, libc::SO_MEMINFO, space, &raw mut bytes) };
+    counts[libc::SK_MEMINFO_WMEM_ALLOC as usize] > 0
+}
+
 pub(crate) fn send(socket: &Socket, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
     Ok(sendmsg(socket, pieces, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use farside_lender::credits::{Credits, Mark};
 use farside_lender::ledger::{Ledger, Replica, Step, WritePermit};
-use farside_wire::control::{Outcome, PIECE_BYTES, Piece, Place, Pull};
+use farside_wire::control::{Answer, Outcome, PIECE_BYTES, Piece, Place, Pull};
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
 use farside_wire::{Class, LenderId, Member, SlabId};
@@ -196,7 +196,11 @@ impl Lender {
                 }
                 (Some(ToLender::Command(command)), Some(Role::Control(job, session))) => {
                     match self.ledger.handle_command(job, session, command.clone(), |_| Some(Memory::default())) {
-                        Step::Answer(answer) => network.send_to_job(id, ToJob::Answer(answer)),
+                        Step::Answer(answer) => {
+                            // It always says that it is saturated, so that slabs spread among the faults.
+                            let answer = Answer { slowest_request: Duration::from_nanos(1), ..answer };
+                            network.send_to_job(id, ToJob::Answer(answer));
+                        }
                         Step::Pull(order, copy) => {
                             network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(job, &order)));
                             self.start_pull(Some(id), order, copy, network.now);

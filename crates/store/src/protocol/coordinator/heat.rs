@@ -1,6 +1,7 @@
 //! More copies for the slabs that make a lender hot.
 //!
-//! Whether a lender is hot is judged from all that it serves, to every job, against the other lenders. Each job then
+//! A lender is *hot* if it says that it is saturated, and serves far more than the other lenders do, counting every job. One that
+//! keeps up is left alone however much it serves, since each further copy costs a round of gathers another request. Each job then
 //! spreads its own busiest slabs, if on it; reads already go to the least busy copy. An extra copy costs a pull, memory,
 //! and a send for every write. So a slab gets one only after it was read for its whole size without being written, and
 //! loses it when it is written, when it has cooled, or when any job needs the memory.
@@ -12,18 +13,19 @@
 //! What each lender has served comes with its heartbeat. But a fleet all but stands still until that move, so it must begin soon. When one slab comes to take most of a job's reads,
 //! the job asks the lenders in every period for a while. On a hot spot that slab moves before it was read for its whole size.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use farside_wire::SlabId;
+use farside_wire::control::Answer;
 
 use super::peers::Peers;
 use super::replicas::{Replicas, find};
 use crate::protocol::config::BALANCING_PERIOD;
 use crate::protocol::view::{MAX_COPIES, Peer, Slab};
 
-/// A lender that serves this many times the mean is hot.
-const HOT_FACTOR: u64 = 5;
+/// A saturated lender is hot if it serves over this many times the mean. Below that, the others have too little to spare.
+const HOT_FACTOR: u64 = 2;
 /// A hot lender that serves this many times the mean of those that serve anything is a hot spot.
 const HOT_SPOT_FACTOR: usize = 3;
 /// Lenders are compared only when one has served this much since they last were, and slabs when the job has read as much.
@@ -51,6 +53,8 @@ struct Reads {
 #[derive(Default)]
 pub(super) struct Heat {
     reads: BTreeMap<SlabId, Reads>,
+    /// The lenders whose last answer said so.
+    saturated: BTreeSet<Peer>,
     /// What each lender had served when they were last compared.
     served_bytes: BTreeMap<Peer, u64>,
     /// The lenders that seemed hot then. It takes twice in a row, as one late answer makes any lender seem so.
@@ -70,6 +74,14 @@ impl Heat {
         reads.bytes += u64::from(bytes);
         reads.period_bytes += u64::from(bytes);
         reads.new_bytes += u64::from(bytes);
+    }
+
+    pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) {
+        if answer.slowest_request.is_zero() {
+            self.saturated.remove(&peer);
+        } else {
+            self.saturated.insert(peer);
+        }
     }
 
     pub fn handle_written(&mut self, id: SlabId) {
@@ -166,7 +178,9 @@ impl Heat {
         let (mean_bytes, in_use) =
             (total_bytes / gains.len() as u64, gains.iter().filter(|&&(_, bytes)| bytes > 0).count());
         let factor = |bytes: u64| usize::try_from(bytes * in_use as u64 / total_bytes).expect("at most the lenders");
-        let hot = gains.into_iter().filter(|&(_, bytes)| bytes > HOT_FACTOR * mean_bytes);
+        let hot = gains
+            .into_iter()
+            .filter(|&(peer, bytes)| bytes > HOT_FACTOR * mean_bytes && self.saturated.contains(&peer));
         let mut confirmed =
             std::mem::replace(&mut self.seemed_hot, hot.map(|(peer, bytes)| (peer, factor(bytes))).collect());
         confirmed.retain(|peer, _| self.seemed_hot.contains_key(peer));

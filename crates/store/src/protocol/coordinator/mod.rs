@@ -273,6 +273,7 @@ impl Coordinator {
         if self.peers[peer].account.replace(answer.room.account).is_some_and(|old| old != answer.room.account) {
             self.handle_closed_account(peer);
         }
+        self.heat.handle_answer(peer, answer);
         if self.peers.handle_answer(peer, answer) {
             self.events.handle_return(peer, &self.peers);
             self.rearranging.start_afresh();

@@ -229,15 +229,16 @@ impl Lenders {
         lender.contact.is_up && !lender.contact.is_copying && lender.shunned_until <= now
     }
 
-    /// One of two copies to which an urgent request is about to be sent anyway, unless a second send would bring the replies sooner.
+    /// The least busy of the copies to which an urgent request is about to be sent anyway, unless a further send would bring the replies sooner.
     pub fn already_asked(&self, copies: &[Peer], now: Duration) -> Option<Peer> {
-        <[Peer; 2]>::try_from(copies).ok()?.into_iter().find(|peer| {
+        let is_asked = |peer: &Peer| {
             let lender = &self.all[peer.index()];
-            // The send, the receive, and the same at the lender.
+            // The send, the receive, and the same at the lender. What was queued earlier has counted in the first choice of it.
             lender.batches[Class::Demand as usize] == self.batch
                 && self.is_well(*peer, now)
-                && lender.queued_bytes() < 4 * SEND_COST_BYTES
-        })
+                && lender.expected_bytes < 4 * SEND_COST_BYTES
+        };
+        copies.iter().copied().filter(is_asked).min_by_key(|peer| self.all[peer.index()].queued_bytes())
     }
 
     /// The copy to read from, if any is up: the one that should answer first, counting the cost of asking.

@@ -1,0 +1,30 @@
+# A hot lender is one that is saturated
+
+**Problem.** A lender was hot at five times the mean load of all. Among 120 lenders, that is true of every lender of an object that lies on 16.
+So the balancer scattered `join`'s index, whose lenders were half idle, and each round then asked up to a hundred lenders: see [the study](reads-among-many-lenders.md).
+The rule also missed a lender whose link was full at less than five times the mean.
+
+**Now** a lender is hot if it says that it is saturated, and serves over twice the mean. A worker is saturated if its core or its link was in use for two thirds of a quarter of a second.
+A real link's speed is unknown, so a worker watches one reply at a time, and counts the time for which that is still queued for the network card.
+And a round groups its requests among any number of copies.
+
+| Option | Against it |
+|---|---|
+| Compare with the mean of the lenders in use | A job with one hot slab uses two lenders, and they are equal. |
+| The queue's delay, which every reply carries already | It needs a threshold in time. Sixteen threads that saturate a lender with page faults wait 0.2 ms, and an unsaturated join's rounds wait longer. It does not see a real link. |
+| The job times its own requests | One that works ahead looks for replies when it suits it, so those times are its own. |
+| A new field in each answer | Lenders and jobs of one protocol version would no longer understand each other. |
+| **The time of the slowest request, which each answer carries, is above zero** | It was zero below 200 ms, and jobs ignore such short times when they judge silence. So older lenders are relieved only once their requests take that long. |
+
+A bottleneck in a switch shows at neither end's queue, and is not found.
+
+## Figures
+
+FIGURES
+
+**A wrong guess:** a round passed over a lender that it was asking anyway, if 128 KiB were queued there. With two batches in flight and the streams' chunks, that was usual, and both copies were asked. Now only the round's own bytes count.
+
+## Tests
+
+The four tests of `balancing.rs` read one range at a time from lenders that kept up, which is just what must no longer spread. They now fill slow links, and assert what they did before. A fifth holds that a slab keeps two copies otherwise.
+The simulator's lenders always say that they are saturated, so slabs still spread among its faults.
