@@ -39,8 +39,9 @@ use sites::{Sites, Tag};
 
 /// The lender pairs for an object that is gathered in short batches, which could not fill a request to each of many lenders.
 const NARROW_STRIPE: u32 = 1;
-/// The lender pairs for a site whose gathers depend on each other. Every round costs a send to each lender, however small it is.
-const CHAIN_STRIPE: u32 = 2;
+/// The lender pairs for a site that is much gathered from: a lender's core for each of the job's. Every round costs a send to each pair,
+/// however small it is.
+const GATHER_STRIPE: u32 = 2;
 
 /// Plans the program that `outlines` describe. Whatever in `profile` does not match them is ignored.
 pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
@@ -63,7 +64,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
                 let pattern = choice.pattern(access);
                 let is_gathered = matches!(pattern, Pattern::Gather { .. });
                 let short_batches = is_gathered && in_short_batches(function, access, &accesses);
-                uses[access.site.index()].add(access, short_batches, is_gathered && is_chained(access, &accesses));
+                uses[access.site.index()].add(access, short_batches, is_gathered);
                 insert(&mut planned, access, &choice, number);
             }
         }
@@ -112,32 +113,26 @@ struct SiteUse {
     touches: f64,
     at_random: f64,
     in_short_batches: f64,
-    in_chains: f64,
+    gathered: f64,
 }
 
 impl SiteUse {
-    fn add(&mut self, access: &FarAccess, short_batches: bool, chained: bool) {
+    fn add(&mut self, access: &FarAccess, short_batches: bool, is_gathered: bool) {
         self.touches += access.touches;
         self.at_random += if matches!(access.shape, Shape::Random { .. }) { access.touches } else { 0.0 };
         self.in_short_batches += if short_batches { access.touches } else { 0.0 };
-        self.in_chains += if chained { access.touches } else { 0.0 };
+        self.gathered += if is_gathered { access.touches } else { 0.0 };
     }
 
     fn stripe_width(&self) -> u32 {
         if self.in_short_batches * 2.0 > self.at_random {
             NARROW_STRIPE
-        } else if self.in_chains * 3.0 > self.at_random {
-            CHAIN_STRIPE
+        } else if self.gathered * 3.0 > self.touches {
+            GATHER_STRIPE
         } else {
             0
         }
     }
-}
-
-/// Whether the access's address comes from another random access to its own site, as in a hash table or a list.
-fn is_chained(access: &FarAccess, far: &[FarAccess]) -> bool {
-    let is_link = |other: &&FarAccess| other.site == access.site && matches!(other.shape, Shape::Random { .. });
-    far.iter().filter(is_link).any(|other| access.outline.feeders.contains(&other.index))
 }
 
 /// Whether the access's addresses come from a short local array, past whose end there is nothing to look ahead to.

@@ -227,18 +227,16 @@ fn a_gather_fed_by_a_short_local_array_narrows_its_stripe() {
     batches.outline.accesses[1].feeders = vec![0];
     batches.function().counters[0] = COUNT / 1024;
     let stripes = |case: &Case| case.plan_with(&[]).sites.iter().map(|site| site.stripe_width).max();
-    assert_eq!(stripes(&batches), Some(0));
+    assert_eq!(stripes(&batches), Some(super::GATHER_STRIPE));
     batches.function().accesses.get_mut(&0).unwrap().contexts.clear();
     assert_eq!(stripes(&batches), Some(super::NARROW_STRIPE));
 }
 
 #[test]
-fn a_site_whose_gathers_follow_from_each_other_narrows_its_stripe() {
-    let mut probes = Case::new().word(Load, 0, random()).word(Load, 0, random());
+fn a_site_that_is_gathered_from_has_a_narrow_stripe() {
     let stripes = |case: &Case| case.plan_with(&[]).sites.iter().map(|site| site.stripe_width).max();
-    assert_eq!(stripes(&probes), Some(0));
-    probes.outline.accesses[1].feeders = vec![0];
-    assert_eq!(stripes(&probes), Some(super::CHAIN_STRIPE));
+    assert_eq!(stripes(&Case::new().word(Load, 0, sweep(8))), Some(0));
+    assert_eq!(stripes(&Case::new().word(Load, 0, random())), Some(super::GATHER_STRIPE));
 }
 
 #[test]

@@ -64,6 +64,11 @@ impl Placement {
         }
     }
 
+    /// Whether a width was asked for.
+    pub(super) fn is_narrow(&self) -> bool {
+        self.width != 0
+    }
+
     pub(super) fn pairs(&self, lenders: usize) -> usize {
         Self::pairs_for(self.width, lenders)
     }

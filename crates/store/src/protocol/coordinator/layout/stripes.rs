@@ -5,7 +5,8 @@
 //! The next band has the same pairs, as a round of gathers then needs only one lender of each, and a batch of writes one send for each.
 //!
 //! An object moves on from lenders that have far less room than the median. So at least half of the lenders are always in
-//! the draw, and one that is empty counts for no more than the others of that half.
+//! the draw, and one that is empty counts for no more than the others of that half. An object with a narrow stripe stays
+//! until its lenders are crowded, since each further pair costs every round of its gathers another request.
 
 use std::cmp::Reverse;
 
@@ -100,7 +101,7 @@ impl Layout {
                 && pair.iter().all(|&lender| {
                     let ProcessSlot { is_open, is_held, standing, .. } = slots[lender];
                     let has_room = standing != Standing::Full && self.shelves[lender].room_bytes() > shared_bytes;
-                    is_open && is_held == is_any_held && has_room
+                    is_open && is_held == is_any_held && (has_room || placement.is_narrow())
                 })
         };
         let kept: Vec<_> = placement.band().iter().map(|pair| pair.map(|it| self.shelf_of(it))).filter(lasts).collect();
