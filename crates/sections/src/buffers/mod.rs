@@ -10,6 +10,7 @@ pub mod by_slab;
 pub mod marks;
 pub mod memory;
 pub mod outbox;
+pub mod pipeline;
 pub mod transfer;
 
 use std::ops::Range;
@@ -112,9 +113,9 @@ pub(crate) trait Batched {
     /// The last round is over and all has arrived, so the loop may use the batch.
     fn seal(&mut self) {}
 
-    /// Turns the access slots and the other calls to the batch after the loop's, or back to the loop's. False if there is
-    /// no room for two batches. The default suits what holds no bytes of its own.
-    fn select_next(&mut self, _is_next: bool) -> bool {
+    /// Turns the access slots and the other calls to the batch at a [stage](pipeline). False if there is no room for so many
+    /// batches. The default suits what holds no bytes of its own.
+    fn select(&mut self, _stage: usize) -> bool {
         true
     }
 

@@ -1,9 +1,12 @@
 //! Runs a frame's slices: rounds of wanting and fetching, until one round gets through every iteration of its batch.
 //!
-//! A round ends in a wait for lenders. So, where it can, a slice works on the batch after the loop's, in the other half
-//! of a double buffer, and never waits. The loop's batch is then cut into *intervals*. After each the loop calls, and
-//! the slice takes its next round if the last has arrived. It also takes a *step*, which is a part of a round, whenever
-//! another slice of the frame does have to wait.
+//! A round ends in a wait for lenders. So, where it can, a slice works on the batch after the loop's, in the next
+//! [stage](crate::buffers::pipeline) of its buffers, and never waits. The loop's batch is then cut into *intervals*. After each the
+//! loop calls, and the slice takes its next round if the last has arrived. It also takes a *step*, which is a part of a round,
+//! whenever a slice of the frame does have to wait.
+//!
+//! The loop is only a part of a batch's work, and too short to hide a chain of rounds. A slice that follows chains works on two
+//! batches, so that the long first rounds of one fill the waits of the other's stragglers (journal/sections-two-batches-ahead.md).
 
 use std::ptr::NonNull;
 
@@ -14,6 +17,7 @@ use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::Batched;
+use crate::buffers::pipeline::LOOP_STAGE;
 use crate::governing::meter::Stopwatch;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
@@ -28,6 +32,8 @@ const MIN_AHEAD_ITERATIONS: usize = 4096;
 /// The shortest such batch in a nest that uses the shared cache. There one iteration may want many sectors, so batches
 /// fill sooner.
 const MIN_SHARING_AHEAD_ITERATIONS: usize = 512;
+/// How many batches a slice that follows chains is ahead of its loop.
+const CHAIN_DEPTH: usize = 2;
 /// The length of a step, which takes about as long as a round trip.
 const STEP_ITERATIONS: usize = 4096;
 /// The batch of a slice that is not to run: longer than any loop. A miss ends it early.
@@ -74,6 +80,7 @@ impl RunningFrame<'_> {
         if !std::mem::take(&mut slice.has_moved) {
             self.step_ahead(runahead, usize::MAX);
         }
+        self.frame().begin_ahead(runahead);
     }
 
     fn begin_next_batch(&mut self, runahead: usize, launch: Launch) {
@@ -83,32 +90,43 @@ impl RunningFrame<'_> {
             .iter_mut()
             .filter(|section| section.runahead() == Some(runahead))
             .for_each(Section::forget_turns);
-        if std::mem::take(&mut frame.runaheads.slices[runahead].is_ahead) {
+        let slice = &mut frame.runaheads.slices[runahead];
+        if slice.ahead > 0 {
+            slice.ahead -= 1;
+            slice.rounds.promote(|_| {});
             frame.fed_by(runahead).for_each(|buffers| buffers.promote());
         } else if frame.follows_forecasts(runahead) {
             return frame.runaheads.slices[runahead].stand_by();
         } else {
             let Some((batch, room_bytes)) = frame.next_batch(runahead) else {
-                return frame.runaheads.slices[runahead]
-                    .open(Outcome { visited: RESTING_ITERATIONS, ..Outcome::default() }, 1);
+                let slice = &mut frame.runaheads.slices[runahead];
+                slice.depth = 0;
+                slice.rounds.group_prefetch.begin(0);
+                return slice.open(Outcome { visited: RESTING_ITERATIONS, ..Outcome::default() }, 1);
             };
             frame.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
-            let rounds = &mut frame.runaheads.slices[runahead].rounds;
-            rounds.launch(launch);
-            rounds.begin(frame.job, batch, room_bytes);
-            self.run(runahead, usize::MAX, true);
+            let slice = &mut frame.runaheads.slices[runahead];
+            slice.prepare_rounds();
+            slice.rounds.launch(launch);
+            slice.rounds.begin(frame.job, batch, room_bytes);
+            self.run_round(runahead, true);
         }
         self.finish(runahead);
 
         let frame = self.frame();
-        let rounds = &frame.runaheads.slices[runahead].rounds;
-        let outcome = rounds.outcome;
+        let may_deepen = !frame.is_sharing && frame.feeds_only_traces(runahead);
         let fewest = if frame.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { MIN_AHEAD_ITERATIONS };
-        let goes_on = outcome.gathered && rounds.breadth() >= fewest && rounds.can_go_on();
-        frame.runaheads.slices[runahead].open(outcome, if goes_on { INTERVALS } else { 1 });
-        if goes_on {
-            frame.begin_ahead(runahead);
-        }
+        let slice = &mut frame.runaheads.slices[runahead];
+        let outcome = slice.rounds.outcome;
+        let goes_on = outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on();
+        slice.depth = if goes_on && may_deepen && slice.rounds.is_chain() && slice.deepening.take_chance() {
+            CHAIN_DEPTH
+        } else {
+            goes_on.into()
+        };
+        slice.ahead = slice.ahead.min(slice.depth);
+        slice.open(outcome, if goes_on { INTERVALS } else { 1 });
+        frame.begin_ahead(runahead);
     }
 
     /// Runs a batch's remaining rounds, and waits for all that they want.
@@ -117,12 +135,17 @@ impl RunningFrame<'_> {
             let frame = self.frame();
             let phase = frame.runaheads.slices[runahead].rounds.phase;
             if phase == Phase::Running {
-                self.run(runahead, usize::MAX, false);
+                self.run_round(runahead, false);
                 continue;
             }
             if frame.fed_by(runahead).any(|buffers| !buffers.has_arrived()) {
                 for other in 0..frame.runaheads.slices.len() {
                     self.frame().runaheads.slices[other].has_moved |= self.step_ahead(other, STEP_ITERATIONS);
+                }
+                while self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived())
+                    && self.step_ahead(runahead, STEP_ITERATIONS)
+                {
+                    self.frame().job.cache.lane().poll();
                 }
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
                 self.frame().drop_failed_reads(runahead);
@@ -134,31 +157,52 @@ impl RunningFrame<'_> {
         }
     }
 
-    /// Takes a step in a slice that works on the next batch, unless it would have to wait. False if there was nothing
-    /// to do.
+    /// Takes a step in each batch that a slice works on ahead of its loop, unless that would have to wait. False if there was
+    /// nothing to do.
     fn step_ahead(&mut self, runahead: usize, iterations: usize) -> bool {
         let frame = self.frame();
         let slice = &frame.runaheads.slices[runahead];
-        let phase = slice.rounds.phase;
-        if !slice.is_ahead || phase == Phase::Done || !frame.select_next(runahead, true) {
-            return false;
-        }
-        if phase == Phase::Fetching {
+        if slice.rounds.stages()[1..=slice.ahead].iter().any(|rounds| rounds.phase == Phase::Fetching) {
             frame.job.cache.lane().poll();
-            if frame.fed_by(runahead).all(|buffers| buffers.has_arrived()) {
+        }
+        let (ahead, mut has_moved, mut has_requested) = (slice.ahead, false, false);
+        for stage in 1..=ahead {
+            let frame = self.frame();
+            let slice = &frame.runaheads.slices[runahead];
+            // A step may have made it give up.
+            if stage > slice.ahead
+                || slice.rounds.stages()[stage].phase == Phase::Done
+                || !frame.select(runahead, stage)
+            {
+                continue;
+            }
+            if frame.runaheads.slices[runahead].rounds.phase == Phase::Fetching
+                && frame.fed_by(runahead).all(|buffers| buffers.has_arrived())
+            {
                 frame.runaheads.slices[runahead].rounds.next_round();
             }
+            if frame.runaheads.slices[runahead].rounds.phase == Phase::Running {
+                has_moved = true;
+                has_requested |= self.run(runahead, iterations, false);
+            }
+            self.frame().select(runahead, LOOP_STAGE);
         }
-        let moves = frame.runaheads.slices[runahead].rounds.phase == Phase::Running;
-        if moves {
-            self.run(runahead, iterations, false);
+        // One batch's stragglers travel with the other's round, if both have ended.
+        if has_requested {
+            self.frame().job.cache.lane().flush();
         }
-        self.frame().select_next(runahead, false);
-        moves
+        has_moved
     }
 
-    /// Runs a step of about `iterations`. If that ends the round, requests what the round wanted.
-    fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) {
+    /// Runs a round of the loop's own batch, and sends its requests.
+    fn run_round(&mut self, runahead: usize, from_loop: bool) {
+        if self.run(runahead, usize::MAX, from_loop) {
+            self.frame().job.cache.lane().flush();
+        }
+    }
+
+    /// Runs a step of about `iterations`. True if that has ended the round, and queued requests for what it wanted.
+    fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) -> bool {
         let reader = self.reader;
         let (stacks, epoch) = reader.runahead();
         let frame = self.frame();
@@ -166,7 +210,7 @@ impl RunningFrame<'_> {
             frame.handles.iter().for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
         }
         let slice = &mut frame.runaheads.slices[runahead];
-        let (mut slot, was_ahead) = (*slice.slot(), slice.is_ahead);
+        let (mut slot, stage) = (*slice.slot(), slice.rounds.selected());
         let (descriptor, arguments) = slice.rounds.prepare(&mut slot, iterations);
         *slice.slot() = slot;
         let slots = frame.slots();
@@ -176,10 +220,15 @@ impl RunningFrame<'_> {
         drop((quiet, stacks));
 
         let frame = self.frame();
-        if frame.runaheads.returned() {
-            let sent = if was_ahead { frame.send_ahead(runahead) } else { frame.send(runahead) };
-            frame.runaheads.slices[runahead].rounds.sent(sent);
+        if !frame.runaheads.returned() {
+            return false;
         }
+        // Nobody waits for what a later stage wants. So it must go where the loop cannot see it, also in a section that is new.
+        let may_send =
+            stage == LOOP_STAGE || stage <= frame.runaheads.slices[runahead].ahead && frame.select(runahead, stage);
+        let sent = may_send && frame.send(runahead);
+        frame.runaheads.slices[runahead].rounds.stages_mut()[stage].sent(sent);
+        sent
     }
 }
 
@@ -221,42 +270,54 @@ impl Frame {
                 .flat_map(|section| &section.handles)
                 .for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
         }
-        let feeds_only_traces = self.fed_by(runahead).map(|buffers| buffers.has_trace()).min() == Some(true);
-        let room_bytes = match feeds_only_traces {
+        let room_bytes = match self.feeds_only_traces(runahead) {
             true => self.job.gather_bytes(self.sections[0].gathers(), PINNED.needed_bytes(self.job.now())),
             false => self.job.most_bytes(Use::Runahead),
         };
         Some((batch, room_bytes))
     }
 
-    /// Turns a slice's sections to the next batch, or back to the loop's. If one cannot hold two, the slice gives the
-    /// next batch up.
-    fn select_next(&mut self, runahead: usize, ahead: bool) -> bool {
-        let sections = self.sections.iter_mut().filter(|section| section.runahead() == Some(runahead));
-        let mut batched = sections
-            .filter(|section| !ahead || !section.claimed.is_empty())
-            .filter_map(|section| section.buffers.as_mut()?.batched());
-        if batched.all(|buffers| buffers.select_next(ahead)) {
+    fn feeds_only_traces(&mut self, runahead: usize) -> bool {
+        self.fed_by(runahead).map(|buffers| buffers.has_trace()).min() == Some(true)
+    }
+
+    /// Turns a slice and its sections to the batch at a stage. If one cannot hold so many, the slice gives that batch up, and
+    /// turns to the loop's.
+    fn select(&mut self, runahead: usize, stage: usize) -> bool {
+        self.runaheads.slices[runahead].select(stage);
+        let sections = self.sections.iter_mut().filter(|section| stage == LOOP_STAGE || !section.claimed.is_empty());
+        if sections.filter_map(|section| buffers_for(section, runahead)).all(|buffers| buffers.select(stage)) {
             return true;
         }
-        self.runaheads.slices[runahead].is_ahead = false;
-        self.select_next(runahead, false);
+        let slice = &mut self.runaheads.slices[runahead];
+        (slice.ahead, slice.depth) = (slice.ahead.min(stage - 1), stage - 1);
+        slice.deepening.fail();
+        self.select(runahead, LOOP_STAGE);
         false
     }
 
+    /// Begins a further batch, if the slice is to have one and knows where that starts.
     fn begin_ahead(&mut self, runahead: usize) {
-        if self.select_next(runahead, true)
+        let slice = &self.runaheads.slices[runahead];
+        let stage = slice.ahead + 1;
+        if stage > slice.depth || !slice.rounds.stages()[stage - 1].can_go_on() {
+            return;
+        }
+        if self.select(runahead, stage)
             && let Some((batch, room_bytes)) = self.next_batch(runahead)
         {
             self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
             let slice = &mut self.runaheads.slices[runahead];
+            slice.prepare_rounds();
             slice.rounds.begin(self.job, batch, room_bytes);
-            slice.is_ahead = true;
+            slice.ahead = stage;
+        } else {
+            self.runaheads.slices[runahead].depth = stage - 1;
         }
-        self.select_next(runahead, false);
+        self.select(runahead, LOOP_STAGE);
     }
 
-    /// Requests what a round wanted, for the loop to wait for. False if it wanted nothing.
+    /// Queues requests for what a round wanted. False if it wanted nothing.
     fn send(&mut self, runahead: usize) -> bool {
         let is_gathered = |section: &Section| section.takes_rounds() && !section.claimed.is_empty();
         // A slice that only prefetches comes here every hundred iterations, and must make no system call.
@@ -269,12 +330,13 @@ impl Frame {
         if !sent || self.runaheads.slices[runahead].rounds.is_last() {
             sent = self.fed_by(runahead).filter(|buffers| buffers.can_wait()).fold(sent, send);
         }
-        self.job.cache.lane().flush();
         sent
     }
+}
 
-    /// Requests what a round of the next batch wanted. Nobody waits for it, so it must go where the loop cannot see it.
-    fn send_ahead(&mut self, runahead: usize) -> bool {
-        self.runaheads.slices[runahead].is_ahead && self.select_next(runahead, true) && self.send(runahead)
-    }
+/// The buffers of a section that a slice would fill, whether or not it does at present.
+fn buffers_for(section: &mut Section, runahead: usize) -> Option<&mut dyn Batched> {
+    let (is_own, is_forecast) = (section.runahead() == Some(runahead), section.forecaster == Some(runahead));
+    let buffers = section.buffers.as_deref_mut()?;
+    if is_own { buffers.batched() } else { buffers.forecast().filter(|_| is_forecast) }
 }

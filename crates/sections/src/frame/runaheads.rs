@@ -3,8 +3,10 @@
 use std::ptr::NonNull;
 
 use farside_abi::{Order, Runahead};
+use farside_governor::backoff::Backoff;
 use farside_governor::batch::{Batches, Outcome};
 
+use crate::buffers::pipeline::{LOOP_STAGE, Pipeline};
 use crate::readable::Snapshot;
 use crate::runahead::{GroupPrefetch, Rounds};
 
@@ -39,9 +41,12 @@ pub(super) struct SliceState {
     pub prefetches: bool,
     /// How many sectors the thread had missed when its last batch began.
     pub sector_misses: usize,
-    pub rounds: Rounds,
-    /// `rounds` is for the batch after the loop's.
-    pub is_ahead: bool,
+    pub rounds: Pipeline<Rounds>,
+    /// How many batches after the loop's it has begun, and how many it is to.
+    pub ahead: usize,
+    pub depth: usize,
+    /// The guess that the budget has room for more than one.
+    pub deepening: Backoff,
     /// It has taken a step since the loop last called.
     pub has_moved: bool,
     /// Iterations of the loop's batch that have not been put on its countdown yet.
@@ -100,6 +105,22 @@ impl SliceState {
         self.begin_interval();
     }
 
+    /// Selects the rounds of a stage.
+    pub fn select(&mut self, stage: usize) {
+        self.rounds.select(stage, |_| Some(Rounds::default()), |_| {});
+    }
+
+    /// Prepares the selected rounds for a new batch, which follows that of the stage before, if there is one.
+    pub fn prepare_rounds(&mut self) {
+        let stage = self.rounds.selected();
+        let (earlier, rest) = self.rounds.stages_mut().split_at_mut(stage);
+        let (rounds, later) = rest.split_first_mut().expect("it is selected");
+        if let Some(last) = earlier.last() {
+            rounds.follow(last);
+        }
+        earlier.iter_mut().take(1).chain(later).for_each(|over| rounds.inherit_memory(over));
+    }
+
     /// Lets the loop run its next interval.
     pub fn begin_interval(&mut self) {
         self.interval_left = self.interval;
@@ -139,7 +160,7 @@ impl SliceState {
 
     /// Lets its loop run on without it, until accesses miss or the loop is entered again.
     pub fn stand_by(&mut self) {
-        (self.slot().countdown, self.uncounted, self.is_ahead, self.standby_misses) = (STANDBY_ITERATIONS, 0, false, 0);
+        (self.slot().countdown, self.uncounted, self.ahead, self.standby_misses) = (STANDBY_ITERATIONS, 0, 0, 0);
     }
 
     /// Notes a miss of any gather in the frame. A slice that stands by is called after a few. So is one whose loop has not run
@@ -194,14 +215,14 @@ impl SliceState {
     /// Gives back its memory. Its sections' buffers have gone.
     pub fn rest(&mut self) {
         self.batches.start_again();
-        (self.rounds, self.is_ahead) = (Rounds::default(), false);
+        (self.rounds, self.ahead, self.depth) = (Pipeline::default(), 0, 0);
     }
 
     /// Makes the loop look ahead afresh at its next iteration.
     pub fn give_up(&mut self) {
         let left = self.left();
         self.batches.give_up(left);
-        (self.slot().countdown, self.uncounted, self.is_ahead) = (0, 0, false);
+        (self.slot().countdown, self.uncounted, self.ahead, self.depth) = (0, 0, 0, 0);
         self.slot().set_aside = 0;
     }
 
@@ -224,8 +245,10 @@ impl Runaheads {
             is_local: false,
             prefetches: true,
             sector_misses: 0,
-            rounds: Rounds::default(),
-            is_ahead: false,
+            rounds: Pipeline::default(),
+            ahead: 0,
+            depth: 0,
+            deepening: Backoff::default(),
             has_moved: false,
             uncounted: 0,
             interval: 0,
@@ -249,7 +272,9 @@ impl Runaheads {
     }
 
     pub fn forget_pinned_objects(&mut self) {
-        self.slices.iter_mut().for_each(|slice| slice.rounds.group_prefetch.forget_pinned_objects());
+        self.slices.iter_mut().for_each(|slice| {
+            slice.rounds.stages_mut().iter_mut().for_each(|rounds| rounds.group_prefetch.forget_pinned_objects())
+        });
     }
 
     pub fn adopt(&mut self, frame: usize) {
@@ -281,7 +306,7 @@ impl Runaheads {
     #[inline]
     pub fn is_in_step(&mut self, section: usize, order: Order) -> bool {
         order.iteration() < ANCHOR_ITERATIONS
-            && !self.slices[self.running].is_ahead
+            && self.slices[self.running].rounds.selected() == LOOP_STAGE
             && !std::mem::replace(&mut self.anchored[section], true)
     }
 

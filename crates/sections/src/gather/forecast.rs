@@ -13,8 +13,9 @@ use std::collections::VecDeque;
 use farside_abi::{GatherEntry, View};
 use farside_governor::backoff::Backoff;
 
-use super::batch::{BatchBuffer, Full, Source};
+use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::trace::NEAR_ENTRIES;
+use crate::buffers::pipeline::Pipeline;
 use crate::buffers::{Ahead, Batched, Miss};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
@@ -30,7 +31,7 @@ pub(crate) struct Forecast {
     record_bytes: usize,
     /// How many the nest has.
     gathers: usize,
-    filling: Option<BatchBuffer>,
+    filling: Pipeline<Option<BatchBuffer>>,
     /// Oldest first. The gather's trace may point into any of them.
     ready: VecDeque<BatchBuffer>,
     spare: Vec<BatchBuffer>,
@@ -136,15 +137,20 @@ impl Forecast {
     }
 
     fn batches(&self) -> impl Iterator<Item = &BatchBuffer> {
-        self.filling.iter().chain(&self.ready)
+        self.filling.stages().iter().flatten().chain(&self.ready)
     }
 
     fn set_filling(&mut self, batch: Option<BatchBuffer>) -> Option<BatchBuffer> {
-        self.handles.iter().for_each(|handle| handle.close());
-        if let Some(trace) = batch.as_ref().map(|batch| batch.trace.as_ptr()) {
-            self.handles.iter().for_each(|handle| handle.edit(|slot| slot.buffer.ordered.trace = trace));
-        }
-        std::mem::replace(&mut self.filling, batch)
+        show(batch.as_ref(), &self.handles);
+        std::mem::replace(&mut *self.filling, batch)
+    }
+}
+
+/// Points the slice's accesses at the batch that it fills, if there is one.
+fn show(batch: Option<&BatchBuffer>, handles: &[AccessHandle]) {
+    handles.iter().for_each(|handle| handle.close());
+    if let Some(batch) = batch {
+        batch.show_to(handles);
     }
 }
 
@@ -174,7 +180,7 @@ impl Source for Forecast {
 impl Forecast {
     pub fn access_ahead(&mut self, miss: &Miss) -> Ahead {
         let record = miss.address - miss.handle.access.offset as usize;
-        let Some(batch) = &mut self.filling else {
+        let Some(batch) = &mut *self.filling else {
             // The slice takes the object for pinned, and asks no more in this batch.
             miss.handle
                 .set_view(Side::Runahead, View { low: miss.object.start, span: miss.object.len(), ..View::default() });
@@ -187,7 +193,8 @@ impl Forecast {
     }
 
     pub fn clear(&mut self) {
-        let filling = self.set_filling(None);
+        show(None, &self.handles);
+        let filling = self.filling.stages_mut().iter_mut().filter_map(Option::take);
         self.spare.extend(self.ready.drain(..).chain(filling));
         (self.next, self.is_exact, self.is_followed) = ((0, 0), false, false);
     }
@@ -206,13 +213,25 @@ impl Batched for Forecast {
         let records = (self.last.0 * iterations / self.last.1).max(iterations);
         let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
         let capacity = BatchBuffer::capacity_for(records, most);
-        let old = old.filter(|old| old.suits(records, most));
-        let mut batch = old.or_else(|| BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters));
+        let mut batch = old.filter(|old| old.suits(records, most));
+        // A buffer that is too small overflows, and later batches are shorter. Without one, the gather would wait for every fetch.
+        let mut capacities = std::iter::successors(Some(capacity), |&it| (it / 2 >= MIN_RECORDS).then_some(it / 2));
+        if batch.is_none() {
+            batch = capacities.find_map(|it| BatchBuffer::new(self.job, self.record_bytes, it, self.counters));
+        }
         if let Some(batch) = &mut batch {
             batch.empty(0);
             (batch.iterations, batch.overflowed) = (iterations, false);
         }
         self.set_filling(batch);
+    }
+
+    fn select(&mut self, stage: usize) -> bool {
+        self.filling.select(stage, |_| Some(None), |batch| show(batch.as_ref(), &self.handles))
+    }
+
+    fn promote(&mut self) {
+        self.filling.promote(|batch| show(batch.as_ref(), &self.handles));
     }
 
     fn send(&mut self) -> bool {

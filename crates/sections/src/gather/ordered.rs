@@ -11,8 +11,8 @@ use farside_governor::runs::Runs;
 
 use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::claimed::ClaimedLines;
-use super::double::DoubleBuffer;
 use super::forecast::Forecast;
+use crate::buffers::pipeline::Pipeline;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -25,7 +25,7 @@ pub(crate) struct OrderedGather {
     record_bytes: usize,
     /// How many the nest has.
     gathers: usize,
-    batch: DoubleBuffer<BatchBuffer>,
+    batch: Pipeline<BatchBuffer>,
     forecast: Option<Forecast>,
     runs: Runs,
     /// Made once its accesses are known to alternate between objects.
@@ -56,7 +56,7 @@ impl OrderedGather {
             handles,
             record_bytes,
             gathers,
-            batch: DoubleBuffer::new(batch),
+            batch: Pipeline::new(batch),
             forecast,
             runs,
             claimed: None,
@@ -139,7 +139,7 @@ impl Buffer for OrderedGather {
     fn release(&mut self) {}
 
     fn clear(&mut self) {
-        self.batch.halves_mut().for_each(|batch| batch.empty(batch.used()));
+        self.batch.stages_mut().iter_mut().for_each(|batch| batch.empty(batch.used()));
         self.forecast.iter_mut().for_each(Forecast::clear);
         self.stop_following();
         self.claimed.iter_mut().for_each(ClaimedLines::clear);
@@ -151,7 +151,7 @@ impl Buffer for OrderedGather {
     }
 
     fn is_unversioned(&self) -> bool {
-        self.batch.halves().any(|batch| batch.records.unversioned)
+        self.batch.stages().iter().any(|batch| batch.records.unversioned)
             || self.forecast.as_ref().is_some_and(Forecast::is_unversioned)
     }
 
@@ -182,14 +182,14 @@ impl Batched for OrderedGather {
         self.forecast.iter_mut().for_each(Forecast::reclaim);
     }
 
-    fn select_next(&mut self, is_next: bool) -> bool {
+    fn select(&mut self, stage: usize) -> bool {
         // A forecast's records are reclaimed when a batch begins, so no other batch may be using them.
         let make = |first: &BatchBuffer| {
             self.forecast
                 .is_none()
                 .then(|| BatchBuffer::new(self.job, self.record_bytes, first.capacity, self.counters))?
         };
-        self.batch.select(is_next, make, |batch| batch.show_to(&self.handles))
+        self.batch.select(stage, make, |batch| batch.show_to(&self.handles))
     }
 
     fn follow_forecast(&mut self) -> bool {
@@ -201,8 +201,7 @@ impl Batched for OrderedGather {
     }
 
     fn promote(&mut self) {
-        self.select_next(true);
-        self.batch.give_to_loop();
+        self.batch.promote(|batch| batch.show_to(&self.handles));
     }
 
     fn send(&mut self) -> bool {

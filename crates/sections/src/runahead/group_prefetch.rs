@@ -72,7 +72,6 @@ pub(crate) struct GroupPrefetch {
     /// The pinned objects that this batch has turned to.
     objects: Vec<Range<usize>>,
     covered: Touches,
-    used: Touches,
     /// The last round's touches that this one has yet to come back to, and whether it makes any itself.
     resumed: Range<usize>,
     is_noting: bool,
@@ -156,17 +155,15 @@ impl GroupPrefetch {
 
     /// The loop begins the batch, which has this many iterations. Returns after how many it is to call for more
     /// prefetches, if at all.
-    pub fn hand_over(&mut self, iterations: usize) -> Option<usize> {
-        std::mem::swap(&mut self.covered, &mut self.used);
-        self.begin(0);
-        (iterations * AHEAD_TOUCHES).checked_div(self.used.all.len()).map(|step| step.max(1))
+    pub fn hand_over(&self, iterations: usize) -> Option<usize> {
+        (iterations * AHEAD_TOUCHES).checked_div(self.covered.all.len()).map(|step| step.max(1))
     }
 
     /// Prefetches what the loop touches before iteration `end`.
     #[inline]
     pub fn prefetch_up_to(&mut self, end: usize) {
-        for round in &mut self.used.rounds {
-            let due = self.used.all[round.clone()].iter().take_while(|touch| touch.iteration() < end);
+        for round in &mut self.covered.rounds {
+            let due = self.covered.all[round.clone()].iter().take_while(|touch| touch.iteration() < end);
             round.start += due.map(Touch::prefetch).count();
         }
     }

@@ -63,6 +63,23 @@ impl Rounds {
         self.state.extend_from_slice(launch.arguments);
     }
 
+    /// The next batch starts where `earlier` ends, and is likely to need as much room.
+    pub fn follow(&mut self, earlier: &Self) {
+        self.descriptor = earlier.descriptor;
+        self.state.clone_from(&earlier.state);
+        (self.needed_bytes, self.outcome) = (earlier.needed_bytes, earlier.outcome);
+    }
+
+    /// Takes the room for contexts from a batch that is over, unless it has some.
+    pub fn inherit_memory(&mut self, over: &mut Self) {
+        self.memory = self.memory.take().or_else(|| over.memory.take());
+    }
+
+    /// Whether its loads have depended on each other for more than two rounds.
+    pub fn is_chain(&self) -> bool {
+        self.round >= 2
+    }
+
     fn descriptor(&self) -> &'static SliceDescriptor {
         self.descriptor.expect("a rounds is launched before it begins")
     }

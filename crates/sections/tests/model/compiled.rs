@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicPtr, AtomicU64};
+use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize};
 
 use farside_abi::{
     Access, AccessSlot, Effect, FanOut, Kind, Lookup, NO_RUNAHEAD, Nest, Order, Runahead, Section, SliceDescriptor,
@@ -76,7 +76,7 @@ fast_paths! {
 
 static SLICE: SliceDescriptor = SliceDescriptor {
     function: Loop::slice::<false>,
-    argument_words: 4,
+    argument_words: 5,
     context_bytes: size_of::<Context>() as u32,
     start: Start::AtLoopOrLimit,
     fan_out: FanOut::One,
@@ -95,13 +95,22 @@ struct Context {
     order: Order,
     /// The entry of the trace that it has wanted.
     entry: u16,
+    /// How far it has got along its chain.
+    link: u16,
 }
+
+/// From one record of a chain to the next.
+pub const LINK_BYTES: usize = 64;
+/// The address of the last step that a slice has begun.
+pub static LAST_BEGUN: AtomicUsize = AtomicUsize::new(0);
 
 /// A rewritten loop, with the runahead slices that its sections and forecasts name.
 pub struct Loop {
     nest: &'static Nest,
     pub sections: &'static [Section],
     pub accesses: &'static [Access],
+    /// How many records each step loads, each only once the one before has arrived.
+    pub links: usize,
     frame: Slot,
     countdown: Cell<i64>,
 }
@@ -123,7 +132,7 @@ impl Loop {
             sections: sections.as_ptr(),
             accesses: accesses.as_ptr(),
         }));
-        Self { nest, sections, accesses, frame: std::ptr::null_mut(), countdown: Cell::new(0) }
+        Self { nest, sections, accesses, links: 1, frame: std::ptr::null_mut(), countdown: Cell::new(0) }
     }
 
     pub unsafe fn enter(&mut self) {
@@ -154,20 +163,21 @@ impl Loop {
         let is_due = look_due(slice).is_set();
         if is_due {
             let Range { start, end } = ahead.as_ptr_range();
-            let arguments = [self.nest as *const Nest as usize, number, start as usize, end as usize];
+            let arguments = [self.nest as *const Nest as usize, number, start as usize, end as usize, self.links];
             look_ahead(slice, if is_inner { &INNER_SLICE } else { &SLICE }, arguments.as_ptr());
         }
         is_due
     }
 
     unsafe extern "C" fn slice<const IS_INNER: bool>(frame: Slot, arguments: *mut u8) {
-        let [nest, number, step, end] = &mut *arguments.cast::<[usize; 4]>();
+        let [nest, number, step, end, links] = &mut *arguments.cast::<[usize; 5]>();
         let (nest, number) = (&*(*nest as *const Nest), *number);
         let accesses = std::slice::from_raw_parts(nest.accesses, nest.access_count as usize);
         let slice = frame.add(accesses.len() + number).cast();
         // False if it has to wait, and there is no room for its context.
-        let visit = |mut context: Context| {
-            let ((index, address), order) = (*context.step.cast::<Step>(), context.order);
+        let visit = |mut context: Context| loop {
+            let ((index, first), order) = (*context.step.cast::<Step>(), context.order);
+            let address = first + usize::from(context.link) * LINK_BYTES;
             let Access { section, effect, width, offset, .. } = accesses[index];
             let (spec, slot) = (&*nest.sections.add(section as usize), frame.add(index));
             let (width, offset) = (width as usize, offset as usize);
@@ -197,12 +207,17 @@ impl Loop {
             if spec.kind != Kind::Shared || effect == Effect::Load {
                 std::hint::black_box(std::slice::from_raw_parts(found as *const u8, width).to_vec());
             }
-            true
+            context = Context { entry: u16::MAX, link: context.link + 1, ..context };
+            if usize::from(context.link) == *links {
+                return true;
+            }
         };
         let mut waiting = first_waiting(slice);
         if waiting.is_null() {
             for at in (first_iteration(slice)..).take_while(|&at| may_begin(slice, at).is_set()) {
-                let context = Context { step: *step as *const (), order: Order::of(at as u16), entry: u16::MAX };
+                let context =
+                    Context { step: *step as *const (), order: Order::of(at as u16), entry: u16::MAX, link: 0 };
+                LAST_BEGUN.store(*step, SeqCst);
                 if *step == *end || !visit(context) {
                     return;
                 }

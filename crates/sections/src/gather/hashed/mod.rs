@@ -18,8 +18,8 @@ use farside_governor::budget::Use;
 use farside_governor::runs::Runs;
 
 use self::set::HashedSet;
-use super::double::DoubleBuffer;
 use super::records::MAX_RECORDS;
+use crate::buffers::pipeline::Pipeline;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -44,7 +44,7 @@ pub(crate) struct HashedGather {
     handles: Vec<AccessHandle>,
     record_bytes: usize,
     stores: bool,
-    set: DoubleBuffer<HashedSet>,
+    set: Pipeline<HashedSet>,
     former: Option<Former>,
     demand: Demand,
     runs: Runs,
@@ -90,7 +90,7 @@ impl HashedGather {
             handles: handles.to_vec(),
             record_bytes,
             stores,
-            set: DoubleBuffer::new(HashedSet::new(job, record_bytes, stores, MIN_RECORDS, counters)?),
+            set: Pipeline::new(HashedSet::new(job, record_bytes, stores, MIN_RECORDS, counters)?),
             former: None,
             demand: Demand::default(),
             runs: Runs::NONE,
@@ -301,11 +301,11 @@ impl Buffer for HashedGather {
 
     fn clear(&mut self) {
         self.release();
-        self.set.halves_mut().for_each(HashedSet::empty);
+        self.set.stages_mut().iter_mut().for_each(HashedSet::empty);
     }
 
     fn is_unversioned(&self) -> bool {
-        self.set.halves().chain(self.former.iter().map(|former| &former.set)).any(|set| set.records.unversioned)
+        self.set.stages().iter().chain(self.former.iter().map(|former| &former.set)).any(|set| set.records.unversioned)
     }
 
     fn batched(&mut self) -> Option<&mut dyn Batched> {
@@ -324,17 +324,16 @@ impl Batched for HashedGather {
         self.make_room(if last.overflowed { self.set.capacity + 1 } else { expected * 3 / 2 + 2 * SPARE_RECORDS });
     }
 
-    fn select_next(&mut self, is_next: bool) -> bool {
-        // A store would have to change both halves.
+    fn select(&mut self, stage: usize) -> bool {
+        // A store would have to change every batch.
         let make = |first: &HashedSet| {
             (!self.stores).then(|| HashedSet::new(self.job, self.record_bytes, false, first.capacity, self.counters))?
         };
-        self.set.select(is_next, make, |set| set.show_to(&self.handles))
+        self.set.select(stage, make, |set| set.show_to(&self.handles))
     }
 
     fn promote(&mut self) {
-        self.select_next(true);
-        self.set.give_to_loop();
+        self.set.promote(|set| set.show_to(&self.handles));
     }
 
     fn send(&mut self) -> bool {
