@@ -751,3 +751,11 @@ By reading the changes against their first forms.
 | The simulator's story of slow lenders | **Looser,** with the deleted limit: seven of 16 may be named, for four. Only its case with all lenders slow is affected in earnest. No quick one may be named, as before |
 | `job-outlives-its-witnesses` | As strict as a test: the same lenders, and 15 s without etcd |
 | `refusing-firewall-lets-a-replaced-job-run` | **Narrower** as a test. It demands that the rerun waits beside witnesses that refuse, but has no living job and no firewall |
+
+## Hot means saturated
+
+| Test | Change |
+|---|---|
+| The four tests of `crates/store/tests/balancing.rs` | Their lenders kept up, and [such slabs no longer spread](store-hot-means-saturated.md). They now fill slow links, with the same assertions and deadlines. No second reader |
+| The store's simulator | Its lenders always say that they are saturated, so that slabs still spread. No second reader |
+| `a_site_whose_gathers_follow_from_each_other…` | Went with [the search for chains](store-gathered-objects-stay.md). Its successor demands a narrow stripe for any gathered site, and the test of short batches starts from that stripe. No second reader |

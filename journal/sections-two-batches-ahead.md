@@ -33,3 +33,13 @@ With 8 threads at 8 GiB on 120 lenders, the second batch took the waits from 26 
 
 **The wrong guess** was that a deep pipeline of short batches would need fewer sends, as every round would ride with the others. By Little's law, the sends for each row are the rounds times the lenders asked, over the rows in flight.
 Only memory raises those, and the buffers already take half of the budget.
+
+## What comes next
+
+With 8 threads the probe's samples are: loops 27%, of which the program's own atomic sums 9; slices 18%; the sort 6%; and about 45% in the kernel and the store, some 50 µs for each request. The compiled code has no single hot spot.
+
+- **Time the result on a quiet machine,** with and without a kill. The marks of 1.5x and 1.4x were not shown.
+- **Batches of 16 Ki rows** had the quickest probe on 16 lenders, in one run, despite their sends. With two ahead they may now pay.
+- **Among 120 small lenders** the index has so many slabs that the sort takes two passes, and a request has many parts. Larger slabs for narrow objects would spare both.
+- **`join`'s build** leaves its cores idle for a third of the time, and generating takes 1.8-2.5 s against 0.9.
+- **A lender that completes a probe** was not built. It would remove the stragglers, and needs the pass to ship a slice in a small fixed vocabulary.
