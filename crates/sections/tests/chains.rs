@@ -37,7 +37,7 @@ fn a_slice_that_follows_chains_runs_two_batches_ahead() {
     nest.links = LINKS;
     let chains = Vec::from_iter((0..1_500_000).map(|_| rng.usize(..values.len())));
     let steps: Vec<Step> = chains.iter().map(|chain| (0, far.range().start + chain * CHAIN_BYTES)).collect();
-    let (mut at, mut upsets, mut batch_steps) = (0, 0, 0);
+    let (mut at, mut upsets, mut last_batches) = (0, 0, [0; 2]);
     let lead_at = |at: usize| LAST_BEGUN.load(SeqCst).saturating_sub(steps[at..].as_ptr().addr()) / size_of::<Step>();
     unsafe {
         nest.enter();
@@ -47,13 +47,15 @@ fn a_slice_that_follows_chains_runs_two_batches_ahead() {
             nest.header(&steps[at..]);
             let lead_steps = lead_at(at);
             // A slice begins all the steps of a batch in one call.
-            batch_steps = batch_steps.max(lead_steps.saturating_sub(former_lead_steps));
+            if lead_steps > former_lead_steps {
+                last_batches = [last_batches[1], lead_steps - former_lead_steps];
+            }
             for offset in links_of(chains[at]) {
                 let found = nest.pointer(0, far.range().start + offset).cast::<usize>().read();
                 assert_eq!(found, values[chains[at]] + offset, "step {at}");
             }
             at += 1;
-            if lead_steps <= 5 * batch_steps / 2 {
+            if lead_steps <= last_batches[0] + last_batches[1] {
                 continue;
             }
             upsets += 1;
