@@ -759,3 +759,9 @@ By reading the changes against their first forms.
 | The four tests of `crates/store/tests/balancing.rs` | Their lenders kept up, and [such slabs no longer spread](store-hot-means-saturated.md). They now fill slow links, with the same assertions and deadlines. No second reader |
 | The store's simulator | Its lenders always say that they are saturated, so that slabs still spread. No second reader |
 | `a_site_whose_gathers_follow_from_each_other…` | Went with [the search for chains](store-gathered-objects-stay.md). Its successor demands a narrow stripe for any gathered site, and the test of short batches starts from that stripe. No second reader |
+
+## Learning from a run
+
+| Test | Change |
+|---|---|
+| `a_job_runs_its_loops_in_the_ways_that_were_cheapest_in_a_recorded_run` | New, and failed in its first whole run, as it asked for more memory than its cluster holds. Its tables shrank from 96 to 40 MiB, and its bound with them. No second reader |
