@@ -28,6 +28,14 @@ The cursors of a radix partition are too small to be a site, so it keeps its buf
 | `also_bought`, the walk; lines of 32 bytes, from the width of the load | not done after 57 | 11.5 to 14.2 |
 | The same with lines of 128 bytes, from the stride | | about 10 |
 
+Whole jobs at 1.5 GiB by `bench/slowdown`, three alternate runs on a quiet machine of 32 cores, whose host was busy in the first and the last.
+The commits are 6b9f7b10 and a9ca45b7, so "after" also has [fewer misses after an overflow](sections-departures-from-a-slice.md), and precedes the plan from misses.
+
+| Job | Before | After |
+|---|---|---|
+| `link_scores` | Not done at 10x, twice; the third run timed out | 2.59x, 3.27x, 2.01x |
+| `also_bought` | The same | 3.97x, 2.61x, 4.92x |
+
 ## Options not built
 
 - **Let a write-combining buffer turn into a log when it thrashes.** It needs no analysis, but both fast paths at every store, and does nothing for the lists.
