@@ -765,3 +765,9 @@ By reading the changes against their first forms.
 | Test | Change |
 |---|---|
 | `a_job_runs_its_loops_in_the_ways_that_were_cheapest_in_a_recorded_run` | New, and failed in its first whole run, as it asked for more memory than its cluster holds. Its tables shrank from 96 to 40 MiB, and its bound with them. No second reader |
+
+## Extra copies and a reservation
+
+| Test | Change |
+|---|---|
+| `extra_copies_make_way_for_a_reservation` | It failed in a whole run: its lenders kept up, so its slab [no longer spread](store-hot-means-saturated.md). It now floods slow links, as the store's tests do, with the same sizes, demands and deadline. No second reader |

@@ -37,6 +37,12 @@ impl LocalCluster {
         Self { secret: config.secret.clone(), lenders, members, last_job: AtomicU64::new(0) }
     }
 
+    /// Lenders whose links a [`flood`] fills, so that they are saturated.
+    pub fn on_slow_links(lenders: usize, capacity_bytes: u64) -> Self {
+        let config = farside_lender::Config::new(capacity_bytes, Secret::from_bytes(b"only for tests"));
+        Self::start_with(lenders, &farside_lender::Config { bandwidth_bytes_per_s: Some(4 << 20), ..config })
+    }
+
     /// The cluster's secret.
     pub fn secret(&self) -> Secret {
         self.secret.clone()
@@ -124,4 +130,20 @@ pub fn gather(channel: &mut Channel, width: u32, asked: &[(Slab, &[u32])]) -> Re
     channel.wait(&mut completions, Duration::MAX);
     assert_eq!((completions.len(), channel.in_flight()), (1, 0));
     completions.remove(0).result.map(|()| found)
+}
+
+/// Reads the start of a slab so many times at once that the links of all its copies are full, and checks that it holds `value`.
+pub fn flood(channel: &mut Channel, slab: Slab, value: u8) {
+    const READ_BYTES: usize = 64 << 10;
+    let (mut replies, mut completions) = (vec![vec![!value; READ_BYTES]; 128], Vec::new());
+    for (token, into) in (0..).zip(&mut replies) {
+        let op = Op::Read { offset: (token % 4) * u32::try_from(into.len()).unwrap(), into: into.as_mut_slice() };
+        // SAFETY: the replies outlive the waits below, and are not touched before those end.
+        unsafe { channel.submit(Request { slab, class: Class::Demand, op, token: token.into() }) };
+    }
+    while channel.in_flight() > 0 {
+        channel.wait(&mut completions, Duration::MAX);
+    }
+    assert!(completions.iter().all(|completion| completion.result.is_ok()));
+    assert!(replies.iter().all(|reply| *reply == vec![value; READ_BYTES]));
 }

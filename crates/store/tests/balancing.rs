@@ -2,32 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use farside_store::testing::{self, LocalCluster};
-use farside_store::{Channel, Class, Op, Placement, Request, SLAB_UNIT_BYTES, Slab};
-use farside_wire::Secret;
+use farside_store::testing::{self, LocalCluster, flood};
+use farside_store::{Placement, SLAB_UNIT_BYTES};
 
 const LENDERS: usize = 32;
 const READ_BYTES: usize = 256 << 10;
-
-fn on_slow_links(capacity_bytes: u64) -> LocalCluster {
-    let config = farside_lender::Config::new(capacity_bytes, Secret::from_bytes(b"only for tests"));
-    LocalCluster::start_with(LENDERS, &farside_lender::Config { bandwidth_bytes_per_s: Some(4 << 20), ..config })
-}
-
-/// Reads the start of a slab so many times at once that the links of all its copies are full, and checks that it holds `value`.
-fn flood(channel: &mut Channel, slab: Slab, value: u8) {
-    let (mut replies, mut completions) = (vec![vec![!value; READ_BYTES / 4]; 128], Vec::new());
-    for (token, into) in (0..).zip(&mut replies) {
-        let op = Op::Read { offset: (token % 4) * u32::try_from(into.len()).unwrap(), into: into.as_mut_slice() };
-        // SAFETY: the replies outlive the waits below, and are not touched before those end.
-        unsafe { channel.submit(Request { slab, class: Class::Demand, op, token: token.into() }) };
-    }
-    while channel.in_flight() > 0 {
-        channel.wait(&mut completions, Duration::MAX);
-    }
-    assert!(completions.iter().all(|completion| completion.result.is_ok()));
-    assert!(replies.iter().all(|reply| *reply == vec![value; READ_BYTES / 4]));
-}
 
 #[test]
 fn a_slab_keeps_two_copies_while_its_lenders_keep_up() {
@@ -44,7 +23,7 @@ fn a_slab_keeps_two_copies_while_its_lenders_keep_up() {
 
 #[test]
 fn a_hot_slab_gets_more_copies_until_it_is_written() {
-    let cluster = on_slow_links(4 * SLAB_UNIT_BYTES);
+    let cluster = LocalCluster::on_slow_links(LENDERS, 4 * SLAB_UNIT_BYTES);
     let store = cluster.store();
     let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let mut channel = store.channel();
@@ -66,7 +45,7 @@ fn a_hot_slab_gets_more_copies_until_it_is_written() {
 #[test]
 fn a_slab_moves_off_a_hot_spot_and_keeps_two_copies() {
     const COLD_READ_BYTES: usize = 256;
-    let mut cluster = on_slow_links(8 * SLAB_UNIT_BYTES);
+    let mut cluster = LocalCluster::on_slow_links(LENDERS, 8 * SLAB_UNIT_BYTES);
     let store = cluster.store();
     let hot = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let used_bytes = |cluster: &LocalCluster, index| cluster.lender(index).counters().used_bytes;
@@ -100,7 +79,7 @@ fn a_slab_moves_off_a_hot_spot_and_keeps_two_copies() {
 
 #[test]
 fn extra_copies_make_way_for_an_allocation() {
-    let cluster = on_slow_links(3 * SLAB_UNIT_BYTES);
+    let cluster = LocalCluster::on_slow_links(LENDERS, 3 * SLAB_UNIT_BYTES);
     let store = cluster.store();
     let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
@@ -114,7 +93,7 @@ fn extra_copies_make_way_for_an_allocation() {
 /// Each extra copy leaves its lender more than a quarter free, but too little for one of the other job's slabs.
 #[test]
 fn extra_copies_make_way_for_another_jobs_allocation() {
-    let cluster = on_slow_links(4 * SLAB_UNIT_BYTES);
+    let cluster = LocalCluster::on_slow_links(LENDERS, 4 * SLAB_UNIT_BYTES);
     let (store, other) = (cluster.store(), cluster.store());
     let slab = store.reserve(&[2 * SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
     let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));

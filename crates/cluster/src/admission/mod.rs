@@ -455,7 +455,7 @@ mod tests {
 
     #[test]
     fn extra_copies_make_way_for_a_reservation() {
-        let cluster = LocalCluster::start(32, 12 * SLAB_UNIT_BYTES);
+        let cluster = LocalCluster::on_slow_links(32, 12 * SLAB_UNIT_BYTES);
         let (store, members, secret, job) = (cluster.store(), cluster.members(), cluster.secret(), JobId(99));
         let slab = store.reserve(&[2 * SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
         let take = |bytes| take_holds(job, bytes, &members, &[], &secret, &mut Waiter::new(Duration::MAX));
@@ -464,7 +464,7 @@ mod tests {
 
         let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
         let mut read = || {
-            testing::read(&mut channel, slab, 0, 256 << 10).unwrap();
+            testing::flood(&mut channel, slab, 0);
             assert!(Instant::now() < deadline);
         };
         while cluster.used_bytes() < 24 * SLAB_UNIT_BYTES {
