@@ -54,3 +54,16 @@ third quicker. In `pagerank`'s rank loop it is the job's own cores.
 
 **Next:** find why relays are slower than their cost explains, with many threads; receive without a copy, on a real network card; and pack the
 integers of a stream on the lender. Summing `a[b[i]]` on the lenders was rejected on paper: each would need the whole table, or the bytes on the wire would double.
+
+## After saturation, two batches, columns and the end of the trials
+
+16 GiB, 8% local, 16 threads, 120 lenders on 16 cores, 100 Gbit/s, the busiest killed. Three alternating runs on a machine of 32 EPYC cores. No run was wrong. The changes were not timed apart.
+
+| | aa677c28 | Far seconds | 12168ca7 | Far seconds |
+|---|---|---|---|---|
+| `join` | 2.35x, 2.33x, 2.30x | 27.8, 20.8, 21.0 | **3.56x**, 2.02x, 2.02x | 41.9, 18.7, 18.1 |
+| `rollup` | 1.67x, 1.93x, 1.81x | 11.8, 10.9, 11.1 | 1.37x, 1.68x, 1.57x | 9.5, 9.6, 9.4 |
+| `pagerank` | 2.06x, 2.40x, 2.32x | 22.2, 21.5, 21.7 | 1.85x, 2.15x, 2.05x | 20.8, 21.1, 20.2 |
+
+The host was disturbed during the first run of each commit, which slowed the all-local runs too. That does not explain all of `join`'s 41.9 s: it read 50.5 GB, where the other five read under 40.
+A wrong [escape](escape-from-a-crawl.md) would look so, but its statistics were not kept. `pagerank` gained only 4% by the clock. Lenders still take 0.9 to 1.5 times the local job's processor time in the calm runs, where the aim is 0.8.
