@@ -3,7 +3,7 @@
 After the holes that [a test from outside](exits-from-rewritten-code.md) found had been mended, someone who wrote none of the
 mends attacked promises 1 to 3 and the budget again, from the documents and the code. This page says what held and what broke.
 The programs that became tests are the cases of [process.c](../tests/programs/process/process.c), which
-[`process.rs`](../tests/e2e/tests/process.rs) runs tuned, with 96 MiB of data in 48 MiB, against the stock build.
+[`process.rs`](../tests/e2e/tests/processes/process.rs) runs tuned, with 96 MiB of data in 48 MiB, against the stock build.
 
 ## The earlier reproducers
 

@@ -364,11 +364,11 @@ Three of the tests that kept children local run under the default options again.
 
 ## An agent that is replaced
 
-Tests in `leases.rs`, `deputy.rs`, `suspension.rs` and `endings.rs` killed a job's agent in order to have a job without one. They now pass the hidden `--only-one-agent`, so the fault is the same as before.
+Tests in `leases.rs`, `without_an_agent.rs`, `suspension.rs` and `endings.rs` killed a job's agent in order to have a job without one. They now pass the hidden `--only-one-agent`, so the fault is the same as before.
 Nothing else in them has changed. The expected failure `stop-needs-the-agent` now also stops the gatekeeper, and its old case is an ordinary test.
 `one_host_is_given_nothing…` killed a host while its job was starting, which is now refused with 75. It first waits for the job to run.
 `confined.rs` demanded an exact standard error, and on crowded cores got a true notice of thrashing. It now ignores that one line.
-A second reader found that three deleted reproducers had checked more than their tests: a first try and a child after the lenders' replacement, no wait for a silent lender, and the history of a refused `exec`. `due.rs`, `freeing.rs` and `retries.rs` now check those. No second reader has seen this.
+A second reader found that three deleted reproducers had checked more than their tests: a first try and a child after the lenders' replacement, no wait for a silent lender, and the history of a refused `exec`. `shared_reservations.rs`, `freeing.rs` and `retries.rs` now check those. No second reader has seen this.
 
 ## A guardian serves forked children
 
@@ -433,7 +433,7 @@ The reader wrote none of these changes.
 | `scripts-ulimit-breaks-later-steps`, now `steps.rs` | Covered. The OpenMP step after `ulimit -s` was missing, and has been added |
 | `silent-lender-delays-every-step-for-good`, now `a_silent_lender_is_called_once…` | Had lost the delay of later steps. It now checks that they neither wait for that lender nor call it, in place of a time |
 | `history-calls-a-refused-job-killed`, now `a_job_that_never_starts…` | Had lost the refused `exec`. Now as strict |
-| `job-admitted-before-etcd-has-caught-up`, now in `lists.rs` | Had lost `--replaces` after a restore. Now as strict |
+| `job-admitted-before-etcd-has-caught-up`, now in `etcd_lists.rs` | Had lost `--replaces` after a restore. Now as strict |
 | `small-step-has-a-jobs-limits`, now `steps.rs` and three tests with default options | **Eased** for the three cases of `intruder.c`, which run only with local children. The other five are covered |
 | `sync-outwaits-its-timeout`, now `repairs_that_move_nothing_fail_a_sync…` | Had lost its deadline. Now as strict, on the simulator's clock |
 | `healthy-lender-is-called-slow`, and `--expect-slow-lenders` | Stricter: every campaign fails on the notice. The crowded run was missing, and is now in the soak |
@@ -452,7 +452,7 @@ The reader wrote none of these changes.
 | Limits on memory must work; `mappings.rs` and the 32-bit test have default options | Stricter |
 | `refused_calls` | Follows the demanded change. The refusal is still checked, at another address |
 | `__libc_mallinfo`; `a_reservation_takes_memory_only_where_it_is_open` | As strict |
-| `--only-one-agent` in four files | As strict: the same fault. `succession.rs` has the default |
+| `--only-one-agent` in four files | As strict: the same fault. `agent_restarts.rs` has the default |
 | `stop-needs-the-agent` also stops the gatekeeper | As strict: its old case is `a_process_stops_although_the_agent_is_stopped` |
 | `one_host_is_given_nothing…` waits for its job | As strict |
 | `gate.rs` counts four processes | As strict, and the guardian gets the signals too |
@@ -531,7 +531,7 @@ Since 28710e83 the agent is the gatekeeper's child, and is gone 10 ms after the 
 
 | Test | Change |
 |---|---|
-| That reproducer | `the_script_gets_that_room…` in `deputy.rs` has its sizes and faults. It waits for the memory, not for 10 s. It also demands that the agent is still stopped at the grant, and then ends and reports |
+| That reproducer | `the_script_gets_that_room…` in `without_an_agent.rs` has its sizes and faults. It waits for the memory, not for 10 s. It also demands that the agent is still stopped at the grant, and then ends and reports |
 | `cancel-misses-orphans-of-su` | It is `and_that_has_become_another_user_as_by_su`, with a second orphan |
 | `rehearsal-keeps-an-orphan-alive` | It is `an_orphan_gets_the_parent…`, which compares the parent's id in place of a time |
 
@@ -574,7 +574,7 @@ By reading alone. **What it calls eased has not been put back.**
 | Change | Why |
 |---|---|
 | In stories with caretakers, a job is told the members if lenders crash at will, it reaches none, and 450 s have passed | The model was wrong: it lacked the [deputy](bugs/job-without-agent-cannot-find-its-moved-heap.md), which a real job asks every second. Five [seeds](bugs/rare-seeds-of-the-simulator-fail.md) demanded that a job free slabs on lenders that it had no way to find. No check or limit has changed, nor has any seed that ends sooner. A job must still find successors by itself wherever lenders restart in good order |
-| `forked-child-ends-a-job-that-wakes-without-etcd` is two tests in `suspension.rs` | The same lenders, heap, timeout and 12 s without etcd. The second forks after the waking. The control, in which the parent reads, is in `deputy.rs` |
+| `forked-child-ends-a-job-that-wakes-without-etcd` is two tests in `suspension.rs` | The same lenders, heap, timeout and 12 s without etcd. The second forks after the waking. The control, in which the parent reads, is in `without_an_agent.rs` |
 
 ## Reproducers that checked nothing
 

@@ -3,7 +3,7 @@
 **The problem.** In a job's core, `p table[5]` printed 0 where the value was 22. The kernel writes a missing page as a hole, and a
 hole reads as zeros. A live job was already honest: `ptrace` cannot wait for userfaultfd, so gdb gets an error.
 
-The test (`tests/e2e/tests/debugging.rs`) has gdb 13 compare all 24,576 pages of a 96 MiB table, in a budget of 48 MiB, with what the
+The test (`tests/e2e/tests/memory/debugging.rs`) has gdb 13 compare all 24,576 pages of a 96 MiB table, in a budget of 48 MiB, with what the
 program last stored. A page may be right or unreadable, never wrong.
 
 | Option | Result |

@@ -36,7 +36,7 @@ look-ahead. Under a timer of 100 µs, half a million updates take 0.3 s with tha
 
 ## The table
 
-The tests are in [`exits.rs`](../tests/e2e/tests/exits.rs). Each way runs tuned, with 64 MiB of data in 48 MiB, for a cursor, a scatter and a gather, against the
+The tests are in [`exits.rs`](../tests/e2e/tests/tuning/exits.rs). Each way runs tuned, with 64 MiB of data in 48 MiB, for a cursor, a scatter and a gather, against the
 stock build. Unless the row says otherwise, the job's statistics must show that stores went through that buffer.
 
 | Exit | What happens | Way in the test |

@@ -216,5 +216,5 @@ were repeated, and `bench/fleet/skewed` was not run again.
 
 ## Admission, joins and drains
 
-These are about right answers, so they are tests, in `tests/e2e/tests/fleet.rs`: forty jobs race for the last memory of a cluster, and three
+These are about right answers, so they are tests, in `tests/e2e/tests/cluster/fleet.rs`: forty jobs race for the last memory of a cluster, and three
 busy jobs have all their lenders replaced by joins and drains. Neither found a bug.

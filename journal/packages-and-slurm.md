@@ -10,7 +10,7 @@ restarts a lender, though that is Debian's habit on an upgrade: a restarted lend
 copies to `bin/`; `farside` already looks for the runtime beside itself. The cost is a library in `bin/`.
 
 One short script packs all three with `dpkg-deb` and `zipfile`. `cargo-deb` and `maturin` were not tried: each would be another tool to install
-for a layout of two files. `tests/e2e/tests/packages.rs` unpacks the Debian packages, builds a program, deletes them, and runs that program and Python with the wheel's `farside`.
+for a layout of two files. `tests/e2e/tests/toolchain/packages.rs` unpacks the Debian packages, builds a program, deletes them, and runs that program and Python with the wheel's `farside`.
 
 ## Slurm
 

@@ -69,7 +69,7 @@ For elements of over 32 bytes it allocates more than glibc does; if that fails, 
 
 ## Attempts to break it
 
-A tester who had not written the code compared with stock builds, mostly at 64 MiB in a budget of 48. Three things broke. Each has a test in `tests/e2e/tests/sorts.rs` that failed before its fix.
+A tester who had not written the code compared with stock builds, mostly at 64 MiB in a budget of 48. Three things broke. Each has a test in `tests/e2e/tests/tuning/sorts.rs` that failed before its fix.
 
 | What broke | Why | The fix |
 |---|---|---|

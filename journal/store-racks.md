@@ -36,7 +36,7 @@ A host without a rack is a rack of its own. So there is one code path, and in a 
 |---|---|
 | The simulator, `capacity/racks.rs` | 40 jobs on twelve racks of ten lose two racks in turn, at 50% and 75% full. No slab lies within a rack in five shapes of cluster that are sized by the rule, nor in one that is nearly full. A rack of one beside one of seven costs no capacity, and the copies come to rest. |
 | The simulator's usual faults, in racks | 300 seeds lose nothing, and end with their copies apart. |
-| `tests/e2e/tests/racks.rs` | Two racks of three die in turn under a job that runs, or is suspended. |
+| `tests/e2e/tests/cluster/racks.rs` | Two racks of three die in turn under a job that runs, or is suspended. |
 | The checker's `racks-lost` | Each rack is killed, paused and cut off whole, under load: 458 million cells read, no violation. |
 
 ## What is left

@@ -19,7 +19,7 @@ The runtime sees the calls at [the gate](../crates/gate/src/rules.rs), however t
 
 ## The table
 
-The tests are in [`references.rs`](../tests/e2e/tests/references.rs). Each runs in 48 MiB, evicts everything between its steps, and
+The tests are in [`references.rs`](../tests/e2e/tests/memory/references.rs). Each runs in 48 MiB, evicts everything between its steps, and
 is compared with the stock build. "As stock" means that they agree.
 
 | Call | The kernel holds | What happens | Test |

@@ -2,7 +2,7 @@
 
 [The figures of 49eadfa](figures-of-49eadfa.md#what-each-technique-is-worth) have a later table, from a quieter machine. It agrees with this one.
 
-**The same answers.** `switches_change_only_the_speed` (tests/e2e/tests/tuned.rs, part of `make test`) runs the tuned `join`,
+**The same answers.** `switches_change_only_the_speed` (tests/e2e/tests/tuning/tuned.rs, part of `make test`) runs the tuned `join`,
 `rollup` and `pagerank` at 64 MB in 48 MiB with each `--without` switch and with all seven, and compares their output with the
 stock build's. All 24 runs agree. So did every run below that finished.
 

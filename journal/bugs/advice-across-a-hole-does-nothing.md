@@ -6,5 +6,5 @@
 - **How it showed:** the call failed with `ENOMEM`, as on Linux, but the pages kept their bytes.
 - **Cause:** Linux advises all that is mapped before it reports a hole. We checked first.
 - **Fix:** the mapped parts are advised first.
-- **Test:** `advice_applies_on_both_sides_of_a_hole` in `tests/e2e/tests/advice.rs`; seen to fail without the fix.
+- **Test:** `advice_applies_on_both_sides_of_a_hole` in `tests/e2e/tests/memory/advice.rs`; seen to fail without the fix.
 - **Cost:** none.

@@ -6,7 +6,7 @@
 - **How it showed:** after `setuid`, one message on its socket ended the job with 78. It could also write to all that the job's processes share.
 - **Cause:** the job trusted every forked child alike.
 - **Fix:** when a forked child without a runtime changes its user, it [drops the shared memory and tells its ancestors](../../crates/runtime/src/fork/mod.rs). If it or a descendant cannot be served after that, it alone is killed, with a message.
-- **Test:** `a_forked_child_that_has_become_another_user…` in `tests/e2e/tests/confined.rs`; seen to fail without the fix.
+- **Test:** `a_forked_child_that_has_become_another_user…` in `tests/e2e/tests/processes/confined.rs`; seen to fail without the fix.
 - **Cost:** the job goes on after such a child's end, as after its crash. No design gives both: whoever can have the job end for its sake can end it.
 - **What is left:**
   - A step, or a forked child that has grown or started a thread, stays one of the job's processes when it changes its user. It needs its seat, and the loss of its data must end the job. So it can also feign that.

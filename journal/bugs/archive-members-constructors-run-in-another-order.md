@@ -8,5 +8,5 @@
 - **Fix:** if the order differs among objects whose place matters, lld [is given the objects in GNU ld's order](../../crates/driver/src/link/trace.rs). The bundle has that line, so tuning keeps it.
 - **Wrong turn:** members of one name made two traces look alike. GNU ld's map tells those apart, by the symbol for which each was taken.
 - **Weighed:** to let GNU ld make every first link. That is right by construction until the program is tuned, which needs lld and so all the same comparisons. To hand over only these links would leave most C++ with static libraries untuned.
-- **Test:** the first four of `tests/e2e/tests/linkers.rs`; seen to fail without the fix.
+- **Test:** the first four of `tests/e2e/tests/toolchain/linkers.rs`; seen to fail without the fix.
 - **Cost:** such a link makes one or two more trials, and its bundle has the members that it takes twice. Not measured.

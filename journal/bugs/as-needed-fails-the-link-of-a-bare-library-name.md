@@ -6,6 +6,6 @@
 - **How it showed:** "unable to find library".
 - **Cause:** lld was told to search for it.
 - **Fix:** it is named as GNU ld's trace names it.
-- **Test:** `dead_code_that_is_named_like_an_instruction…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `dead_code_that_is_named_like_an_instruction…` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
 - **Attempts to break it:** a tester's notes: The finder's script passes. Nothing new was tried.

@@ -10,7 +10,7 @@
   Libraries that have to lie elsewhere are searched at the start. 32-bit calls are refused.
   The search at first knew only the offsets of `rt_sigaction`, so a library could place code by a call at the offset of glibc's `mprotect`, and set a handler from there. It now knows every call that can place code.
   Before that, the test's loop ran tuned beside an unseen handler; in those two runs it read no old value.
-- **Test:** the tests of handlers, and `a_job_makes_no_32_bit_calls…`, in `tests/e2e/tests/addresses.rs`; seen to fail without the fix.
+- **Test:** the tests of handlers, and `a_job_makes_no_32_bit_calls…`, in `tests/e2e/tests/processes/addresses.rs`; seen to fail without the fix.
 - **Cost:** none in loops. Under a hard limit on the stack a job reads its libraries' code once at its start, and runs as if untuned if that may hold such an instruction.
 - **Attempts to break it:** three succeeded, and each is mended with a test in the same file.
   - Code on an executable main stack read old values with status 0. The gate now [watches that stack](../system-calls-by-bare-instructions.md#code-on-the-main-stack).

@@ -10,7 +10,7 @@
 - **Fix:** every read is counted as it is sent. What exceeds the sockets' share comes out of the cache's capacity at once, and for a second or two after.
   A receive buffer has a 24th of that share, unless that is a line or more, and a send buffer a 32nd. Write-backs and drains share a window of a quarter of it ([since moved and widened](../store-cost-of-bulk.md#one-window-where-the-bytes-enter-the-sockets)),
   beyond which each lane has one large write in flight. The sizes are for 16 busy threads; with many more, counting and measuring do the rest.
-- **Test:** `replies_that_sixteen_threads_…` in `tests/e2e/tests/footprint.rs`, and `unsent_writes.rs`; seen to fail without the fix, the second in one run of two.
+- **Test:** `replies_that_sixteen_threads_…` in `tests/e2e/tests/memory/footprint.rs`, and `unsent_writes.rs`; seen to fail without the fix, the second in one run of two.
   `replies_that_four_threads_…` now also allows only 3 MiB in sockets; without the fix it had 4.4 and 5.6. A unit test in `budget/footprint.rs` does the sum for replies in every budget.
 - **Cost:** up to 2 MiB less cache for each thread that waits, and a few atomic additions a request; not measured. The small buffers alone made four scans in 48 MiB
   [10% slower](../cache-footprint.md#sockets). They will cost more on a network with a long round trip, above all where `net.core.rmem_max` or `wmem_max` makes them smaller still.

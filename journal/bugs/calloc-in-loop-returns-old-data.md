@@ -9,7 +9,7 @@
 - **Fix:** the same: every claim that overlaps the new block's object is ended. A plain `malloc` needs no guard, as its bytes have
   no value until they are stored to, and that store is checked by its address. Treating each allocation as an acquire was not
   chosen: it would empty the gathers of partly mapped objects at every `malloc`.
-- **Test:** `a_zeroed_block_does_not_read_as_one_that_another_thread_has_freed` in `tests/e2e/tests/rewrites.rs`; its program was
+- **Test:** `a_zeroed_block_does_not_read_as_one_that_another_thread_has_freed` in `tests/e2e/tests/tuning/rewrites.rs`; its program was
   seen to go wrong without the fix. The differential fuzzer generates such loops.
 - **Cost:** as for the locked block.
 - **Attempts to break it:** a second engineer tried `free` and `calloc` of a table with locked pages in one thread's loop, and

@@ -9,7 +9,7 @@
   with its container reports no exit.
 - **Fix:** after the grace the agent also tells the runtime to end the job, with status 137. A job that still waits is refused, with 78. The
   agent confirms the order in etcd before it signals; once that order's grace is over and the job has no lease, `cancel` posts the exit itself.
-- **Test:** `tests/e2e/tests/scheduling.rs`, `the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs` and
+- **Test:** `tests/e2e/tests/supervision/scheduling.rs`, `the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs` and
   `a_cancelled_job_is_gone_although_its_agent_dies_with_the_container`; both seen to fail without the fix.
 - **Cost:** in a container, `cancel` may take the whole grace.
 - **Mended later:** a first process that has become another `farside run` no longer hears its first agent. That one now finds the inner job by its mark, and passes the order on

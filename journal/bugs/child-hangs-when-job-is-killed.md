@@ -19,5 +19,5 @@
 ## Again, once the agent, the gatekeeper and the guardian were all killed
 
 A test from outside found it after [the guardian](../fork-guardian.md) had come: the parent no longer knew its children, so it ended with status 78 and left them waiting.
-A first process that ends without an agent now kills the job's others, unless one of those does. `a_job_that_loses_all_our_processes…` in `tests/e2e/tests/orphans.rs` was seen to fail without that.
+A first process that ends without an agent now kills the job's others, unless one of those does. `a_job_that_loses_all_our_processes…` in `tests/e2e/tests/processes/orphans.rs` was seen to fail without that.
 An orphan that loses all three, in a job with no far process left, still waits until it is killed.

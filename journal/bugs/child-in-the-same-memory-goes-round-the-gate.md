@@ -9,7 +9,7 @@
   Where that is forbidden, it [compares their marks](../../crates/gate/src/same_memory.rs): a shared page that no fork inherits, whose inode `/proc` shows.
   If it may not inspect them at all, as after `PR_SET_DUMPABLE`, it can only compare their peak sizes. A stranger could imitate that, so
   the call is not given to the job: a change of far memory fails with `EPERM`. A bare fork there still makes a process without a heap.
-- **Test:** `child_in_the_same_memory_discards_it` and `bare_fork_after_a_vfork` in `tests/e2e/tests/references.rs`, and
+- **Test:** `child_in_the_same_memory_discards_it` and `bare_fork_after_a_vfork` in `tests/e2e/tests/memory/references.rs`, and
   `a_child_in_the_jobs_memory_is_known_without_kcmp` in `gate.rs`; seen to fail without the fix.
 - **Cost:** one more system call for each such call that the gate stops in a child; not measured.
 - **Attempts to break it:** a second engineer had a `CLONE_VM` child discard one evicted range and protect another by bare

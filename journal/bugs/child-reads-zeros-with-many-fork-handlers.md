@@ -9,7 +9,7 @@
 - **Fix:** glibc's `_Fork`, in which `fork` makes its system call, is [diverted](../../crates/runtime/src/c_library/diversion.rs), and the child is served before that returns. So no code of the library's
   or the program's runs unserved, whatever it reads. A fork that passes by that function, as from a second C library, gets no far range, and faults.
 - **What was weighed:** `UFFD_FEATURE_EVENT_FORK` would make any unserved child wait, but needs `CAP_SYS_PTRACE`. Wiring the list needs its address, which glibc hides.
-- **Test:** `a_child_is_served_although_the_list_of_fork_handlers_is_far` in `tests/e2e/tests/workers.rs`, with jemalloc in the executable too; seen to fail without the fix.
+- **Test:** `a_child_is_served_although_the_list_of_fork_handlers_is_far` in `tests/e2e/tests/processes/workers.rs`, with jemalloc in the executable too; seen to fail without the fix.
 - **Cost:** two more private pages of code in each process.
 
 ## Two more cases, found by reading
@@ -17,7 +17,7 @@
 - **Where `_Fork` cannot be diverted,** before glibc 2.34 or where code may not be changed, the handlers still serve the child. An executable's own `malloc` put their list in far memory.
   The library's calls of that allocator are now [watched](../../crates/runtime/src/fork/handlers.rs) in this case, and the list stays mapped during a fork. A list of our own was rejected, as it would have to follow `dlclose`.
 - **A second C library's fork** got the far range if it fell within another thread's fork, and else crashed at its first use of the heap. Its `_Fork` now jumps to the first library's, so that child is served too.
-- **Tests:** `a_child_finds_its_handlers_where_no_code_can_be_changed` and `the_child_of_a_second_c_library_is_served` in `tests/e2e/tests/forks.rs`; both seen to fail without their fixes. The first was tried with `PR_SET_MDWE`, under which no job starts at all.
+- **Tests:** `a_child_finds_its_handlers_where_no_code_can_be_changed` and `the_child_of_a_second_c_library_is_served` in `tests/e2e/tests/processes/forks.rs`; both seen to fail without their fixes. The first was tried with `PR_SET_MDWE`, under which no job starts at all.
 
 ## Both at once
 

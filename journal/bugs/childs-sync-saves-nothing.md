@@ -17,7 +17,7 @@
 - **What was weighed:** a whole sync in each ancestor is less code, but would evict the parent's dirty lines at every worker's sync, and still miss the pages that a child inherited and the parent has changed since.
   Copying all private memory needs no list, but would send stacks, and the runtime's keys. A child's first blocks cannot come from the pool, as a small forked child has no heap.
   Returning 0 in a child that was *told* to be local would break no script, but is the same false answer.
-- **Test:** `tests/e2e/tests/syncs.rs` looks for every page on two lenders, in their own memory. Seen to fail without the fix.
+- **Test:** `tests/e2e/tests/durability/syncs.rs` looks for every page on two lenders, in their own memory. Seen to fail without the fix.
 - **Cost:** a small step's `malloc` and `free` took 72-76 ns together, against 47-67 before, in three runs each on a busy machine. A forked child's first sync starts its runtime. Each sync hashes the caller's local heap. A child that wakes reserves room for its first blocks, up to 10 MiB; a worker that syncs also
   takes room for the pages that it has inherited, and fails with `ENOMEM` if there is none. A forked child's first `sbrk` now wakes it, as a step's does.
 - **What is left:** a copy ends with the process that made it. So what a parent leaves a child at its exit is only local until that child's next sync; no lender's loss can touch it.

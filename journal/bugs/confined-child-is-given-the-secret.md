@@ -8,7 +8,7 @@
 - **Fix:** a child gets only [a key for its own heap](../../crates/wire/src/secret.rs), which lenders derive from the secret and the heap's id. It opens no other heap and no other role, and signs nothing in etcd. Under TLS the caller names the heap first.
   All that a caller allocates in TLS's handshake lies in [a shard that the kernel wipes at a fork](../../crates/runtime/src/state/local_heap.rs).
 - **Rejected:** keeping confined children local, which needs a detector for each way to confine; and one key for all children's tunnels, with which a child could read others' traffic.
-- **Test:** `tests/e2e/tests/confined.rs`, seen to fail without the fix; `a_heaps_key_opens_that_heap_and_nothing_else` in `crates/wire`.
+- **Test:** `tests/e2e/tests/processes/confined.rs`, seen to fail without the fix; `a_heaps_key_opens_that_heap_and_nothing_else` in `crates/wire`.
 - **Cost:** the protocol changes. A heap's number is never used twice, so after eight million child processes a job's further ones are local.
 - **Keys that TLS renews** [go to that shard too](../transport-tls.md#renewed-keys).
 

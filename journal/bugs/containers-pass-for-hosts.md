@@ -7,7 +7,7 @@
 - **Cause:** the default host was the name from `uname`, of which each container has its own.
 - **Fix:** the default host is made from `/proc/sys/kernel/random/boot_id`, which is the kernel's. Lenders agree on it without a word between them, so the order of their starts and the state of etcd cannot matter.
   It changes at a reboot, which is harmless, as nothing that a lender holds outlasts one. The lender's entry also has the name, for people to read.
-- **Test:** `tests/e2e/tests/hosts.rs`. All three were seen to fail without the fix.
+- **Test:** `tests/e2e/tests/cluster/hosts.rs`. All three were seen to fail without the fix.
 
 | Option | Against it |
 |---|---|

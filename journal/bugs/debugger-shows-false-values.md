@@ -9,7 +9,7 @@
 - **Fix:** the job's agent strikes the empty segment from the core. The runtime carries the script, which gdb runs after `make install` as root or the package;
   otherwise it says which line to add. Both are carried over from f562073. A job whose tracer at its start is named like gdb or lldb buffers no stores.
 - **Why a case stays open:** `ptrace` stops a job between any two instructions, and [nothing in the job can run then](../core-dumps.md#a-live-job-inside-a-tuned-loop).
-- **Test:** `a_core_that_no_handler_could_prepare_is_mended_for_any_debugger` and `a_job_that_starts_under_gdb_…` in `tests/e2e/tests/debugging.rs`; seen to fail without the fix
+- **Test:** `a_core_that_no_handler_could_prepare_is_mended_for_any_debugger` and `a_job_that_starts_under_gdb_…` in `tests/e2e/tests/memory/debugging.rs`; seen to fail without the fix
   (the second because gdb could read no page; the reproducer shows the false values). The others there now use the embedded script.
 - **Cost:** the agent wakes once a second, and lists the job's working directory at its end. Under gdb, random stores mostly fault. Not measured.
 - **Attempts to break it:** A second engineer attached gdb to a waiting job and let it run into a tuned loop, which shows old values:

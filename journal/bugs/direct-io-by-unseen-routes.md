@@ -13,7 +13,7 @@
 - **What is left:** without `mbind`, a read that is under way when its descriptor is closed or loses `O_DIRECT`, if no eviction has seen the flag.
   `MADV_COLLAPSE` was tried in its place. It found the reference 400 times of 400, but took 1 ms for a huge page and 4 ms for a single small one, and fails where huge
   pages are off. Refusing every container on a host with NFS would be worse.
-- **Test:** `direct_io_by_any_route` in `tests/e2e/tests/references.rs`; seen to fail without the fix, at its route `library`.
+- **Test:** `direct_io_by_any_route` in `tests/e2e/tests/memory/references.rs`; seen to fail without the fix, at its route `library`.
 - **Cost:** **every job on a machine with NFS or the like pays.** Three untuned scans of 768 MiB in 96 MiB took 4.9 s and 7.3 s with the test, and 1.8 s and
   5.8 s without, on a busy machine; on a quiet one, other scans took 1.37 s for 0.93 s. 100,000 random writes took 23 s either way. Tuned jobs evict
   far fewer lines, and were not timed. Other machines pay one read of `/proc/filesystems` for each eviction.

@@ -6,6 +6,6 @@
 - **How it showed:** with no lender answering, the doctor said that all had two copies and that TLS was off, and `status` that nothing awaited repair.
 - **Cause:** no reports were taken for no risks.
 - **Fix:** both say that nothing is known.
-- **Test:** `neither_the_doctor_nor_the_status…` in `tests/e2e/tests/operating.rs`; seen to fail without the fix.
+- **Test:** `neither_the_doctor_nor_the_status…` in `tests/e2e/tests/cluster/operating.rs`; seen to fail without the fix.
 - **Cost:** none.
 - **Attempts to break it:** a tester's notes: The finder's case passes, and the doctor still passes healthy clusters of four shapes. It held.

@@ -7,7 +7,7 @@
 - **Cause:** glibc repeats `setresgid` in every thread, and aborts if the results differ. The runtime's threads did not have the caller's capabilities.
   The rule: our threads change nothing that a program with one thread can see.
 - **Fix:** before it repeats such a call, a thread of ours takes the caller's capabilities and secure bits (`crates/runtime/src/ids.rs`).
-- **Test:** `changing_user_with_capabilities` and `changing_user_without_capabilities` in `tests/e2e/tests/process.rs`; seen to fail without the fix, as root.
+- **Test:** `changing_user_with_capabilities` and `changing_user_without_capabilities` in `tests/e2e/tests/processes/process.rs`; seen to fail without the fix, as root.
 - **Cost:** a few more system calls for each change of an id.
 - **Attempts to break it:** a tester broke it, a regression ([changing-ids-in-threads-aborts](changing-ids-in-threads-aborts.md)): two threads that change ids at
   once, or a thread that had dropped its own capabilities, abort the job; a filter that kills at `capset` or `prctl` kills it. `setgid` in a loop beside three forking

@@ -11,7 +11,7 @@
   absent, and are not kept. `farside doctor` names lenders that are listed without the secret. The playground's etcd listens only on sockets
   in its private folder. A writer can still delete entries and put back old ones: SECURITY.md says what that allows.
 - **Test:** `nothing_that_is_written_without_the_secret_is_believed` in `crates/directory/tests/etcd.rs`, and
-  `only_its_lenders_listen_on_ports_and_all_else_lies_in_a_private_folder` in `tests/e2e/tests/playground.rs`; both seen to fail without the
+  `only_its_lenders_listen_on_ports_and_all_else_lies_in_a_private_folder` in `tests/e2e/tests/cluster/playground.rs`; both seen to fail without the
   fix.
 - **Cost:** the values in etcd have a new form, so all machines upgrade together. `farside cancel` and `farside quota` need the secret. A
   playground's `FARSIDE_CLUSTER` is now `unix:PATH`. Time not measured.

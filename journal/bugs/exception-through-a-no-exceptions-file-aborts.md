@@ -6,6 +6,6 @@
 - **How it showed:** `bad_alloc` ended in `std::terminate`.
 - **Cause:** as for C, but the fix had spared names of C++.
 - **Fix:** it covers every imported function.
-- **Test:** `an_exception_passes_through_a_function_of_c` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `an_exception_passes_through_a_function_of_c` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** none measured.
 - **Attempts to break it:** a tester's notes: the same twelve, and three wrappers of `new` in such a file, were all caught. It held.

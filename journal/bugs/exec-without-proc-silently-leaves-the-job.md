@@ -6,7 +6,7 @@
 - **How it showed:** after `chroot ROOT PROGRAM`, the program used 200 MiB of local memory under a budget of 48, without a word.
 - **Cause:** the next program checks its handover through `/proc`, and took it for another process's.
 - **Fix:** the `exec` is refused, as that of a static program is. So is an `fexecve`, which a tester of this fix found to be missing. The runtime needs `/proc` for much else.
-- **Test:** `an_exec_without_proc_is_refused` in `tests/e2e/tests/run.rs`; its finder's script failed without the fix.
+- **Test:** `an_exec_without_proc_is_refused` in `tests/e2e/tests/supervision/run.rs`; its finder's script failed without the fix.
 - **Cost:** such a job used to run, locally.
 - **Attempts to break it:** a tester's notes: `execve` without /proc is refused, a missing program still gives its usual error, and namespaces with a /proc run as before.
   `fexecve` without /proc still left the job without a word; that is old.

@@ -11,7 +11,7 @@
   [for stores](fault-handler-reads-old-values.md). That call waits until each running loop has forgotten its buffers, and a loop
   that was in a call forgets them as it resumes. Whether a handler will ever return cannot be known beforehand. Reloading every kind
   of buffer in place after it has returned would keep the speed; that was not built.
-- **Test:** `a_loop_sees_what_the_handler_of_its_fault_has_changed` in `tests/e2e/tests/rewrites.rs`, with a handler that is set
+- **Test:** `a_loop_sees_what_the_handler_of_its_fault_has_changed` in `tests/e2e/tests/tuning/rewrites.rs`, with a handler that is set
   before the loop, and one that another thread sets during it. Its program printed a wrong sum both ways without the fix.
 - **Cost:** only for a program with such a handler, or one started under a debugger. With 256 MB in 64 MiB on a busy machine, without
   a handler and with one: `join` 7.5 and 71 s, `rollup` 3.0 and 19 s, `pagerank` 3.4 and 5.7 s (one run each). That includes the older

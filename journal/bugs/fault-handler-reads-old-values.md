@@ -11,7 +11,7 @@
   that ended the job with status 78 is gone. The one exception is the handler of Rust's standard library, which only ends the
   process; the pass marks where that starts. Sealing the buffered objects during the handler (f562073) was not taken over: it ends
   valid programs.
-- **Test:** `the_handler_of_a_fault_sees_the_stores_of_its_loop` in `tests/e2e/tests/exits.rs`; seen to fail without the fix. Two
+- **Test:** `the_handler_of_a_fault_sees_the_stores_of_its_loop` in `tests/e2e/tests/tuning/exits.rs`; seen to fail without the fix. Two
   tests there that accepted status 78 now demand the stock build's output.
 - **Cost:** a program with such a handler, be it only a crash reporter, makes its stores in place or through the shared cache. So
   does an untuned Rust program that loads a tuned library.

@@ -8,7 +8,7 @@
 - **Cause:** [the first way round ThinLTO's crash](tune-crashes-on-pointer-to-cloned-function.md) wrote bitcode without a
   summary, which lld merges into one module of its own. The rule: each object keeps its place in the link.
 - **Fix:** ThinLTO sees only the machine code of a file that defines an indirect function. Its bitcode is tuned on its own.
-- **Test:** `a_file_with_clones_keeps_its_place_and_its_archive` in `tests/e2e/tests/relinking.rs`; seen to be refused without
+- **Test:** `a_file_with_clones_keeps_its_place_and_its_archive` in `tests/e2e/tests/toolchain/relinking.rs`; seen to be refused without
   the fix.
 - **Cost:** nothing is inlined between such a file and others. Not measured.
 - **Attempts to break it:** a second engineer tried two C++ members of an archive, each with constructors, an inline variable and a

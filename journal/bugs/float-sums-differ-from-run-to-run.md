@@ -9,7 +9,7 @@
 - **Fix:** code that is copied loses its fast-math flags and its requests to vectorise, and its remaining callees are not inlined.
   A loop that only sweeps and sums keeps its one version, and with it the order of the stock build. An untuned program with such
   flags is not compiled again. See `crates/pass/src/rewrite/rounding.rs`.
-- **Test:** `tests/e2e/tests/sameness.rs`, `sums_that_may_be_reordered_are_the_same_in_every_version`; seen to fail without the
+- **Test:** `tests/e2e/tests/tuning/sameness.rs`, `sums_that_may_be_reordered_are_the_same_in_every_version`; seen to fail without the
   fix.
 - **Cost:** such sweeps are served by page faults, and other such sums are scalar. Those may differ from the stock build, as
   `docs/limits.md` says. Not measured.

@@ -12,5 +12,5 @@
   - A plain `cancel` asked only the lenders with leases before it announced the exit, and took their silence for the job's absence.
   - An agent never again told a lender of an ended heap once its address had refused, and dropped an unlisted one for good. It now [keeps a backlog](../../crates/supervisor/src/agent/freeing.rs) for each.
 - **Left as it is:** an agent that cannot reach etcd stops reporting its job's exit when every lender refuses. That only delays the return of the memory.
-- **Test:** in `tests/e2e/tests/leases.rs`, `a_job_without_a_lease_is_not_taken_for_cancelled`, `a_suspended_job_is_forgotten_only_by_its_id` and `a_lender_that_has_lost_only_its_lease…`; seen to fail without the fix. The backlog has a test in `freeing.rs`.
+- **Test:** in `tests/e2e/tests/cluster/leases.rs`, `a_job_without_a_lease_is_not_taken_for_cancelled`, `a_suspended_job_is_forgotten_only_by_its_id` and `a_lender_that_has_lost_only_its_lease…`; seen to fail without the fix. The backlog has a test in `freeing.rs`.
 - **Cost:** `--forget` waits up to 3 s for each of silent lenders and a silent machine.

@@ -10,7 +10,7 @@
 - **Fix:** the job serves the faults from outside. The child keeps one socket, which is tied to its own snapshot. The secret lives
   in a page that is wiped on fork, and its copies on stacks and in freed memory are cleared.
   [SECURITY.md](../../SECURITY.md#forked-children) says what a child can still do.
-- **Test:** `child_has_no_thread_or_file_of_ours` and `a_child_does_not_have_the_secret` in `tests/e2e/tests/forks.rs`; seen to
+- **Test:** `child_has_no_thread_or_file_of_ours` and `a_child_does_not_have_the_secret` in `tests/e2e/tests/processes/forks.rs`; seen to
   fail without the fix.
 - **Cost:** see [the design](../runtime-fork.md#what-it-costs).
 - **Attempts to break it:** A second engineer had the child, or the job, call `chroot` and become `nobody`, and a child enter new

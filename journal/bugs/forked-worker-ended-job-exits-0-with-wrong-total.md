@@ -10,7 +10,7 @@
   the rest of its snapshot as local memory. If the machine has no room for that, it may still be killed after the job has ended
   with 0: see [the limits](../../docs/limits/processes.md).
 - **Test:** `a_child_that_cannot_be_served_ends_the_whole_job_with_one_message`, `children_of_several_generations` and
-  `a_child_that_outlives_the_job_keeps_its_snapshot` in `tests/e2e/tests/forks.rs`; seen to fail without the fix.
+  `a_child_that_outlives_the_job_keeps_its_snapshot` in `tests/e2e/tests/processes/forks.rs`; seen to fail without the fix.
 - **Cost:** see [the design](../runtime-fork.md#what-it-costs).
 - **Attempts to break it:** A second engineer tried orphans that go on forking, a parent that calls `exec`, killed children, and
   short descriptors. Found [the child of `daemon`](daemon-loses-its-child.md),

@@ -8,7 +8,7 @@
   position.
 - **Fix:** that store is left to the caller. The other two places that broke the rule are mended for functions that may recurse:
   the tag of an allocation site, and the profiler's shadow stack.
-- **Test:** `tests/e2e/tests/sameness.rs`, `recursive_frames_stay_small_and_jumps_stay_jumps`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/tuning/sameness.rs`, `recursive_frames_stay_small_and_jumps_stay_jumps`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
 - **Attempts to break it:** a second engineer tuned a threaded interpreter of a million steps, whose handlers gather, loop and
   allocate, at `-O1` and `-O3`; found nothing.

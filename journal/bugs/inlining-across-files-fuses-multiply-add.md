@@ -9,7 +9,7 @@
   than the stock build, and so chose otherwise. The rule: code computes the same bits wherever it is inlined.
 - **Fix:** [both choices are settled](../../crates/pass/src/settle/mod.rs) in every module before anything is inlined. Objects that the first link itself
   compiled, as with `-flto` and in Rust, have no machine code to agree with, and are left alone.
-- **Test:** `arithmetic_rounds_as_in_its_own_file_wherever_it_is_inlined` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Test:** `arithmetic_rounds_as_in_its_own_file_wherever_it_is_inlined` in `tests/e2e/tests/tuning/sameness.rs`; seen to fail without the fix.
 - **Cost:** a second link parses each module once more. Looking ahead no longer passes through `pow` under `-fno-math-errno`. Not measured.
 - **Attempts to break it:** a tester's notes: tables of constants were filled by `a * b + c` (five sizes), and by `sinf` and `tanhf` (16 untuned builds, all as stock).
   The fix broke one: a table of 32 that the stock build folds fused is now folded unfused, in one file and untuned

@@ -12,7 +12,7 @@
   general version even if the plan asks for none there. An original version asks from its inner loops once it is 1,024 iterations
   overdue, which is after at most 66,560, and the general version relieves it if the governor wants that, or if its page faults
   have cost 50 ms more. A nest that walks long lists has no general version, so the governor never gives it the original.
-- **Test:** the last four tests of `tests/e2e/tests/rewrites.rs`; their program was seen to crawl in each without the fix.
+- **Test:** the last four tests of `tests/e2e/tests/tuning/rewrites.rs`; their program was seen to crawl in each without the fix.
   Clusters 3000 and 3013 of the checker's seed 3 pass.
 - **Cost:** with 2 GiB at 8% and two threads, on a busy machine, before and after this round's changes to polls, handovers and
   prefetches: `join` 11.1 and 9.3 s, `rollup` 3.5 and 3.5 s (three runs each), `pagerank` 8.1 and 10.1 s (one run each), and with

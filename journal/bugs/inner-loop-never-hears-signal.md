@@ -11,7 +11,7 @@
   on entry, and above 65,536 the nest leaves its frame meanwhile. So it does around a copy, fill or comparison of over 1 MiB. A
   call keeps the frame only if its callee is known to have no loop. One call of the C library on a string, such as `strlen`, still
   runs to its end first.
-- **Test:** `a_handler_runs_during_an_endless_inner_loop_or_call` in `tests/e2e/tests/rewrites.rs`, whose three ways were each
+- **Test:** `a_handler_runs_during_an_endless_inner_loop_or_call` in `tests/e2e/tests/tuning/rewrites.rs`, whose three ways were each
   seen to hang without the fix; and the snapshot `polls.ll`.
 - **Cost:** a branch in each iteration of short inner loops. A pure function that has a loop and is not inlined now counts as an
   opaque call, so a nest that calls it often does without buffers. For the core jobs, see [the wrong

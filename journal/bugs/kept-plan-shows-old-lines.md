@@ -7,7 +7,7 @@
 - **Cause:** a plan holds source lines, and was fitted to the new code only by its functions' names. The rule: what Farside shows
   is about the program as it is.
 - **Fix:** a kept plan takes its lines from the new code. A site in a library's code loses the line of its caller if anything has moved.
-- **Test:** `a_kept_plan_survives_edits_elsewhere_and_no_others` in `tests/e2e/tests/builds.rs`; its commands were seen to show old
+- **Test:** `a_kept_plan_survives_edits_elsewhere_and_no_others` in `tests/e2e/tests/toolchain/builds.rs`; its commands were seen to show old
   lines without the fix.
 - **Cost:** following a kept plan reads each module once more. Not measured.
 - **Attempts to break it:** a tester's notes: lines were added in two places, and the kept plan then showed the same lines as a fresh tuning, in the summary and in

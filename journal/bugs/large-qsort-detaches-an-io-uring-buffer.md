@@ -6,5 +6,5 @@
 - **How it showed:** the file held two sorted runs, unmerged, and the status was 0.
 - **Cause:** the runtime's `qsort` discarded the array's pages before it overwrote them, while the kernel kept the old ones pinned.
 - **Fix:** the stand-in is [deleted](../no-stand-ins-for-sorts.md).
-- **Test:** `qsort_keeps_the_pages_that_io_uring_holds` in `tests/e2e/tests/onlookers.rs`.
+- **Test:** `qsort_keeps_the_pages_that_io_uring_holds` in `tests/e2e/tests/tuning/observed_library_calls.rs`.
 - **Cost:** see that page.

@@ -1,7 +1,7 @@
 # A rounding mode was lost if only a library that came after the tuning set it
 
 **Status:** mended: [floating-point arithmetic is no longer inlined between files](../driver-arithmetic-stays-in-its-file.md). `and_if_a_library_sets_it_only_after_the_tuning` in
-`tests/e2e/tests/relinking.rs` was seen to fail before that. The first fix, below, is deleted. It missed a library that is called through a pointer or by a tail call, sets the mode only around a callback, or tests the flags.
+`tests/e2e/tests/toolchain/relinking.rs` was seen to fail before that. The first fix, below, is deleted. It missed a library that is called through a pointer or by a tail call, sets the mode only around a callback, or tests the flags.
 
 - **Found by:** the author of [the fix](rounding-mode-set-by-assembly-is-lost.md) for the code that is there at the tuning.
 - **How it showed:** an interval had no width.
@@ -10,7 +10,7 @@
   The checks are added after all optimisation, and fire only if the mode has really changed. Tuned again with that library, the program is right.
 - **Why not more:** never to depend on the mode, nothing could be inlined into or out of any file with a `double` in it, which leaves the loops of ordinary programs to page faults. To search later libraries at the start
   would refuse ordinary programs after an upgrade: most large ones have bytes that look like such an instruction. And to see the other cases, every call through a pointer and every callback would need a check.
-- **Test:** `a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** in such a program, one more call after each call of such a library; not measured. It needs a runtime of this release or a later one.
 - **Attempts to break it:** a tester's notes: No false alarm came in programs with threads, OpenMP, `-ffast-math` or `fesetround`, nor with exceptions, variadic calls and
   a deep tail recursion through a library. It held.

@@ -9,4 +9,4 @@
 - **Options:** waiting longer in the test would have hidden a promise that users rely on. Counting every listed lender would owe a job one that was dead before it came.
 - **Fix:** the agent starts the job with the lenders that hold its reservation as [what it is due](../../crates/wire/src/outlook.rs).
 - **Test:** `a_reservation_is_good_although_one_of_its_lenders_dies_before_the_program_starts` stops the job while it queues, and so forces the order. Before the fix it failed with the same message.
-- **What is left:** a job without a reservation still counts only lenders that have answered it. Two tests in `due.rs` rely on the same wait for that case.
+- **What is left:** a job without a reservation still counts only lenders that have answered it. Two tests in `shared_reservations.rs` rely on the same wait for that case.

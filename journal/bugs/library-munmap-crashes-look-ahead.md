@@ -10,7 +10,7 @@
   handle on that library [reaches those too](free-by-libc-handle-aborts.md). This is still a list: a hole goes unheard if a second
   copy of the C library makes it. To survive the fault would need a handler on threads that block `SIGSEGV`, and to read only
   copies would cost a system call for each variable in each batch.
-- **Test:** the cases `library_holes` and `by_libc_handle` in `tests/e2e/tests/mappings.rs`; seen to crash without the fix.
+- **Test:** the cases `library_holes` and `by_libc_handle` in `tests/e2e/tests/memory/mappings.rs`; seen to crash without the fix.
 - **Cost:** such a call from a library now takes tens of microseconds; not measured.
 - **Attempts to break it:** a second engineer had a library from `dlopen` make a hole in a gather's global indices by its own
   `munmap`, shrinking and moving `mremap`, `mprotect`, `MAP_FIXED` and `MADV_GUARD_INSTALL`; found nothing.

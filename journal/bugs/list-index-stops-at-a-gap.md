@@ -8,7 +8,7 @@
 - **Cause:** the index covered as many bytes as the arena had committed, counted from its start. Once the other thread had freed its
   table, and those lines had been given back, the last nodes lay beyond that.
 - **Fix:** an object knows how far its committed lines have reached, and the index covers that.
-- **Test:** `tests/e2e/tests/list_ranking.rs`, `a_list_is_foreseen_beyond_the_lines_that_its_arena_has_given_back`. Without the fix each
+- **Test:** `tests/e2e/tests/tuning/list_ranking.rs`, `a_list_is_foreseen_beyond_the_lines_that_its_arena_has_given_back`. Without the fix each
   node is a round trip.
 - **Cost:** an index also has cells for the gaps. They are not walked, but in a sparse arena they make all cells larger.
 - **Attempts to break it:** a tester's notes: The same 12 runs walked and freed lists in arenas with gaps at the start, middle and end, from two threads: the answers were

@@ -7,7 +7,7 @@
 - **Cause:** the stock compiler uses GNU ld, and `farside-cc` used lld with its own defaults. The rule: only the compiler's name changes.
 - **Fix:** unless the user chose lld, [it gets GNU ld's defaults](../../crates/driver/src/link/gnu.rs). If the two would take different members of archives, or lld fails, GNU ld links.
   The order of archives' members was [mended later](archive-members-constructors-run-in-another-order.md).
-- **Test:** `what_lld_would_link_otherwise_than_gnu_ld` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `what_lld_would_link_otherwise_than_gnu_ld` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** a link that fails is tried twice. `farside tune` refuses what GNU ld has linked, and says why.
 - **Attempts to break it:** a tester's notes: a CMake project (circular static libraries, a shared one, flag probes, a stripped install) and libffi under configure and
   libtool built, tuned and gave the stock output. Rivals are missed if one is weak, shared or the system's, and under `-static`, `-r` and `-flto`

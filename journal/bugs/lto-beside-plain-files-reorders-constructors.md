@@ -9,7 +9,7 @@
   a last bit could differ from the stock build's, and a file without the flag that stood between two with it ran its constructors there, not after both.
 - **Fix:** [GNU ld links such a line](../../crates/driver/src/link/gnu.rs), with LLVM's plugin, as under the stock compiler. We had thought that its other cases used the plugin already.
   They dropped `-flto` without a word, and now get the plugin too.
-- **Test:** `without_lld_being_asked_for_they_run_in_gnu_lds_order…` and `whatever_makes_gnu_ld_link…` in `tests/e2e/tests/relinking.rs`. Both were seen to fail without the fix.
+- **Test:** `without_lld_being_asked_for_they_run_in_gnu_lds_order…` and `whatever_makes_gnu_ld_link…` in `tests/e2e/tests/toolchain/relinking.rs`. Both were seen to fail without the fix.
 - **Cost:** `farside tune` refuses such a program, and names `-fuse-ld=lld`.
 - **Attempts to break the first fix:** a tester's notes: Six mixed builds of a project of seven files, with coroutines, OpenMP and both kinds of LTO, agreed with the stock build,
   untuned, tuned and far. But to include `<iostream>` on both sides is enough to switch LTO off, and a last bit then differed.

@@ -13,7 +13,7 @@
 - **Still local:** a mapping at a dictated address, or grown in place; ZGC's heap, which is also shared; a second C library's heap; a raw `brk`; [some bare instructions](static-child-hangs-at-exit.md); mappings of under 256 KiB; and unwritten lines under a
   protection key or next to a file's. Far memory is one range of addresses, on which tuned code relies, and refusing these would stop programs that run today.
 - **Test:** `large_writable_code`, `opened_later`, `grown_from_a_small_mapping`, `vast_reservations_are_granted_without_a_word` and
-  `little_of_a_vast_local_reservation_can_be_made_writable` in `tests/e2e/tests/mappings.rs`; seen to fail without the fix.
+  `little_of_a_vast_local_reservation_can_be_made_writable` in `tests/e2e/tests/memory/mappings.rs`; seen to fail without the fix.
 - **Cost:** not measured. A read-only mapping now takes lenders' memory. Writable code comes back by a copy. Growing a large local mapping reads `/proc/self/maps`.
   A large `mmap` by a bare instruction waits for the gatekeeper, in a job's children too, and so [can be interrupted](gated-calls-fail-with-eintr.md).
 - **Attempts to break it:** a second engineer grew writable code from one page to over 160 MiB, rewrote and ran 128 MiB of code (in

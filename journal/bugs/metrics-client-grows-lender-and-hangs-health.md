@@ -9,7 +9,7 @@
 - **Fix:** as for [the request that ended a lender](metrics-request-kills-lender.md). No socket blocks, a connection lasts at most 30 s, and
   the 65th displaces the oldest. Requests for one page share its making, and rounds are 5 ms apart, so clients cannot keep a job busy with
   reports either.
-- **Test:** `tests/e2e/tests/strangers.rs`, `endless_and_unfinished_requests_take_no_memory_and_hold_up_nobody`; seen to fail without the
+- **Test:** `tests/e2e/tests/cluster/without_the_secret.rs`, `endless_and_unfinished_requests_take_no_memory_and_hold_up_nobody`; seen to fail without the
   fix.
 - **Cost:** a scraper that sends nothing while 64 newer connections arrive is cut off.
 - **Attempts to break it:** A second engineer tried hundreds of clients that never read, with a stopped job and without etcd (`metrics-besieged`, in

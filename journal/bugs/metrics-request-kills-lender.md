@@ -9,7 +9,7 @@
   to no more code than the answer needs.
 - **Fix:** the library is gone. `crates/cli/src/http` keeps 256 bytes of the first line, skips to the end of the head, answers and closes.
   Lenders and agents share it, and there is no other HTTP server. It is our own because we need less than any library does.
-- **Test:** `tests/e2e/tests/strangers.rs`, `no_header_ends_a_lender_or_an_agent`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/cluster/without_the_secret.rs`, `no_header_ends_a_lender_or_an_agent`; seen to fail without the fix.
   `garbage_at_every_port_harms_nothing` finds every port on which lenders and a job listen and sends it damaged openings, also under TLS.
   `tests/fuzz` has the target `http`.
 - **Cost:** no keep-alive, and up to 10 ms more for a scrape; not measured.

@@ -8,7 +8,7 @@
 - **Fix:** an object's [seal](../../crates/driver/src/seal.rs) names its release. Another's bitcode is never compiled: tuning keeps the machine code and says so, and a link with `-flto` fails. Every link warns.
 - **Weighed:** to refuse every such link, which would break builds against installed archives at each upgrade. To link such objects without LTO, which rounds otherwise than the stock build.
   A number of our own in place of the release, which somebody must remember to raise.
-- **Test:** `the_bitcode_of_another_releases_object_is_never_compiled` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `the_bitcode_of_another_releases_object_is_never_compiled` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** after each upgrade, objects are untuned until they are compiled again.
 - **What is left:** archives in the system's folders are not looked at. Tuning never compiles them, but a link with `-flto` does.
 - **Attempts to break it:** objects of 902e5cdf, alone, in a thin archive and joined by `ld -r`, gave the warning and the right output; with `-flto`, the error. New ones were not mistaken after `-frecord-command-line`, `-r` or `strip -g`.

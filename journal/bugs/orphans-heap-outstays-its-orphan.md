@@ -2,7 +2,7 @@
 
 **Status:** mended, but for a container whose orphan has synced, or is too large for the machine.
 
-A test from outside found these three within a quarter of an hour of [the guardian](../fork-guardian.md). Each was right before it. The tests are in `tests/e2e/tests/orphans.rs`, and were seen to fail without the fixes.
+A test from outside found these three within a quarter of an hour of [the guardian](../fork-guardian.md). Each was right before it. The tests are in `tests/e2e/tests/processes/orphans.rs`, and were seen to fail without the fixes.
 
 | How it showed | Cause | Fix |
 |---|---|---|

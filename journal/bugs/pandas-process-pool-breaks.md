@@ -10,7 +10,7 @@
   design](../runtime-fork.md)). If there is no room for 10 s, the whole job ends with status 78. An allocation that finds the room
   taken by such copies waits as long.
 - **Test:** `child_keeps_what_its_parent_changes_in_any_way`, `a_tuned_parent_changes_nothing_that_its_children_see` and others in
-  `tests/e2e/tests/forks.rs`; seen to fail without the fix.
+  `tests/e2e/tests/processes/forks.rs`; seen to fail without the fix.
 - **Cost:** see [the design](../runtime-fork.md#what-it-costs).
 - **Attempts to break it:** A second engineer ran both kinds of pool over a pandas frame that the parent overwrote, also under
   jemalloc, mimalloc and tcmalloc and with a lender killed; and CPython 3.11's 380 tests of `multiprocessing` with `fork`, with the

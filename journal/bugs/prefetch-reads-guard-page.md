@@ -8,7 +8,7 @@
   says nothing of what is readable. The rule: looking ahead reads only what is known not to trap.
 - **Fix:** in place, a strip reads ahead only within the page that it has just read, which needs no list of holes. Buffers are
   read ahead as before. Slices and twins already ask for restrictions.
-- **Test:** `a_strip_reads_no_key_from_a_guard_page` in `tests/e2e/tests/rewrites.rs`, forwards and backwards; its program was
+- **Test:** `a_strip_reads_no_key_from_a_guard_page` in `tests/e2e/tests/tuning/rewrites.rs`, forwards and backwards; its program was
   seen to crash without the fix.
 - **Cost:** four instructions for each prefetch, and in place no prefetch for the last 48 keys of each page. For the core jobs,
   see [the wrong plan](inner-loop-crawls-unseen-by-governor.md).

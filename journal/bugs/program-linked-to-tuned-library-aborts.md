@@ -9,7 +9,7 @@
 - **Fix:** a tuned library refers to the runtime only weakly, and runs its original code without it
   (`crates/pass/src/rewrite/standalone.rs`). For a library that does need the runtime, as it calls `farside_sync`, the runtime now
   also finds glibc's functions before itself.
-- **Test:** `tests/e2e/tests/sameness.rs`, `a_program_that_is_linked_to_a_tuned_library_runs_without_a_job` and
+- **Test:** `tests/e2e/tests/tuning/sameness.rs`, `a_program_that_is_linked_to_a_tuned_library_runs_without_a_job` and
   `a_program_runs_although_only_its_library_needs_the_runtime`; seen to fail without the fix.
 - **Cost:** a test for null before each of a library's calls to the runtime. Not measured.
 - **Attempts to break it:** a second engineer ran tuned C and Rust libraries in stock programs, outside a job. [zlib

@@ -7,7 +7,7 @@
 - **Cause:** tuned frames could fill as much as the whole limit, for which the stack is extended. The program measures its depth against a limit of its own.
 - **Fix:** tuned frames lie only in [the first 64 KiB of a stack, and 64 more below](../../crates/runtime/src/threads/stacks/room.rs). Deeper levels run [plain copies](unseen-recursion-overflows-a-fiber.md). So the excess no longer grows with the depth.
 - **Weighed:** to look for programs that measure their depth, which the address of any local variable can do. And a limit in bytes alone, which would leave untuned all that runs below one large local array.
-- **Test:** `a_recursion_stays_within_its_programs_own_guard` in `tests/e2e/tests/sameness.rs` goes 190,000 deep; seen to fail without the fix.
+- **Test:** `a_recursion_stays_within_its_programs_own_guard` in `tests/e2e/tests/tuning/sameness.rs` goes 190,000 deep; seen to fail without the fix.
 - **Cost:** a recursion gets its data by page faults after some hundreds of levels. One attempt to measure that, with searches 10,000 deep on a busy machine, was stopped after 60 s both before and after.
 - **A second fix:** a program that came within some tens of KiB of its guard still failed. Tuning now [finds comparisons of a place on the stack](../../crates/pass/src/frames/guards.rs), and leaves alone every function that can lead to one, with a warning.
   The test is `a_guard_on_the_depth_trips_no_earlier…`, whose first case is the former reproducer. `a_recursion_stays_within_a_guard_that_cannot_be_seen` keeps the first fix tested.

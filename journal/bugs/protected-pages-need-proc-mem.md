@@ -7,6 +7,6 @@
 - **Cause:** such pages were read only through that file, which such a kernel refuses. The rule: a line that will not move is evicted by copying.
 - **Fix:** if the read fails, `mremap` takes each page to an address that only we know, where it is made readable. A sync's spare copy of a line that stays
   local and dirty has zeros for such pages, as that of a ceded line had already.
-- **Test:** `protected_pages_are_evicted_without_the_help_of_proc` in `tests/e2e/tests/mappings.rs`; seen to fail without the fix. Not run on such a kernel.
+- **Test:** `protected_pages_are_evicted_without_the_help_of_proc` in `tests/e2e/tests/memory/mappings.rs`; seen to fail without the fix. Not run on such a kernel.
 - **Cost:** three system calls for each such page, on those kernels only; not measured.
 - **Attempts to break it:** a tester's notes: 33,000 random writes, protections, discards and forks on four threads, with `/dev/null` over `/proc/self/mem`; held.

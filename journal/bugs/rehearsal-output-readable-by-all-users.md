@@ -8,7 +8,7 @@
   for.
 - **Fix:** all five temporary folders come from `scratch.rs` in `cli` or `driver`, with mode 0700. No lint forbids another way, since tests
   use it freely.
-- **Test:** `no_temporary_folder_of_a_link_a_tuning_or_a_rehearsal_is_open_to_other_users` in `tests/e2e/tests/rehearse.rs`; seen to fail
+- **Test:** `no_temporary_folder_of_a_link_a_tuning_or_a_rehearsal_is_open_to_other_users` in `tests/e2e/tests/supervision/rehearse.rs`; seen to fail
   without the fix.
 - **Cost:** none expected; not measured.
 - **Attempts to break it:** A second engineer searched the crates for other temporary folders, and started a playground with umask 0; found nothing.

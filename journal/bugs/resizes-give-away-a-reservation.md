@@ -10,5 +10,5 @@
 - **Fix:** `farside resize` works out each reservation on the lenders as they have been *ordered* to be, has the others hold what this one will not, and only then gives its order.
   If a job would be left short, it changes nothing and refuses. An order for a resize or a drain is written only if no other has been since its check began.
   A lender whose size has changed, also because its machine ran short, restores silent jobs' holds, and a running job's agent restores its own.
-- **Test:** `what_a_resized_lender_held…`, `resizes_that_begin_together…` and `resizes_leave_two_reservations_whole` in `due.rs`.
+- **Test:** `what_a_resized_lender_held…`, `resizes_that_begin_together…` and `resizes_leave_two_reservations_whole` in `shared_reservations.rs`.
 - **Cost:** after a resize other jobs get less, as the holds elsewhere grow at once. A lender reads the list of jobs once for each change of its own size, and each job with a reservation asks the lenders when one has shrunk.

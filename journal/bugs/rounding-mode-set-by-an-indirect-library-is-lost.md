@@ -6,6 +6,6 @@
 - **How it showed:** an interval had no width.
 - **Cause:** only the link line's libraries were searched.
 - **Fix:** all that the loader brings in are.
-- **Test:** `arithmetic_in_another_file_follows_the_rounding_mode` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `arithmetic_in_another_file_follows_the_rounding_mode` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
 - **Attempts to break it:** a tester's notes: Only read the change and reran the reproducer, which passes.

@@ -8,7 +8,7 @@
 - **Fix:** the burden is reversed. Files with floating-point arithmetic stay apart unless all the code that can run is free of such calls,
   and of any bytes that could be such an instruction. The system's libraries are searched too. A library's host, and whatever `dlopen` loads, are taken to set the mode.
   Keeping them apart in every program would need no search, but would leave to page faults each loop that calls another file's arithmetic.
-- **Test:** `so_it_does_if_the_mode_is_set_by_prebuilt_instructions…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `so_it_does_if_the_mode_is_set_by_prebuilt_instructions…` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** in a tuned library, and in a program that calls `dlopen`, is linked with `-ffast-math` or loads a large library, nothing is inlined into or out of a file with such arithmetic. Not measured.
   Files without any are now inlined between each other even beside `fesetround`.
 - **Attempts to break it:** a tester broke it twice, through the list of the toolchain's files, which are not searched. It matched `libompl.so` by the start of its name, and

@@ -7,6 +7,6 @@
 - **Cause:** our link inlines between crates, and rustc does not. The link also inlined a large public function into its only caller, which rustc cannot know to be the only one.
 - **Fix:** unless the profile asks for LTO, those calls are [marked before the link](../../crates/pass/src/frames/kept_calls.rs). Tuning lifts the marks everywhere but in plain copies, which get their own copies of small callees.
   A debug build with an optimised dependency gets the optimising code generator.
-- **Test:** `a_recursion_gains_no_variables_that_rustc_keeps_apart` in `tests/e2e/tests/builds.rs`; seen to fail without the fix.
+- **Test:** `a_recursion_gains_no_variables_that_rustc_keeps_apart` in `tests/e2e/tests/toolchain/builds.rs`; seen to fail without the fix.
 - **Cost:** each optimised link rewrites all of Rust's bitcode once. An untuned program, and the cold part of a large tuned one, lose inlining that the stock build never had. The core jobs' counts are as recorded; times were not measured.
 - **Weighed:** to mark only the calls in cycles. Nearly every function that calls through a pointer may be in one. And to forbid ThinLTO to import, which would also undo rustc's inlining inside a crate.

@@ -10,7 +10,7 @@
 - **Weighed:** to compile each crate with such a call to machine code. That is exact by construction, but one `powf` in the generator of its input would leave a whole job untuned, as it would ours.
 - **Fix:** before the link, `farside-ld` [replays ThinLTO on each such crate alone](../../crates/driver/src/link/crates/mod.rs), with and without folding, as it does for C's `-flto`. What is folded there stays folded, and every other call
   is pinned to the C library. With `lto` in the profile all crates are replayed together; with `lto = "off"`, each unit alone.
-- **Test:** `rusts_powers_are_folded_only_where…` in `tests/e2e/tests/builds.rs`; seen to fail without the fix. Its program gave the stock bits, untuned and tuned, under nine settings of the profile.
+- **Test:** `rusts_powers_are_folded_only_where…` in `tests/e2e/tests/toolchain/builds.rs`; seen to fail without the fix. Its program gave the stock bits, untuned and tuned, under nine settings of the profile.
   So did nine of `rand_distr`'s distributions, with `num-complex`'s powers.
 - **Cost:** each link parses all of Rust's bitcode once more, and optimises each unit with such a call two or three times more. A unit in which the replay folds something is tuned after unrolling, which serves its loops less well.
   The clean build with `rand_distr` took 15 s, and so did the stock one (one run each, on a busy machine).

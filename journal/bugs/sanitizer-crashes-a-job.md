@@ -8,7 +8,7 @@
 - **Cause:** the runtime starts before the sanitizer, called its stand-ins too early, and knew it only by addresses that it had yet to take.
 - **Fix:** the runtime [looks for a sanitizer first](../../crates/runtime/src/c_library/sanitizers.rs), and ends a job with status 78. Outside a job it starts ThreadSanitizer.
   One that GCC links statically exports nothing, and is found by the names of its options in the executable's constants, before the `exec`.
-- **Test:** `a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job` in `tests/e2e/tests/run.rs`; seen to fail without the fix.
+- **Test:** `a_program_with_a_sanitizer_runs_locally_and_is_refused_as_a_job` in `tests/e2e/tests/supervision/run.rs`; seen to fail without the fix.
 - **Cost:** a job with clang's AddressSanitizer, which could get as far as its exit, is refused too.
 - **A second fix:** the first looked at the symbols, and so missed a stripped program. The test has those too.
 - **Attempts to break it:** by its author, who ran nine of clang's and four of GCC's, shared, static and preloaded.

@@ -10,7 +10,7 @@
 - **Why not stop every `rt_sigaction`:** descendants inherit the filter, and it cannot tell them from the job. Their calls would [fail with `EINTR`](gated-calls-fail-with-eintr.md)
   now and then, which no shell expects. A filter that the job adds later is inherited too, and can have no listener. For the same reason a library's own
   instruction [could pass for glibc's](bare-sigaction-passes-for-glibcs.md).
-- **Test:** `a_handler_may_be_set_by_any_route` in `tests/e2e/tests/exits.rs`; seen to fail without the fix.
+- **Test:** `a_handler_may_be_set_by_any_route` in `tests/e2e/tests/tuning/exits.rs`; seen to fail without the fix.
 - **Cost:** each program that a job starts waits once for the gatekeeper, and cannot start if that has been killed; not measured. `dlmopen` of a second
   copy can fail under a timer without `SA_RESTART`.
 - **Attempts to break it:** a tester's notes: untuned only: 500 `dlmopen`s under a timer in the job and in a child, `dlmopen` under PR_SET_MDWE, 400 cancellations,

@@ -6,7 +6,7 @@
 - **How it showed:** `-1 + i * 0.1` over 32 entries gave 0 where the stock build has 5.55e-17, and so another count.
 - **Cause:** the stock compiler unrolls that loop after it has saved the bitcode, and then computes it fused.
 - **Fix:** a trial compilation at the file's own level shows whether that happened. Such calls are left open.
-- **Test:** `a_table_that_the_compiler_computes_is_the_stock_builds` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `a_table_that_the_compiler_computes_is_the_stock_builds` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** functions with such calls are optimised once more at a second link.
 - **Attempts to break it:** a tester's notes: twelve tables under eleven sets of flags, and eight pairs of levels. It broke three ways: globals that are never written are
   folded fused, even untuned ([multiply-add-of-globals-is-folded-fused](multiply-add-of-globals-is-folded-fused.md)); a table in a file of another level differs once

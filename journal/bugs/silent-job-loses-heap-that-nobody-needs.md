@@ -13,7 +13,7 @@
   - *Hopeless requests.* Programs ask for a petabyte to see what they get. Nothing is taken unless the request could fit with all abandoned jobs gone.
   - *A missing standby takes nothing.* The abandoned heap is then the room for the next repair, and is taken when that repair comes.
 - **What is left:** a job that is past its grace and whose room is needed still loses its heap, loudly. That is the operator's `--job-grace`. Only the lender's own copies go when a lender shrinks.
-- **Test:** `an_abandoned_job_keeps_its_memory_while_nobody_needs_the_room` in `tests/e2e/tests/leases.rs`, seen to fail under the old rule; and four more there for what may take it, each seen to fail or hang when nothing is ever forfeited. See [the changed tests](../changed-tests.md).
+- **Test:** `an_abandoned_job_keeps_its_memory_while_nobody_needs_the_room` in `tests/e2e/tests/cluster/leases.rs`, seen to fail under the old rule; and four more there for what may take it, each seen to fail or hang when nothing is ever forfeited. See [the changed tests](../changed-tests.md).
 - **Cost:** dead jobs stay in `farside status`, and lenders go on calling their agents' ports every five seconds.
 - **Attempts to break it:** a second engineer found four ways in which a heap was taken, and the request failed all the same. Each is mended, with a test in `leases.rs` that was seen to fail.
 

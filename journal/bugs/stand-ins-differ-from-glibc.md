@@ -10,7 +10,7 @@
 - **Fix:** each as the kernel or glibc does it.
 - **What still differs:** the refusals of [the limits](../../docs/limits.md); `mallinfo` and its kin, which describe only glibc's unused allocator; and, with core dumps
   enabled, the flags of a default action. `dup` and `fcntl` have no stand-in, and so still see the runtime's descriptors.
-- **Test:** `every_stand_in_gives_the_c_librarys_results` in `tests/e2e/tests/stand_ins.rs`; seen to fail without the fix.
+- **Test:** `every_stand_in_gives_the_c_librarys_results` in `tests/e2e/tests/memory/stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a job's `exec` makes two more system calls for each variable of its environment; not measured.
 - **Attempts to break it:** a tester's notes: CPython 3.11's test_os, posix, resource, mmap, fork1, wait4, pty, fcntl, faulthandler, signal, subprocess and threading, in
   a job with an evicted heap. All pass, but for one of test_threading that also fails outside a job.

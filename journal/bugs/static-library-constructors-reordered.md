@@ -9,7 +9,7 @@
 - **Fix:** the bundle keeps whole fat objects. The first link is replayed with `--trace`, and its objects, the system's too, are
   linked in that order. `Interface::check` then compares the two files, and one that differs is not written. So are
   [stripped files](stripped-constructors-not-compared.md).
-- **Test:** `tests/e2e/tests/relinking.rs`, `constructors_of_archive_members_run_in_the_order_of_extraction` and
+- **Test:** `tests/e2e/tests/toolchain/relinking.rs`, `constructors_of_archive_members_run_in_the_order_of_extraction` and
   `constructors_of_bitcode_and_of_machine_code`; seen to fail without the fix. `each_kind_of_difference_is_found` in the driver
   tests the comparison.
 - **Cost:** the bundle has a new format, so programs must be built again, and it also holds machine code. An executable that gets

@@ -8,7 +8,7 @@
 - **Cause:** the draft was opened by a name that is easy to guess. The rule: a name that the user did not give is created, never opened. The
   only other draft of that kind is the profile's, which lies in the tuner's private folder.
 - **Fix:** what is there is removed, and the draft is created exclusively. If that fails, only the final figures are written, in place.
-- **Test:** `the_statistics_are_never_written_through_a_link_that_someone_left_beside_them` in `tests/e2e/tests/run.rs`; seen to fail
+- **Test:** `the_statistics_are_never_written_through_a_link_that_someone_left_beside_them` in `tests/e2e/tests/supervision/run.rs`; seen to fail
   without the fix.
 - **Cost:** one more system call a second.
 - **Attempts to break it:** A second engineer tried a link and a folder in the draft's place; neither is written through. Found that with such a

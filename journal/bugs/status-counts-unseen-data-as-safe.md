@@ -7,7 +7,7 @@
 - **Cause:** the sum covered the slabs that answering lenders know of. One whose copies and standbys are all silent is in no report. `farside doctor` and a lender's `/ready` had the same sum.
 - **Fix:** [one judgement](../../crates/cluster/src/risks.rs) for all three. If no lender answers, the sums are `null`. A job's agent lists the size of the job's slabs with its other figures.
   While two hosts are silent, or fewer than two answer, whatever is missing from that size counts as having no copy in reach.
-- **Test:** `tests/e2e/tests/unseen_data.rs`. Three were seen to fail without the fix; the fourth holds the case that the first option below would break.
+- **Test:** `tests/e2e/tests/cluster/unseen_data.rs`. Three were seen to fail without the fix; the fourth holds the case that the first option below would break.
 
 | Option | Against it |
 |---|---|

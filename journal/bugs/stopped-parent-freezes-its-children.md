@@ -6,5 +6,5 @@
 - **How it showed:** a child that was to send `SIGCONT` to its parent waited for a page for ever.
 - **Cause:** threads of the parent's served its faults.
 - **Fix:** [a guardian process](../fork-guardian.md) serves them, and caretakers repair the stopped heap.
-- **Test:** the fate `stops` in `tests/e2e/tests/orphans.rs`, also while every lender is replaced; seen to fail without the fix.
+- **Test:** the fate `stops` in `tests/e2e/tests/processes/orphans.rs`, also while every lender is replaced; seen to fail without the fix.
 - **Cost:** see that page.

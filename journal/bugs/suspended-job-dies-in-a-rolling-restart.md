@@ -10,7 +10,7 @@
 - **Beside it:** a job that called off a repair freed the new copy even if that was complete. If the source had just died, that was the last copy,
   although `farside status` had shown two. A lender now keeps a complete copy that is recent enough, and tells the job.
 - **What is left:** see [the limits of caretakers](../lender-caretakers.md#limits).
-- **Test:** `tests/e2e/tests/suspension.rs`, and `a_job_that_is_suspended_at_any_moment…` in the simulator. All six were seen to fail with the caretakers switched off.
+- **Test:** `tests/e2e/tests/durability/suspension.rs`, and `a_job_that_is_suspended_at_any_moment…` in the simulator. All six were seen to fail with the caretakers switched off.
 - **Cost:** a thread for each lender, which looks at the books five times a second. A running job sends nothing more; a `Fence` and a `Free` are a few bytes longer.
 - **Found by:** a study of failures.
 - **Attempts to break it:** a second engineer ran about 110 clusters of 3 to 12 real lenders through some 900 kills, SIGTERMs and pauses, one at a time, with every word checked.

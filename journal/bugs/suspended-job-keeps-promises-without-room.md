@@ -9,7 +9,7 @@
 - **Fix:** caretakers judge a promise as the job does. One on an overpromised lender is replaced, and kept until then.
 - **What is left:** caretakers move no copy to make room. On five lenders of 128 MiB, 0 to 6 MiB stayed without a standby after each restart.
   On six, two to a host, it was up to 116 MiB, probably because the empty lender cannot stand by for a copy whose partner is on its host. `farside status` says so.
-- **Test:** `the_room_for_repair_returns…`, in the simulator and in `tests/e2e/tests/suspension.rs`; both were seen to fail without the fix.
+- **Test:** `the_room_for_repair_returns…`, in the simulator and in `tests/e2e/tests/durability/suspension.rs`; both were seen to fail without the fix.
 - **Cost:** none while the cluster has its room.
 - **Found by:** a tester of the caretakers.
 - **Attempts to break it:** none yet by anyone but its author.

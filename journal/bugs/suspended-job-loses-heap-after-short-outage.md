@@ -10,7 +10,7 @@
 - **Why that cannot be mended:** `SIGSTOP` gives no notice, and from then on nothing of ours runs on that machine. If its connections are gone and no call gets through, the lenders
   receive exactly what they would if the machine had been switched off: nothing. They must keep both heaps or neither, and `--job-grace` is the operator's choice between the two.
   That missed a third way: [keep both until the room is needed](silent-job-loses-heap-that-nobody-needs.md).
-- **Test:** `a_suspended_job_keeps_its_memory_when_its_connections_break…` in `tests/e2e/tests/leases.rs`; seen to fail without the fix.
+- **Test:** `a_suspended_job_keeps_its_memory_when_its_connections_break…` in `tests/e2e/tests/cluster/leases.rs`; seen to fail without the fix.
 - **Cost:** one more port, thread and descriptor for each agent.
 - **Found by:** a tester of the store.
 - **Attempts to break it:** a tester's notes: Suspended jobs (plain, reserved, after an exec) had their connections reset, and etcd then restarted with and without its

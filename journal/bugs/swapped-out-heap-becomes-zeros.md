@@ -12,7 +12,7 @@
   moved, so the frame of a clean line is now unprotected; no test showed that on Linux 7.3. The other two uses of `mincore`, in
   look-ahead and in the sampler, only skip a page that is not resident.
 - **Test:** `a_swapped_page_is_not_missing` in `crates/cache/src/sys/memory.rs` holds the decision. `swap_changes_no_result` in
-  `tests/e2e/tests/references.rs` (soak; it needs swap) moves, protects, syncs and forks swapped pages. Its four cases were run
+  `tests/e2e/tests/memory/references.rs` (soak; it needs swap) moves, protects, syncs and forks swapped pages. Its four cases were run
   with swap on zram: the first fails without the fix, and the others pass either way.
 - **Cost:** one more `ioctl` when a clean line leaves; not measured.
 - **Attempts to break it:** a second engineer swapped a sparsely written mapping to zram eight times in one job, before and after it

@@ -11,7 +11,7 @@
   program can still report it. A job that has had no far memory reserves nothing, so in a full cluster its sync fails, with `ENOMEM`.
 - **What was tried:** returning 0 there, for the sake of the refused jobs in `fleet.rs`. That was a false answer. Reserving at every job's start would not
   help a job that starts in a full cluster, nor that test: its 41 pools and its first heap take 322 MiB of 312.
-- **Test:** `a_first_sync_fails_if_the_lenders_have_no_room…`, `sync_sends_a_small_pool_too` and `sync_sends_the_pool_when_the_job_has_filled_the_lenders` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
+- **Test:** `a_first_sync_fails_if_the_lenders_have_no_room…`, `sync_sends_a_small_pool_too` and `sync_sends_the_pool_when_the_job_has_filled_the_lenders` in `tests/e2e/tests/memory/footprint.rs`; seen to fail without the fix.
 - **Cost:** that failed sync, where no lender's loss could have harmed the job. The pool now counts against capacity and quota in every job that has far memory, in steps of 2 MiB, whether or not it ever syncs. So a job that is bound
   to its `--reserve` gets that much less of other memory. A sync reads and hashes even a small pool. Not measured.
   A small allocation for which the pool must grow waits until two lenders answer, as a large one does. That hung `exhaustion.rs` once, when the lenders were paused

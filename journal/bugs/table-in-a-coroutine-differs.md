@@ -7,7 +7,7 @@
 - **Cause:** when clang makes a fat object, it splits coroutines later than otherwise, and then unrolls less.
 - **Fix:** a file with coroutines and such arithmetic is [compiled again](../../crates/driver/src/link/coroutines.rs) by the stock passes, with its bitcode saved before any of them. Tuning has clang run them all on that.
   A fat object for full LTO would have been simpler, but its machine code is optimised twice.
-- **Test:** `a_table_in_a_coroutine` in `tests/e2e/tests/relinking.rs`. Its program differed without the fix.
+- **Test:** `a_table_in_a_coroutine` in `tests/e2e/tests/toolchain/relinking.rs`. Its program differed without the fix.
 - **Cost:** such a file takes twice as long to compile, and is tuned after unrolling; so are all files of a command that also links. Its program has no hints until it is tuned. With options for profiles or coverage it is not tuned.
 - **Attempts to break it:** a tester found that `-frecord-command-line` failed such a file's tuning, as clang puts backslashes into the record. GNU `ar` also left such an object out of its index where an older LLVM's plugin is installed, so its bitcode's section is now hidden too. Both are mended, and in the test. Its author's 20 generated programs of 25 tables, under ten sets of flags, matched to the bit, untuned and tuned. Five had differed before.
   A tester's notes: Precompiled headers, modules, OpenMP, shared libraries and a dozen sets of flags held. `-frecord-command-line` failed the tuning, and GNU `ar` left

@@ -9,7 +9,7 @@
 - **Fix:** the trial is gone, and with it the rules that five earlier pages added to it. No call is left open. `farside-cc` records the flags that choose passes, and
   [clang's own remaining passes](../../crates/pass/src/settle/folded.rs) are run again on each file, with and without folding. A function that differs between the two
   is tuned from the stock compiler's optimised IR. A file with such arithmetic that was built with `-mllvm` or a plugin keeps its machine code, and `explain` says so.
-- **Test:** `tables_that_the_compiler_computes_in_part…` in `tests/e2e/tests/relinking.rs`, and the tables of the differential fuzzer; both seen to fail without the fix.
+- **Test:** `tables_that_the_compiler_computes_in_part…` in `tests/e2e/tests/toolchain/relinking.rs`, and the tables of the differential fuzzer; both seen to fail without the fix.
 - **Cost:** a second link runs the last third of the optimiser two or three times over functions with such arithmetic. A `main` with a folded table and three far loops was
   still served by its sections, with under 0.3% of its bytes fetched by faults; but it took 1.4 times as long at `-O2`, and 2.2 times at `-O3 -march=native`, as its
   loops were unrolled already. No function of the C and C++ jobs in `bench/` is affected.

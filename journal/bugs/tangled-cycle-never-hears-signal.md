@@ -8,7 +8,7 @@
 - **Cause:** such a cycle is no natural loop, so the loop around it passed for an innermost one and got a quick copy, which has
   no poll. The rule: [the work between polls is bounded](inner-loop-never-hears-signal.md).
 - **Fix:** a loop runs in strips only if an iteration passes no block twice.
-- **Test:** the way `tangled` of `a_handler_runs_during_an_endless_inner_loop_or_call` in `tests/e2e/tests/rewrites.rs`; its
+- **Test:** the way `tangled` of `a_handler_runs_during_an_endless_inner_loop_or_call` in `tests/e2e/tests/tuning/rewrites.rs`; its
   program was seen to hang without the fix.
 - **Cost:** such a loop checks each access. Not measured.
 - **Attempts to break it:** a second engineer tried Duff's device, a cycle with three ways in, one inside an inner loop, one in a `const`

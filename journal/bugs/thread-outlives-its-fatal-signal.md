@@ -8,7 +8,7 @@
 - **Cause:** [an earlier fix](signal-kills-a-job-that-has-exited.md) had every exit ignore those signals and disarm timers, whether or not it could halt the threads. An exit without room for its child likewise closed pipes
   beneath running threads. The rule: to a thread that runs on, an exit is merely slow.
 - **Fix:** no signal's action is changed any more. The exit [blocks signals, disarms timers and closes pipes](../../crates/runtime/src/threads/halting.rs) only once it has halted the other threads, or if there are none.
-- **Test:** `a_thread_that_runs_on_during_an_exit_outlives_no_fatal_signal` and `but_its_pipe_stays_open_while_a_thread…` in `tests/e2e/tests/forks.rs`; both seen to fail without the fix.
+- **Test:** `a_thread_that_runs_on_during_an_exit_outlives_no_fatal_signal` and `but_its_pipe_stays_open_while_a_thread…` in `tests/e2e/tests/processes/forks.rs`; both seen to fail without the fix.
 - **Cost:** where threads run on, the job's own alarm can kill it while it waits, as it would a stock program whose exit is slow. Its status shows that, and its children are lost as after any kill.
   If there is no room for a child that waits for the end of its pipe, such a job ends with status 78.
 - **Attempts to break it:** its author had named two windows by reading: a halt takes a moment to reach a thread, and ends after [a stall of 10 s](exit-hangs-on-a-halted-threads-allocator-lock.md).

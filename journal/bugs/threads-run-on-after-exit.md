@@ -24,7 +24,7 @@
 - **How it showed:** beside one thread with a stack of 64 KiB, the main thread committed its result after the watchdog's exit. The reproducer had been deleted and the bug called a limit. It is put back.
 - **Fix:** the job's agent [holds the threads as their tracer](../../crates/supervisor/src/agent/watch/holding.rs), which takes no room on their stacks and no call of the job's. An exit that waits over 50 ms for its statistics now halts them too.
 - **Rejected by reasoning:** a stack for signals in each thread would move the program's `SA_ONSTACK` handlers. Opening guard pages for the signal's frame would open a collector's barriers too.
-- **Test:** `no_thread_runs_on_during_an_exit_beside_a_small_stack` in `tests/e2e/tests/endings.rs`, with the reproducer's program; seen to fail without the fix.
+- **Test:** `no_thread_runs_on_during_an_exit_beside_a_small_stack` in `tests/e2e/tests/supervision/endings.rs`, with the reproducer's program; seen to fail without the fix.
 - **Cost:** one more sleeping thread in the agent for each far process.
 - **What was left:** they ran on if the agent was stopped, or might not trace the process.
 - **Last fix:** an exit no longer [waits for children](../fork-guardian.md), and can do without its other waits. So it makes those only once the threads are halted, or the agent has said that it holds them.

@@ -9,7 +9,7 @@
 - **Fix:** all three places use `Value::load_in_uses`. As a net, a function whose rewrite does not verify is left as it was, and
   `tune` and `explain` say so. The tests set `STRICT_FARSIDE_REWRITES`, which makes that an error. So is
   [a panic](panic-in-the-pass-fails-the-tuning.md).
-- **Test:** `tests/e2e/tests/sameness.rs`, `a_switch_whose_cases_share_a_target`; seen to fail without the fix. The net has tests
+- **Test:** `tests/e2e/tests/tuning/sameness.rs`, `a_switch_whose_cases_share_a_target`; seen to fail without the fix. The net has tests
   in `crates/driver/src/tune/net.rs`.
 - **Cost:** none expected; not measured.
 - **Attempts to break it:** a second engineer tried nested switches with shared targets, `goto`, `continue` and an early return in a

@@ -8,5 +8,5 @@
 - **Fix:** in C and C++, tuning inlines no function that [asks for the thread](../../crates/pass/src/settle/threads.rs): by a thread-local variable, `errno`, `pthread_self` or assembly. If LLVM would learn from an import that such a call can be
   moved, its file stands alone. At `-O0` the stock build asks anew each time, so such a function stays unoptimised, and is not tuned.
 - **Not covered:** Rust and files with `-flto`, whose stock builds already need `noinline`, which tuning respects.
-- **Test:** `a_fiber_that_changes_threads_uses_each_ones_variable` in `tests/e2e/tests/sameness.rs`, with an accessor in another file, a large one, and one at `-O0`; seen to fail without the fix.
+- **Test:** `a_fiber_that_changes_threads_uses_each_ones_variable` in `tests/e2e/tests/tuning/sameness.rs`, with an accessor in another file, a large one, and one at `-O0`; seen to fail without the fix.
 - **Cost:** a loop that calls such a function keeps that call. Not measured.

@@ -8,7 +8,7 @@
   same exports.
 - **Fix:** with that option each member goes back into an archive of its old name. Exports and their versions are compared after
   each link, apart from the weak copies of C++ inline functions. Tuning no longer adds exports of its own to a library.
-- **Test:** `tests/e2e/tests/relinking.rs`, `a_library_keeps_its_exports_and_their_versions`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/toolchain/relinking.rs`, `a_library_keeps_its_exports_and_their_versions`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
 - **Attempts to break it:** a second engineer tried version scripts, `.symver`, dynamic lists, `-rdynamic`, `--exclude-libs` and a
   static C++ library. Two ordinary builds were refused, and are mended: [an inline C

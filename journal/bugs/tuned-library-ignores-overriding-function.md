@@ -9,7 +9,7 @@
 - **Fix:** each strong definition that the first file reaches by a dynamic relocation is never imported, and is weak until code is
   generated, so nothing is inferred from its body. Such a variable's first value is not trusted either. See
   `crates/pass/src/binding.rs`.
-- **Test:** `tests/e2e/tests/relinking.rs`, `a_library_goes_on_using_what_the_program_puts_in_place_of_its_own`; seen to fail
+- **Test:** `tests/e2e/tests/toolchain/relinking.rs`, `a_library_goes_on_using_what_the_program_puts_in_place_of_its_own`; seen to fail
   without the fix.
 - **Cost:** those functions are no longer inlined into loops, unless the library is built with hidden visibility or `-Bsymbolic`.
   Not measured.

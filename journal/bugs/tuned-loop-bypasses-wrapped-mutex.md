@@ -9,7 +9,7 @@
   function.
 - **Fix:** names in `--wrap` and `--defsym` count as the program's own. And at run time an imitation is used only if the function
   that would have been called is glibc's, or the runtime's stand-in with glibc's behind it.
-- **Test:** `tests/e2e/tests/sameness.rs`, `the_linkers_wrappers_see_every_call` and `a_librarys_wrappers_see_every_call`; seen to
+- **Test:** `tests/e2e/tests/tuning/sameness.rs`, `the_linkers_wrappers_see_every_call` and `a_librarys_wrappers_see_every_call`; seen to
   fail without the fix.
 - **Cost:** a load and a comparison when a line is away; wrapped calls fault. Not measured.
 - **Attempts to break it:** a second engineer counted the calls of a wrapped `pthread_mutex_lock` in a scatter over 64 locks, with

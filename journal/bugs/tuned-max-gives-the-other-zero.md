@@ -9,5 +9,5 @@
   A call with a constant other than zero, or whose operands cannot be -0.0, stays as it is.
 - **Weighed:** to keep the file's machine code, which is exact by construction. But one `max` would leave a whole Rust program untuned.
 - **What it rests on:** our copy of the code generator's rule for what cannot be a NaN. It knows constants, conversions, rounding, signs, selections and other extremes.
-- **Test:** `the_greater_of_two_zeros_is_the_stock_builds` in `tests/e2e/tests/sameness.rs`, and `rusts_max_and_min_give_the_stock_builds_zero` in `builds.rs`; both seen to fail without the fix.
+- **Test:** `the_greater_of_two_zeros_is_the_stock_builds` in `tests/e2e/tests/tuning/sameness.rs`, and `rusts_max_and_min_give_the_stock_builds_zero` in `builds.rs`; both seen to fail without the fix.
 - **Cost:** a function with such a call, or a module of Rust, is usually tuned after unrolling and vectorising, which serves its loops less well. Times were not measured.

@@ -7,5 +7,5 @@
 - **Cause:** inlining showed LLVM the length. Its own code then gave -1 or 1, where glibc gives the difference of two bytes.
 - **Fix:** a call of `memcmp`, `strcmp` or `strncmp` whose value goes further than a test of its sign [is settled](../../crates/pass/src/settle/comparisons.rs) before any inlining. It is expanded if the stock build expands it, and otherwise stays glibc's.
 - **Left alone:** the finder also saw `x << k | x >> (64 - k)` change for a `k` of 0. That is undefined in C.
-- **Test:** `comparisons_return_the_stock_builds_values` in `tests/e2e/tests/sameness.rs`; its program gave other values without the fix.
+- **Test:** `comparisons_return_the_stock_builds_values` in `tests/e2e/tests/tuning/sameness.rs`; its program gave other values without the fix.
 - **Cost:** such a helper still calls glibc once it is inlined. Not measured.

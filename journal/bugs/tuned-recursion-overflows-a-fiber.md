@@ -12,7 +12,7 @@
   rests on the factor of 32 any more. In C and C++ the copy of a function in a visible cycle is made before any inlining. One that
   cannot be copied is left as it was. Outlining loops would not have done, as the recursive call is usually inside the loop.
   [What is left](../../docs/limits/memory.md#stacks) is a constant, and [inlining where no cycle can be seen](unseen-recursion-overflows-a-fiber.md).
-- **Test:** `a_recursion_goes_as_deep_on_a_stack_of_the_programs_own` in `tests/e2e/tests/sameness.rs` fills six such stacks to
+- **Test:** `a_recursion_goes_as_deep_on_a_stack_of_the_programs_own` in `tests/e2e/tests/tuning/sameness.rs` fills six such stacks to
   within 4 KiB, with six recursions. Its program overflowed without the fix.
 - **Cost:** a call into the runtime at each entry of such a function; and deep levels on such stacks get their data by page faults,
   and have no source lines. With 256 MB in 64 MiB, `join` fetched 1.8% of its bytes by faults, `rollup` 1.6%, and `pagerank`

@@ -14,5 +14,5 @@
   - A loop of integers with a pragma could gain floats by inlining. It now loses the pragma first.
 - **Weighed, and not built:** to keep only the loose functions, by running clang's remaining passes on them. That gives the stock IR. But the code generator reorders and fuses too, by the depth of the machine
   instructions, and by options that bitcode does not record. And a small program's loops are all inlined into `main` by then.
-- **Test:** `sums_that_may_be_reordered_are_the_stock_builds…` in `tests/e2e/tests/sameness.rs`; `results_that_are_left_to_the_compiler…` and the next two in `relinking.rs`. All four were seen to fail without the fix.
+- **Test:** `sums_that_may_be_reordered_are_the_stock_builds…` in `tests/e2e/tests/tuning/sameness.rs`; `results_that_are_left_to_the_compiler…` and the next two in `relinking.rs`. All four were seen to fail without the fix.
 - **Cost:** every loop of such a file goes by page faults, as in an untuned program, and the file takes twice as long to compile. With `-flto` that is the whole program. No benchmark has such a flag; not measured.

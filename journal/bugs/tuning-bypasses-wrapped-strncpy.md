@@ -6,5 +6,5 @@
 - **How it showed:** 999,000 of a million fields lacked the zero that the wrapper adds.
 - **Cause:** the call was spelt out as a length and a copy, whatever the link bound its name to.
 - **Fix:** the stand-in is [deleted](../no-stand-ins-for-sorts.md).
-- **Test:** `a_wrapper_gets_the_programs_calls_and_no_others` in `tests/e2e/tests/onlookers.rs`.
+- **Test:** `a_wrapper_gets_the_programs_calls_and_no_others` in `tests/e2e/tests/tuning/observed_library_calls.rs`.
 - **Cost:** see that page.

@@ -8,7 +8,7 @@
   such attributes hold.
 - **Fix:** `noinline` stays, except on the C++ library's own functions, and a `naked` function is not touched. Assembly with a
   named label is never copied.
-- **Test:** `tests/e2e/tests/sameness.rs`, `naked_noinline_and_labelled_functions_are_left_whole`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/tuning/sameness.rs`, `naked_noinline_and_labelled_functions_are_left_whole`; seen to fail without the fix.
 - **Cost:** at `-O0` a loop's calls of the program's own functions stay calls, so more loops fall to the general tier. Not
   measured.
 - **Attempts to break it:** a second engineer tried C++ at `-O0` and `-O2`, with a `naked` function behind a pointer. The program's own

@@ -9,7 +9,7 @@
   that: they asked for its sectors, which never came. If every address of a loop depends on such a page, nothing was foreseen until
   the page was evicted. Which pages were left mapped when the general version began was a matter of timing.
 - **Fix:** twins, their pointer walks and slices read such a page in place, as the real run does.
-- **Test:** `tests/e2e/tests/speculation.rs`, `twins_read_a_page_that_a_fault_has_mapped`. Without the fix each row is a miss. The
+- **Test:** `tests/e2e/tests/tuning/speculation.rs`, `twins_read_a_page_that_a_fault_has_mapped`. Without the fix each row is a miss. The
   same change for slices has no test of its own.
 - **Cost:** one more look at a bitmap for each sector of a line that is not shared.
 - **Attempts to break it:** a tester's notes: Three threads whose loops read and write pages mapped by faults, beside mprotect, madvise and reads across pages, in 48 MiB

@@ -6,7 +6,7 @@
 - **Found by:** a tester of the operator's tools.
 - **Cause:** the check for room and the mark were two steps, so each drain counted on the other's lender.
 - **Fix:** the mark is written only if no drain has been ordered since the check began. Otherwise the check is repeated.
-- **Test:** `tests/e2e/tests/giving_back.rs`, `of_two_drains_that_start_together_only_one_gets_the_room`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/cluster/giving_back.rs`, `of_two_drains_that_start_together_only_one_gets_the_room`; seen to fail without the fix.
 - **Cost:** none.
 - **Attempts to break it:** a second engineer drained a lender that was still empty, while the first drain counted on it. That was accepted
   without a check, and is now refused (`an_empty_lender_is_not_drained_while_another_drain_counts_on_it`; seen to fail without the fix).

@@ -6,7 +6,7 @@
 - **How it showed:** `SIGSEGV` at plain `-O2`: frames of 48 and 112 bytes in place of 32 and 16.
 - **Cause:** the link that adds hints compiled every file again, and code that is optimised twice can get larger frames.
 - **Fix:** that link sees each file alone, as the stock compiler does, and a file keeps its machine code if it has no hint, or has a function in a cycle of calls, other than the C++ library's. With `-flto` and in Rust it is as before.
-- **Test:** `an_untuned_recursion_over_global_variables…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `an_untuned_recursion_over_global_variables…` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a file's sweeps have no hints until it is tuned. Not measured.
 - **Attempts to break it:** a tester found two more forms. Lambdas in `std::function` are mended: `an_untuned_recursion_of_lambdas…`. So, later, were [most callbacks, and `-flto`](untuned-recursion-by-a-callback-overflows.md).
   A tester's notes: A C++ program that mixes recompiled and kept files (inline variables, templates, thread-locals, exceptions, constructors, an archive) gave the stock

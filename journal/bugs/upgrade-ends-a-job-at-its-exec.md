@@ -6,7 +6,7 @@
 - **How it showed:** status 78, for a job that was waiting for its reservation, or whose script went on to its next program.
 - **Cause:** each program loaded the runtime by its path. The rule: a job's agent, gate and runtime are of one version.
 - **Fix:** the job [keeps the file open](../../crates/launch/src/runtime.rs). Once the path leads elsewhere, the next program preloads it by that descriptor.
-- **Test:** `a_job_keeps_its_runtime_when_another_is_installed` in `tests/e2e/tests/scheduling.rs`; seen to fail without the fix.
+- **Test:** `a_job_keeps_its_runtime_when_another_is_installed` in `tests/e2e/tests/supervision/scheduling.rs`; seen to fail without the fix.
 - **Cost:** one descriptor for each job.
 - **What is left:** a job that was started by an older version is not helped. One whose `exec` falls in the very millisecond of the installation is still refused.
 - **Attempts to break it:** a tester's notes: With the runtime replaced, a job stayed on far memory through 200 `exec`s, `env -i`, its own preloads, closed descriptors, a

@@ -7,7 +7,7 @@
 - **Cause:** the second link left those calls open, and optimised harder than the first.
 - **Fix:** the first link's passes are run again, with and without folding. If nothing differs, all calls are settled. Otherwise the modules import only what they did then, and
   [those concerned](../../crates/driver/src/link/relink/arithmetic.rs) are tuned as that link optimised them. An untuned program with such calls keeps its first link.
-- **Test:** `tables_and_powers_that_the_users_own_lto_computes` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Test:** `tables_and_powers_that_the_users_own_lto_computes` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** such an untuned program gets no hints. Tuning optimises its modules with such calls two or three times more, and serves already unrolled loops less well.
 - **Attempts to break it:** a tester's notes: 100 generated programs of eight tables each were compared with the stock build, untuned and tuned. All 60 without LTO, or
   wholly with `-flto=thin` or `-flto`, matched to the bit. Three of 40 with a file compiled without the flag differed in a last bit, which has been mended since.

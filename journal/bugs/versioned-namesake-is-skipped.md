@@ -6,7 +6,7 @@
 - **How it showed:** the program called the C library's function in its place.
 - **Cause:** that fix passed over the name altogether, so that the callers of the C library's version kept theirs.
 - **Fix:** each reference that asks for the library's version, or for none, is [bound to the library](../../crates/runtime/src/c_library/bindings.rs).
-- **Test:** `a_namesake_with_a_version_gets_the_calls_that_ask_for_it` in `tests/e2e/tests/stand_ins.rs`; seen to fail without the fix.
+- **Test:** `a_namesake_with_a_version_gets_the_calls_that_ask_for_it` in `tests/e2e/tests/memory/stand_ins.rs`; seen to fail without the fix.
 - **A second fix:** `dlsym`, and a plug-in that `dlopen` loads, still found our stand-in first, since the loader takes a symbol without a version for any version.
   The C library's entry already leads to the stand-in, so the runtime now withdraws its own symbol: the loader passes by one whose value is zero.
   The test is `a_plug_in_and_dlsym_find_a_namesake_with_a_version`, which crashed without it.

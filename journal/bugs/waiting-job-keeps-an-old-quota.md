@@ -6,6 +6,6 @@
 - **Found by:** a tester of the operator's tools.
 - **Cause:** the limit was set before the wait.
 - **Fix:** it is set by the try that grants the reservation.
-- **Test:** `tests/e2e/tests/scheduling.rs`, `a_waiting_job_gets_the_quota_of_the_time_when_it_starts`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/supervision/scheduling.rs`, `a_waiting_job_gets_the_quota_of_the_time_when_it_starts`; seen to fail without the fix.
 - **Cost:** none.
 - **Attempts to break it:** a tester's notes: reran the first reproducer. Waiting jobs started when a wipe of etcd took their quota, as documented.

@@ -12,5 +12,5 @@
   which would restrict a living ring; on our 7.3 every form that we tried gave `EINVAL`.
 - **Sought elsewhere:** we read each other branch that a small forked child skips. It could unregister its inherited memory from its parent's userfaultfd, before Linux 6.17; that is now refused. Its zero-copy sends, direct I/O and robust
   mutexes concern only pages that stay its own.
-- **Test:** the three tests of rings in `tests/e2e/tests/workers.rs`; seen to fail without the fix.
+- **Test:** the three tests of rings in `tests/e2e/tests/processes/workers.rs`; seen to fail without the fix.
 - **Cost:** a forked child that makes a ring by liburing while it is small now stays local, beyond the budget.

@@ -7,7 +7,7 @@
 - **Cause:** some twenty places ended *their process*, each in its own way. A few also told forked children or parents. None told the other steps, or the first process.
 - **Fix:** there is [one way to end](../../crates/shelter/src/last_acts.rs). It records a status and a message in the memory that the job shares. The first process prints the message and writes its statistics,
   [the agent](../../crates/supervisor/src/agent/tree/ending.rs) stops every other process, the first exits with that status, and the agent kills the rest. The process that failed waits until then.
-- **Test:** `tests/e2e/tests/endings.rs`; seen to fail without the fix.
+- **Test:** `tests/e2e/tests/supervision/endings.rs`; seen to fail without the fix.
 - **Cost:** one more sleeping thread in each far process. A script can no longer go on after a step that Farside has ended, as with `step || other`.
 - **Other ways, rejected by reasoning:**
   - *Each process exits when it sees the record.* Its neighbour in a pipeline may see the end of the pipe first, and a static or local one sees only that. This is what remains if the agent has been killed.

@@ -10,7 +10,7 @@
   drained, which [is bounded](inner-loop-never-hears-signal.md); so does one that overtakes another such call. The stack of a TLS
   handshake is now made without a call that the gate stops, as the gate's thread may be the one that waits. A program with a write
   barrier [buffers no stores](fault-handler-reads-old-values.md) anyway.
-- **Test:** `a_protection_waits_for_the_stores_that_other_threads_have_buffered` in `tests/e2e/tests/rewrites.rs`; its program was
+- **Test:** `a_protection_waits_for_the_stores_that_other_threads_have_buffered` in `tests/e2e/tests/tuning/rewrites.rs`; its program was
   seen to go wrong without the fix.
 - **Cost:** such a call waits for the next poll of each storing thread, usually under a millisecond, and for its drain; not
   measured.

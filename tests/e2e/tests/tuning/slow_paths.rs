@@ -8,7 +8,7 @@ fn loops_tuned_on_a_kind_input_survive_a_cruel_one() {
     let program = Program::compile("slow_paths.cpp", &["-std=c++17"]);
     let tuned = program.tune(&["kind"]);
     let explanation = command("farside").arg("explain").arg(&tuned).success();
-    let source = include_str!("../../programs/slow_paths.cpp");
+    let source = include_str!("../../../programs/slow_paths.cpp");
     for (kind, statement) in [
         ("combining", "to[i] = from[i] * 3"),
         ("stream", "to[i] = from[i] * 3"),

@@ -1,0 +1,13 @@
+//! A job's processes may do what stock ones may: fork, exec, set limits and give up rights.
+
+mod addresses;
+mod confined;
+mod descriptors;
+mod forks;
+mod gate;
+mod orphans;
+mod pools;
+mod process;
+mod steps;
+mod stops;
+mod workers;

@@ -1,0 +1,11 @@
+//! Building, profiling, linking and packaging.
+
+mod builds;
+mod changed_inputs;
+mod guides;
+mod libraries;
+mod linkers;
+mod packages;
+mod planning;
+mod relinking;
+mod tuned_packages;
