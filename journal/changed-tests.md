@@ -90,14 +90,14 @@
 | `a_rerun_takes_the_memory…` wakes the old job's agent only after the job has spoken | The agent kills it 0.2 s later, which a busy machine could beat. The job must now learn it from its lenders alone. **Second reader, by reading:** the same demands, but the race that it avoids is the product's: a replaced job can die without its message. That is [listed](../tests/bugs/README.md) |
 | Seed 84841 lost its `should_panic` | Right, but the seed no longer tests anything of it: it passes with [the fix](bugs/shed-connection-counts-against-a-new-write.md) undone. The dispatcher's new test then fails, and holds the bug alone. **Second reader, by reading:** the same seed must now pass, which is right. As a guard of that bug it is weaker than at e301a37, where it reached it |
 | `untuned_sweeps_are_hinted…` and the snapshot `untuned.ll` are deleted | They demanded [the second link](driver-untuned-programs-are-linked-once.md). Its expected failure is now an ordinary test. A second reader agreed: they asserted only that hints were there, and the new test demands what the expected failure did |
-| `a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program` became `and_if_a_library_sets_it_only_after_the_tuning`; the unit test of the search for instructions went with the search | It demanded status 78, and now demands the stock answer, also through a pointer and in a lone file. A second reader found it stricter. The case of C++ that went was for the deleted checks. It missed a mixed link, which has a test now |
+| `a_library_that_sets_the_mode_only_after_the_tuning_ends_the_program` became `arithmetic_follows_a_rounding_mode_that_a_library_sets_only_after_the_tuning`; the unit test of the search for instructions went with the search | It demanded status 78, and now demands the stock answer, also through a pointer and in a lone file. A second reader found it stricter. The case of C++ that went was for the deleted checks. It missed a mixed link, which has a test now |
 | `without_lld_being_asked_for_they_run_in_the_order_of_the_line` became `…in_gnu_lds_order_and_tuning_names_lld` | It keeps its old link, and adds one in which the two kinds alternate. It demands a refusal where it tuned; `constructors_of_bitcode_and_of_machine_code` tunes the same files under lld. A second reader found it stricter on the order. It gives up tuning that link, which is a listed limit, and missed objects that are all bitcode, which have a test now |
 | `direct_io_by_any_route`, where pages cannot be tested, demands status 78 of a job without such a descriptor too | It demanded [the licence](bugs/closed-direct-read-goes-unseen.md) that let a closed descriptor's read go unseen. Status 0 is now demanded where the kernel has only local file systems. A second reader found it as strict: every old route keeps its demand, and a closed descriptor is added. A third agreed |
 | In `an_exit_is_not_cut_short_by_the_programs_alarm`, the case `alarm_and_fiber` became `alarm_and_thread`, whose thread can be halted | The old case demanded that a running thread [outlive its alarm](bugs/thread-outlives-its-fatal-signal.md). A new test demands the opposite, for four signals. A second reader agreed that the old case was wrong, as a stock program with a delayed exit dies of its alarm. The new test also accepts status 0, rightly, but never a thread that survives |
 | Five expected failures are deleted: Rust's powers, two on the size of frames, threads that run on, and a late debugger | They demanded one stock build's result where [the stock tools differ](what-counts-as-a-wrong-answer.md). One engineer argued that, and another checked it. A third read the argument, and agreed |
 | `a_handler_that_was_set_unseen_is_refused` became `a_handler_may_be_set_by_an_instruction_at_the_c_librarys_offset`; `bare-exit-leaves-a-child` and `bare-mmaps-stay-local` keep only their open parts | It demanded status 78, and now demands the stock output from three kinds of buffer. The mended parts are ordinary tests in `addresses.rs`. A second reader found the renamed test stricter, and the deleted `bare-sigaction-passes-for-glibcs` covered by a test whose handler also runs. The exit's reproducer was as strict. Two things had been lost, and are back: the refusal of an unseen handler had no test, and `bare-mmaps-stay-local` had dropped the library under a hard limit, which is still open |
-| `an_executable_without_pie_that_may_exit_unseen_cannot_fork` became `nor_does_that_of_an_executable_without_pie`, and `a_bare_exit_loses_no_childs_output` changed likewise; `computed-exit-leaves-a-child` became `generated-exit-leaves-a-child` | They demanded status 78, and now demand the child's output, for a computed exit too. The reproducer keeps what is still open. A second reader found both tests stricter: each old case now demands the stock output, and the old reproducer's computed exit is their case `exit`. The new reproducer has the old one's verdicts. The tests missed a forked child with its own handler, which is added |
-| `nor_does_that_of_an_executable_without_pie` became `an_executable_without_pie_that_may_exit_unseen_cannot_fork` again, and `a_bare_exit_loses_no_childs_output` changed back likewise; `trapped-exit-returns-in-a-new-program` became `a_child_that_starts_the_executable_anew_never_runs_past_its_exit` | **Weaker:** they demanded the child's output, and now demand status 78, as [the filter that gave it was unsound](system-calls-by-bare-instructions.md#exits-at-the-usual-addresses). Exits by children and older threads moved to a library at the job's own addresses. The case of a generated exit without PIE went: its program holds other bare calls, and is now refused. **Second reader, by reading:** weaker than the commit before, in both tests, but rightly: they accept only the refusal with its message, never a lost child. The reproducer's successor also takes a refusal for the old case, and demands the stock status in four others. Not weaker than e301a37, which had only an expected failure for this; its bare exits in `forks.rs` still demand the child's output. Nothing now tries a generated exit without PIE |
+| `an_executable_without_pie_that_may_exit_unseen_cannot_fork` became `a_bare_exit_of_an_executable_without_pie_loses_no_childs_output`, and `a_bare_exit_loses_no_childs_output` changed likewise; `computed-exit-leaves-a-child` became `generated-exit-leaves-a-child` | They demanded status 78, and now demand the child's output, for a computed exit too. The reproducer keeps what is still open. A second reader found both tests stricter: each old case now demands the stock output, and the old reproducer's computed exit is their case `exit`. The new reproducer has the old one's verdicts. The tests missed a forked child with its own handler, which is added |
+| `a_bare_exit_of_an_executable_without_pie_loses_no_childs_output` became `an_executable_without_pie_that_may_exit_unseen_cannot_fork` again, and `a_bare_exit_loses_no_childs_output` changed back likewise; `trapped-exit-returns-in-a-new-program` became `a_child_that_starts_the_executable_anew_never_runs_past_its_exit` | **Weaker:** they demanded the child's output, and now demand status 78, as [the filter that gave it was unsound](system-calls-by-bare-instructions.md#exits-at-the-usual-addresses). Exits by children and older threads moved to a library at the job's own addresses. The case of a generated exit without PIE went: its program holds other bare calls, and is now refused. **Second reader, by reading:** weaker than the commit before, in both tests, but rightly: they accept only the refusal with its message, never a lost child. The reproducer's successor also takes a refusal for the old case, and demands the stock status in four others. Not weaker than e301a37, which had only an expected failure for this; its bare exits in `forks.rs` still demand the child's output. Nothing now tries a generated exit without PIE |
 | Three tests in `giving_back.rs`, two in `repair.rs` and `loses_both_copies` in `lender_faults.rs` start their lenders with the hidden `--job-silence=24h` | They stop a job to keep its copies where they are, which [no longer does](lender-caretakers.md). Their steps and assertions are the same; `suspension.rs` has the default. A second reader found each as strict on its own subject. The alert for a drain that stands still is now seen only with that option |
 | The simulator's checks that every copy on a route exists, and that a route spans two hosts, do not apply in the new story of a suspended job | Its routes may be out of date. That story checks all lenders' copies at every step instead. The old stories are checked as before. A second reader found that story too easy: it could end while a route was still out of date (seed 20020), and never checked the route's copies. It now demands both at its end. **A reader of that change to `trouble` and `check_route`:** stricter. The new branches apply only after an absence; a route that never catches up fails at the limit on recovery, and a slab with no living copy passes only where lenders crash at will, as before |
 | Where lenders crash at will, the story of a suspended job ends by restarting each dead one at its address | Seed 1306 left a job without an agent, and no lender at any address that it knew, and demanded that it free its copies. That is [a limit](lender-caretakers.md#limits). No check was changed. A second reader agrees: that is easier, by just that limit, and the seeds that keep to one failure at a time are untouched |
@@ -107,7 +107,7 @@
 | The demo, and so its test, passes `--give-up inf` | The old limit of twenty times the all-local run [asserted a speed](bugs/demo-fails-on-a-busy-machine.md). A second reader found it as strict on the answer, and easier on time: a far run now has 600 s |
 | The tests run under nextest, each in a process of its own | A second reader found them as strict in `make test`, which also runs `races`, `racing_drains` and `racing_sectors` on one cache each. `make quick` has only their easier form. The test group covers exactly the three tests that take `footprint.rs`'s mutex. No other file's tests raced for shared state |
 | `unsent_writes.rs` shares its body with a second test, of a tuned partition | The first test has the same program, lenders, cuts and limit as before. **Second reader:** the first was as strict, and has its own body again. The second was too easy, and missed [a broken budget](bugs/partition-exceeds-budget-when-lenders-go.md) |
-| `and_so_do_the_drains_of_their_tuned_loops` is replaced | Same budget, heap and threads. It now has 24 lenders, which drop packets, and cuts them off just before each of three rounds, not 20 times at random. It fails on the code that the old form passed. **Second reader, by reading:** rightly replaced, and stricter at the worst moment, with the same bounds and check of the answer. It no longer cuts in the middle of a round. It is newer than e301a37, and the test beside it is as it was there |
+| `drains_of_tuned_loops_that_cannot_be_sent_stay_under_the_cap` is replaced | Same budget, heap and threads. It now has 24 lenders, which drop packets, and cuts them off just before each of three rounds, not 20 times at random. It fails on the code that the old form passed. **Second reader, by reading:** rightly replaced, and stricter at the worst moment, with the same bounds and check of the answer. It no longer cuts in the middle of a round. It is newer than e301a37, and the test beside it is as it was there |
 | `compressible-cells` also waits for writes to shrink | **Second reader:** only added to, and its faults are the same. It passed when run. It shows that one job's writes shrink beforehand, not that a fault hits a packed one |
 | `Heap::check` in the store's tests of faults also reads by a round of gathers; the simulator has a story with rounds | Only added to: the other stories draw the same numbers. A read of elements with a list of one is now a bundle, so `no_request_with_right_checksums…` sends some that it skipped, and its later draws have moved. **Second reader:** `Heap::check` is stricter, as its old reads come first. The moved draws keep their seed, count and assertions. But their bundles have counts that almost never add up, so they test only the refusal; `operations.rs` has a part that is out of range |
 | `a_child_that_a_comparator_forks_can_finish_the_sort` is new, and does not use its file's `check` | **Second reader, by reading:** it replaces nothing, and compares both processes' results with the stock build's, the child's modulo 251. It is easier than its neighbours: it bounds no memory, not even the parent's, and demands only that a sort is in the statistics, not that it fetched anything |
@@ -504,7 +504,7 @@ So it was rightly refused memory unless a child was quick: in 1 run of 8 at ee38
 | `runtimes.rs` | Its lenders have four times the budget, and it asserts that each program pages |
 
 That reader found the other changes since ee383114 sound, but for two that are eased: `attached.c` has fewer stores, and `workers_that_cannot_be_served` lost its bare `MREMAP_DONTUNMAP`.
-A read-only mapping in a rehearsal is `and_for_one_that_is_read_only`.
+A read-only mapping in a rehearsal is `its_cluster_has_room_for_a_read_only_mapping_that_was_not_measured`.
 One case of a deleted reproducer has no test: Rust's `powf` in the dev profile with a dependency at level 3.
 
 ## Readiness needs two hosts
@@ -513,7 +513,7 @@ One case of a deleted reproducer has no test: Rust's `powf` in the dev profile w
 |---|---|
 | `a_lender_is_ready_once_it_has_joined_and_stays_so`, `a_lender_with_a_new_secret_is_not_ready…` | Each has one more lender, as [a lone one is never ready](bugs/lone-lender-in-an-emptied-etcd-is-ready.md). Their assertions are the same |
 | `lone-lender-in-an-emptied-etcd-is-ready` | It is `however_long_they_stay_away…`. Its job is cut off from etcd too, and it looks after 15 s in place of 30 |
-| `silent-lenders-outlast-reserve-timeout` | It is `and_while_the_lenders_or_the_jobs_agent_are_paused`, which asserts no time: the job must end before its calls have failed, and with its agent stopped |
+| `silent-lenders-outlast-reserve-timeout` | It is `a_reserve_timeout_passes_while_the_lenders_or_the_jobs_agent_are_paused`, which asserts no time: the job must end before its calls have failed, and with its agent stopped |
 
 ## Adoption without `mbind`
 
@@ -532,7 +532,7 @@ Since 28710e83 the agent is the gatekeeper's child, and is gone 10 ms after the 
 | Test | Change |
 |---|---|
 | That reproducer | `the_script_gets_that_room…` in `without_an_agent.rs` has its sizes and faults. It waits for the memory, not for 10 s. It also demands that the agent is still stopped at the grant, and then ends and reports |
-| `cancel-misses-orphans-of-su` | It is `and_that_has_become_another_user_as_by_su`, with a second orphan |
+| `cancel-misses-orphans-of-su` | It is `cancelling_reaches_an_orphan_that_has_become_another_user_as_by_su`, with a second orphan |
 | `rehearsal-keeps-an-orphan-alive` | It is `an_orphan_gets_the_parent…`, which compares the parent's id in place of a time |
 
 ## A second reading, at bbda626a

@@ -6,5 +6,5 @@
 - **How it showed:** the sync of 128 MiB returned 0 with nothing written.
 - **Cause:** the constructor jumped to `posix_memalign`, which so returned to the dynamic linker, and was taken for its call.
 - **Fix:** the dynamic linker never calls that function, so such a call is the program's. A constructor that jumps to any other allocator drops the result.
-- **Test:** `so_is_a_block_that_a_constructor_allocates_last` in `tests/e2e/tests/memory/callers.rs`; seen to fail without the fix.
+- **Test:** `a_block_that_a_constructor_allocates_last_is_saved` in `tests/e2e/tests/memory/callers.rs`; seen to fail without the fix.
 - **Cost:** none.

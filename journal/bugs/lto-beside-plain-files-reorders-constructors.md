@@ -14,4 +14,4 @@
 - **Attempts to break the first fix:** a tester's notes: Six mixed builds of a project of seven files, with coroutines, OpenMP and both kinds of LTO, agreed with the stock build,
   untuned, tuned and far. But to include `<iostream>` on both sides is enough to switch LTO off, and a last bit then differed.
 - **Attempts to break the second:** an object that is all bitcode, as the stock compiler's `-flto` makes, still got lld's order, as only machine code was searched for constructors. Bitcode is now searched too;
-  `so_they_do_if_the_stock_compiler_made_the_bitcode` failed without that. Fifteen links of C++ with thin, full, plain and such objects, in archives and in a shared library, then agreed with the stock build.
+  `constructors_run_in_gnu_lds_order_if_the_stock_compiler_made_the_bitcode` failed without that. Fifteen links of C++ with thin, full, plain and such objects, in archives and in a shared library, then agreed with the stock build.

@@ -31,7 +31,7 @@ A lock was not chosen, as it lapses in such a pause, and etcd can still fail aft
 | Who takes | Now | Test, seen to fail without the fix |
 |---|---|---|
 | A reservation, for room or for quota | The lenders hold its shares in the abandoned jobs' place (`HoldInstead`), etcd records its start, and then it forfeits them. If one is back by then, it returns to the queue | `no_rival_gets_the_room…` in `leases.rs` |
-| A drain | It is accepted and ordered on the books as they would be. It forfeits when it has ended or stands still, and only if that is still enough | `nor_that_for_which_a_drain_has` |
+| A drain | It is accepted and ordered on the books as they would be. It forfeits when it has ended or stands still, and only if that is still enough | `no_rival_gets_the_room_for_which_a_drain_has_taken_a_heap` |
 | An allocation that is paused under its lock | The lock lapsed, a rival got the room, and the forfeit went through all the same. A lender now ignores it | `a_job_that_is_paused_until_its_lock_lapses…` in the simulator |
 
 A repair needs no lock: it is never refused, and may take any free memory that no other repair was promised.

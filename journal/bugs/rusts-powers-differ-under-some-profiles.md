@@ -11,7 +11,7 @@
   the merged module is what is linked, so nothing has to be carried back to the units.
 - **Weighed:** to link rustc's own machine code, which is exact by construction. But tuning starts from bitcode, and could not take single functions from that code: LTO changes their signatures and their variables.
 - **What it rests on:** our LLVM 22 inlines as rustc's does. A crate that is compiled by a bare `rustc` has no record, and is taken to have the link's level.
-- **Test:** `rusts_powers_are_folded_only_where…` and `so_they_are_where_rustc_inlines_less` in `tests/e2e/tests/toolchain/builds.rs`; both seen to fail without the fix.
+- **Test:** `rusts_powers_are_folded_only_where…` and `rusts_powers_are_folded_as_in_the_stock_build_where_rustc_inlines_less` in `tests/e2e/tests/toolchain/builds.rs`; both seen to fail without the fix.
 - **Attempts to break it:** a tester found that the merged module lost a function which only assembly named. The link then took that crate's old unit too, and failed, or had two copies of a static.
   Such symbols now stay, and the old units leave their archives. The same tests cover it.
 - **Cost:** with `lto = true`, a program that has such a call gets fat LTO's passes twice, or three times if they fold one. It is then tuned after unrolling, which serves its loops less well.

@@ -14,5 +14,5 @@
   - No function of C or C++ but `main` gains a callee's variables of over 2 KiB, even if it does not recurse.
 - **Wrong turns:** the start file names `main`, which put every function in a cycle. With more functions that choose, three tuned frames no longer reached a fiber's loops, so there are now eight, of different functions.
   Copies had no source lines, which now showed in the core of every overflow; they have them.
-- **Test:** `a_recursion_through_a_library_keeps_its_frames_on_a_fiber` and `so_do_recursions_in_rust` in `tests/e2e/tests/tuning/sameness.rs`; both seen to fail without the fix.
+- **Test:** `a_recursion_through_a_library_keeps_its_frames_on_a_fiber` and `recursions_in_rust_keep_their_frames_on_a_fiber` in `tests/e2e/tests/tuning/sameness.rs`; both seen to fail without the fix.
 - **Cost:** more functions are compiled twice, and ask the runtime at each call. Below the first level of a recursion on a fiber, its local callees go by page faults too. The core jobs' counts are as recorded; times were not measured.

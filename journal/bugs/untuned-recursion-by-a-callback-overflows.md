@@ -1,7 +1,7 @@
 # An untuned recursion overflowed if it passed through a callback, or was built with `-flto`
 
 **Status:** mended. The fix below left it open in Rust, and where a library calls back a function that it was given earlier. So [the second link was deleted](../driver-untuned-programs-are-linked-once.md),
-and that fix with it. `and_so_does_one_through_a_callback_that_a_library_has_kept` in `tests/e2e/tests/toolchain/relinking.rs` was seen to fail before that.
+and that fix with it. `an_untuned_recursion_through_a_callback_that_a_library_has_kept_fits_its_stack` in `tests/e2e/tests/toolchain/relinking.rs` was seen to fail before that.
 
 - **Found by:** a tester of [the fix](untuned-recursion-overflows-its-stack.md) for direct recursions.
 - **How it showed:** `SIGSEGV` at half the depth that the stock build reaches.

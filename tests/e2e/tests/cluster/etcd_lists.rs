@@ -91,7 +91,7 @@ fn a_restarted_lender_in_an_emptied_etcd_is_not_ready_while_a_paused_one_has_a_r
 }
 
 #[test]
-fn however_long_they_stay_away_and_although_no_job_shows_that_there_are_any() {
+fn a_lone_lender_in_an_emptied_etcd_is_not_ready_however_long_the_others_stay_away() {
     let mut cluster = Cluster::start(2, "128MiB");
     let (proxy, through_proxy) = cluster.etcd_proxy();
     let _job = Ledger::filled(&cluster, &[&through_proxy]);
@@ -213,7 +213,7 @@ fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
 }
 
 #[test]
-fn however_long_that_takes_if_the_job_could_fill_the_quota() {
+fn a_quota_waits_as_long_as_it_takes_for_an_unlisted_job_that_could_fill_it() {
     let mut cluster = cluster_with_a_quota();
     let secret = farside_wire::Secret::from_bytes(&std::fs::read(cluster.secret_file()).unwrap());
     cluster.add_lender();
@@ -328,7 +328,7 @@ fn a_rerun_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
 
 /// The lenders that reach etcd know nothing of that job.
 #[test]
-fn however_long_that_takes_if_the_job_is_running() {
+fn a_rerun_waits_as_long_as_it_takes_for_an_unlisted_job_that_is_running() {
     let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
     let old = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
     let id = cluster.directory().jobs().unwrap().leased[0].id;
@@ -366,7 +366,7 @@ fn a_reserve_timeout_passes_while_etcd_is_dead_paused_or_full() {
 }
 
 #[test]
-fn and_while_the_lenders_or_the_jobs_agent_are_paused() {
+fn a_reserve_timeout_passes_while_the_lenders_or_the_jobs_agent_are_paused() {
     let cluster = cluster_with_a_quota();
     let first = submit(&cluster, &[]);
     first.wait_for_output("started");

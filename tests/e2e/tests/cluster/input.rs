@@ -104,7 +104,7 @@ fn what_cannot_be_seen_makes_no_other_host() {
 }
 
 #[test]
-fn nor_another_owner_or_job() {
+fn what_cannot_be_seen_makes_no_other_owner_or_job() {
     let cluster = Cluster::start(2, "64MiB");
     for (before, after) in UNSEEN {
         let [owner, name] = ["alice", "nightly"].map(|name| format!("{before}{name}{after}"));

@@ -202,7 +202,7 @@ fn an_abandoned_job_loses_nothing_to_an_allocation_that_the_empty_cluster_would_
 
 /// It would fit if the room for the living job's repair were free too.
 #[test]
-fn nor_to_a_reservation_that_would_still_wait() {
+fn an_abandoned_job_loses_nothing_to_a_reservation_that_would_still_wait() {
     let cluster = Cluster::with_options(3, &["--capacity=256MiB", "--job-grace=1s"], true);
     let ledger = abandoned_job(&cluster, 3, &[]);
     let _living = Ledger::filled(&cluster, &[]);
@@ -213,7 +213,7 @@ fn nor_to_a_reservation_that_would_still_wait() {
 }
 
 #[test]
-fn nor_to_a_job_that_lacks_a_second_host() {
+fn an_abandoned_job_loses_nothing_to_a_job_that_lacks_a_second_host() {
     let mut cluster = Cluster::with_options(0, &[], true);
     for host in ["--host=a", "--host=a", "--host=b", "--host=b"] {
         cluster.add_lender_with(&["--capacity=256MiB", "--job-grace=1s", host]);
@@ -307,7 +307,7 @@ fn no_rival_gets_the_room_for_which_a_reservation_has_taken_a_heap() {
 }
 
 #[test]
-fn nor_that_for_which_a_drain_has() {
+fn no_rival_gets_the_room_for_which_a_drain_has_taken_a_heap() {
     let cluster = cluster_with_a_slow_lender(4);
     let (_abandoned, mut rival) = (abandoned_job(&cluster, 4, &[]), Ledger::filled(&cluster, &[]));
     let address = cluster.status().lenders[0].address.to_string();
@@ -445,7 +445,7 @@ fn a_suspended_job_is_forgotten_only_by_its_id() {
 }
 
 #[test]
-fn so_is_one_that_has_no_agent_and_is_still_connected() {
+fn a_connected_job_without_an_agent_is_forgotten_only_by_its_id() {
     let cluster = Cluster::start(2, "128MiB");
     let ledger = Ledger::filled(&cluster, &[ONLY_ONE_AGENT, "--name=quiet"]);
     signal(cluster.agents()[0], Signal::KILL);
@@ -467,7 +467,7 @@ fn a_lender_that_has_lost_only_its_lease_is_not_forgotten() {
 }
 
 #[test]
-fn nor_is_a_job_whose_agent_is_lost_in_the_grace() {
+fn a_job_whose_agent_is_lost_in_the_grace_is_not_forgotten() {
     let cluster = Cluster::start(2, "64MiB");
     let program = "import signal, sys; kept = bytearray(32 << 20)\nsignal.signal(15, lambda *_: print('term', flush=True))\n\
                    print('ready', flush=True); sys.stdin.read()";
@@ -555,7 +555,7 @@ fn a_job_whose_agent_was_killed_says_so_and_outlives_the_replacement_of_every_le
 }
 
 #[test]
-fn so_does_a_job_whose_agent_is_stopped() {
+fn a_job_whose_agent_is_stopped_outlives_the_replacement_of_every_lender() {
     replace_every_lender(Signal::STOP);
 }
 

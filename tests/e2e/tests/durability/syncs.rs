@@ -99,7 +99,7 @@ fn a_small_forked_child_saves_what_it_has_mapped_by_a_bare_instruction() {
 }
 
 #[test]
-fn so_does_a_child_to_which_no_call_can_be_handed_back_and_its_own_child() {
+fn an_untraceable_child_and_its_own_child_save_what_they_have_mapped_by_a_bare_instruction() {
     saves_all(FIRST_PROCESS, &["0 sb", "0 sbs", "0 sf", "0 sk"], &[("BARE", "1")]);
 }
 

@@ -32,7 +32,7 @@ fn writes_that_sixteen_threads_cannot_send_stay_under_the_cap() {
 
 /// The lenders go just as all threads begin to write, so that nothing which is then in flight has left.
 #[test]
-fn and_so_do_the_drains_of_their_tuned_loops() {
+fn drains_of_tuned_loops_that_cannot_be_sent_stay_under_the_cap() {
     const BUDGET_MIB: u64 = 512;
     const LENDERS: usize = 24;
     let program = Program::compile("partitioning.c", &[]).tune(&["128"]);

@@ -219,7 +219,7 @@ fn madv_dontfork_follows_memory_through_mremap_and_realloc() {
 }
 
 #[test]
-fn nor_do_core_dumps() {
+fn core_dumps_leave_out_what_the_program_has_excluded() {
     let (program, cluster) = (Program::compile("advice/withheld.c", &[]), Cluster::start(4, "256MiB"));
     let key = |first: u8| String::from_iter((0..20).map(|at| char::from(first + at * 7 % 26)));
     for position in POSITIONS {

@@ -19,7 +19,7 @@ fn an_arena_that_an_allocator_maps_during_fopen_is_saved() {
 }
 
 #[test]
-fn so_is_a_block_that_a_constructor_allocates_last() {
+fn a_block_that_a_constructor_allocates_last_is_saved() {
     let library = Program::compile("callers/table.c", &["-shared", "-fPIC"]).stock;
     check_saved(&Program::compile("callers/table_user.c", &[library.to_str().unwrap()]).far);
 }

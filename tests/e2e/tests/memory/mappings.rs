@@ -42,7 +42,7 @@ fn forked_descendants_change_their_mappings_as_in_the_stock_build() {
 }
 
 #[test]
-fn so_do_forked_descendants_that_are_kept_local() {
+fn forked_descendants_that_are_kept_local_change_their_mappings_as_in_the_stock_build() {
     descendants_are_as_stock(&LOCAL_CHILDREN);
 }
 

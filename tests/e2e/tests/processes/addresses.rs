@@ -126,7 +126,7 @@ fn a_handler_that_was_set_unseen_is_refused() {
 }
 
 #[test]
-fn so_it_is_if_it_is_stuck_above_the_allocator() {
+fn a_handler_that_was_set_unseen_is_refused_if_it_is_stuck_above_the_allocator() {
     let instruction = format!("{:#x}", farside_abi::FAR_RANGE.end + farside_abi::LINE_BYTES);
     let outcome = Jobs::new().run(OWN, &calls(&[]).tune(&["train"]), &["unseen-and-stuck", &instruction]);
     outcome.failure(EXIT_REFUSED, &["raw `rt_sigaction`"]);
@@ -144,7 +144,7 @@ fn a_bare_exit_loses_no_childs_output() {
 }
 
 #[test]
-fn nor_does_that_of_an_executable_without_pie() {
+fn a_bare_exit_of_an_executable_without_pie_loses_no_childs_output() {
     let (jobs, program) = (Jobs::new(), without_pie().stock);
     let has_i386 = command(&program).arg("foreign").finish().stdout
         == "-22

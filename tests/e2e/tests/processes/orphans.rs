@@ -74,12 +74,12 @@ fn a_child_keeps_its_snapshot_whatever_becomes_of_the_first_process() {
 }
 
 #[test]
-fn or_of_a_step() {
+fn a_child_keeps_its_snapshot_whatever_becomes_of_a_step() {
     outlives_any_fate(STEP);
 }
 
 #[test]
-fn or_of_a_worker() {
+fn a_child_keeps_its_snapshot_whatever_becomes_of_a_worker() {
     outlives_any_fate(WORKER);
 }
 
@@ -103,7 +103,7 @@ fn a_killed_parents_snapshot_outlives_the_loss_or_drain_of_each_lender() {
 }
 
 #[test]
-fn so_does_a_stopped_parents() {
+fn a_stopped_parents_snapshot_outlives_the_loss_or_drain_of_each_lender() {
     outlives_all_its_lenders("stops");
 }
 

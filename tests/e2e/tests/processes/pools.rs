@@ -134,7 +134,7 @@ fn a_worker_without_threads_becomes_small_within_30_seconds_where_mbind_is_forbi
 }
 
 #[test]
-fn but_not_one_that_the_kernel_has_pinned() {
+fn a_worker_keeps_memory_that_the_kernel_has_pinned() {
     match without_mbind("workers/pinned.c", &[]).as_str() {
         "unavailable\n" => farside_e2e::skip("io_uring is forbidden"),
         output => assert_eq!(output, "read\n"),

@@ -132,7 +132,7 @@ fn a_small_child_may_enter_namespaces() {
 }
 
 #[test]
-fn or_map_where_it_likes() {
+fn a_small_child_may_map_where_it_likes() {
     for first in ["fixed", "fixed=1", "unless_taken"] {
         let positions = if first == "fixed=1" { &[STEP][..] } else { &[STEP, WORKER] };
         as_in_a_plain_run("", positions, &format!("{first} touch unless_taken fill=120 touch fork fill=20 touch"));
@@ -140,7 +140,7 @@ fn or_map_where_it_likes() {
 }
 
 #[test]
-fn or_confine_itself_or_fork_by_a_bare_instruction() {
+fn a_small_child_may_confine_itself_or_fork_by_a_bare_instruction() {
     for deeds in ["no_network thread fill=120", "bare_fork fill=120"] {
         as_in_a_plain_run("", &[STEP, WORKER], deeds);
     }

@@ -62,7 +62,7 @@ fn a_successor_carries_a_cancellation_out() {
 }
 
 #[test]
-fn and_keeps_a_script_that_has_outlived_the_first_process() {
+fn a_new_agent_keeps_a_script_that_has_outlived_the_first_process() {
     const STEP: &str = "kept = bytes(80 << 20); print('far', flush=True); open('grown', 'w'); input()";
     let script = r#"mkfifo grown; exec 3<&0
         sh -c '/usr/bin/python3 -c "$0"; echo light; read _; /usr/bin/python3 -c "kept = bytes(80 << 20); input(7 * 11111)"; true' "$0" <&3 &

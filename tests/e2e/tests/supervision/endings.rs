@@ -91,7 +91,7 @@ fn no_subshell_goes_on_although_the_agent_has_died_or_is_stopped_with_the_first_
 }
 
 #[test]
-fn nor_if_the_gatekeeper_has_died_too() {
+fn no_subshell_goes_on_if_the_gatekeeper_has_died_with_the_agent() {
     let (night, job) = Night::start(r#"(count=$($JOB alone); echo "total $count"); true"#);
     let is_gatekeeper =
         |pid: &u32| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"gatekeeper\0"));
@@ -198,7 +198,7 @@ fn cancelling_reaches_an_orphan_whose_limits_were_reset() {
 
 /// Root lacks `CAP_SYS_RESOURCE`, as in Docker. The second orphan starts no program.
 #[test]
-fn and_that_has_become_another_user_as_by_su() {
+fn cancelling_reaches_an_orphan_that_has_become_another_user_as_by_su() {
     let confine = ["--bounding-set=-sys_resource", "--inh-caps=-sys_resource"];
     let su = "setpriv --reuid=65534 --regid=65534 --clear-groups";
     if farside_e2e::command("setpriv").args(confine).args(su.split(' ')).arg("true").finish().status != 0 {

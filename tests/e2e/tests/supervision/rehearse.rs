@@ -65,7 +65,7 @@ if 'FARSIDE_CLUSTER' in os.environ: mmap.mmap(-1, 400 << 20, flags=mmap.MAP_PRIV
 }
 
 #[test]
-fn and_for_one_that_is_read_only() {
+fn its_cluster_has_room_for_a_read_only_mapping_that_was_not_measured() {
     let job = "import mmap, os; kept = mmap.mmap(-1, 400 << 20, mmap.MAP_PRIVATE, mmap.PROT_READ); os._exit(0)";
     assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("outputs are the same"));
 }
@@ -127,7 +127,7 @@ fn a_file_is_compared_only_once_an_orphan_has_written_it() {
 }
 
 #[test]
-fn even_if_that_has_lifted_its_limits_or_has_another_session_and_environment() {
+fn a_file_is_compared_only_after_an_orphan_with_other_limits_session_and_environment() {
     let orphan = r#"sh -c 'while test -e /proc/$0; do sleep 0.1; done; sleep 0.5; echo $0' $$"#;
     for (prefix, seconds) in [("exec env -i setsid", 0), ("ulimit -Sx unlimited; exec", 15)] {
         let script =

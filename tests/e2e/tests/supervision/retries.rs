@@ -124,7 +124,7 @@ fn the_history_has_each_jobs_status_and_its_peak_over_all_its_programs() {
 }
 
 #[test]
-fn so_have_its_statistics() {
+fn the_statistics_have_a_jobs_peak_over_all_its_programs() {
     let job = "import os; kept = bytes(1) * (100 << 20); os.execvp('true', ['true'])";
     let cluster = Cluster::start(3, "512MiB");
     let text =

@@ -334,7 +334,7 @@ fn the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs() {
 }
 
 #[test]
-fn and_by_the_name_of_its_outer_job_if_it_has_become_another() {
+fn a_containers_first_process_is_cancelled_by_its_outer_jobs_name_if_it_has_become_another() {
     if !has_containers() {
         return;
     }
@@ -466,7 +466,7 @@ fn a_reservation_is_not_granted_because_the_smallest_of_three_lenders_is_away() 
 }
 
 #[test]
-fn nor_is_a_drain_accepted() {
+fn a_drain_is_not_accepted_because_the_smallest_lender_is_away() {
     let mut cluster = Cluster::proxied(3, "256MiB");
     let small = cluster.add_lender_with(&["--capacity=32MiB"]);
     let mut job = Ledger::start(&cluster, &[]);

@@ -25,7 +25,7 @@ fn a_reservation_outlasts_a_rolling_restart() {
 }
 
 #[test]
-fn so_does_a_suspended_jobs_and_the_next_job_waits() {
+fn a_suspended_jobs_reservation_outlasts_a_rolling_restart_and_the_next_job_waits() {
     let mut cluster = Cluster::start(3, "192MiB");
     let mut ledger = Ledger::start(&cluster, &["--reserve=112MiB"]);
     ledger.run(&["allocate 32", "write"]);
@@ -43,7 +43,7 @@ fn so_does_a_suspended_jobs_and_the_next_job_waits() {
 }
 
 #[test]
-fn even_if_that_job_still_has_its_lease() {
+fn a_suspended_job_that_still_has_its_lease_keeps_its_reservation_through_restarts() {
     let mut cluster = Cluster::start(3, "192MiB");
     let mut ledger = Ledger::start(&cluster, &["--reserve=112MiB"]);
     ledger.run(&["check"]);
@@ -184,7 +184,7 @@ fn the_next_step_gets_what_the_job_was_due_before_a_loss() {
 }
 
 #[test]
-fn and_before_a_drain_or_a_departure() {
+fn the_next_step_gets_what_the_job_was_due_before_a_drain_or_a_departure() {
     next_step_gets(328, "", &[], |cluster| _ = cluster.farside(&["drain", &cluster.address(0).to_string()]).success());
     next_step_gets(328, "", &[], |cluster| {
         cluster.process(0).signal(Signal::TERM);

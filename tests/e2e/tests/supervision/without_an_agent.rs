@@ -41,7 +41,7 @@ fn a_job_without_its_agent_finds_a_heap_that_has_moved_to_new_addresses() {
 }
 
 #[test]
-fn and_waits_beyond_its_timeout_if_etcd_is_down_when_it_wakes() {
+fn a_resumed_job_outwaits_an_outage_of_etcd() {
     wake_without_an_agent(true);
 }
 

@@ -198,12 +198,12 @@ fn rusts_powers_are_folded_only_where_the_stock_build_folds_them() {
 }
 
 #[test]
-fn so_they_are_where_rustc_inlines_less() {
+fn rusts_powers_are_folded_as_in_the_stock_build_where_rustc_inlines_less() {
     check_powers(&["package.power.opt-level=0", "codegen-units=1", "lto=\"off\""]);
 }
 
 #[test]
-fn and_in_the_dev_profile() {
+fn rusts_powers_are_folded_as_in_the_stock_build_in_the_dev_profile() {
     check(
         "powers",
         "unset CARGO_INCREMENTAL; $CARGO install -q --debug --path . --root . 2> log; cp bin/powers ../out/job",

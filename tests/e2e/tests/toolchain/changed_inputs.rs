@@ -61,7 +61,7 @@ fn a_librarys_new_namesake_of_the_programs_function() {
 }
 
 #[test]
-fn so_it_is_if_the_archive_is_installed_or_the_caller_is_bitcode() {
+fn a_librarys_new_namesake_is_noticed_if_the_archive_is_installed_or_the_caller_is_bitcode() {
     let upgrade = "library 'V1 { price; rate; };' 'int price(void) { return 9; } int rate(void) { return 0; }'";
     for archive in ["/usr/lib/../..$PWD/librate.a", "-lrate -flto", "-lrate -flto=thin -s"] {
         assert_refused(&OLD_LIBRARY.replace("-lrate", archive), upgrade, "has gained rate");
@@ -95,7 +95,7 @@ fn one_version_is_no_change() {
 }
 
 #[test]
-fn nor_is_a_function_that_only_discarded_code_had_called() {
+fn a_function_that_only_discarded_code_had_called_is_no_change() {
     let script = r#"echo 'void *calloc(unsigned long, unsigned long); void *unused(void) { return calloc(1, 1); }' > unused.c
         farside-cc -O2 $sources/*.c unused.c -Wl,--gc-sections -o job; farside tune -- ./job 1000000 > log
         nm -D job job.tuned | grep -c ' U calloc'"#;

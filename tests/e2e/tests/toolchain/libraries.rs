@@ -118,7 +118,7 @@ fn two_tunings_of_one_library_take_turns() {
 }
 
 #[test]
-fn those_of_two_libraries_do_not() {
+fn tunings_of_two_libraries_do_not_take_turns() {
     check(
         "mkfifo meeting; run='./host 500000 chase'
          farside tune -l lib/one.so --scope all -- sh -c \"$run lib/one.so; cat meeting\" &

@@ -39,12 +39,12 @@ fn the_constructors_of_an_archives_members_keep_their_order() {
 }
 
 #[test]
-fn so_they_do_in_a_static_program() {
+fn an_archives_constructors_keep_their_order_in_a_static_program() {
     assert_prints("2310", &format!("{PARTS}; ar rc lib.a fee.o tax.o toll.o; $CC -static main.o lib.a -o job"), false);
 }
 
 #[test]
-fn and_if_the_members_have_one_name() {
+fn an_archives_constructors_keep_their_order_if_its_members_have_one_name() {
     let archive = "part f 9 0; for it in f fee tax toll; do cp $it.o part.o; ar qc lib.a part.o; done; ranlib lib.a";
     assert_prints("2310", &format!("{PARTS}; {archive}; $CC main.o lib.a -o job"), true);
 }

@@ -67,7 +67,7 @@ fn without_lld_being_asked_for_they_run_in_gnu_lds_order_and_tuning_names_lld() 
 }
 
 #[test]
-fn so_they_do_if_the_stock_compiler_made_the_bitcode() {
+fn constructors_run_in_gnu_lds_order_if_the_stock_compiler_made_the_bitcode() {
     let printed = same_as_stock(&format!(
         "{PARTS}; CC=${{CC% -fuse-ld=lld}}; $CC -O2 -c sum.c weight.c; $CC -O2 -c -DFIRST=b main.c
          for lto in thin full; do
@@ -196,7 +196,7 @@ fn what_objcopy_has_done_to_an_object_stays() {
 }
 
 #[test]
-fn so_do_swapped_references_a_dropped_constructor_and_edits_of_a_piped_object() {
+fn swapped_references_a_dropped_constructor_and_edits_of_a_piped_object_stay() {
     let printed = same_as_stock(
         "echo 'int real(void), mock(void); int both(void) { return 10 * real() + mock(); }' > both.c
          echo 'volatile int late; int real(void) { return 1 + late; } int mock(void) { return 2; }
@@ -464,7 +464,7 @@ fn an_exception_is_caught_in_the_large_code_model() {
 
 /// A function or a block that cannot be reached has no code, and so shares its address with the next.
 #[test]
-fn and_once_tuned_or_with_lto_or_behind_an_empty_function() {
+fn an_exception_is_caught_once_tuned_or_with_lto_or_behind_an_empty_function() {
     let printed = same_as_stock(
         r#"CXX=${CXX% -fuse-ld=lld}; $CC -O2 -c -DFIRST=ask main.c sum.c weight.c
            echo 'void never() { __builtin_unreachable(); } __attribute__((noinline)) void fail() { throw 7; } void (*kept)() = never;
@@ -486,7 +486,7 @@ fn an_untuned_recursion_through_a_callback_fits_its_stack() {
 }
 
 #[test]
-fn and_so_does_one_through_a_callback_that_a_library_has_kept() {
+fn an_untuned_recursion_through_a_callback_that_a_library_has_kept_fits_its_stack() {
     same_as_stock(
         "echo 'long (*steps[2])(long); long step(int which, long d) { return steps[which](d) + 1; }' > step.c
          sed 's/via(f,/step(0,/; s/via(g,/step(1,/; s/^long \\*a, n,/extern long (*steps[2])(long); long *a, n, step(int, long),/
@@ -741,7 +741,7 @@ fn results_that_are_left_to_the_compiler_are_the_stock_builds_and_other_files_ar
 }
 
 #[test]
-fn so_they_are_if_the_compiler_fuses_in_spite_of_a_pragma() {
+fn results_are_the_stock_builds_if_the_compiler_fuses_in_spite_of_a_pragma() {
     same_as_stock(
         "$CC -O2 -DFIRST=fused -c main.c sum.c weight.c
          for flags in -ffp-contract=fast -ffast-math; do
@@ -751,7 +751,7 @@ fn so_they_are_if_the_compiler_fuses_in_spite_of_a_pragma() {
 }
 
 #[test]
-fn so_they_are_after_the_users_own_lto_and_in_a_library_that_has_nothing_else() {
+fn results_are_the_stock_builds_after_the_users_own_lto_and_in_a_library_that_has_nothing_else() {
     same_as_stock(
         "for flags in '-flto=thin -ffast-math' '-flto -ffast-math' '-flto=thin -fopenmp-simd'; do
            $CC -O2 $flags -DFIRST=loose main.c sum.c weight.c loose.c -lm -o job; ./job; tune ./job; ./job
@@ -887,7 +887,7 @@ fn arithmetic_in_another_file_follows_the_rounding_mode() {
 }
 
 #[test]
-fn so_it_does_if_the_mode_is_set_by_prebuilt_instructions_by_a_host_or_by_a_plug_in() {
+fn arithmetic_follows_a_rounding_mode_from_prebuilt_instructions_a_host_or_a_plug_in() {
     let printed = same_as_stock(
         "echo '#include <xmmintrin.h>
                void mode(int is_up) { _MM_SET_ROUNDING_MODE(is_up ? _MM_ROUND_UP : _MM_ROUND_DOWN); }' > mode.c
@@ -907,7 +907,7 @@ fn so_it_does_if_the_mode_is_set_by_prebuilt_instructions_by_a_host_or_by_a_plug
 }
 
 #[test]
-fn and_if_it_is_set_by_a_start_file_or_by_a_library_with_a_name_like_the_toolchains() {
+fn arithmetic_follows_a_rounding_mode_from_a_start_file_or_a_library_named_like_the_toolchains() {
     same_as_stock(
         "echo '#include <fenv.h>
                __attribute__((constructor)) static void up(void) { fesetround(FE_UPWARD); }' > up.c
@@ -919,7 +919,7 @@ fn and_if_it_is_set_by_a_start_file_or_by_a_library_with_a_name_like_the_toolcha
 }
 
 #[test]
-fn and_if_a_library_sets_it_only_after_the_tuning() {
+fn arithmetic_follows_a_rounding_mode_that_a_library_sets_only_after_the_tuning() {
     let printed = same_as_stock(
         r##"library() { echo "#include <fenv.h>
               $2 void mode(int is_up) { $3; }" | clang-22 -O2 -xc - -fPIC -shared -lm -o $1; }
@@ -938,7 +938,7 @@ fn and_if_a_library_sets_it_only_after_the_tuning() {
 }
 
 #[test]
-fn and_if_only_the_file_with_the_arithmetic_has_lto() {
+fn arithmetic_follows_the_rounding_mode_if_only_its_file_has_lto() {
     let printed = same_as_stock(
         "echo 'long third(long n) { union { double real; long bits; } it = {n / 3.}; return it.bits; }' > third.c
          echo '#include <fenv.h>
@@ -951,7 +951,7 @@ fn and_if_only_the_file_with_the_arithmetic_has_lto() {
 }
 
 #[test]
-fn and_if_a_large_inline_function_of_integers_feeds_the_arithmetic() {
+fn arithmetic_that_a_large_inline_function_of_integers_feeds_follows_the_rounding_mode() {
     let printed = same_as_stock(
         r#"echo '#include <fenv.h>
               #define TEN(it) it it it it it it it it it it
@@ -1078,7 +1078,7 @@ fn calls_to_a_vector_library_stay_in_the_users_own_lto() {
 }
 
 #[test]
-fn and_such_a_program_is_not_tuned_after_a_full_lto_either() {
+fn a_program_that_calls_a_vector_library_is_not_tuned_after_a_full_lto() {
     same_as_stock(
         "$CC -O2 -flto -fveclib=libmvec -fno-math-errno -DFIRST=growth main.c sum.c weight.c growth.c -lmvec -lm -o job; ./job
          case $CC in farside-cc) tune ./job 2>&1 | grep -q 'without -fveclib';; esac",

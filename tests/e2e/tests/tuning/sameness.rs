@@ -116,7 +116,7 @@ fn an_operator_new_without_bitcode_sees_the_loops_stores() {
 }
 
 #[test]
-fn so_does_one_that_comes_only_after_the_tuning() {
+fn an_operator_new_that_comes_only_after_the_tuning_sees_the_loops_stores() {
     let script = "clang++-22 -O2 -DALLOCATOR -fPIC -shared $0 -o libquota.so
                   clang++-22 -O2 -DALLOCATOR -fPIC -shared -static-libstdc++ $0 -o libwhole.so; echo 'unsigned long quota_left;' > left.c
                   far() { farside playground --capacity 256MiB -- farside run --local-memory 48MiB --without governor -- $@ 12000000; }
@@ -141,7 +141,7 @@ fn so_does_one_that_comes_only_after_the_tuning() {
 }
 
 #[test]
-fn and_one_that_a_library_gains_together_with_a_copy_of_the_cpp_library() {
+fn an_operator_new_that_a_library_gains_with_a_copy_of_the_cpp_library_sees_the_loops_stores() {
     let script = "echo 'unsigned long quota_left;' | clang-22 -xc - -fPIC -shared -o libleft.so
                   farside-c++ -O2 $0 -L. -lleft -Wl,-rpath,.,--gc-sections -s -o job; farside tune -- ./job 4000000 > log
                   clang++-22 -O2 -DALLOCATOR -fPIC -shared -static-libstdc++ $0 -o libleft.so
@@ -295,7 +295,7 @@ fn a_recursion_does_not_ask_for_its_limit_in_a_sandbox() {
 }
 
 #[test]
-fn nor_does_it_if_an_instruction_installs_the_filter() {
+fn a_recursion_does_not_ask_for_its_limit_under_a_filter_from_a_bare_instruction() {
     let header = root().join("tests/programs/same/bare_prctl.h");
     let program = Program::compile("same/sandboxed.c", &["-include", header.to_str().unwrap()]);
     assert_same_locally(&program, &["100000"], &["10", "filter"]);
@@ -361,7 +361,7 @@ fn a_recursion_through_a_library_keeps_its_frames_on_a_fiber() {
 }
 
 #[test]
-fn so_do_recursions_in_rust() {
+fn recursions_in_rust_keep_their_frames_on_a_fiber() {
     let script =
         "rustc --edition=2024 -O $0 -o stock; rustc --edition=2024 -O $0 -Clinker-plugin-lto -Clinker=farside-cc -o job
                   farside tune -- ./job 300000";
@@ -432,7 +432,7 @@ fn a_fiber_that_changes_threads_uses_each_ones_variable() {
 }
 
 #[test]
-fn so_it_does_if_its_accessor_may_be_replaced() {
+fn a_fiber_that_changes_threads_uses_each_ones_variable_if_its_accessor_may_be_replaced() {
     for flags in [&["-DWEAK"][..], &["-fPIC", "-fsemantic-interposition"]] {
         let program = Program::compile("same/migrating.c", &[&["-DFIBER", "-DACCESSOR"], flags].concat());
         assert_eq!(program.stock_output(&["1000"]), "500 500\n");

@@ -120,7 +120,7 @@ fn rust_elements_survive_a_panic() {
 
 /// LLVM then sees all of the sort's callers, and learns that it gets at least 21 elements.
 #[test]
-fn also_in_a_program_of_one_codegen_unit() {
+fn rust_elements_survive_a_panic_in_a_program_of_one_codegen_unit() {
     check_each(rust_as("rust_sorts_as_one"), &["stable8", "stable12", "owning", "panicking"]);
 }
 
