@@ -88,4 +88,4 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is thrashing. Its standard error names the source line. See docs/slow-jobs.md."
+          summary: "{{ $labels.instance }} is thrashing. Its standard error names the source line. See docs/jobs/slow-jobs.md."

@@ -60,7 +60,7 @@ Lines marked **Open** were so then; those that are not about speed are now in [t
 - A signal handler that called rewritten code ran the sliver cache's slow paths. That overran a small signal stack, and with a timer of 30 µs four runs of six ended in a segmentation fault, presumably by re-entering the runtime's allocator. Found in review; see `handlers.c`. "Keep signal handlers out of the runtime"
 - A profiling run deadlocked when a handler's probe allocated while its thread was inside `malloc`. Found when tuning `slivers.c` hung. The same commit.
 - A second signal, just as a set of slivers was unlocked, could leave a postponed one blocked for ever. Found by reading. The same commit.
-- **Open.** Handlers use far memory by faults, and each fault on a shared line recalls it. A loop of slivers whose handler touches the same array every 30 µs slows to under 1,100 rows a second, on a busy machine. Found with the same program. It does advance: 10,000 rows took 14 s, against 6 s untuned, and gave the right sum. Listed in the [limits](../docs/limits.md).
+- **Open.** Handlers use far memory by faults, and each fault on a shared line recalls it. A loop of slivers whose handler touches the same array every 30 µs slows to under 1,100 rows a second, on a busy machine. Found with the same program. It does advance: 10,000 rows took 14 s, against 6 s untuned, and gave the right sum. Listed in the [limits](../docs/reference/limits.md).
 - Threads that reached one dynamic OpenMP loop through different inlined copies got chunks of different lengths, and libomp aborted. Found in review; see `orphaned_loop.c`. "Lengthen chunks only where a team has one copy of the loop"
 - Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
 - `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"
@@ -84,7 +84,7 @@ Lines marked **Open** were so then; those that are not about speed are now in [t
 - Under a random plan, appends to 512 cursors over 16 MiB thrashed for over two minutes, once in 1,803 faults. Found by the checker's [run on 2bb1ea9](checker-last-run.md), and reproduced with random plan 5. There were three causes. The records of requests in flight grew to 35 of 48 MiB; lines that did not all fit [came back whole for ever](cache-fallback.md); and pages were evicted for slivers that could not be had. That plan hung in 4 runs of 12 before, and in none of 12 after. "Bound the requests in flight on a lane, whose records ate the budget", "Serve by pages a line that keeps coming back whole", and "Evict nothing for slivers that the budget cannot give"
 - The fuzzer's generator left the parentheses off an index, so some programs had a data race, and seeds 1448 and 1466 failed `make soak`. Found in [the run on 2bb1ea9](checker-last-run.md). Every seventh program now runs under ThreadSanitizer first. "Put the generator's indices in parentheses, so that no thread strays into another's records"
 - With the plant `recall-drops-a-dirty-sliver`, one test did not end, and `tests/plants/check` waited half an hour for it. Found in [the run on 2bb1ea9](checker-last-run.md). "End a planted run at its first complaint, and fail a lock that is never released"
-- `pagerank` thrashed at 4% local (4 GiB in 164 MiB): its resident shares lost lines to held ones, and faulted them in again. Found by the series on [local share](../docs/performance.md). It did so in 3 runs of 5 before, and in none of 5 after. "Let an old hold yield to a resident, and follow a key through branches"
+- `pagerank` thrashed at 4% local (4 GiB in 164 MiB): its resident shares lost lines to held ones, and faulted them in again. Found by the series on [local share](../docs/reference/performance.md). It did so in 3 runs of 5 before, and in none of 5 after. "Let an old hold yield to a resident, and follow a key through branches"
 - A lender that committed its memory held its process's address space locked throughout, for up to 2.6 s on a virtual machine. Lenders in the same process, as in the store's tests, fell silent for so long, and an allocation with a timeout of 1 s was refused. Found by `a_failure_names_the_lenders…` in `make test`, and reproduced in 1 run of 8, during a stall of 1.3 s. In eight runs since, no `mmap` waited over 0.19 s. The test is unchanged. "Commit a lender's memory a unit at a time"
 - The table of slivers was sized by the whole cap, and not by what the process had left of it. Beside large globals it took all that buffers may borrow, or was refused. Found by `a_gathered_atomic_load_sees_every_store_that_has_ended`. "Size the table of slivers by what the process has left"
 - A loop that began while all that was allocated fitted locally ran its original code to its end. If it filled a table that outgrew the budget, it thrashed. Found by `lists.cpp`. "Let a loop that fills a table change versions when memory runs short"

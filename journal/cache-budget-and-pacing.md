@@ -42,7 +42,7 @@ Two wrong guesses:
 clean lines writes back every dirty one at once. The program is untuned, so no hint helps it, and it times its own pauses.
 The section is 10 GiB; four threads and 12 lenders, one run each, just before 1362562, on a machine that ran nothing else.
 
-![The next phase's speed](../docs/eviction-storm.svg)
+![The next phase's speed](figures/eviction-storm.svg)
 
 | The section is | Pacing | Longest pause | Worst second, of steady speed | Of the section, written |
 |---|---|---|---|---|

@@ -14,7 +14,7 @@ second. Nobody looked at sockets either. Sampled from outside, the core jobs' he
 and nothing but a third of the budget bounded the prefetched lines that could wait there.
 
 So we listed all that grows and cannot be evicted. The list, with the remedy for each, opens `crates/cache/src/budget/footprint.rs`, and
-[sizing](../docs/sizing.md#what-else-is-in-the-budget) has the figures at the target. Those are arithmetic; nothing of that size was run.
+[sizing](../docs/jobs/sizing.md#what-else-is-in-the-budget) has the figures at the target. Those are arithmetic; nothing of that size was run.
 
 ## Bitmaps
 

@@ -7,7 +7,7 @@ minutes that the checker takes for a hang. One cause is mended by 52bc084, which
 
 ## What is promised, and what holds it from outside
 
-[docs/promises.md](../docs/promises.md) has each promise in full. *Judged* means that the checker records the clients' inputs and answers under faults and load.
+[docs/promises.md](../docs/reference/promises.md) has each promise in full. *Judged* means that the checker records the clients' inputs and answers under faults and load.
 
 | Promise | Held by |
 |---|---|
@@ -21,7 +21,7 @@ minutes that the checker takes for a hang. One cause is mended by 52bc084, which
 | Two copies throughout a resize, or a drain on SIGTERM | Judged, **new**: each tour kills a second lender |
 | A lender shrinks when its machine runs short | Only `giving_back.rs` |
 | Reservations, quotas, names and `farside cancel` | Only `scheduling.rs` and `operating.rs` |
-| Signals, forks, mappings, descriptors and core dumps behave as [the limits](../docs/limits.md) say | Only end-to-end tests of each subject |
+| Signals, forks, mappings, descriptors and core dumps behave as [the limits](../docs/reference/limits.md) say | Only end-to-end tests of each subject |
 
 The last three rows are not judged under faults and load. Nor are tuned shared libraries, C++ clients, more than four threads, or etcd's TLS.
 The tour of columns uses 64-byte records with aligned fields; other shapes have only the lender's own random test. A reading of `layout.rs` and `transposed.rs` found no bug.

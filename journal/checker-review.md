@@ -26,7 +26,7 @@ Played again at 160 MiB, `kill-during-drain` failed in one cluster of four, in a
 may not use the slack. It said so and lost nothing.
 
 The review also showed that the Rust client holds 128 MiB of slabs for a table of 80 and its small objects, and the C client 100.
-[Sizing](../docs/sizing.md) now warns that a small job needs more than the formula says.
+[Sizing](../docs/jobs/sizing.md) now warns that a small job needs more than the formula says.
 
 "Give the tests' proxies enough descriptors, and never take an error for a death" was read too. It changes no workload or
 assertion, and turns an error that passed for a death into a failure, so it is stricter.

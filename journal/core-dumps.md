@@ -47,4 +47,4 @@ The script used to be a separate file that only the Debian package installed, so
 runtime's `.debug_gdb_scripts` section. gdb runs it if the library is on its safe path, which the package and root's `make install` arrange, and otherwise warns and says what to add.
 
 **What is left.** A user who ignores that warning, or uses another debugger, can see old values in a tuned loop and zeros in a piped core. gdb runs no untrusted
-script by design, and neither pip nor an ordinary user's `make install` should edit a user's security settings. [The guide](../docs/debugging.md#the-gdb-script) says so.
+script by design, and neither pip nor an ordinary user's `make install` should edit a user's security settings. [The guide](../docs/jobs/debugging.md#the-gdb-script) says so.

@@ -50,7 +50,7 @@ slow, so that they are the bottleneck. Waits are the tops of buckets, four to a 
 
 Here nothing but credits limits a thread. It reads 2 KiB at a time, over links of 10 Mbit/s, 150 MB/s in all.
 
-![Throughput and demand latency by depth](../docs/prefetch-flood-records.svg)
+![Throughput and demand latency by depth](figures/prefetch-flood-records.svg)
 
 | Depth | 0 | 1 | 8 | 64 | 512 | 4,096 |
 |---|---|---|---|---|---|---|
@@ -74,7 +74,7 @@ among others at 4,096, got 98% of a greedy one's share.
 Those threads use all that they prefetch, and have no lines to push out. These sweep a table of twice their budget in lines of 2 MiB, and each keeps
 a line of its own in use. They touch no line that they do not hold, so any fault means that one was pushed out. The links carry 100 Mbit/s, 1,500 MB/s in all.
 
-![The same, through the cache](../docs/prefetch-flood-lines.svg)
+![The same, through the cache](figures/prefetch-flood-lines.svg)
 
 | Depth, with credits | 0 | 1 | 8 | 64 | 512 | 4,096 |
 |---|---|---|---|---|---|---|
@@ -126,7 +126,7 @@ On 32 quiet cores, one run each: `quick-lines` and `lines` on 575330c, and `reco
 | `lines` | 1,148, 1,130, 1,174, 1,203, 1,239, 1,253 | 46, 23, 33, 39, 33, 39 | 119% |
 | `records` | 25, 121, 133, 139, 144, 146 | 2.4, 2.9, 2.9, 3.4, 2.9, 4.1 | 90% |
 
-![The load quick-lines](../docs/prefetch-flood-quick-lines.svg)
+![The load quick-lines](figures/prefetch-flood-quick-lines.svg)
 
 `quick-lines` was lucky in its order: the mark looks only beyond the best depth, and depth 512 is 11% below the best, which came last. That load keeps the cores nearly full, and without credits it
 is no worse (2,410-2,518 MB/s). Depth 1 is still 2-7% slower than no prefetching. The other two loads were not run without credits again, so their plots above are the earlier ones.
@@ -139,7 +139,7 @@ links, and that speed wanders by a fifth. Times are against the better of two ru
 `bench/fleet/hot` has 40 jobs of 16 threads that read straight through the store, each with a table on all 120 lenders. Two lenders each get 30% of the
 reads, first for one key and then for a range larger than a job's buffers. Nothing is kept local. Each lasts 180 s, or 30 s without balancing.
 
-![The busiest lender's share, and throughput](../docs/hot-lender.svg)
+![The busiest lender's share, and throughput](figures/hot-lender.svg)
 
 | Links | Balancing | No skew, MB/s | Key: busiest lender | took | Range: busiest lender | took |
 |---|---|---|---|---|---|---|
@@ -154,7 +154,7 @@ two links that are full, so the jobs all but stand still for 5 s at 200 Mbit/s, 
 `bench/fleet/skewed` has one real program: a tuned join of four threads in 64 MiB, against 60 partitions of 32 MiB, each on a pair of lenders. 30% of its
 400 million probes are for one key, or all over one partition.
 
-![The busiest lender's share under a real join](../docs/skewed-join.svg)
+![The busiest lender's share under a real join](figures/skewed-join.svg)
 
 | Balancing | No skew, million probes a second, before and after | Key: busiest lender | took | Range: busiest lender | took |
 |---|---|---|---|---|---|
@@ -184,7 +184,7 @@ Cutting the run without balancing to 30 s does no harm, as no mark applies to it
 
 The case `one-minute` has the slow links, and must fill them to 90% without skew. On 32 cores it does, just: 1,350 MB/s of 1,500, both before and after. So at last the loss can be read off. The mark allows 5.5 s.
 
-![The busiest lender's share, and throughput, in a run of a minute](../docs/hot-lender-one-minute.svg)
+![The busiest lender's share, and throughput, in a run of a minute](figures/hot-lender-one-minute.svg)
 
 | Design | No skew, MB/s | Busiest lender | Key | Range | Mean MB/s with skew |
 |---|---|---|---|---|---|

@@ -31,7 +31,7 @@ The stalls are far over the marks for a fast network, 250 ms and 1 s. Patience g
 nearly full. The unused shares are over 1% too, probably because [streams look further ahead](sections-short-chunks.md) when they have to wait longer.
 The lenders served 383 GB, the busiest 1.55 times the mean, over as many as 108,000 connections.
 
-Each machine's load in the 55 s in which all jobs ran is in [fleet-machines.csv](../docs/fleet-machines.csv). The least, the median and the most:
+Each machine's load in the 55 s in which all jobs ran is in [fleet-machines.csv](figures/fleet-machines.csv). The least, the median and the most:
 
 | | Busy, % | Taken by the host, %, included in that | Received, MB/s | Sent, MB/s |
 |---|---|---|---|---|

@@ -25,7 +25,7 @@ regression from the changes to [residents](sections-residents.md) is not ruled o
 
 ## Since then
 
-Medians at the defaults, on an idle EPYC unless a row says otherwise. [Performance](../docs/performance.md) has the ranges and the other cases.
+Medians at the defaults, on an idle EPYC unless a row says otherwise. [Performance](../docs/reference/performance.md) has the ranges and the other cases.
 
 | Commit | What had changed | `join` | `rollup` | `pagerank` |
 |---|---|---|---|---|

@@ -81,7 +81,7 @@ On paper, moving pages in and out instead of copying and freeing them saves abou
 ## Attempts to break it
 
 **The early end recurred** in one of 7 runs of b44bf3f7 with longer polling, at the same size and on like lenders. An allocation of 10 MiB was refused, with the usual message, and DuckDB raised its error for that.
-It was in `best_customers`, the last report but one, which spans 69 to 86% of the bytes read. By [the rule](../docs/sizing.md#lenders-memory), four lenders of 3,800 MiB hold a heap of 5,430 MiB.
+It was in `best_customers`, the last report but one, which spans 69 to 86% of the bytes read. By [the rule](../docs/jobs/sizing.md#lenders-memory), four lenders of 3,800 MiB hold a heap of 5,430 MiB.
 
 | Four lenders of | Local | Runs | Had a refusal | Died of it | MiB of heap at the peak |
 |---|---|---|---|---|---|

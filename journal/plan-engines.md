@@ -87,4 +87,4 @@ Its source distribution pins a nightly toolchain, and its default features inclu
 
 ### What a user would do instead
 
-DuckDB answers the same reports [straight from the files](../docs/python.md#how-fast-it-is-and-when-to-do-something-else) in 5 s, within the same cap. That is six times as fast as the tuned engine on far memory, and needs no build.
+DuckDB answers the same reports [straight from the files](../docs/start/python.md#how-fast-it-is-and-when-to-do-something-else) in 5 s, within the same cap. That is six times as fast as the tuned engine on far memory, and needs no build.

@@ -22,7 +22,7 @@ Each ran its own tests. Far runs had 48 or 64 MiB, the restless governor, and a 
 zstd was built and not tuned. SQLite, re2 and LevelDB were not reached.
 
 One small program was also built with 43 sets of options, from `-mcmodel=large` to `-fsplit-stack`. 39 gave the stock answer when built, tuned and far.
-[Two did not build](bugs/some-compiler-options-are-refused.md), and now do. As [the limits](../docs/limits.md) say, `-fveclib` with `-flto` could not be tuned, and `-ffp-contract=fast` rounded otherwise.
+[Two did not build](bugs/some-compiler-options-are-refused.md), and now do. As [the limits](../docs/reference/limits.md) say, `-fveclib` with `-flto` could not be tuned, and `-ffp-contract=fast` rounded otherwise.
 
 ## Stock programs
 

@@ -89,4 +89,4 @@ With 256 MiB local and 768 MiB allocated, three lenders on loopback, all on five
 
 The first change to a line after a fork takes 2 MiB more of far memory, in two copies, until the child has gone. One thread makes all of
 those copies, and one serves all children. A fork first writes back the lines that are dirty in part, beyond as many as would fill half of
-the budget. Every job has four more threads, and sets four more sockets aside. A child is [outside the budget](../docs/limits/processes.md).
+the budget. Every job has four more threads, and sets four more sockets aside. A child is [outside the budget](../docs/reference/limits/processes.md).

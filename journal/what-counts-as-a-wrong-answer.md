@@ -55,5 +55,5 @@ gdb warns that it has declined our script, which hides them.
 
 ## The decision
 
-All five left the open bugs for [one paragraph](../docs/limits/builds.md#what-can-differ-from-your-stock-build). Two more would have met the rule, and were mended all the same:
+All five left the open bugs for [one paragraph](../docs/reference/limits/builds.md#what-can-differ-from-your-stock-build). Two more would have met the rule, and were mended all the same:
 [the rounding mode](driver-arithmetic-stays-in-its-file.md), whose fix deleted code, and [the mixed link](bugs/lto-beside-plain-files-reorders-constructors.md).

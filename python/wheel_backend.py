@@ -39,7 +39,7 @@ def least_glibc(programs: list[Path]) -> int:
 def metadata() -> str:
     header = f"Metadata-Version: 2.1\nName: farside\nVersion: {VERSION}\nSummary: {SUMMARY}\n"
     header += "License: MIT OR Apache-2.0\nRequires-Python: >=3.8\nDescription-Content-Type: text/markdown\n\n"
-    return header + (ROOT / "docs/python.md").read_text()
+    return header + (ROOT / "docs/start/python.md").read_text()
 
 
 def pack(built: Path, folder: Path) -> Path:

@@ -1,4 +1,4 @@
-"""Measure Farside, keep the runs in docs/performance/runs.csv, and rewrite the tables of docs/performance.md.
+"""Measure Farside, keep the runs in docs/reference/performance/runs.csv, and rewrite the tables of docs/reference/performance.md.
 
   bench/publish                             every suite: about two hours, on 32 cores and 128 GiB
   bench/publish engines unseen              these suites; the saved runs of the others stay
@@ -21,8 +21,8 @@ from publishing import measure, page, runs
 from publishing.suites import BENCH, SUITES
 
 ROOT = BENCH.parent
-PAGE = ROOT / "docs/performance.md"
-SAVED = ROOT / "docs/performance/runs.csv"
+PAGE = ROOT / "docs/reference/performance.md"
+SAVED = ROOT / "docs/reference/performance/runs.csv"
 
 
 def parse_options() -> argparse.Namespace:

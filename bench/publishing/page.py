@@ -1,4 +1,4 @@
-"""Turns runs into the tables and the chart of docs/performance.md. The page's words are written by hand."""
+"""Turns runs into the tables and the chart of docs/reference/performance.md. The page's words are written by hand."""
 
 import re
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""What is measured. A suite is one table of docs/performance.md."""
+"""What is measured. A suite is one table of docs/reference/performance.md."""
 
 import shlex
 from dataclasses import dataclass

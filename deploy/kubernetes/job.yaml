@@ -1,4 +1,4 @@
-# A job on far memory. docs/kubernetes.md has the steps.
+# A job on far memory. docs/operating/kubernetes.md has the steps.
 apiVersion: batch/v1
 kind: Job
 metadata:

@@ -1,4 +1,4 @@
-# One lender on each node that has the label farside/lends=true. docs/kubernetes.md has the steps.
+# One lender on each node that has the label farside/lends=true. docs/operating/kubernetes.md has the steps.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

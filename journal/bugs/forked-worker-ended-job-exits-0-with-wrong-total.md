@@ -8,7 +8,7 @@
 - **Fix:** such workers now get their data ([the design](../runtime-fork.md)). Where a child still cannot be served, the job ends
   first, with status 78 and one message, and the gatekeeper then kills its forked children. A child that outlives the job is given
   the rest of its snapshot as local memory. If the machine has no room for that, it may still be killed after the job has ended
-  with 0: see [the limits](../../docs/limits/processes.md).
+  with 0: see [the limits](../../docs/reference/limits/processes.md).
 - **Test:** `a_child_that_cannot_be_served_ends_the_whole_job_with_one_message`, `children_of_several_generations` and
   `a_child_that_outlives_the_job_keeps_its_snapshot` in `tests/e2e/tests/processes/forks.rs`; seen to fail without the fix.
 - **Cost:** see [the design](../runtime-fork.md#what-it-costs).

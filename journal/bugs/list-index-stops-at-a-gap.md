@@ -14,7 +14,7 @@
 - **Attempts to break it:** a tester's notes: The same 12 runs walked and freed lists in arenas with gaps at the start, middle and end, from two threads: the answers were
   right. Waits were not counted.
 
-That test's failures had a second cause, which is [a limit](../../docs/limits.md) and remains. A loop runs its original version while the heap
+That test's failures had a second cause, which is [a limit](../../docs/reference/limits.md) and remains. A loop runs its original version while the heap
 fits, and can leave it only between two of its outermost iterations. If the heap outgrew the budget just before a rehash of 700,000 nodes, that
 rehash ran by page faults: 70,000 with one thread, and up to 560,000 beside another. Whether it did depended on how far one thread had got ahead.
 `lists.cpp` now makes its heap outgrow the budget while both tables are small. Only running such loops in their planned version while

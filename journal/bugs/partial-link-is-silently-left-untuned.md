@@ -1,6 +1,6 @@
 # Code that went through a partial link was left untuned without a word
 
-**Status:** no longer silent. Such code is still not tuned, as [the limits](../../docs/limits.md) say.
+**Status:** no longer silent. Such code is still not tuned, as [the limits](../../docs/reference/limits.md) say.
 
 - **Found by:** a tester of users' programs.
 - **How it showed:** after `ld -r`, no loop was rewritten, and nothing said why.

@@ -8,7 +8,7 @@
   `PROT_SEM`. `munmap`, `madvise`, `mremap` and `setrlimit` gave the wrong `errno` for absurd sizes. `dup2` and `dup3` copied the runtime's descriptors.
   The rule: a stand-in gives the result, `errno`, `dlerror`, signal mask and cancellation of the function that it replaces.
 - **Fix:** each as the kernel or glibc does it.
-- **What still differs:** the refusals of [the limits](../../docs/limits.md); `mallinfo` and its kin, which describe only glibc's unused allocator; and, with core dumps
+- **What still differs:** the refusals of [the limits](../../docs/reference/limits.md); `mallinfo` and its kin, which describe only glibc's unused allocator; and, with core dumps
   enabled, the flags of a default action. `dup` and `fcntl` have no stand-in, and so still see the runtime's descriptors.
 - **Test:** `every_stand_in_gives_the_c_librarys_results` in `tests/e2e/tests/memory/stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a job's `exec` makes two more system calls for each variable of its environment; not measured.

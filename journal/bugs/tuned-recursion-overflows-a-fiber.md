@@ -11,7 +11,7 @@
   its tuned body only in the part of a stack that Farside has added, or for a thread's first three such frames elsewhere. So nothing
   rests on the factor of 32 any more. In C and C++ the copy of a function in a visible cycle is made before any inlining. One that
   cannot be copied is left as it was. Outlining loops would not have done, as the recursive call is usually inside the loop.
-  [What is left](../../docs/limits/memory.md#stacks) is a constant, and [inlining where no cycle can be seen](unseen-recursion-overflows-a-fiber.md).
+  [What is left](../../docs/reference/limits/memory.md#stacks) is a constant, and [inlining where no cycle can be seen](unseen-recursion-overflows-a-fiber.md).
 - **Test:** `a_recursion_goes_as_deep_on_a_stack_of_the_programs_own` in `tests/e2e/tests/tuning/sameness.rs` fills six such stacks to
   within 4 KiB, with six recursions. Its program overflowed without the fix.
 - **Cost:** a call into the runtime at each entry of such a function; and deep levels on such stacks get their data by page faults,

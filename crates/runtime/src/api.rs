@@ -29,8 +29,7 @@ extern "C" fn farside_sync() -> c_int {
 
 /// The error has an `errno`, and the reason.
 fn sync() -> Result<(), (c_int, String)> {
-    const IS_LOCAL: &str =
-        "this child of a job runs in local memory, and the job's agent cannot save that. See docs/limits/processes.md";
+    const IS_LOCAL: &str = "this child of a job runs in local memory, and the job's agent cannot save that. See docs/reference/limits/processes.md";
     const LACKS_COPIES: &str = "the heap that this process has inherited is not on two lenders that answer";
     let job = JOB.get().filter(|job| Mode::get() == Mode::Far && job.wake());
     if job.is_none() && !crate::fork::may_sync() || !local_ranges::complete() {

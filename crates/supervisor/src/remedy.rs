@@ -1,4 +1,4 @@
-//! Why a place in a program is slow, and what its user can do about that. `docs/slow-jobs.md` says the same at more length.
+//! Why a place in a program is slow, and what its user can do about that. `docs/jobs/slow-jobs.md` says the same at more length.
 
 use farside_cluster::values::show_size;
 use farside_launch::Overhead;

@@ -16,7 +16,7 @@ from .shortcuts import each_fault, replace_jobs, strike_during
 from .stage import Stage
 from .workload import FIRST_SPARE_TABLE, Operation
 
-PARTNERS = 8  # As docs/glossary.md says.
+PARTNERS = 8  # As docs/reference/glossary.md says.
 RACKS = 3
 
 

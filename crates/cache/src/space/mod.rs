@@ -43,7 +43,7 @@ const MAX_SMALL_SLABS: usize = 4096;
 /// An arena cannot give back part of a slab. So all that a job reserves ahead is at most one part in this many of the
 /// lenders' room, lest that be what another allocation lacks.
 const SPARE_DIVISOR: usize = 64;
-/// It is also at most that part of the job's heap, which docs/sizing.md allows for, or this much (24 MiB) if that is more.
+/// It is also at most that part of the job's heap, which docs/jobs/sizing.md allows for, or this much (24 MiB) if that is more.
 const LEAST_SPARE_LINES: usize = 12;
 /// A planned stripe is wide enough for this many busy cores.
 const CORES_PER_STRIPE: usize = 4;

@@ -31,7 +31,7 @@ const MIN_PLANNED_OBJECT_BYTES: usize = 4 << 20;
 /// The ends of objects' last lines may waste this fraction of the heap, or this much. Then blocks that would add to it are runs.
 const WASTE_DIVISOR: usize = 64;
 const LEAST_WASTE_BYTES: usize = 16 << 20;
-/// But not a block that wastes only this fraction of itself, which docs/sizing.md allows for. Gaps between runs take as much.
+/// But not a block that wastes only this fraction of itself, which docs/jobs/sizing.md allows for. Gaps between runs take as much.
 const OWN_WASTE_DIVISOR: usize = 20;
 /// An object costs a slab, a round trip, and a claim in every loop that meets it. Beyond this many, a planned site's block is
 /// one only if it is more than one part in this many of the heap.

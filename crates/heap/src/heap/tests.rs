@@ -115,7 +115,7 @@ fn many_sites_and_threads_commit_little_more_than_they_use() {
     }
 }
 
-/// docs/sizing.md allows a twentieth beyond what glibc would have taken, and a little for a small heap.
+/// docs/jobs/sizing.md allows a twentieth beyond what glibc would have taken, and a little for a small heap.
 #[test]
 fn rounding_of_large_blocks_stays_within_the_sizing_rule() {
     let sizes = (17..26).flat_map(|shift| [(1 << shift) + 16, (5 << shift >> 2) + 1]);

@@ -1,4 +1,4 @@
-//! What the flags of `mmap` mean for a large mapping. `docs/limits/memory.md` has the table.
+//! What the flags of `mmap` mean for a large mapping. `docs/reference/limits/memory.md` has the table.
 
 use std::ffi::c_int;
 use std::os::fd::BorrowedFd;

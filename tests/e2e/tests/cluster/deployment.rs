@@ -1,4 +1,4 @@
-//! The cluster of `docs/cluster.md`, made from the files in `deploy/`: three members of etcd, and lenders started by
+//! The cluster of `docs/operating/cluster.md`, made from the files in `deploy/`: three members of etcd, and lenders started by
 //! their unit's command line, all behind TLS. Each "machine" is a loopback address.
 
 use std::collections::BTreeMap;
@@ -128,7 +128,7 @@ impl Members {
 
     /// The commands of each example under a heading of the guide.
     fn examples(heading: &str) -> Vec<Vec<String>> {
-        let guide = std::fs::read_to_string(root().join("docs/cluster.md")).unwrap();
+        let guide = std::fs::read_to_string(root().join("docs/operating/cluster.md")).unwrap();
         let section = guide.split_once(&format!("## {heading}\n")).unwrap().1.split("\n##").next().unwrap();
         let commands = |block: &str| block.lines().filter_map(|line| Some(line.strip_prefix("# ")?.into())).collect();
         section.split("```").skip(1).step_by(2).map(commands).collect()

@@ -38,7 +38,7 @@ fn places_that_change_hands_keep_all_words_beside_syncs_forks_and_a_crash() {
     job.finish().success();
 }
 
-/// By the rule of docs/sizing.md, five lenders of 256 MiB hold a heap of 487 MiB.
+/// By the rule of docs/jobs/sizing.md, five lenders of 256 MiB hold a heap of 487 MiB.
 #[test]
 fn large_blocks_of_a_power_of_two_and_a_header_fit_by_the_sizing_rule() {
     let (program, cluster) = (regrower(), Cluster::start(5, "256MiB"));

@@ -531,7 +531,7 @@ fn the_batch_script_of_the_slurm_guide_frees_a_job_that_is_cancelled_or_crashes(
         return;
     }
     let (cluster, folder) = (Cluster::start(2, "128MiB"), scratch());
-    let guide = std::fs::read_to_string(root().join("docs/slurm.md")).unwrap();
+    let guide = std::fs::read_to_string(root().join("docs/operating/slurm.md")).unwrap();
     let script = guide.split("```").find_map(|block| block.strip_prefix("bash file=nightly.sbatch\n")).unwrap();
     std::fs::write(folder.path().join("nightly.sbatch"), script).unwrap();
     for end in ["os.kill(os.getppid(), 15); os.read(os.pipe()[0], 1)", "os.kill(os.getpid(), 9)"] {

@@ -25,13 +25,13 @@ fn unpack(guide: &str, folder: &Path) -> String {
 #[test]
 fn the_rust_guide_works() {
     let folder = scratch();
-    command("bash").arg("-c").arg(unpack("rust.md", folder.path())).current_dir(&folder).success();
+    command("bash").arg("-c").arg(unpack("start/rust.md", folder.path())).current_dir(&folder).success();
 }
 
 #[test]
 fn the_guide_to_libraries_works() {
     let (folder, cluster) = (scratch(), Cluster::start(4, "192MiB"));
-    cluster.command("bash").arg("-c").arg(unpack("libraries.md", folder.path())).current_dir(&folder).success();
+    cluster.command("bash").arg("-c").arg(unpack("jobs/libraries.md", folder.path())).current_dir(&folder).success();
     let stats = std::fs::read_to_string(folder.path().join("run.json")).unwrap();
     assert!(stats.contains("lookup.c:"), "{stats}");
 }
@@ -49,10 +49,10 @@ fn the_cmake_guide_works_with_installed_tools_and_those_on_sizing_and_slow_jobs_
         bash.arg("-c").arg(unpack(guide, folder.path())).env("PATH", &path).current_dir(&folder).success();
     };
 
-    follow(command("bash"), "cmake.md");
+    follow(command("bash"), "start/cmake.md");
     let libraries = command("ldd").arg(folder.path().join("readings.tuned")).success();
     assert!(libraries.contains(prefix.path().to_str().unwrap()), "{libraries}");
-    follow(command("bash"), "rehearsing.md");
+    follow(command("bash"), "jobs/rehearsing.md");
     follow(command("bash"), "sizing.md");
     let cluster = Cluster::start(4, "128MiB");
     follow(cluster.command("bash"), "slow-jobs.md");

@@ -184,7 +184,7 @@ fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
     ensure!(
         sizes.childrens_bytes <= HARMLESS_CHILDREN_BYTES || sizes.total_bytes <= budget_bytes,
         "the job exceeded its budget of {}: its child processes took {} of local memory. \
-         See docs/limits/processes.md",
+         See docs/reference/limits/processes.md",
         show_size(budget_bytes),
         show_size(sizes.childrens_bytes)
     );
@@ -192,7 +192,7 @@ fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
     ensure!(
         peak_bytes <= budget_bytes,
         "the job exceeded its budget of {}: it took {} of local memory. Its globals, stacks and some mappings cannot be \
-         far; see docs/limits/memory.md. Rehearse with a --local-memory that holds them",
+         far; see docs/reference/limits/memory.md. Rehearse with a --local-memory that holds them",
         show_size(budget_bytes),
         show_size(peak_bytes)
     );

@@ -1,4 +1,4 @@
-//! What stands out in a run, and what to do about it. `docs/slow-jobs.md` says the same at more length.
+//! What stands out in a run, and what to do about it. `docs/jobs/slow-jobs.md` says the same at more length.
 
 use farside_launch::{PrefetchStats, Stats};
 

@@ -1,4 +1,4 @@
-//! Clusters that are as large as docs/sizing.md asks, and no larger. They grant all, end every drain, and regain their room for repair.
+//! Clusters that are as large as docs/jobs/sizing.md asks, and no larger. They grant all, end every drain, and regain their room for repair.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
 use super::{Cluster, MAX_STEPS, host_count};
 use crate::protocol::slab_limits;
 
-/// Whether a cluster has the further lender that docs/sizing.md asks for where hosts are shared.
+/// Whether a cluster has the further lender that docs/jobs/sizing.md asks for where hosts are shared.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sizing {
     Full,
@@ -16,7 +16,7 @@ pub enum Sizing {
 }
 
 impl Cluster {
-    /// The heap that the rule of docs/sizing.md allows on the lenders that take copies, in units.
+    /// The heap that the rule of docs/jobs/sizing.md allows on the lenders that take copies, in units.
     pub(super) fn sized_units(&self, sizing: Sizing) -> u64 {
         let members = self.living().map(|(index, _)| &self.lenders[index].member).filter(|member| !member.draining);
         let lenders: Vec<_> = members.map(|it| (it.host.as_str(), it.capacity_bytes / SLAB_UNIT_BYTES)).collect();

@@ -84,7 +84,7 @@ impl Census {
                 if bytes.min(before_bytes) > budget_bytes && !std::mem::replace(&mut has_said, true) {
                     audience.say(format!(
                         "this job has exceeded its --local-memory of {}, and goes on with {}. Its processes together \
-                         cannot evict more. Raise --local-memory, or run fewer at once; see docs/limits/processes.md",
+                         cannot evict more. Raise --local-memory, or run fewer at once; see docs/reference/limits/processes.md",
                         show_size(budget_bytes),
                         show_size(bytes)
                     ));

@@ -230,7 +230,7 @@ impl Locals {
                     if named.insert(name.clone()) {
                         self.audience.say(format!(
                             "the child process {} ({pid}) has {} of local memory, and none of that can go to the \
-                             lenders. See docs/limits/processes.md",
+                             lenders. See docs/reference/limits/processes.md",
                             name.trim_end(),
                             show_size(bytes)
                         ));
