@@ -11,7 +11,7 @@
 | The job names the record's size when it reserves a slab, from the plan | No conversion is ever paid for. But it changes the protocol and repair, and a wrong plan makes every gather a dozen cache misses for good. Not built. |
 | **Each lender transposes its own copy in place, once scans have paid for that** | Chosen. The protocol, the job, repair and the simulator do not change, and a wrong guess is undone by the same rule. |
 
-The [rule](../crates/lender/src/layout.rs) is the one for renting skis. A scan earns the memory traffic that columns would have saved, any other request
+The [rule](../crates/lender/src/storage/layout.rs) is the one for renting skis. A scan earns the memory traffic that columns would have saved, any other request
 spends what they would have cost, and the layout changes when the balance has moved by the size of the copy. For `rollup` that is after
 three scans of each copy. A request then converts the 2 MiB that it is about to use, so none waits for a whole slab.
 

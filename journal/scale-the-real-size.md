@@ -10,7 +10,7 @@ These figures are **against test lenders that regenerate predictable bytes inste
 |---|---|
 | Map every slab onto the same few pages | A stale or misplaced read would return the right bytes. |
 | A second lender program | It would need its own relay, credits and repair, and would test those and not ours. |
-| **Replace only the memory behind a copy** | [Chosen](../crates/lender/src/regenerating.rs). Each written page is checked for being an arithmetic series, and then only its first word is kept. Any other page is kept whole. |
+| **Replace only the memory behind a copy** | [Chosen](../crates/lender/src/storage/regenerating.rs). Each written page is checked for being an arithmetic series, and then only its first word is kept. Any other page is kept whole. |
 
 That code is behind a Cargo feature which `make build` leaves out. `farside lend` has no option for it, and the one program that uses it refuses any cluster that is not on loopback.
 

@@ -6,7 +6,7 @@
 // all, and probes one word for every 16 KiB at random. Every word that it reads is checked, so a stale or misplaced one shows.
 #include "../jobs/common/job.h"
 
-// As in crates/lender/src/regenerating.rs.
+// As in crates/lender/src/storage/regenerating.rs.
 static const uint64_t STEP = 0x9e3779b97f4a7c15;
 enum { PIECE_WORDS = 1 << 23, UPDATED_DIVISOR = 8, WORDS_PER_PROBE = 2048 };
 

@@ -9,7 +9,7 @@
   the lender had. The rule: a lender grants what is free, and keeps what it needs to live.
 - **Fix:** moved units may take half of `vm.max_map_count`. Beyond that a scattered slab's units go back to the machine, one by one, and as many are committed in an *annex*,
   whose mappings are never split.
-- **Test:** `scattered_regions_are_granted_without_further_mappings…` in `crates/lender/src/memory.rs`, with a small allowance; seen to
+- **Test:** `scattered_regions_are_granted_without_further_mappings…` in `crates/lender/src/storage/memory.rs`, with a small allowance; seen to
   fail without the annex. It replaces the test of the refusal.
 - **Cost:** such a grant waits for the kernel to find and zero its pages, and is refused if the machine has none. Not measured.
 - **Attempts to break it:** A second engineer only read the first fix, and found nothing. The annex has been tried only by its author.

@@ -19,7 +19,7 @@ pub fn bridge_pass(lender: LenderId, secret: &Secret) -> [u8; BRIDGE_PASS_BYTES]
     std::array::from_fn(|index| signature.as_bytes()[index])
 }
 
-/// Connects to `lender`, over a [bridge](crate::bridges) if one is given, and shakes hands.
+/// Connects to `lender`, over a [bridge](crate::repair::bridges) if one is given, and shakes hands.
 /// Every step, and every later read or write, fails after `timeout` of silence.
 pub(crate) fn dial(
     bridge: Option<SocketAddr>,

@@ -11,46 +11,24 @@
 //! Invariant: whatever a peer sends, or fails to read, it gets an error or a closed connection, and the lender's
 //! memory stays bounded.
 
-mod access;
-mod bridges;
-mod buffers;
-mod bulk;
 pub mod caretaker;
-mod connection;
-pub mod credits;
 mod dial;
+mod emulation;
 pub mod fill;
-mod gossip;
-mod inbox;
-mod job_link;
-mod layout;
 pub mod ledger;
 mod mailbox;
-mod memory;
-mod outbox;
-mod packed_write;
-mod packer;
-mod polling;
-mod pull;
 mod pull_queue;
-mod reach;
 mod reader;
-#[cfg(feature = "regenerating")]
-mod regenerating;
-mod relay;
+mod repair;
 mod repair_requests;
 mod report;
 mod reruns;
-mod rounds;
-mod scheduler;
-mod service;
+mod serve;
 mod slack;
 mod slowest;
 mod state;
-mod tempo;
-mod throttle;
+mod storage;
 mod ways;
-mod worker;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -65,14 +43,17 @@ use farside_wire::{JobId, LenderId, Member, Orders, SLAB_UNIT_BYTES, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-pub use buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
 pub use dial::{BRIDGE_PASS_BYTES, ask_all, bridge_pass};
-pub use gossip::exchange_fate;
-pub use job_link::JobBandwidth;
-pub use reach::unreached;
+pub use emulation::job_link::JobBandwidth;
 pub use reader::{Reader, list_members, visit};
+pub use repair::gossip::exchange_fate;
+pub use repair::reach::unreached;
+use repair::{gossip, rounds};
 pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, hold_instead, query, reclaim};
 pub use reruns::Fate;
+pub use serve::buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
+pub use serve::credits;
+use serve::worker;
 pub use slack::Promise;
 pub use state::Config;
 use state::{Absentee, State};

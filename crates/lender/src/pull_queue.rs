@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::ledger::Replica;
 use crate::mailbox::ConnectionId;
-use crate::memory::Region;
+use crate::storage::memory::Region;
 
 /// Few, so that each pull is soon done.
 const THREADS_PER_QUEUE: usize = 2;

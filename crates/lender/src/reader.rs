@@ -13,8 +13,8 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use crate::caretaker::{RepairRequest, Stock};
 use crate::dial::{Successor, dial};
+use crate::repair::rounds::run_there;
 use crate::report::tell;
-use crate::rounds::run_there;
 
 /// A blocking connection for reads of one heap at one lender. It is useless after an error.
 pub struct Reader(Stream);

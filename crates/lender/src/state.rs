@@ -12,15 +12,15 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
 
-use crate::job_link::{JobBandwidth, JobLinks};
+use crate::emulation::job_link::{JobBandwidth, JobLinks};
+use crate::emulation::throttle::Throttle;
 use crate::ledger::Ledger;
 use crate::mailbox::Mailbox;
-use crate::memory::{Pool, Region};
 use crate::pull_queue::PullQueues;
 use crate::report::{CopyReport, Counters, Report};
 use crate::reruns::ReplacedJobs;
 use crate::slowest::Slowest;
-use crate::throttle::Throttle;
+use crate::storage::memory::{Pool, Region};
 use crate::ways::Ways;
 
 /// The last bucket holds every wait of seven seconds or more.
@@ -72,7 +72,7 @@ pub(crate) struct State {
     pub config: Config,
     pub pool: Arc<Pool>,
     pub ledger: RwLock<Ledger<Region>>,
-    /// The lenders to give [gossip](crate::gossip) to, and the latest that has come while the directory was out of reach.
+    /// The lenders to give [gossip](crate::repair::gossip) to, and the latest that has come while the directory was out of reach.
     pub absentees: Mutex<BTreeMap<LenderId, Absentee>>,
     pub gossip: Mutex<Vec<Member>>,
     pub heard_orders: Mutex<Option<Orders>>,

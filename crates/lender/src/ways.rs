@@ -1,4 +1,4 @@
-//! Which lenders are reached over which [bridges](crate::bridges).
+//! Which lenders are reached over which [bridges](crate::repair::bridges).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

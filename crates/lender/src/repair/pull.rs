@@ -25,14 +25,14 @@ use farside_wire::handshake::Role;
 use farside_wire::{Checksum, Class, Epoch, JobId, packing};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::access::Access;
-use crate::bridges;
 use crate::dial::dial;
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
-use crate::memory::Region;
 use crate::pull_queue::Ordered;
+use crate::repair::bridges;
 use crate::state::State;
+use crate::storage::access::Access;
+use crate::storage::memory::Region;
 
 /// Divides every slab's size, and stays in the cache until it is summed.
 const PIECE_BYTES: u32 = 512 << 10;

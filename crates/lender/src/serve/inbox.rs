@@ -10,7 +10,7 @@ use std::time::Instant;
 use farside_transport::Stream;
 use farside_wire::data::HEADER_BYTES;
 
-use crate::buffers::{Buffer, Buffers};
+use crate::serve::buffers::{Buffer, Buffers};
 
 /// Enough to take many small requests with one call, and little to move when a large one turns up among them.
 pub(crate) const BATCH_BYTES: usize = 64 << 10;

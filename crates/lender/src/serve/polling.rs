@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use farside_transport::Spinner;
 use farside_wire::Class;
 
-use crate::scheduler::Queue;
+use crate::serve::scheduler::Queue;
 
 /// How often a busy worker asks how many times it has been preempted.
 const CHECK_PERIOD: Duration = Duration::from_millis(10);

@@ -13,7 +13,7 @@ use farside_wire::handshake::Role;
 
 use crate::caretaker::PATIENCE;
 use crate::dial::dial;
-use crate::gossip::Word;
+use crate::repair::gossip::Word;
 use crate::report::receive;
 use crate::state::State;
 

@@ -13,9 +13,9 @@ use farside_wire::data::{Body, Pattern, Shape};
 use parking_lot::RwLockReadGuard;
 use zerocopy::little_endian::U32;
 
-use crate::bulk::{self, LINE_BYTES};
-use crate::layout::Units;
-use crate::memory::Region;
+use crate::storage::bulk::{self, LINE_BYTES};
+use crate::storage::layout::Units;
+use crate::storage::memory::Region;
 
 /// How many elements ahead a gather or scatter prefetches.
 const ELEMENTS_AHEAD: usize = 64;
@@ -54,7 +54,7 @@ pub(crate) struct Access<'a> {
     /// The bytes of the copy outside which no item lies.
     span: Range<usize>,
     #[cfg(feature = "regenerating")]
-    regenerated: Option<&'a crate::regenerating::Regenerated>,
+    regenerated: Option<&'a crate::storage::regenerating::Regenerated>,
     shape: &'a Shape,
     body: &'a Body<'a>,
     items: Range<usize>,

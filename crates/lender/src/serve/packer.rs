@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use farside_governor::allowance::Allowance;
 use farside_wire::packing;
 
-use crate::buffers::{Buffer, Buffers};
+use crate::serve::buffers::{Buffer, Buffers};
 
 #[derive(Default)]
 pub(crate) struct Packer {

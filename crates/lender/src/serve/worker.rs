@@ -19,17 +19,17 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use slab::Slab;
 
-use crate::buffers::Buffers;
-use crate::connection::Connection;
-use crate::credits::Credits;
 use crate::mailbox::{ConnectionId, Letter};
-use crate::packer::Packer;
-use crate::polling::{Polling, preemptions};
-use crate::scheduler::{Queue, Scheduler};
-use crate::service::Turn;
+use crate::serve::buffers::Buffers;
+use crate::serve::connection::Connection;
+use crate::serve::credits::Credits;
+use crate::serve::packer::Packer;
+use crate::serve::polling::{Polling, preemptions};
+use crate::serve::scheduler::{Queue, Scheduler};
+use crate::serve::service::Turn;
+use crate::serve::tempo::Tempo;
 use crate::slowest::{Saturation, Usage};
 use crate::state::State;
-use crate::tempo::Tempo;
 use crate::{KEEPALIVE_IDLE, KEEPALIVE_INTERVAL};
 
 /// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for, or on

@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_wire::data::{Pattern, Shape};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::bulk::{self, LINE_BYTES};
+use crate::storage::bulk::{self, LINE_BYTES};
 
 /// What is lent at a time, and rearranged at a time.
 #[expect(clippy::cast_possible_truncation, reason = "2 MiB")]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use farside_wire::Class;
 
-use crate::scheduler::Queue;
+use crate::serve::scheduler::Queue;
 
 /// The work in one turn, in bytes copied.
 const TURN_BYTES: usize = 128 << 10;

@@ -22,10 +22,10 @@ use farside_wire::{MAX_SLAB_BYTES, SLAB_UNIT_BYTES};
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
 
-use crate::bulk;
-use crate::layout::{Layouts, UNIT_BYTES};
+use crate::storage::bulk;
+use crate::storage::layout::{Layouts, UNIT_BYTES};
 #[cfg(feature = "regenerating")]
-use crate::regenerating::Regenerated;
+use crate::storage::regenerating::Regenerated;
 
 /// The kernel's default for `vm.max_map_count`.
 const USUAL_MAPPINGS: usize = 65_530;

@@ -11,25 +11,25 @@ use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
 use farside_wire::{Class, FrameError, JobId, Member};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::buffers::Buffers;
 use crate::caretaker::Stock;
-use crate::gossip::Word;
-use crate::inbox::Inbox;
-use crate::job_link::{Direction, JobLink};
+use crate::emulation::job_link::{Direction, JobLink};
 use crate::ledger::Step;
 use crate::mailbox::{ConnectionId, Letter};
-use crate::outbox::Outbox;
-use crate::relay::Relay;
-use crate::scheduler::Queue;
-use crate::service::{Service, Turn};
+use crate::repair::gossip::Word;
+use crate::serve::buffers::Buffers;
+use crate::serve::inbox::Inbox;
+use crate::serve::outbox::Outbox;
+use crate::serve::relay::Relay;
+use crate::serve::scheduler::Queue;
+use crate::serve::service::{Service, Turn};
 use crate::state::{State, Tally};
-use crate::{pull, reach, rounds};
+use crate::{repair::pull, repair::reach, repair::rounds};
 
 /// How long a connection that belongs to no job may stay; or be idle, if it is a caretaker's.
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
 /// A command takes about as long as copying this many bytes.
 const COMMAND_WORK_BYTES: usize = 4 << 10;
-/// Of [gossip](crate::gossip).
+/// Of [gossip](crate::repair::gossip).
 const MAX_LENDERS: usize = 4096;
 const SCRAP_BYTES: usize = 4 << 10;
 const COMMAND_BATCH_BYTES: usize = 4 << 10;

@@ -1,4 +1,4 @@
-//! The loops for a request that touches [transposed](crate::layout) units.
+//! The loops for a request that touches [transposed](crate::storage::layout) units.
 //!
 //! Only within a word do bytes still lie side by side. Rows whose stride is the layout's own are copied a column at a time,
 //! which is what the layout is for. So are a range's whole [tiles](TILE_RECORDS). Everything else is copied a word at a time.
@@ -9,8 +9,8 @@ use std::ptr::copy_nonoverlapping;
 use farside_wire::data::{Pattern, Shape};
 
 use super::{Access, ELEMENTS_AHEAD, is_set, prefetch, store_masked};
-use crate::bulk::{self, LINE_BYTES};
-use crate::layout::{COLUMN_BYTES, Layout, TILE_RECORDS, UNIT_BYTES, WORD_BYTES};
+use crate::storage::bulk::{self, LINE_BYTES};
+use crate::storage::layout::{COLUMN_BYTES, Layout, TILE_RECORDS, UNIT_BYTES, WORD_BYTES};
 
 /// One word's part of a field, in some consecutive rows.
 struct Run {

@@ -3,8 +3,8 @@
 use farside_wire::{Fields, SLAB_UNIT_BYTES};
 
 use super::*;
-use crate::layout::UNIT_BYTES;
-use crate::memory::Pool;
+use crate::storage::layout::UNIT_BYTES;
+use crate::storage::memory::Pool;
 
 const UNITS: usize = 2;
 const BYTES: usize = UNITS * UNIT_BYTES;

@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 
 use crate::caretaker::{self, Caretaker, PATIENCE, RepairRequest, Stock, Task};
 use crate::dial::{ask_all, dial};
-use crate::gossip::{self, Word};
+use crate::repair::gossip::{self, Word};
 use crate::report::receive;
 use crate::state::State;
-use crate::{bridges, pull};
+use crate::{repair::bridges, repair::pull};
 
 /// The time between looks at the ledger, while no job is silent and while one is.
 const IDLE_TICK: Duration = Duration::from_millis(200);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use farside_transport::Stream;
 
-use crate::buffers::Buffer;
+use crate::serve::buffers::Buffer;
 
 /// A connection that has this much unsent is not served further, apart from what the injected latency holds.
 const LIMIT_BYTES: usize = 256 << 10;

@@ -15,19 +15,19 @@ use farside_wire::packing::PAGE_BYTES;
 use farside_wire::{Checksum, Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::access::Access;
-use crate::buffers::{Buffer, Buffers};
-use crate::credits::{Credits, Mark};
-use crate::inbox::{BATCH_BYTES, Inbox};
 use crate::ledger::WritePermit;
-use crate::memory::Region;
-use crate::outbox::Outbox;
-use crate::packed_write::{CHUNK_BYTES, Unpacked};
-use crate::packer::Packer;
-use crate::relay::Relay;
-use crate::scheduler::Queue;
+use crate::serve::buffers::{Buffer, Buffers};
+use crate::serve::credits::{Credits, Mark};
+use crate::serve::inbox::{BATCH_BYTES, Inbox};
+use crate::serve::outbox::Outbox;
+use crate::serve::packed_write::{CHUNK_BYTES, Unpacked};
+use crate::serve::packer::Packer;
+use crate::serve::relay::Relay;
+use crate::serve::scheduler::Queue;
+use crate::serve::tempo::Tempo;
 use crate::state::{State, Tally};
-use crate::tempo::Tempo;
+use crate::storage::access::Access;
+use crate::storage::memory::Region;
 
 /// A row or an element costs a cache miss, which takes about as long as copying this many bytes.
 const ITEM_WORK_BYTES: usize = 32;
