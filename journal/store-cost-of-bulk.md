@@ -46,7 +46,7 @@ So a stream now earns its long ring. In that form sends fall from 188,000 to 129
 Threads used to wait *before* they submitted a write, until the job's writes in flight were below a quarter of the sockets' share. That assumed the worst of every write: two copies, in two sockets.
 With 16 threads it left each under three sends in flight, where the program written by hand has eight.
 
-The [window](../crates/store/src/channel/send_window.rs) now lies in the channel, which knows how many sockets a write really takes, and has three quarters of the share. A write that does not fit waits in its channel,
+The [window](../crates/store/src/in_flight/writes.rs) now lies in the channel, which knows how many sockets a write really takes, and has three quarters of the share. A write that does not fit waits in its channel,
 and its thread goes on until its own buffers run out. The worst case is smaller than before: three quarters of the share and a send buffer for each lane, against a half and two and a half buffers.
 Its gain by itself is not known. A window four times as wide gained the [prototype](study-writes.md) a third of `rollup`'s generating on 60 lenders, and nothing on eight.
 

@@ -18,7 +18,7 @@
 //! | `table` | [`Table`] | What may be read without a lock: each line's home and version, and the objects |
 //! | `budget` | `Budget` | The charges, the frames, the eviction queues, and the measure of the rest of the process |
 //! | `restrictions` | [`Restrictions`] | A copy of each page's protection |
-//! | `lanes` | `Lanes` | Each thread's requests to the lenders |
+//! | `lane_job` | | What the store's lanes, each thread's way to the lenders, need of the parts above |
 //! | `lines` | [`Lines`] | Each line's state and mapping, and its history for forked children |
 //! | `eviction` | `Evictor` | Making room, and write-back |
 //! | `sharing` | [`Sharing`] | Which lines belong to the [`SharedCache`], and its memory |
@@ -41,7 +41,7 @@ mod address;
 mod budget;
 mod config;
 mod eviction;
-mod lanes;
+mod lane_job;
 mod lines;
 mod pager;
 pub mod protocol;
@@ -55,14 +55,14 @@ mod table;
 
 pub use crate::eviction::failures::is_outage;
 pub use farside_shared_cache::{BlockAround, PeekContext, SectorBytes, Want, own_sector_misses, take_small_trip};
-pub use farside_store::{Class, Gather, Holders, Op, Refused, Slab, Store, Unreachable};
+pub use farside_store::lanes::{Lane, LaneGuard, Ticket, most_lanes};
+pub use farside_store::{Class, Gather, Holders, LANE_WRITE_BYTES, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
-pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
+pub use budget::footprint::socket_share;
 pub use config::{Config, ForkHooks, MIN_BUDGET_BYTES, Standing, StartError, check};
 pub use eviction::failures::SyncError;
 pub use eviction::room::{Loan, Room};
-pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use lines::Lines;
 pub use lines::fork_clock::Fork;
 pub use lines::references::{Wire, do_without_mbind, may_test_references};
@@ -90,10 +90,12 @@ pub use table::{Home, Homes, Table};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
+use farside_store::lanes::Lanes;
+
 use crate::budget::Budget;
 use crate::config::open_userfault;
 use crate::eviction::Evictor;
-use crate::lanes::Lanes;
+use crate::lane_job::LaneJob;
 use crate::services::faults::{self, Faults};
 use crate::services::sync::Saver;
 use crate::services::{janitor, keeper};
@@ -156,7 +158,7 @@ impl Cache {
         let free_bytes = config.budget_bytes.saturating_sub(sys::StatusFile::open()?.size()?.resident_bytes);
 
         let (table, restrictions) = (Table::new()?, leak(Restrictions::new()?));
-        let lanes = leak(Lanes::new(store.clone(), cores, config, counters, budget)?);
+        let lanes = leak(store.lanes(cores, config.budget_bytes, LaneJob { config, counters, budget })?);
         let lines = leak(Lines::new(counters, table, budget, restrictions, userfault)?);
         let evictor = leak(Evictor::new(config, lines, lanes));
         lanes.send_held_write.get_or_init(|| Box::new(move || _ = evictor.send_oldest_parked(|| 0)));

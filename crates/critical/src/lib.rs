@@ -10,14 +10,16 @@
 //! **Invariant: outside [`run`] and [`on_own_stack`], nothing allocates, takes a mutex or starts a lazy thread-local.** Each can
 //! set `errno`. The one wait that is allowed there is [`SpinWait`].
 //!
-//! Neither makes a system call unless a signal comes. This crate knows nothing of far memory or of particular handlers.
+//! Neither makes a system call unless a signal comes. A [`Lock`] that a page fault may need blocks signals outright. This crate knows nothing of far memory or of particular handlers.
 
 mod kept;
+mod locks;
 mod section;
 mod spin_wait;
 mod stack;
 mod state;
 
+pub use locks::{Guard, Lock, Masked, SharedGuard, SharedLock, SignalMask, is_own_thread, spawn};
 pub use section::{Critical, FAULTS, Suspension, forget_suspension, is_critical, is_suspended, postpone_signal};
 pub use section::{depth_address, harmless_signals, is_signal_waiting, note_handled, note_unhandled};
 pub use spin_wait::SpinWait;

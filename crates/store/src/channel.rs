@@ -1,7 +1,5 @@
 //! A queue of requests to the lenders. The thread that calls does the socket work; there is no other.
 
-mod send_window;
-
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,9 +10,9 @@ use farside_wire::Class;
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 
-use self::send_window::SendWindow;
 use crate::clock::Clock;
 use crate::control::{Control, Order};
+use crate::in_flight::SendWindow;
 use crate::link::Link;
 use crate::packer::Packer;
 use crate::pool::{Kept, Lease};

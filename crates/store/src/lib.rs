@@ -1,7 +1,8 @@
 //! The client that keeps every byte on two lenders.
 //!
 //! A [`Store`] reserves slabs, and has one thread that watches the lenders and repairs what they lose. Data moves
-//! through [`Channel`]s, on the threads that use them, over connections from one bounded pool. What it promises:
+//! through [`Channel`]s, on the threads that use them, over connections from one bounded pool. A job's threads reach their
+//! channels through [`lanes`]. What it promises:
 //!
 //! - A write completes when two lenders hold it, each in a complete copy.
 //! - One channel's writes to one slab apply in the order of their submission, through retries and failover too. Two channels
@@ -18,6 +19,8 @@
 mod channel;
 mod clock;
 mod control;
+mod in_flight;
+pub mod lanes;
 mod link;
 mod packer;
 mod pool;
@@ -44,6 +47,7 @@ pub use farside_wire::{
     SLAB_UNIT_BYTES, Secret, StoredLine, Whole,
 };
 use farside_wire::{Holder, Whereabouts};
+pub use in_flight::{LANE_WRITE_BYTES, SocketShare};
 pub use pool::{MAX_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
 pub use request::{Gather, Op, Request};
@@ -204,6 +208,11 @@ impl Store {
     /// A new channel. It connects to a lender when it first needs to.
     pub fn channel(&self) -> Channel {
         Channel::new(Arc::clone(&self.control))
+    }
+
+    /// The lanes of a process with so many `cores`, and so much local memory. It has only one set.
+    pub fn lanes(&self, cores: usize, budget_bytes: usize, job: impl lanes::Job + 'static) -> io::Result<lanes::Lanes> {
+        lanes::Lanes::new(Arc::clone(&self.control), cores, budget_bytes, Box::new(job))
     }
 
     /// The traffic with each lender that has had any.

@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use farside_abi::LINE_BYTES;
+use farside_store::SocketShare;
 
 use crate::address::PAGE_BYTES;
 use crate::sys::{self, ProcessSize};
@@ -34,35 +35,8 @@ fn slack_bytes(budget_bytes: usize) -> usize {
 }
 
 /// The part of the slack that is for socket buffers.
-fn socket_share_bytes(budget_bytes: usize) -> usize {
-    slack_bytes(budget_bytes) / 3 * 2
-}
-
-/// The most that prefetches may have in flight. A small budget can give them more, as only a part of each line fits a socket there.
-pub(crate) fn prefetch_window_bytes(budget_bytes: usize) -> usize {
-    let share_bytes = socket_share_bytes(budget_bytes);
-    (share_bytes / 4 * 3).max(share_bytes.min(6 * LINE_BYTES))
-}
-
-/// The size that the job must give its sockets' receive buffers, if any. A small budget cannot spare a line for each thread's
-/// reply, so most of that waits at its lender. The budget bounds the *peak* resident size plus the sockets, so evicting for
-/// replies afterwards is not enough: those of sixteen threads take two thirds of the sockets' share, and with the
-/// prefetches' they must fit the slack. The least budget is for four threads.
-pub fn receive_buffer_bytes(budget_bytes: usize) -> Option<usize> {
-    const LEAST_BYTES: usize = 256 << 10;
-    Some((socket_share_bytes(budget_bytes) / 24).max(LEAST_BYTES)).filter(|&bytes| bytes < LINE_BYTES)
-}
-
-/// The size that the job must give its sockets' send buffers. Each of sixteen threads may fill two, one for each copy, and those
-/// must fit the sockets' share. The least budget is for four threads, and smaller buffers would hold only a packet or two.
-pub fn send_buffer_bytes(budget_bytes: usize) -> usize {
-    const LEAST_BYTES: usize = 192 << 10;
-    (socket_share_bytes(budget_bytes) / 32).max(LEAST_BYTES)
-}
-
-/// The most that writes may have in flight, counted for each socket that they are sent on.
-pub(crate) fn send_window_bytes(budget_bytes: usize) -> usize {
-    socket_share_bytes(budget_bytes) / 4 * 3
+pub fn socket_share(budget_bytes: usize) -> SocketShare {
+    SocketShare { bytes: slack_bytes(budget_bytes) / 3 * 2 }
 }
 
 /// How many lines may be mapped in part, each with a page table of its own. At 8% local, all of them may.
@@ -194,8 +168,8 @@ impl Footprint {
                 mib(MIN_LINE_BYTES),
             ));
         }
-        self.replies.allowed_bytes.store(socket_bytes.max(socket_share_bytes(budget_bytes)), Relaxed);
-        let kernel_bytes = size.page_table_bytes + socket_bytes.saturating_sub(socket_share_bytes(budget_bytes));
+        self.replies.allowed_bytes.store(socket_bytes.max(socket_share(budget_bytes).bytes), Relaxed);
+        let kernel_bytes = size.page_table_bytes + socket_bytes.saturating_sub(socket_share(budget_bytes).bytes);
         other_bytes + kernel_bytes + slack_bytes(budget_bytes)
     }
 }
@@ -210,8 +184,9 @@ mod tests {
         const PACKET_BYTES: usize = 64 << 10;
         for budget_bytes in (48..16 << 10).map(|mib| mib << 20) {
             let threads = if budget_bytes < 128 << 20 { 4 } else { 16 };
-            let each_bytes = receive_buffer_bytes(budget_bytes).map_or(LINE_BYTES, |bytes| bytes + PACKET_BYTES);
-            let bytes = (threads + prefetch_window_bytes(budget_bytes) / LINE_BYTES) * each_bytes;
+            let each_bytes =
+                socket_share(budget_bytes).receive_buffer_bytes().map_or(LINE_BYTES, |bytes| bytes + PACKET_BYTES);
+            let bytes = (threads + socket_share(budget_bytes).prefetch_bytes() / LINE_BYTES) * each_bytes;
             assert!(bytes + LINE_BYTES / 2 <= slack_bytes(budget_bytes), "in {} MiB", budget_bytes >> 20);
         }
     }

@@ -20,7 +20,8 @@ use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::ghosts::Turnover;
 use farside_governor::paging::victims::{LASTING_NS, Need, Part, Rank, Victim, reserve_bytes};
-use farside_store::{Class, Op, Unreachable};
+use farside_store::lanes::{LaneGuard, Lanes, Purpose};
+use farside_store::{Class, LANE_WRITE_BYTES, Op, Unreachable};
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::footprint::most_split_lines;
@@ -29,15 +30,12 @@ use crate::config::Config;
 use crate::eviction::failures::Failures;
 use crate::eviction::parking::Parked;
 use crate::eviction::returned::Returned;
-use crate::lanes::{LaneGuard, Lanes, Purpose};
 use crate::lines::{LineGuard, Lines, Record};
 use crate::protocol::{Backing, Event, State};
 use crate::stats::Counters;
 use crate::sys::{self, Lock};
 use crate::table::Table;
 
-/// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
-const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
 /// Room for new metadata is made in steps of this size. Less is left to the slack.
 const METADATA_STEP_BYTES: usize = 128 << 10;
 /// How long a prefetch waits for write-backs to free a frame.
@@ -252,7 +250,7 @@ impl Evictor {
 
     fn is_lane_full(&self) -> bool {
         let lane = self.lanes.own();
-        let window_bytes = reserve_bytes(self.budget.capacity_bytes()).min(MAX_WINDOW_BYTES);
+        let window_bytes = reserve_bytes(self.budget.capacity_bytes()).min(LANE_WRITE_BYTES);
         self.holds_after_poll(|| lane.write_back_bytes() >= window_bytes || lane.has_sent_enough())
     }
 

@@ -4,7 +4,7 @@
 //! remote copies](crate::sys::Moment), which stops every fault of the job for as long as any thread is unmapping pages.
 //!
 //! To the protocol a parked line is being written back. Whoever waits for that [hurries](Evictor::hurry) it. No wait depends on that,
-//! as [`Lanes::help_writes`](crate::lanes::Lanes::help_writes) sends all parked lines in the end.
+//! as [`Lanes::help_writes`](farside_store::lanes::Lanes::help_writes) sends all parked lines in the end.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;

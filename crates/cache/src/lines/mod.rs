@@ -26,10 +26,10 @@ use farside_governor::paging::extents::Extents;
 use farside_governor::paging::ghosts::Ghosts;
 use farside_governor::paging::victims::{QueueEntry, Rank};
 use farside_store::Unreachable;
+use farside_store::lanes::Ticket;
 
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::{Budget, Frame};
-use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
 use crate::lines::history::{History, RepairRequests};
 use crate::lines::shortfall::Demand;

@@ -12,9 +12,8 @@ use std::ops::Range;
 use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 
+use farside_store::lanes::Lane;
 use smallvec::SmallVec;
-
-use crate::lanes::Lane;
 
 /// A drain's place in the queues.
 #[derive(Clone)]

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use farside_critical::SpinWait;
+use farside_store::lanes::{Purpose, Ticket};
 use farside_store::{Class, Op, Slab};
 use smallvec::SmallVec;
 
 use crate::address::{LineId, narrow};
-use crate::lanes::{Purpose, Ticket};
 use crate::lines::Lines;
 use crate::lines::turns::Turn;
 use crate::pager::Pager;

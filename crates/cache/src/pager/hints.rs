@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Rank;
+use farside_store::lanes::Lane;
 
 use crate::address::LineId;
-use crate::lanes::Lane;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::{Cause, Pager, Prefetch};
 use crate::protocol::{Backing, Intent, State};

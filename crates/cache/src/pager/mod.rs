@@ -9,13 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
+use farside_store::lanes::{Lanes, Purpose, Ticket};
 use farside_store::{Class, Op};
 
 use crate::address::{LineId, PageSet};
 use crate::budget::{Budget, Frame};
 use crate::config::Config;
 use crate::eviction::Evictor;
-use crate::lanes::{Lanes, Purpose, Ticket};
 use crate::lines::holes::zero_holes;
 use crate::lines::{LineGuard, Lines};
 use crate::protocol::{Backing, Event, HomeKind, Intent, State};

@@ -9,8 +9,9 @@ use std::ops::Range;
 use libc::PROT_NONE;
 
 use super::{Attributes, Fence, Ranges, Restrictions};
+use farside_store::lanes::MAX_HANDLERS;
+
 use crate::address::{LineId, PAGE_BYTES, PageSet, overlap, pages_of};
-use crate::lanes::MAX_HANDLERS;
 use crate::sys;
 
 /// A page that is opened before its thread has tried again only faults once more. This leaves each handler a few.

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use farside_abi::{FAR_RANGE, LINE_BYTES};
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Rank;
+use farside_store::lanes::Lanes;
 use farside_store::{Store, StoredLine};
 
 use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
 use crate::config::Config;
 use crate::eviction::Evictor;
-use crate::lanes::Lanes;
 use crate::lines::fork_clock::Fork;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use farside_governor::paging::files::{Files, MappedFiles, Pressure};
 use farside_governor::paging::victims::Need;
+use farside_store::lanes::Lanes;
 
 use crate::budget::Budget;
 use crate::budget::footprint::Measure;
 use crate::eviction::Evictor;
-use crate::lanes::Lanes;
 use crate::lines::Lines;
 use crate::sys::{self, StatusFile};
 

@@ -11,13 +11,13 @@ use std::time::Instant;
 
 use farside_abi::{EXIT_REFUSED, EXIT_UNREACHABLE, LINE_BYTES};
 use farside_critical::SpinWait;
+use farside_store::lanes::{Lanes, Purpose};
 use farside_store::{Class, Op, Placement, Refused, Slab, Store, Unreachable};
 
 use crate::address::{LineId, narrow};
 use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::eviction::failures::{Failures, is_outage};
-use crate::lanes::{Lanes, Purpose};
 use crate::lines::Lines;
 use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf, Spot};
 use crate::sys;

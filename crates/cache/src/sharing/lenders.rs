@@ -6,11 +6,11 @@ use farside_abi::SECTOR_BYTES;
 use farside_critical::SpinWait;
 use farside_sampler::Cost;
 use farside_shared_cache::{Fetch, Lenders, PART_BYTES, Transfer};
+use farside_store::lanes::{Lanes, Purpose, Ticket};
 use farside_store::{Class, Gather, Op, Slab};
 
 use crate::address::narrow;
 use crate::eviction::Evictor;
-use crate::lanes::{Lanes, Purpose, Ticket};
 use crate::stats::{Counter, Counters};
 use crate::sys::{self, SignalMask};
 use crate::table::Table;

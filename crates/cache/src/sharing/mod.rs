@@ -15,11 +15,11 @@ use std::time::Duration;
 use farside_abi::{LINE_BYTES, Reach};
 use farside_critical::SpinWait;
 use farside_shared_cache::{Layout, Sectors};
+use farside_store::lanes::Lanes;
 
 use crate::address::{LineId, PAGE_BYTES};
 use crate::budget::Budget;
 use crate::eviction::Evictor;
-use crate::lanes::Lanes;
 use crate::lines::{LineGuard, Lines};
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sharing::lenders::SectorLanes;

@@ -15,6 +15,7 @@ use std::time::Instant;
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
+use farside_store::lanes::Lanes;
 use farside_store::{Placement, Refused, Slab, Store};
 use rangemap::RangeSet;
 
@@ -25,7 +26,6 @@ use crate::budget::Budget;
 use crate::budget::footprint::{MIN_LINE_BYTES, most_committed_bytes};
 use crate::config::Config;
 use crate::eviction::Evictor;
-use crate::lanes::Lanes;
 use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf};
 use crate::lines::{Layout, LineGuard, Lines};
 use crate::protocol::{Backing, Event, State};

@@ -6,7 +6,6 @@ mod inheritance;
 mod mapped_files;
 mod memory;
 mod remote_copies;
-mod signals;
 mod size;
 mod userfault;
 
@@ -18,6 +17,8 @@ use std::time::Instant;
 
 use farside_abi::{EXIT_REFUSED, FAR_RANGE, LINE_BYTES};
 
+pub use farside_critical::SignalMask;
+pub(crate) use farside_critical::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
 pub(crate) use huge_pages::are_huge_pages_forbidden;
 pub use huge_pages::{
     do_without_huge_page_switch, may_borrow_huge_page_switch, passing_on_huge_page_switch, restore_huge_page_switch,
@@ -36,8 +37,6 @@ pub(crate) use memory::{
     collapse, lock, protect, renew_frame, replace_with_zeros, reset_placement, set_inherited, split_pieces, unlock,
 };
 pub(crate) use remote_copies::{Moment, await_remote_copies};
-pub use signals::SignalMask;
-pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
 pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};
 pub use userfault::{Bell, Fault, FaultListener, Userfault};
 

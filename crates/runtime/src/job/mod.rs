@@ -138,8 +138,8 @@ pub(crate) fn start(
     farside_cache::check(budget_bytes)?;
     crate::state::local_heap::fit_to(budget_bytes);
 
-    farside_transport::tcp::limit_send_buffers(farside_cache::send_buffer_bytes(budget_bytes));
-    if let Some(bytes) = farside_cache::receive_buffer_bytes(budget_bytes) {
+    farside_transport::tcp::limit_send_buffers(farside_cache::socket_share(budget_bytes).send_buffer_bytes());
+    if let Some(bytes) = farside_cache::socket_share(budget_bytes).receive_buffer_bytes() {
         farside_transport::tcp::limit_receive_buffers(bytes);
     }
     farside_shelter::start_posting()?;

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH, Section};
-use farside_cache::{Holders, Home, Object, Op, SignalMask, Slab};
+use farside_cache::{Holders, Home, LANE_WRITE_BYTES, Object, Op, SignalMask, Slab};
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
 
@@ -41,9 +41,6 @@ const PARTING_ENTRIES: usize = 1 << 14;
 const MAX_EXTENTS: usize = 64;
 /// Blocks are sent in groups of about the size of the largest.
 const SEND_BYTES: usize = 1 << SHIFTS[0];
-/// The most that is in flight. A cursor writes to one pair of lenders for a whole line, so it takes several lines to
-/// keep a few busy.
-const MAX_SENT_BYTES: usize = 5 << 20;
 
 struct Block {
     buffer: usize,
@@ -279,7 +276,7 @@ impl CombiningBuffer {
         let next = Group::new(self.job, self.counters);
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
         self.job.cache.lane().poll();
-        while self.sent_bytes() > MAX_SENT_BYTES.min(self.most_bytes() / 4)
+        while self.sent_bytes() > LANE_WRITE_BYTES.min(self.most_bytes() / 4)
             || self.sent.front().is_some_and(|group| group.transfer.is_done())
         {
             self.finish_group();

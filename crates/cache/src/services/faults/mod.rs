@@ -16,13 +16,13 @@ use farside_governor::line::Progress;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Look;
 use farside_governor::paging::fetch::{self, Direction, Habits, Repeats};
+use farside_store::lanes::{Lanes, MAX_HANDLERS};
 use farside_transport::Spinner;
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::eviction::Evictor;
-use crate::lanes::{Lanes, MAX_HANDLERS};
 use crate::lines::{LineGuard, Lines};
 use crate::pager::{Cause, Pager, Waiter};
 use crate::protocol::{Backing, Event, Intent, State};

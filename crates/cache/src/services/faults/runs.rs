@@ -11,11 +11,11 @@ use farside_abi::LINE_BYTES;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Extents;
 use farside_governor::paging::fetch::{Direction, Fetch, MAX_PIECE_PAGES, Miss, next_piece};
+use farside_store::lanes::{LaneGuard, Ticket};
 use farside_store::{Class, Op};
 
 use super::{Access, Handler};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
-use crate::lanes::{LaneGuard, Ticket};
 use crate::lines::LineGuard;
 use crate::protocol::Intent;
 use crate::stats::Counter;

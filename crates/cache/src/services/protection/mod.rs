@@ -12,12 +12,12 @@ use std::ops::Range;
 
 use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
+use farside_store::lanes::Lanes;
 use libc::{PROT_READ, PROT_WRITE};
 
 use crate::address::{LineId, PAGE_BYTES, PageSet, lines_touched, overlap, page_range, pages_of};
 use crate::budget::Budget;
 use crate::eviction::Evictor;
-use crate::lanes::Lanes;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::{Cause, Pager};
 use crate::protocol::{Intent, State};

@@ -17,6 +17,7 @@ use std::time::Duration;
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
+use farside_store::lanes::{LaneGuard, Lanes, Purpose, Ticket};
 use farside_store::{Class, Op, Placement, Refused, Slab, Store};
 
 use self::pieces::{PIECE_BYTES, send_changed};
@@ -26,7 +27,6 @@ use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::{Budget, Frame};
 use crate::eviction::Evictor;
 use crate::eviction::failures::SyncError;
-use crate::lanes::{LaneGuard, Lanes, Purpose, Ticket};
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::{Event, State};

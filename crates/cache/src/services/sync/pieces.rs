@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use farside_store::lanes::{Purpose, Ticket};
 use farside_store::{Class, Op, Slab};
 use twox_hash::XxHash3_128;
 
 use crate::eviction::Evictor;
-use crate::lanes::{Purpose, Ticket};
 use crate::sys;
 
 /// The unit in which changes are found, and sent.

@@ -1,6 +1,6 @@
 //! Locks and threads that signals cannot interrupt.
 //!
-//! A signal handler may touch far memory. If it interrupted a thread that holds a lock of the cache, its fault could
+//! A signal handler may touch far memory. If it interrupted a thread that holds one of our locks, its fault could
 //! never be served. So signals are blocked for as long as such a lock is held.
 
 use std::cell::Cell;
@@ -23,7 +23,7 @@ thread_local! {
     static IS_OWN: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Blocks this thread's signals while it lives. Nested ones, and the cache's own calls under it, cost nothing.
+/// Blocks this thread's signals while it lives. Nested ones, and the locks that are taken under it, cost nothing.
 pub struct SignalMask(PhantomData<*const ()>);
 
 impl SignalMask {
@@ -34,7 +34,7 @@ impl SignalMask {
     #[inline]
     pub fn block() -> Self {
         match MASKS.get() {
-            (0, _) => MASKS.set((1, block_all_but(farside_critical::harmless_signals()))),
+            (0, _) => MASKS.set((1, block_all_but(crate::harmless_signals()))),
             (depth, before) => MASKS.set((depth + 1, before)),
         }
         Self(PhantomData)
@@ -95,19 +95,22 @@ fn change_mask(how: libc::c_int, mask: u64) -> u64 {
 
 /// A mutex whose holder has its signals blocked.
 #[derive(Default)]
-pub(crate) struct Lock<T>(Mutex<T>);
+pub struct Lock<T>(Mutex<T>);
 
-pub(crate) struct Guard<'a, T> {
+/// A held [`Lock`].
+pub struct Guard<'a, T> {
     // Declared first, so that the mutex is released before signals come back.
     value: MutexGuard<'a, T>,
     _mask: SignalMask,
 }
 
 impl<T> Lock<T> {
+    /// An open lock.
     pub fn new(value: T) -> Self {
         Self(Mutex::new(value))
     }
 
+    /// Waits for the lock.
     pub fn lock(&self) -> Guard<'_, T> {
         let mask = SignalMask::block();
         // The mutex stops spinning once anyone sleeps on it, and a wake-up takes far longer than most holds.
@@ -117,6 +120,7 @@ impl<T> Lock<T> {
         Guard { value: spun.unwrap_or_else(|| self.0.lock().unwrap_or_else(PoisonError::into_inner)), _mask: mask }
     }
 
+    /// Takes the lock if it is open.
     pub fn try_lock(&self) -> Option<Guard<'_, T>> {
         let mask = SignalMask::block();
         Some(Guard { value: self.0.try_lock().ok()?, _mask: mask })
@@ -148,29 +152,34 @@ impl<T> DerefMut for Guard<'_, T> {
 }
 
 /// Whether [`spawn`] started this thread.
-pub(crate) fn is_own_thread() -> bool {
+pub fn is_own_thread() -> bool {
     IS_OWN.get()
 }
 
 /// A reader-writer lock whose holders have their signals blocked.
 #[derive(Default)]
-pub(crate) struct SharedLock<T>(RwLock<T>);
+pub struct SharedLock<T>(RwLock<T>);
 
-pub(crate) struct Masked<G> {
+/// A held [`SharedLock`].
+pub struct Masked<G> {
     guard: G,
     _mask: SignalMask,
 }
-pub(crate) type SharedGuard<'a, T> = Masked<RwLockReadGuard<'a, T>>;
+/// A [`SharedLock`] that is held for reading.
+pub type SharedGuard<'a, T> = Masked<RwLockReadGuard<'a, T>>;
 
 impl<T> SharedLock<T> {
+    /// Waits until nobody is writing.
     pub fn read(&self) -> SharedGuard<'_, T> {
         Masked { _mask: SignalMask::block(), guard: self.0.read().unwrap_or_else(PoisonError::into_inner) }
     }
 
+    /// Takes the lock for reading, unless somebody is writing.
     pub fn try_read(&self) -> Option<SharedGuard<'_, T>> {
         Some(Masked { _mask: SignalMask::block(), guard: self.0.try_read().ok()? })
     }
 
+    /// Waits until nobody else holds the lock.
     pub fn write(&self) -> Masked<RwLockWriteGuard<'_, T>> {
         Masked { _mask: SignalMask::block(), guard: self.0.write().unwrap_or_else(PoisonError::into_inner) }
     }
@@ -191,7 +200,7 @@ impl<G: DerefMut> DerefMut for Masked<G> {
 }
 
 /// Starts a detached thread that never takes a signal.
-pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let _inherited = SignalMask::block_for_new_thread();
     let thread = std::thread::Builder::new().name(name.into()).stack_size(THREAD_STACK_BYTES);
     thread

@@ -8,7 +8,6 @@
 //! each while there are cores for them, and share them beyond that. Our own threads never share: no fault waits behind
 //! the program's requests.
 
-pub mod prefetch_window;
 mod rounds;
 
 use std::cell::Cell;
@@ -19,32 +18,26 @@ use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use farside_critical::SpinWait;
-use farside_store::{Channel, Class, Completion, Op, Request, Slab, Store, Unreachable};
+use farside_critical::{Guard, Lock, SpinWait};
+use farside_wire::Class;
 
-use crate::budget::Budget;
-use crate::budget::footprint::{prefetch_window_bytes, receive_buffer_bytes, send_buffer_bytes, send_window_bytes};
-use crate::config::Config;
-use crate::lanes::prefetch_window::{PrefetchWindow, window_bytes};
-use crate::stats::Counters;
-use crate::sys::{self, Guard, Lock};
+use crate::channel::Channel;
+use crate::control::Control;
+use crate::in_flight::{PrefetchWindow, SocketShare, max_lane_requests, window_bytes};
+use crate::protocol::{Completion, Slab, Unreachable};
+use crate::request::{Op, Request};
 
 /// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
 const SLEEP: Duration = Duration::from_millis(1);
-/// A request in flight has some 700 bytes of records here and in the store, whose tables never shrink. So each core may
-/// have one for every this many bytes of the budget, within these limits.
-const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
-const MIN_REQUESTS: usize = 256;
-const MAX_REQUESTS: usize = 8192;
 
 /// After a read ahead has failed, further ones fail at once for this long. A loop would otherwise wait
 /// in each round of its look-ahead, before it came to the read that ends the job.
-const NO_READS_AHEAD_NS: u64 = 5_000_000_000;
+const NO_READS_AHEAD_FOR: Duration = Duration::from_secs(5);
 
 /// The most threads that serve faults.
-pub(crate) const MAX_HANDLERS: usize = 24;
+pub const MAX_HANDLERS: usize = 24;
 /// Those, the janitor, the keeper and the thread that tidies sectors.
 const MAX_OWN_THREADS: usize = MAX_HANDLERS + 3;
 
@@ -62,11 +55,29 @@ thread_local! {
     static OWN: Cell<Option<&'static Lane>> = const { Cell::new(None) };
 }
 
+/// What lanes need of the process that they serve.
+pub trait Job: Send + Sync {
+    /// What its budget sets aside for sockets now.
+    fn socket_share(&self) -> SocketShare;
+    /// What it set aside when its sockets were given their sizes.
+    fn first_socket_share(&self) -> SocketShare;
+    /// Counts a reply that is about to be asked for, by what it may take in a socket.
+    fn expect_reply(&self, bytes: usize);
+    /// That reply has come, or will not.
+    fn forget_reply(&self, bytes: usize);
+    /// Runs `wait`, and counts its time as lost to far memory.
+    fn stall(&self, wait: &mut dyn FnMut());
+    /// A write is about to be submitted.
+    fn before_write(&self);
+    /// A request that may not fail has failed.
+    fn end(&self, error: &Unreachable) -> !;
+}
+
 type Callback = Box<dyn FnOnce(Ticket, Result<(), Unreachable>) + Send>;
 
 /// What a request is, and what is to be done when it completes. Callbacks run with the lane locked, before the ticket is done.
 #[derive(Default)]
-pub(crate) struct Purpose {
+pub struct Purpose {
     is_write: bool,
     /// Its callback decides what a failure means. Otherwise that ends the job.
     may_fail: bool,
@@ -78,18 +89,22 @@ pub(crate) struct Purpose {
 }
 
 impl Purpose {
+    /// A read whose failure ends the job.
     pub fn read(then: impl FnOnce(Ticket) + Send + 'static) -> Self {
         Self { callback: Some(Box::new(|ticket, _| then(ticket))), ..Self::default() }
     }
 
+    /// A read that may fail.
     pub fn fallible_read(then: impl FnOnce(Ticket, Result<(), Unreachable>) + Send + 'static) -> Self {
         Self { may_fail: true, callback: Some(Box::new(then)), ..Self::default() }
     }
 
+    /// A write whose failure ends the job.
     pub fn write(then: impl FnOnce() + Send + 'static) -> Self {
         Self { is_write: true, ..Self::read(|_| then()) }
     }
 
+    /// A write that may fail.
     pub fn fallible_write(then: impl FnOnce(Result<(), Unreachable>) + Send + 'static) -> Self {
         Self { is_write: true, ..Self::fallible_read(|_, result| then(result)) }
     }
@@ -128,13 +143,12 @@ impl Ticket {
     #[inline]
     pub fn wait(self) {
         if let Some(slot) = self.slot.filter(|_| !self.is_done()) {
-            let _stall = slot.lane.lanes.counters.stall();
-            self.finish();
+            slot.lane.lanes.job.stall(&mut || self.finish());
         }
     }
 
     /// Like `wait`, for callers that count their own stalls.
-    pub(crate) fn finish(self) {
+    pub fn finish(self) {
         let mut wait = SpinWait::default();
         while !self.is_done() {
             self.pump(&mut wait);
@@ -142,7 +156,7 @@ impl Ticket {
     }
 
     /// Pumps its lane for a moment.
-    pub(crate) fn pump(self, wait: &mut SpinWait) {
+    pub fn pump(self, wait: &mut SpinWait) {
         let Some(&Slot { lane, token, .. }) = self.slot else { return };
         // Whoever sleeps on a lane keeps it locked, so only a thread that has it to itself does.
         if lane.is_own() && lane.threads.load(Relaxed) == 1 {
@@ -205,13 +219,12 @@ pub struct Lane {
     is_for_program: bool,
     threads: AtomicUsize,
     requests: AtomicUsize,
-    most_requests: usize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
     /// How many lines its threads have reserved.
-    pub(crate) reservations: AtomicUsize,
+    pub reservations: AtomicUsize,
     /// How many drains its threads have begun.
-    pub(crate) drains: AtomicU64,
+    pub drains: AtomicU64,
     /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
     was_polled: AtomicBool,
     next: OnceLock<&'static Lane>,
@@ -261,21 +274,25 @@ impl Lane {
     }
 
     /// A drain of scattered stores is a request for each, and nothing else bounds their number.
-    pub(crate) fn wait_for_room(&'static self) {
-        let mut stall = None;
-        while self.requests.load(Relaxed) >= self.most_requests {
-            stall.get_or_insert_with(|| self.lanes.counters.stall());
-            let mut guard = self.lock();
-            if let Some(oldest) = guard.inner.waiting.front().filter(|_| guard.inner.channel.in_flight() == 0) {
-                let token = oldest.token;
-                guard.hurry(token);
-            }
-            guard.wait();
+    pub fn wait_for_room(&'static self) {
+        let is_full = || self.requests.load(Relaxed) >= self.lanes.max_requests;
+        if !is_full() {
+            return;
         }
+        self.lanes.job.stall(&mut || {
+            while is_full() {
+                let mut guard = self.lock();
+                if let Some(oldest) = guard.inner.waiting.front().filter(|_| guard.inner.channel.in_flight() == 0) {
+                    let token = oldest.token;
+                    guard.hurry(token);
+                }
+                guard.wait();
+            }
+        });
     }
 
     /// Whether it has as many writes in flight as the job's sockets may hold for it.
-    pub(crate) fn has_sent_enough(&'static self) -> bool {
+    pub fn has_sent_enough(&'static self) -> bool {
         self.is_writing() && self.lock().inner.channel.has_sent_enough()
     }
 
@@ -283,25 +300,28 @@ impl Lane {
         OWN.get().is_some_and(|own| ptr::eq(own, self))
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
+    /// Whether it has a request in flight.
+    pub fn is_busy(&self) -> bool {
         self.requests.load(Relaxed) > 0
     }
 
-    pub(crate) fn is_writing(&self) -> bool {
+    /// Whether it has a write in flight.
+    pub fn is_writing(&self) -> bool {
         self.writes.load(Relaxed) > 0
     }
 
-    pub(crate) fn write_back_bytes(&self) -> usize {
+    /// The size of its [write-backs](Purpose::write_back) in flight.
+    pub fn write_back_bytes(&self) -> usize {
         self.write_back_bytes.load(Relaxed)
     }
 
     /// Whether it has been polled since the last call.
-    pub(crate) fn take_was_polled(&self) -> bool {
+    pub fn take_was_polled(&self) -> bool {
         self.was_polled.swap(false, Relaxed)
     }
 
     /// Sends and receives what it can, unless someone else is at it.
-    pub(crate) fn tend(&'static self) {
+    pub fn tend(&'static self) {
         if let Some(mut guard) = self.try_lock() {
             guard.flush();
             guard.poll();
@@ -333,7 +353,7 @@ impl LaneGuard {
     ///
     /// # Safety
     /// As for `read`.
-    pub(crate) unsafe fn read_ahead(
+    pub unsafe fn read_ahead(
         &mut self,
         slab: Slab,
         class: Class,
@@ -346,14 +366,15 @@ impl LaneGuard {
 
     /// The purpose of a read that may fail. `None` if it has failed at once.
     fn purpose_ahead(&self, then: impl FnOnce(bool) + Send + 'static) -> Option<Purpose> {
-        let until_ns = &self.lane.lanes.no_reads_ahead_until_ns;
-        if until_ns.load(Relaxed) != 0 && sys::now_ns() < until_ns.load(Relaxed) {
+        let lanes = self.lane.lanes;
+        let until_ms = &lanes.no_reads_ahead_until_ms;
+        if until_ms.load(Relaxed) != 0 && lanes.uptime_ms(Duration::ZERO) < until_ms.load(Relaxed) {
             then(false);
             return None;
         }
         let purpose = Purpose::fallible_read(move |_, result| {
             if result.is_err() {
-                until_ns.store(sys::now_ns() + NO_READS_AHEAD_NS, Relaxed);
+                until_ms.store(lanes.uptime_ms(NO_READS_AHEAD_FOR), Relaxed);
             }
             then(result.is_ok());
         });
@@ -375,7 +396,7 @@ impl LaneGuard {
     }
 
     /// Sends what is queued, and waits a moment for a completion.
-    pub(crate) fn wait(&mut self) {
+    pub fn wait(&mut self) {
         let Inner { channel, completions, .. } = &mut *self.inner;
         channel.flush();
         channel.wait(completions, SLEEP);
@@ -393,7 +414,7 @@ impl LaneGuard {
         });
         lane.requests.fetch_add(1, Relaxed);
         if purpose.is_write {
-            (lane.lanes.config.before_write)();
+            lane.lanes.job.before_write();
             lane.writes.fetch_add(1, Relaxed);
         } else if !std::mem::replace(&mut inner.has_open_round, true) {
             farside_sampler::count(farside_sampler::Cost::FetchRounds);
@@ -405,9 +426,11 @@ impl LaneGuard {
         index
     }
 
+    /// Queues any request.
+    ///
     /// # Safety
     /// As for `read`.
-    pub(crate) unsafe fn submit(&mut self, slab: Slab, class: Class, op: Op, purpose: Purpose) -> Ticket {
+    pub unsafe fn submit(&mut self, slab: Slab, class: Class, op: Op, purpose: Purpose) -> Ticket {
         let index = self.take_token(purpose);
         let (lane, inner) = (self.lane, &mut *self.inner);
         let request = Request { slab, class, op, token: inner.tokens[index].for_store() };
@@ -423,7 +446,7 @@ impl LaneGuard {
     }
 
     /// The writes that are in flight now.
-    pub(crate) fn writes(&self) -> impl Iterator<Item = Ticket> {
+    pub fn writes(&self) -> impl Iterator<Item = Ticket> {
         let is_write = |token: &&Token| token.purpose.as_ref().is_some_and(|purpose| purpose.is_write);
         self.inner.tokens.iter().filter(is_write).map(Token::ticket)
     }
@@ -464,13 +487,13 @@ impl LaneGuard {
         let token = &mut inner.tokens[index];
         let purpose = token.purpose.take().expect("a request completes once");
         if let (Err(error), false) = (&result, purpose.may_fail) {
-            lane.lanes.config.end_job(error);
+            lane.lanes.job.end(error);
         }
         if purpose.is_write {
             lane.writes.fetch_sub(1, Relaxed);
         }
         lane.lanes.prefetch_window.release(token.window_bytes);
-        lane.lanes.budget.replies().remove(token.reply_bytes);
+        lane.lanes.job.forget_reply(token.reply_bytes);
         if let Some(callback) = purpose.callback {
             callback(token.ticket(), result);
         }
@@ -495,36 +518,26 @@ impl Token {
 }
 
 /// All lanes, in a list that only grows.
-pub(crate) struct Lanes {
+pub struct Lanes {
     first: OnceLock<&'static Lane>,
     /// Held while a thread chooses its lane.
     choosing: Lock<()>,
     /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
     exit_key: libc::pthread_key_t,
     prefetch_window: PrefetchWindow,
-    no_reads_ahead_until_ns: AtomicU64,
+    started_at: Instant,
+    no_reads_ahead_until_ms: AtomicU64,
     /// Submits a write that is being held back, if there is one.
     pub send_held_write: OnceLock<Box<dyn Fn() + Send + Sync>>,
-    store: Arc<Store>,
+    control: Arc<Control>,
     cores: usize,
-    config: &'static Config,
-    counters: &'static Counters,
-    budget: &'static Budget,
+    max_requests: usize,
+    first_share: SocketShare,
+    job: Box<dyn Job>,
 }
 
 impl Lanes {
-    /// All that any lane has read from the lenders.
-    pub fn fetched_bytes(&self) -> u64 {
-        self.store.stats().fetched_bytes
-    }
-
-    pub fn new(
-        store: Arc<Store>,
-        cores: usize,
-        config: &'static Config,
-        counters: &'static Counters,
-        budget: &'static Budget,
-    ) -> io::Result<Self> {
+    pub(crate) fn new(control: Arc<Control>, cores: usize, budget_bytes: usize, job: Box<dyn Job>) -> io::Result<Self> {
         extern "C" fn at_thread_exit(_: *mut libc::c_void) {
             if let Some(lane) = OWN.take() {
                 lane.threads.fetch_sub(1, Relaxed);
@@ -540,20 +553,31 @@ impl Lanes {
                 choosing: Lock::new(()),
                 exit_key,
                 prefetch_window: PrefetchWindow::default(),
-                no_reads_ahead_until_ns: AtomicU64::new(0),
+                started_at: Instant::now(),
+                no_reads_ahead_until_ms: AtomicU64::new(0),
                 send_held_write: OnceLock::new(),
-                store,
+                control,
                 cores,
-                config,
-                counters,
-                budget,
+                max_requests: max_lane_requests(budget_bytes, cores),
+                first_share: job.first_socket_share(),
+                job,
             }),
             error => Err(io::Error::from_raw_os_error(error)),
         }
     }
 
+    /// All that any lane has read from the lenders.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.control.shared.traffic().iter().map(|lender| lender.fetched_bytes).sum()
+    }
+
+    /// The milliseconds from the start until `later` from now.
+    fn uptime_ms(&self, later: Duration) -> u64 {
+        (self.started_at.elapsed() + later).as_millis().try_into().unwrap_or(u64::MAX)
+    }
+
     fn admit(&self, request: &Request) -> bool {
-        self.prefetch_window.admit(request, prefetch_window_bytes(self.budget.total_bytes()))
+        self.prefetch_window.admit(request, self.job.socket_share().prefetch_bytes())
     }
 
     /// What a request's reply may take in a socket.
@@ -567,7 +591,7 @@ impl Lanes {
     }
 
     fn socket_bytes(&self, reply_bytes: usize) -> usize {
-        reply_bytes.min(receive_buffer_bytes(self.config.budget_bytes).unwrap_or(usize::MAX))
+        reply_bytes.min(self.first_share.receive_buffer_bytes().unwrap_or(usize::MAX))
     }
 
     /// Gives a request to its lane's channel, once the budget has counted its reply.
@@ -575,13 +599,13 @@ impl Lanes {
     /// # Safety
     /// As for [`Lane::read`].
     unsafe fn send(&self, channel: &mut Channel, request: Request) {
-        self.budget.expect_reply(self.reply_bytes(&request));
-        // Sockets keep the size that they were given for the largest budget.
-        channel.limit_sends(send_window_bytes(self.budget.total_bytes()), send_buffer_bytes(self.config.budget_bytes));
+        self.job.expect_reply(self.reply_bytes(&request));
+        channel.limit_sends(self.job.socket_share().write_bytes(), self.first_share.send_buffer_bytes());
         // SAFETY: passed on to the caller.
         unsafe { channel.submit(request) };
     }
 
+    /// Every lane that has been made.
     pub fn iter(&self) -> impl Iterator<Item = &'static Lane> {
         std::iter::successors(self.first.get().copied(), |lane| lane.next.get().copied())
     }
@@ -599,7 +623,7 @@ impl Lanes {
         if let Some(lane) = OWN.get() {
             return lane;
         }
-        let is_for_program = !sys::is_own_thread();
+        let is_for_program = !farside_critical::is_own_thread();
         let kind = || self.iter().filter(|lane| lane.is_for_program == is_for_program);
         let must_share = is_for_program && kind().count() >= program_lanes(self.cores);
         let emptiest = kind().min_by_key(|lane| lane.threads.load(Relaxed));
@@ -615,7 +639,7 @@ impl Lanes {
     }
 
     fn new_lane(&'static self, is_for_program: bool) -> Lane {
-        let channel = self.store.channel();
+        let channel = Channel::new(Arc::clone(&self.control));
         let inner = Inner {
             channel,
             waiting: VecDeque::new(),
@@ -624,12 +648,9 @@ impl Lanes {
             completions: vec![],
             has_open_round: false,
         };
-        let requests = self.config.budget_bytes / BUDGET_BYTES_A_REQUEST / self.cores;
         Lane {
             inner: Lock::new(inner),
             lanes: self,
-            // Tables grow by doubling.
-            most_requests: 1 << requests.clamp(MIN_REQUESTS, MAX_REQUESTS).ilog2(),
             is_for_program,
             threads: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
@@ -643,19 +664,19 @@ impl Lanes {
     }
 
     /// Waits for everyone's writes that are in flight now.
-    pub(crate) fn finish_writes(&self) {
+    pub fn finish_writes(&self) {
         let writes: Vec<_> = self.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
         writes.into_iter().for_each(Ticket::finish);
     }
 
     /// Moves everyone's writes along, for a thread that needs one of them to complete and does not know which.
-    pub(crate) fn help_writes(&self, wait: &mut SpinWait) {
+    pub fn help_writes(&self, wait: &mut SpinWait) {
         self.send_held_write.get().inspect(|send| send());
         self.help_sent_writes(wait);
     }
 
-    /// The same, for one that is known to have been submitted.
-    pub(crate) fn help_sent_writes(&self, wait: &mut SpinWait) {
+    /// Polls every lane that has a write in flight.
+    pub fn help_sent_writes(&self, wait: &mut SpinWait) {
         self.iter().filter(|lane| lane.is_writing()).for_each(Lane::tend);
         wait.pause();
     }

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 const OWN_DIVISOR: usize = 64;
 
 /// One channel's view of the window.
-pub(super) struct SendWindow {
+pub(crate) struct SendWindow {
     /// With so much unanswered, channels begin no further write.
     pub window_bytes: usize,
     /// The size of one socket's send buffer. No connection counts for more.

@@ -9,7 +9,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
-use farside_store::{Class, Completion, Op, Request};
+use farside_wire::Class;
+
+use crate::protocol::Completion;
+use crate::request::{Op, Request};
 
 /// The bytes that the prefetches of all lanes have asked for, and not yet received.
 #[derive(Default)]
@@ -58,9 +61,8 @@ pub(crate) fn window_bytes(request: &Request) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use farside_store::Slab;
-
     use super::*;
+    use crate::protocol::Slab;
 
     fn read(class: Class, token: u64, bytes: usize) -> Request {
         let op = Op::Read { offset: 0, into: std::ptr::slice_from_raw_parts_mut(std::ptr::null_mut(), bytes) };

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_store::Gather;
-
 use super::{Lane, LaneGuard, Purpose, Ticket};
+use crate::request::Gather;
 
 impl Lane {
     /// Queues a round of gathers, once the lane has room for another request. With a flag, they are for bytes that the program may
@@ -33,7 +32,7 @@ impl LaneGuard {
     ///
     /// # Safety
     /// As for [`Self::read`], for each gather.
-    pub(crate) unsafe fn gather(
+    pub unsafe fn gather(
         &mut self,
         width: u32,
         gathers: &[Gather],
@@ -45,7 +44,7 @@ impl LaneGuard {
         let (lanes, token) = (self.lane.lanes, &mut self.inner.tokens[index]);
         token.window_bytes = 0;
         token.reply_bytes = gathers.iter().map(|gather| lanes.socket_bytes(gather.into.len())).sum();
-        lanes.budget.expect_reply(token.reply_bytes);
+        lanes.job.expect_reply(token.reply_bytes);
         let token = token.for_store();
         // SAFETY: passed on to the caller.
         unsafe { self.inner.channel.submit_round(width, gathers, token) };
