@@ -35,25 +35,20 @@ pub(crate) struct Shelf {
     /// It was reserved for versions, and was not left by an object that has been freed.
     pub is_reusable: bool,
     store: Arc<Store>,
-    repair_requests: &'static RepairRequests,
+    keeper_work: &'static KeeperWork,
 }
 
 impl Shelf {
-    pub fn new(
-        slab: Slab,
-        is_reusable: bool,
-        store: &Arc<Store>,
-        repair_requests: &'static RepairRequests,
-    ) -> Arc<Self> {
-        repair_requests.shelves.fetch_add(1, SeqCst);
-        Arc::new(Self { slab, is_reusable, store: Arc::clone(store), repair_requests })
+    pub fn new(slab: Slab, is_reusable: bool, store: &Arc<Store>, keeper_work: &'static KeeperWork) -> Arc<Self> {
+        keeper_work.shelves.fetch_add(1, SeqCst);
+        Arc::new(Self { slab, is_reusable, store: Arc::clone(store), keeper_work })
     }
 }
 
 impl Drop for Shelf {
     fn drop(&mut self) {
         self.store.release(&[self.slab]);
-        self.repair_requests.shelves.fetch_sub(1, SeqCst);
+        self.keeper_work.shelves.fetch_sub(1, SeqCst);
     }
 }
 
@@ -78,9 +73,9 @@ pub(super) struct History {
     versions: Vec<Version>,
 }
 
-/// The keeper's work.
+/// What the [keeper](crate::services::keeper) has yet to copy or sweep.
 #[derive(Default)]
-pub(crate) struct RepairRequests {
+pub(crate) struct KeeperWork {
     pub keeper: OnceLock<Thread>,
     /// Lines whose change has been refused.
     pub to_copy: Lock<BTreeSet<LineId>>,
@@ -91,7 +86,7 @@ pub(crate) struct RepairRequests {
     shelves: AtomicUsize,
 }
 
-impl RepairRequests {
+impl KeeperWork {
     /// Whether versions take any room on the lenders.
     pub fn has_shelves(&self) -> bool {
         self.shelves.load(SeqCst) > 0
@@ -143,7 +138,7 @@ impl LineGuard<'_> {
         }
         // Snapshots come and go meanwhile, so a second look at the same times might find none.
         if self.lacks_copy_until() == u64::MAX || self.lacks_copy() {
-            self.lines.repair_requests.ask_for_copy(self.id);
+            self.lines.keeper_work.ask_for_copy(self.id);
             return false;
         }
         match self.history.as_mut().and_then(|history| history.versions.last_mut()) {
@@ -177,9 +172,9 @@ impl LineGuard<'_> {
 
     /// Lets sweeps find what has just been kept for these times.
     fn enlist(&self, times: Range<u64>) {
-        self.lines.repair_requests.with_history.lock().insert(self.id);
+        self.lines.keeper_work.with_history.lock().insert(self.id);
         if !self.lines.forks.any_within(times) {
-            self.lines.repair_requests.ask_for_sweep();
+            self.lines.keeper_work.ask_for_sweep();
         }
     }
 
@@ -191,7 +186,7 @@ impl LineGuard<'_> {
             |version: &mut Version| !forks.any_within(std::mem::replace(&mut since, version.until)..version.until);
         free.extend(history.versions.extract_if(.., is_needless).filter_map(|version| version.spot));
         if self.history.take_if(|history| history.versions.is_empty()).is_some() {
-            self.lines.repair_requests.with_history.lock().remove(&self.id);
+            self.lines.keeper_work.with_history.lock().remove(&self.id);
         }
     }
 

@@ -31,7 +31,7 @@ use farside_store::lanes::Ticket;
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::{Budget, Frame};
 use crate::lines::fork_clock::ForkClock;
-use crate::lines::history::{History, RepairRequests};
+use crate::lines::history::{History, KeeperWork};
 use crate::lines::shortfall::Demand;
 use crate::lines::turns::Turns;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
@@ -157,7 +157,7 @@ pub struct Lines {
     /// No chunk from this one on has been made.
     end_chunk: AtomicUsize,
     pub(crate) forks: ForkClock,
-    pub(crate) repair_requests: RepairRequests,
+    pub(crate) keeper_work: KeeperWork,
     pub(crate) counters: &'static Counters,
     pub(crate) table: Table,
     pub(crate) budget: &'static Budget,
@@ -186,7 +186,7 @@ impl Lines {
             page_map: PageMap::open()?,
             end_chunk: AtomicUsize::new(0),
             forks: ForkClock::default(),
-            repair_requests: RepairRequests::default(),
+            keeper_work: KeeperWork::default(),
             counters,
             table,
             budget,

@@ -144,7 +144,7 @@ impl Forks {
     /// Nobody will read this fork's snapshot any more.
     pub fn release(&self, fork: Fork) {
         self.lines.forks.forget(fork);
-        self.lines.repair_requests.ask_for_sweep();
+        self.lines.keeper_work.ask_for_sweep();
     }
 
     /// Ends the job with status 78.

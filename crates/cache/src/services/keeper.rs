@@ -32,7 +32,7 @@ const OUTAGE_NS: u64 = 3_000_000_000;
 pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>) -> io::Result<()> {
     let (config, lines, lanes, failures) = (evictor.config, evictor.lines, evictor.lanes, &evictor.failures);
     sys::spawn("farside-keeper", move || {
-        lines.repair_requests.keeper.get_or_init(std::thread::current);
+        lines.keeper_work.keeper.get_or_init(std::thread::current);
         let (placement, free, buffer) = (Placement::new(0), Vec::new(), Vec::new());
         Keeper { config, lines, lanes, failures, store, placement, free, buffer }.run()
     })
@@ -53,7 +53,7 @@ impl Keeper {
     fn run(mut self) -> ! {
         loop {
             self.sweep_if_due();
-            let (since_ns, next) = (sys::now_ns(), self.lines.repair_requests.to_copy.lock().pop_first());
+            let (since_ns, next) = (sys::now_ns(), self.lines.keeper_work.to_copy.lock().pop_first());
             match next {
                 Some(id) => self.keep(id, since_ns),
                 None => {
@@ -68,10 +68,10 @@ impl Keeper {
 
     /// Frees the versions that no snapshot sees, and the shelves that are empty then.
     fn sweep_if_due(&mut self) {
-        if !self.lines.repair_requests.is_sweep_due.swap(false, SeqCst) {
+        if !self.lines.keeper_work.is_sweep_due.swap(false, SeqCst) {
             return;
         }
-        let lines: Vec<_> = self.lines.repair_requests.with_history.lock().iter().copied().collect();
+        let lines: Vec<_> = self.lines.keeper_work.with_history.lock().iter().copied().collect();
         lines.into_iter().for_each(|id| self.lines.line(id).sweep_history(&mut self.free));
         let mut free_spots = HashMap::<Slab, usize>::new();
         self.free.iter().for_each(|spot| *free_spots.entry(spot.shelf.slab).or_default() += 1);
@@ -151,7 +151,7 @@ impl Keeper {
 
     fn take_spot(&mut self) -> Result<Spot, Refused> {
         if self.free.is_empty() {
-            let lines = (self.lines.repair_requests.with_history.lock().len() / 4).clamp(1, MAX_SHELF_LINES);
+            let lines = (self.lines.keeper_work.with_history.lock().len() / 4).clamp(1, MAX_SHELF_LINES);
             self.add_shelf(lines).or_else(|refused| if lines > 1 { self.add_shelf(1) } else { Err(refused) })?;
         }
         Ok(self.free.pop().expect("a shelf has a spot"))
@@ -159,7 +159,7 @@ impl Keeper {
 
     fn add_shelf(&mut self, lines: usize) -> Result<(), Refused> {
         let slab = self.store.reserve(&[(lines * LINE_BYTES) as u64], &mut self.placement)?[0];
-        let shelf = Shelf::new(slab, true, &self.store, &self.lines.repair_requests);
+        let shelf = Shelf::new(slab, true, &self.store, &self.lines.keeper_work);
         self.free.extend((0..lines).map(|line| Spot { shelf: Arc::clone(&shelf), offset: narrow(line * LINE_BYTES) }));
         Ok(())
     }

@@ -363,7 +363,7 @@ impl AddressSpace {
         let patience = if self.waited_in_vain.load(Relaxed) == phase { PATIENCE / 50 } else { PATIENCE };
         let mut has_orphaned_heaps = (self.config.forks.has_orphaned_heaps)();
         loop {
-            let may_get_room = self.lines.repair_requests.has_shelves();
+            let may_get_room = self.lines.keeper_work.has_shelves();
             match self.try_reserve(space, object, count, limit) {
                 Err(_) if std::mem::take(&mut has_orphaned_heaps) => (self.config.forks.await_room_of_orphaned_heaps)(),
                 Err(_) if may_get_room && began.elapsed() < patience => std::thread::sleep(RETRY_PAUSE),
@@ -534,7 +534,7 @@ impl AddressSpace {
         for id in ids() {
             let line = self.when_possible(id, |line| {
                 if leaving.contains_key(&line.place().slab) {
-                    let new = |slab| Shelf::new(slab, false, &self.store, &self.lines.repair_requests);
+                    let new = |slab| Shelf::new(slab, false, &self.store, &self.lines.keeper_work);
                     return line.bequeath_place(|slab| Arc::clone(shelves.entry(slab).or_insert_with(|| new(slab))));
                 }
                 line.fire(Event::Decommit)

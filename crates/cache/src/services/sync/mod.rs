@@ -141,7 +141,7 @@ impl Saver {
         self.lanes.finish_writes();
         if self.evictor.failures.any_since(since_ns) {
             // Their failure would end the job. Whoever still needs one asks again.
-            self.lines.repair_requests.to_copy.lock().clear();
+            self.lines.keeper_work.to_copy.lock().clear();
         }
         self.evictor.failures.end_sync(since_ns)?;
         Ok(sent?)
