@@ -19,6 +19,8 @@ The sockets, the number of fault handlers and the local pool stay sized for the 
 | How does the order travel? | Through etcd, like a cancellation; the job's entry answers | The agent's port needs no watch, but NAT hides it |
 | Its name | `farside budget` | `farside resize` is for lenders, and a job's name can look like a host's |
 | An order that cannot be met | Go as far as possible, and fail | Refusing it whole leaves a thrashing job with nothing |
+| Orders that are given at once | Each has a key of its own and an answer of its own, and the agent does the adding | At first one key held the latest order, as a sum that the command had made. Four `+100MiB` then added 200, and two were never answered |
+| A lowering under a ceiling | It removes the ceiling, unless it names one | At first the ceiling stayed, and a job that thrashed was back where it had been within a second |
 | Which budget do the statistics give? | The highest | With the last, a peak could exceed it although no bound was broken |
 
 ## How much is lacking

@@ -34,7 +34,7 @@ fn job(id: u64) -> JobRecord {
         far_bytes: None,
         activity: None,
         max_local_memory_bytes: None,
-        budget_order: None,
+        budget_answers: Vec::new(),
         step: None,
         agent_address: None,
         witnesses: Vec::new(),

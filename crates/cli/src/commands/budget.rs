@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use farside_cluster::cluster::{self, ClusterOptions};
-use farside_cluster::directory::{BudgetOrder, Directory, JobRecord, LEASE_TIME, printable};
+use farside_cluster::directory::{BudgetAnswer, BudgetOrder, BudgetSize, Directory, JobRecord, LEASE_TIME, printable};
 use farside_cluster::host;
 use farside_cluster::values::{self, show_size};
 
@@ -24,57 +24,48 @@ pub struct Options {
     /// The job's name or id, as `farside status` shows it
     job: String,
     /// Its new --local-memory, or after a `+` what to add to its present one
-    #[arg(value_parser = Size::parse)]
-    size: Size,
-    /// Its new --local-memory-max [default: as it is]
+    #[arg(value_parser = parse_size)]
+    size: BudgetSize,
+    /// Its new --local-memory-max [default: as it is, or none if the budget is lowered]
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     max: Option<u64>,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-#[derive(Clone, Copy)]
-enum Size {
-    Exactly(u64),
-    More(u64),
-}
-
-impl Size {
-    fn parse(text: &str) -> Result<Self, String> {
-        match text.strip_prefix('+') {
-            Some(more) => values::size(more).map(Self::More),
-            None => values::size(text).map(Self::Exactly),
-        }
+fn parse_size(text: &str) -> Result<BudgetSize, String> {
+    match text.strip_prefix('+') {
+        Some(more) => values::size(more).map(BudgetSize::More),
+        None => values::size(text).map(BudgetSize::Exactly),
     }
 }
 
 pub fn run(options: &Options) -> Result<()> {
     let directory = options.cluster.directory()?;
     let job = find(&printable(&options.job), &directory)?;
-    let bytes = match options.size {
-        Size::Exactly(bytes) => bytes,
-        Size::More(bytes) => job.local_memory_bytes.saturating_add(bytes),
-    };
+    let bytes = options.size.bytes_from(job.local_memory_bytes);
     let (name, wanted, least_bytes) = (&job.name, show_size(bytes), farside_cache::MIN_BUDGET_BYTES as u64);
     ensure!(bytes >= least_bytes, "{wanted} is too little. A job needs at least {}", show_size(least_bytes));
     ensure!(options.max.is_none_or(|max| max >= bytes), "--max must not be below the budget of {wanted}");
 
     let by = format!("{}@{}", host::user(), host::name());
-    let order = BudgetOrder { id: fastrand::u64(..), by, bytes, ceiling_bytes: options.max };
+    let order = BudgetOrder { id: fastrand::u64(..), by, size: options.size, ceiling_bytes: options.max };
     directory.order_budget(job.id, &order).map_err(cluster::with_cure)?;
     let answer = await_answer(&job, &order, &directory)?;
-    let granted = show_size(answer.local_memory_bytes);
+    let (wanted, granted) = (show_size(answer.wanted_bytes), show_size(answer.granted_bytes));
     ensure!(
-        answer.local_memory_bytes >= bytes,
+        answer.granted_bytes >= answer.wanted_bytes,
         "{name} now has {granted}, as its machine or its cgroup allows no more. Raise that limit for {wanted}"
     );
-    // Under a ceiling it may have grown again already.
     ensure!(
-        answer.local_memory_bytes == bytes || answer.max_local_memory_bytes.is_some(),
+        answer.granted_bytes == answer.wanted_bytes,
         "{name} now has {granted}, as it cannot evict enough for {wanted}: stacks, code and small processes stay local"
     );
-    match answer.max_local_memory_bytes.filter(|&max| max > answer.local_memory_bytes) {
+    match answer.ceiling_bytes.filter(|&max| max > answer.granted_bytes) {
         Some(max) => eprintln!("{name} now has {granted} of local memory, and may grow to {}.", show_size(max)),
+        None if job.max_local_memory_bytes.is_some() => {
+            eprintln!("{name} now has {granted} of local memory, and no longer grows by itself.");
+        }
         None => eprintln!("{name} now has {granted} of local memory."),
     }
     Ok(())
@@ -90,16 +81,17 @@ fn find(wanted: &str, directory: &Directory) -> Result<JobRecord> {
     jobs.pop().with_context(|| format!("no running job is called {wanted}. `farside status` lists the jobs"))
 }
 
-/// The job's entry, once that names the order.
-fn await_answer(job: &JobRecord, order: &BudgetOrder, directory: &Directory) -> Result<JobRecord> {
+/// Waits until the job's entry answers the order.
+fn await_answer(job: &JobRecord, order: &BudgetOrder, directory: &Directory) -> Result<BudgetAnswer> {
     let deadline = Instant::now() + ANSWER_TIME;
     while Instant::now() < deadline {
-        let mut jobs = directory.jobs().map_err(cluster::with_cure)?.leased.into_iter();
-        if let Some(answer) = jobs.find(|it| it.id == job.id && it.budget_order == Some(order.id)) {
+        let jobs = directory.jobs().map_err(cluster::with_cure)?.leased;
+        let mut answers = jobs.into_iter().filter(|it| it.id == job.id).flat_map(|it| it.budget_answers);
+        if let Some(answer) = answers.find(|answer| answer.order == order.id) {
             return Ok(answer);
         }
         ensure!(!directory.has_exited(job.id).map_err(cluster::with_cure)?, "{} has ended", job.name);
         std::thread::sleep(POLL_INTERVAL);
     }
-    bail!("{} has not answered. The order stands for an hour, unless a later one has replaced it", job.name)
+    bail!("{} has not answered. The order stands for an hour", job.name)
 }

@@ -174,9 +174,11 @@ impl JobWatch {
         records::decode(self.mirror.borrow().as_ref()?, &records::cancel_key(job))
     }
 
-    /// The latest order to change a job's budget.
-    pub fn budget_order(&self, job: JobId) -> Option<BudgetOrder> {
-        records::decode(self.mirror.borrow().as_ref()?, &records::budget_key(job))
+    /// The standing orders to change a job's budget, oldest first.
+    pub fn budget_orders(&self, job: JobId) -> Vec<BudgetOrder> {
+        let (mirror, prefix) = (self.mirror.borrow(), records::budget_prefix(job));
+        let Some(entries) = mirror.as_ref() else { return Vec::new() };
+        entries.keys().filter(|key| key.starts_with(&prefix)).filter_map(|key| records::decode(entries, key)).collect()
     }
 
     /// Where a job's agent listens.

@@ -38,7 +38,9 @@ pub use local::LocalEtcd;
 pub use members::{MemberWatch, Standing};
 pub use mirror::{JobState, JobWatch};
 pub use orders::{OrderWatch, Orders};
-pub use records::{Activity, BudgetOrder, Cancellation, JobRecord, Jobs, LenderRecord, Step, Witness};
+pub use records::{
+    Activity, BudgetAnswer, BudgetOrder, BudgetSize, Cancellation, JobRecord, Jobs, LenderRecord, Step, Witness,
+};
 use records::{Entries, Lenders, MARK};
 pub use text::{printable, whole_name};
 
@@ -162,7 +164,8 @@ impl Directory {
 
     /// Asks a job's agent to change its budget.
     pub fn order_budget(&self, job: JobId, order: &BudgetOrder) -> Result<(), Error> {
-        self.put(&records::budget_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
+        let standing = records::entries(&self.connection.secret, &self.get(&records::budget_prefix(job))?);
+        self.put(&records::budget_key(job, order, &standing), &records::encode(order), Some(EXIT_NOTICE_TIME))
     }
 
     /// The order to end a job, if there is one.
@@ -297,9 +300,9 @@ impl Directory {
         self.watch_order(&records::cancel_key(job))
     }
 
-    /// Follows only the [orders on the budget](JobWatch::budget_order) of this job.
+    /// Follows only the [orders on the budget](JobWatch::budget_orders) of this job.
     pub fn watch_budget(&self, job: JobId) -> JobWatch {
-        self.watch_order(&records::budget_key(job))
+        self.watch_order(&records::budget_prefix(job))
     }
 
     fn watch_order(&self, key: &str) -> JobWatch {

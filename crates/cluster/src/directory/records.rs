@@ -11,7 +11,7 @@
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
-//! | `jobs/budget/ID` | [`BudgetOrder`] | an hour |
+//! | `jobs/budget/ID/TURN-ORDER` | [`BudgetOrder`], under a key that sorts after those of the job's earlier orders | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
 //! | `reruns/NAME/OWNER/ACCOUNT` | the [`JobRecord`] of that owner's latest job with `--replaces NAME` | 90 days |
 //! | `history/COUNTDOWN-ID` | [`EndedJob`](super::EndedJob), under a key by which the latest comes first | a week |
@@ -88,8 +88,9 @@ pub struct JobRecord {
     pub local_memory_bytes: u64,
     /// Its `--local-memory-max`.
     pub max_local_memory_bytes: Option<u64>,
-    /// The id of the latest [`BudgetOrder`] that it has obeyed.
-    pub budget_order: Option<u64>,
+    /// What has come of each [`BudgetOrder`] that it has obeyed lately.
+    #[serde(default)]
+    pub budget_answers: Vec<BudgetAnswer>,
     /// Its `--reserve`, or 0.
     pub reserved_bytes: u64,
     /// When `farside run` was started, in seconds since 1970 by its machine's clock.
@@ -155,8 +156,40 @@ pub struct BudgetOrder {
     #[serde(deserialize_with = "text::deserialize")]
     pub by: String,
     /// The new budget.
-    pub bytes: u64,
-    /// The new `--local-memory-max`, if that changes.
+    pub size: BudgetSize,
+    /// The new `--local-memory-max`, if that is given.
+    pub ceiling_bytes: Option<u64>,
+}
+
+/// The budget that an order asks for. Only the job's agent adds, so orders that are given at once all count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BudgetSize {
+    /// This many bytes.
+    Exactly(u64),
+    /// This many bytes more than the job has.
+    More(u64),
+}
+
+impl BudgetSize {
+    /// The bytes that it comes to for a job that has `present_bytes`.
+    pub fn bytes_from(self, present_bytes: u64) -> u64 {
+        match self {
+            Self::Exactly(bytes) => bytes,
+            Self::More(bytes) => present_bytes.saturating_add(bytes),
+        }
+    }
+}
+
+/// What a job's agent has made of a [`BudgetOrder`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BudgetAnswer {
+    /// The order's id.
+    pub order: u64,
+    /// The budget that it asked for.
+    pub wanted_bytes: u64,
+    /// The budget that the job got.
+    pub granted_bytes: u64,
+    /// The job's `--local-memory-max` afterwards.
     pub ceiling_bytes: Option<u64>,
 }
 
@@ -198,8 +231,16 @@ pub(crate) fn cancel_key(job: JobId) -> String {
     format!("{JOBS}cancel/{job}")
 }
 
-pub(crate) fn budget_key(job: JobId) -> String {
-    format!("{JOBS}budget/{job}")
+pub(crate) fn budget_prefix(job: JobId) -> String {
+    format!("{JOBS}budget/{job}/")
+}
+
+/// The key of an order that follows the `standing` ones. Orders that are given at once may share a turn.
+pub(crate) fn budget_key(job: JobId, order: &BudgetOrder, standing: &Entries) -> String {
+    let prefix = budget_prefix(job);
+    let turn_of = |key: &String| key.strip_prefix(&prefix)?.split_once('-')?.0.parse::<u32>().ok();
+    let turn = standing.keys().filter_map(turn_of).max().map_or(0, |last| last.saturating_add(1));
+    format!("{prefix}{turn:010}-{:x}", order.id)
 }
 
 pub(crate) fn reruns_prefix(name: &str) -> String {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use farside_cache::MIN_BUDGET_BYTES;
 use farside_cluster::admission::listing::Listing;
-use farside_cluster::directory::{BudgetOrder, JobWatch};
+use farside_cluster::directory::{BudgetAnswer, BudgetOrder, JobWatch};
 use farside_cluster::values::show_size;
 use farside_launch::SharedJobState;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sizing {
     pub growth: Growth,
-    /// The orders that have been obeyed, in their order. A restored etcd brings old ones back.
-    pub obeyed: Vec<u64>,
+    /// All orders that have been obeyed, in their order. A restored etcd brings old ones back.
+    pub obeyed: Vec<BudgetAnswer>,
 }
 
 pub struct Resizer {
@@ -45,8 +45,14 @@ impl Resizer {
             let (job, mut looked_at, mut said_bytes) = (self.listing.record().id, Instant::now(), 0);
             while !self.job_state.is_closed() {
                 self.orders.wait(PERIOD);
-                if let Some(order) = self.orders.budget_order(job).filter(|it| !self.sizing.obeyed.contains(&it.id)) {
-                    self.obey(&order);
+                for order in self.orders.budget_orders(job) {
+                    let answers = |answer: &BudgetAnswer| answer.order == order.id;
+                    if !self.sizing.obeyed.iter().any(answers) {
+                        self.obey(&order);
+                    } else if !self.listing.record().budget_answers.iter().any(answers) {
+                        // The entry was last written while no order was in sight.
+                        self.publish();
+                    }
                 }
                 let before_bytes = self.sizing.growth.bytes();
                 self.follow_need(std::mem::replace(&mut looked_at, Instant::now()).elapsed());
@@ -62,13 +68,15 @@ impl Resizer {
 
     /// Goes as far as the machine and the job allow.
     fn obey(&mut self, order: &BudgetOrder) {
-        let Sizing { growth, obeyed } = &self.sizing;
-        let least_bytes = self.least_bytes().min(growth.bytes());
-        let bytes = order.bytes.min(budget::max_bytes().max(growth.bytes())).max(least_bytes);
-        self.sizing = Sizing {
-            growth: Growth::new(bytes, order.ceiling_bytes.or(growth.ceiling_bytes())),
-            obeyed: [obeyed, &[order.id][..]].concat(),
-        };
+        let present_bytes = self.sizing.growth.bytes();
+        let wanted_bytes = order.size.bytes_from(present_bytes);
+        let least_bytes = self.least_bytes().min(present_bytes);
+        let bytes = wanted_bytes.min(budget::max_bytes().max(present_bytes)).max(least_bytes);
+        // Under its old ceiling, a job that thrashes would undo a lowering within a second.
+        let kept_ceiling_bytes = self.sizing.growth.ceiling_bytes().filter(|_| wanted_bytes >= present_bytes);
+        self.sizing.growth = Growth::new(bytes, order.ceiling_bytes.or(kept_ceiling_bytes));
+        let ceiling_bytes = self.sizing.growth.ceiling_bytes();
+        self.sizing.obeyed.push(BudgetAnswer { order: order.id, wanted_bytes, granted_bytes: bytes, ceiling_bytes });
         self.publish();
         self.audience.say(format!("{} has set this job's --local-memory to {}", order.by, show_size(bytes)));
     }
@@ -105,10 +113,12 @@ impl Resizer {
     fn publish(&self) {
         self.checkpoint.write(Key::Sizing, &self.sizing, &[]);
         self.job_state.set_budget_bytes(self.sizing.growth.bytes());
+        let standing = self.orders.budget_orders(self.listing.record().id);
         self.listing.edit(|record| {
             record.local_memory_bytes = self.sizing.growth.bytes();
             record.max_local_memory_bytes = self.sizing.growth.ceiling_bytes();
-            record.budget_order = self.sizing.obeyed.last().copied();
+            record.budget_answers.clone_from(&self.sizing.obeyed);
+            record.budget_answers.retain(|answer| standing.iter().any(|order| order.id == answer.order));
         });
     }
 }

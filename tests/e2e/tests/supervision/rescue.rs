@@ -58,6 +58,34 @@ fn a_running_jobs_budget_is_raised_and_lowered_and_outlasts_its_agent() {
 }
 
 #[test]
+fn budget_orders_that_are_given_at_once_all_count() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.run(&["--local-memory=64MiB", "--name=nightly"], "cat").start();
+    job.send_line("ready");
+    job.wait_for_output("ready");
+    let orders = [(); 6].map(|()| cluster.farside(&["budget", "nightly", "+100MiB"]).start());
+    for order in orders {
+        order.finish().success();
+    }
+    assert_eq!(budget_mib(&cluster), 664);
+    job.finish().success();
+}
+
+#[test]
+fn lowering_a_budget_removes_its_ceiling_and_raising_keeps_it() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.run(&["--local-memory=128MiB", "--local-memory-max=1GiB", "--name=nightly"], "cat").start();
+    job.send_line("ready");
+    job.wait_for_output("ready");
+    let answer = |arguments: &[&str]| cluster.farside(&["budget", "nightly"]).args(arguments).finish().stderr;
+    assert!(answer(&["256MiB"]).contains("may grow to 1.0 GiB"));
+    assert!(answer(&["192MiB", "--max=512MiB"]).contains("may grow to 512.0 MiB"));
+    assert!(answer(&["96MiB"]).contains("no longer grows by itself"));
+    assert!(!answer(&["+32MiB"]).contains("grow"));
+    job.finish().success();
+}
+
+#[test]
 fn a_budget_that_a_job_cannot_have_is_refused_with_the_reason() {
     let cluster = Cluster::start(2, "64MiB");
     let mut job = cluster.run(&["--local-memory=64MiB", "--name=nightly"], "cat").start();

@@ -243,7 +243,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         far_bytes: None,
         activity: None,
         max_local_memory_bytes: options.local_memory_max,
-        budget_order: None,
+        budget_answers: Vec::new(),
         step: None,
         agent_address: None,
         witnesses: Vec::new(),
