@@ -52,6 +52,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Jobs started unlisted while etcd was full](bugs/full-etcd-starts-unlisted-jobs.md)
 - [A job was admitted before a restored etcd had caught up](bugs/job-admitted-before-etcd-has-caught-up.md)
 - [A replaced job published after its rerun](bugs/replaced-job-publishes-before-it-hears.md) \*
+- [A static program of a replaced job published after its rerun](bugs/static-leftover-publishes-after-a-rerun.md) \*
 - [Witnesses were known only by their addresses](bugs/witnesses-are-known-by-address.md)
 - [A stopped agent's queue of calls could fill up](bugs/stopped-agents-queue-fills-up.md)
 - [A budget could take all of its cgroup's limit](bugs/budget-leaves-no-room-in-its-cgroup.md)

@@ -29,7 +29,7 @@ lenders now [announce an exit](../../crates/cli/src/commands/lend/goodbyes.rs) o
 ## What is left
 
 An orphan is missed if it has lost both marks and then starts no dynamically linked program, or if it is another user's and the job is not root's, as after `sudo`. So is any under another namespace's `/proc`.
-A statically linked program that is all that is left of a job whose agent and gatekeeper have both been killed shows no life. A rerun on its machine kills it; one elsewhere says that it presumes the job dead.
+A statically linked program that is all that is left of a job whose agent and gatekeeper have both been killed shows no life. A rerun on its machine kills it; one elsewhere [now waits](static-leftover-publishes-after-a-rerun.md).
 
 ## Attempts to break it
 

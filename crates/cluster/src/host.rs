@@ -22,6 +22,18 @@ pub fn boot_name() -> Result<String> {
     Ok(format!("boot-{}", String::from_iter(id.trim().chars().take(CHARACTERS))))
 }
 
+/// Names this machine's boot, and this process's namespace of processes. `None` if `/proc` does not say.
+pub fn process_space() -> Option<String> {
+    Some(format!("{} {}", boot_name().ok()?, std::fs::read_link("/proc/self/ns/pid").ok()?.display()))
+}
+
+/// Whether all processes of that [`process_space`] are in this one's too. The kernel's first namespace, whose number is fixed, has all.
+pub fn sees_into(space: &str) -> bool {
+    process_space().is_some_and(|own| {
+        own == space || own.strip_suffix("pid:[4026531836]").is_some_and(|boot| space.starts_with(boot))
+    })
+}
+
 /// This process's user id, and its name. Another machine may lack the name, or give it another number.
 pub fn account() -> String {
     format!("{}:{}", getuid().as_raw(), account_name())

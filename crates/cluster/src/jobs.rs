@@ -28,7 +28,11 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
     let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
-    let gone = cluster::ask_all(unknown, |job| (liveness_probe::call(job) == Presence::Unknown).then_some(job.id));
+    let is_gone = |job: &JobRecord| {
+        let may_run_unseen = job.has_unseen_processes && liveness_probe::may_machine_be_up(job);
+        !may_run_unseen && liveness_probe::call(job) == Presence::Unknown
+    };
+    let gone = cluster::ask_all(unknown, |job| is_gone(job).then_some(job.id));
     for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
         // If this fails, the next to list the jobs tries again.
         let _ = directory.forget_job(job.id);

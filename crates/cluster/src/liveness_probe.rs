@@ -49,6 +49,14 @@ pub fn call(job: &JobRecord) -> Presence {
     Caller::default().call(job.id, job.agent_address)
 }
 
+/// Whether a job's machine may be up: it takes or refuses a call at the agent's port, or the job has no port to call.
+pub fn may_machine_be_up(job: &JobRecord) -> bool {
+    job.agent_address.is_none_or(|address| {
+        let call = TcpStream::connect_timeout(&address, crate::cluster::QUERY_TIMEOUT);
+        call.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused)
+    })
+}
+
 /// Asks a job's agent for the present size of the job's slabs, counting one copy, and those that it is asking for.
 pub fn ask_size(job: &JobRecord, secret: &Secret) -> Option<u64> {
     let mut answer = [0; size_of::<u64>()];

@@ -38,6 +38,8 @@ fn job(id: u64) -> JobRecord {
         step: None,
         agent_address: None,
         witnesses: Vec::new(),
+        process_space: None,
+        has_unseen_processes: false,
         replaces: None,
         account: None,
     }

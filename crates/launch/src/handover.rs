@@ -29,7 +29,7 @@ pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 10;
+const HANDOVER_VERSION: u32 = 11;
 
 const MAX_CALLS: usize = 16;
 

@@ -14,7 +14,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Enquiry, OrphanedHeaps};
+use crate::{Enquiry, OrphanedHeaps, Unseen};
 
 /// Any further processes are local.
 const SLOTS: usize = 256;
@@ -58,6 +58,8 @@ pub struct SharedJobState {
     pub enquiry: Enquiry,
     /// The heaps that forked children read.
     pub orphaned_heaps: OrphanedHeaps,
+    /// Where a process announces a program that will lack the runtime.
+    pub unseen: Unseen,
 }
 
 /// One program's place. The agent writes the first four fields, and clears all when it has ended.

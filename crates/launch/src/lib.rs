@@ -24,6 +24,7 @@ mod samples;
 mod settings;
 mod stats;
 mod sums;
+mod unseen;
 
 pub use enquiry::Enquiry;
 pub use farside_wire::Member;
@@ -42,6 +43,7 @@ pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};
 pub use stats::{BudgetSample, LenderStats, LineStats, LoopStats, Overhead, PrefetchStats, SectionStats, Stats};
+pub use unseen::Unseen;
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;

@@ -46,7 +46,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 pub use dial::{BRIDGE_PASS_BYTES, ask_all, bridge_pass};
 pub use emulation::job_link::JobBandwidth;
 pub use reader::{Reader, list_members, visit};
-pub use repair::gossip::exchange_fate;
+pub use repair::gossip::{exchange_fate, exchange_unseen};
 pub use repair::reach::unreached;
 use repair::{gossip, rounds};
 pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, hold_instead, query, reclaim};

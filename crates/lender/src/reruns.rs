@@ -19,18 +19,33 @@ pub enum Fate {
     Unknown,
 }
 
-/// The latest jobs that were replaced, each with the name of its rerun.
+/// What jobs and their reruns have left for each other.
 #[derive(Default)]
-pub(crate) struct ReplacedJobs(VecDeque<(JobId, String)>);
+pub(crate) struct ReplacedJobs {
+    /// The latest jobs that were replaced, each with the name of its rerun.
+    replaced: VecDeque<(JobId, String)>,
+    /// The latest jobs that have started a program without the runtime while they could not tell etcd.
+    with_unseen: VecDeque<JobId>,
+}
 
 impl ReplacedJobs {
     pub fn insert(&mut self, job: JobId, by: String) {
-        self.0.truncate(MAX_REPLACED_JOBS - 1);
-        self.0.push_front((job, by));
+        self.replaced.truncate(MAX_REPLACED_JOBS - 1);
+        self.replaced.push_front((job, by));
+    }
+
+    /// Says whether the job has ever said that it `has_any` unseen processes.
+    pub fn note_unseen(&mut self, job: JobId, has_any: bool) -> bool {
+        let is_known = self.with_unseen.contains(&job);
+        if has_any && !is_known {
+            self.with_unseen.truncate(MAX_REPLACED_JOBS - 1);
+            self.with_unseen.push_front(job);
+        }
+        is_known || has_any
     }
 
     pub fn fate(&self, job: JobId, has_account: bool) -> Fate {
-        match self.0.iter().find(|(replaced, _)| *replaced == job) {
+        match self.replaced.iter().find(|(replaced, _)| *replaced == job) {
             Some((_, by)) => Fate::Replaced(by.clone()),
             None if has_account => Fate::Kept,
             None => Fate::Unknown,

@@ -115,6 +115,11 @@ pub struct JobRecord {
     /// The hosts on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
     #[serde(default)]
     pub witnesses: Vec<Witness>,
+    /// Where its processes can be seen: see [`process_space`](crate::host::process_space).
+    pub process_space: Option<String>,
+    /// Some of its processes lack the runtime, and would show no life if its helpers were killed.
+    #[serde(default)]
+    pub has_unseen_processes: bool,
 }
 
 /// One of a job's witnesses. It keeps its name if its lender returns at another address, and its address if it boots under another name.

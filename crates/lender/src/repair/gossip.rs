@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use farside_wire::handshake::Role;
 use farside_wire::{JobId, LenderId, Member, Orders, Secret, control};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::caretaker::{PATIENCE, RepairRequest, Stock};
@@ -40,6 +41,11 @@ pub(crate) enum Word {
         job: JobId,
         replaced_by: Option<String>,
     },
+    /// Likewise. This is answered with whether anybody has said that the job has unseen processes.
+    Unseen {
+        job: JobId,
+        has_any: bool,
+    },
 }
 
 /// Asks a lender what it knows of a job's fate. A rerun gives its own name as `replaced_by`, and that is the answer from then on.
@@ -50,8 +56,23 @@ pub fn exchange_fate(
     replaced_by: Option<&str>,
     timeout: Duration,
 ) -> io::Result<Fate> {
+    exchange(lender, secret, &Word::Fate { job, replaced_by: replaced_by.map(str::to_owned) }, timeout)
+}
+
+/// Asks a lender whether a job has had processes that show no life. The job's agent says that it `has_any`, if it cannot tell etcd.
+pub fn exchange_unseen(
+    lender: &Member,
+    secret: &Secret,
+    job: JobId,
+    has_any: bool,
+    timeout: Duration,
+) -> io::Result<bool> {
+    exchange(lender, secret, &Word::Unseen { job, has_any }, timeout)
+}
+
+fn exchange<T: DeserializeOwned>(lender: &Member, secret: &Secret, word: &Word, timeout: Duration) -> io::Result<T> {
     let mut stream = dial(None, lender.id, lender.address, secret, Role::Caretaker, timeout)?;
-    stream.write_all(&control::encode(&Word::Fate { job, replaced_by: replaced_by.map(str::to_owned) }))?;
+    stream.write_all(&control::encode(word))?;
     stream.flush()?;
     receive(&mut stream, &mut Vec::new())
 }

@@ -319,6 +319,7 @@ impl Connection {
                 }
                 control::encode(&replaced.fate(job, has_account))
             }
+            Word::Unseen { job, has_any } => control::encode(&turn.state.replaced.lock().note_unseen(job, has_any)),
         };
         self.outbox.push(turn.buffers.copy(&answer));
         self.inbox.consume(frame_bytes);

@@ -3,6 +3,7 @@
 //! All of the C library's ways to start a program end in its `execve`, which is [diverted](crate::c_library::diversion) here. The caller may be the
 //! child of a `vfork`, on a small stack and liable to be killed. So nothing here allocates or takes a lock.
 
+use std::cell::LazyCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::ptr::{self, NonNull};
@@ -57,8 +58,14 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
         (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
             .then(|| with_invitation(given, invitation))?
     };
-    let stay_local =
-        || limits::around_stock_exec(may_ask_for_limits(), || may_succeed(path, arguments, given), || exec(given));
+    let stay_local = || {
+        let (may_ask, may_succeed) = (may_ask_for_limits(), LazyCell::new(|| may_succeed(path, arguments, given)));
+        // A rerun would not see this program. With the gatekeeper dead, no dynamically linked one starts either.
+        if (!may_ask || *may_succeed) && !job.place.job_state.unseen.announce(farside_gate::is_behind_gate) {
+            return crate::c_library::glibc::set_errno(libc::ENOSYS);
+        }
+        limits::around_stock_exec(may_ask, || *may_succeed, || exec(given));
+    };
     let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
         return stay_local();
     };

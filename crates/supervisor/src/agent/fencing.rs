@@ -9,14 +9,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord};
+use farside_shelter::proc;
 use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::process::Signal;
 
 use super::{permit, standstill, witnesses};
 use crate::os::mark::Mark;
+use crate::os::processes::is_alive;
 use crate::os::{beacon, family};
-use farside_cluster::liveness_probe::{Caller, Presence};
-use farside_cluster::{cluster, jobs};
+use farside_cluster::liveness_probe::{self, Caller, Presence};
+use farside_cluster::{cluster, host, jobs};
 
 /// A job that hears of the order has ended within this time. Until then the rerun asks only etcd, and says nothing.
 pub const ENDING_TIME: Duration = Duration::from_secs(2);
@@ -105,7 +107,8 @@ impl<'a> Fence<'a> {
 
         let JobRecord { id, name, pid, host, .. } = self.job;
         let job = format!("the job {name} ({id}, process {pid} on {host})");
-        if looked_at >= self.safe_at {
+        let is_silent = looked_at >= self.safe_at;
+        if is_silent && !self.may_run_unseen(&roster)? {
             self.directory.give_up(self.job)?;
             say(format!(
                 "{job} shows no life, and is presumed dead. If it is only frozen and out of reach, it runs for a moment \
@@ -114,6 +117,11 @@ impl<'a> Fence<'a> {
             return Ok(true);
         }
         let line = match presence {
+            _ if is_silent => format!(
+                "waiting for {job}, which has lost its helpers while it had programs without Farside's runtime, such as \
+                 static ones. Those may run on. Rerun it on that machine, or see that they are dead and end this wait \
+                 with `farside cancel --forget {id}`"
+            ),
             Some(Presence::Running) => format!("waiting for {job} to end, as it still runs"),
             Some(Presence::Stopped) => format!(
                 "waiting for {job} to end, as it seems to be suspended. Continue it or kill it. If it is dead, \
@@ -145,18 +153,38 @@ impl<'a> Fence<'a> {
             .then(|| Vec::from_iter(companions.map(|it| it.address.to_string())).join(", "))
     }
 
+    /// Whether the job may have [processes](super::unseen) that would show no life, on a machine that is up.
+    fn may_run_unseen(&self, roster: &[Member]) -> Result<bool, Error> {
+        let latest = jobs::all(self.directory.jobs()?).into_iter().find(|it| it.id == self.job.id);
+        let is_known_to_a_witness = || {
+            let lenders = roster.iter().filter(|it| witnesses::of(it, &self.job.witnesses).is_some());
+            let ask =
+                |it: &_| farside_lender::exchange_unseen(it, self.secret, self.job.id, false, cluster::QUERY_TIMEOUT);
+            cluster::ask_all(lenders, ask).into_iter().any(|answer| matches!(answer, Ok(true)))
+        };
+        if !latest.as_ref().unwrap_or(self.job).has_unseen_processes && !is_known_to_a_witness() {
+            return Ok(false);
+        }
+        if proc::is_of_this_namespace() && self.job.process_space.as_deref().is_some_and(host::sees_into) {
+            return Ok(self.leftovers().any(is_alive));
+        }
+        Ok(liveness_probe::may_machine_be_up(self.job))
+    }
+
+    /// The job's processes on this machine.
+    fn leftovers(&self) -> impl Iterator<Item = u32> {
+        let (old, own) = (Mark::of(self.job.id), Mark::of(self.rerun));
+        family::all().filter(move |&pid| Mark::all_on(pid).any(|mark| mark == old) && !own.is_on(pid))
+    }
+
     /// Kills the job's processes on this machine if its gatekeeper has died, as no helper of its own may be left to do that.
     fn kill_leftovers(&self) {
         if !beacon::is_out(self.job.id) {
             return;
         }
-        let (old, own) = (Mark::of(self.job.id), Mark::of(self.rerun));
-        let is_left = |&pid: &u32| Mark::all_on(pid).any(|mark| mark == old) && !own.is_on(pid);
         // All are stopped first, so that none takes another's end for the end of its input.
         let mut stopped = Vec::new();
-        while let running @ [_, ..] =
-            &Vec::from_iter(family::all().filter(|pid| !stopped.contains(pid)).filter(is_left))[..]
-        {
+        while let running @ [_, ..] = &Vec::from_iter(self.leftovers().filter(|pid| !stopped.contains(pid)))[..] {
             family::signal(running, Signal::STOP);
             stopped.extend(running);
         }

@@ -18,6 +18,7 @@ pub(crate) mod replacing;
 pub(crate) mod resizing;
 pub(crate) mod standstill;
 pub(crate) mod tree;
+pub(crate) mod unseen;
 pub(crate) mod watch;
 pub(crate) mod witnesses;
 
@@ -251,6 +252,7 @@ impl Agent {
                     .ok()
                     .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
             );
+            self.request.record.has_unseen_processes = SharedJobState::map(&job_state)?.unseen.is_on_record();
             (self.take_over(pages), Vec::new())
         } else {
             let standard_error = passing::receive(link)?;
@@ -315,6 +317,14 @@ impl Agent {
         vigil.keep(tree.job_state());
         self.job_state.get_or_init(|| tree.job_state());
         Arc::clone(permit).renew_at_lenders();
+        let recorder = unseen::Recorder {
+            job_state: tree.job_state(),
+            listing: listing.clone(),
+            locals: Arc::clone(&locals),
+            audience: self.audience.clone(),
+            secret: self.request.settings.secret.clone(),
+        };
+        recorder.start();
         let standstill = Standstill {
             permit: Arc::clone(permit),
             job_state: tree.job_state(),

@@ -67,6 +67,7 @@ impl Fallback {
     /// Call it when the last agent has ended. It returns with the job's end. `duties` is from [`Self::start`].
     pub fn go_on_alone(&self, duties: JoinHandle<()>) {
         self.is_alone.store(true, SeqCst);
+        self.job_state.unseen.end_hearing();
         duties.thread().unpark();
         let _ = duties.join();
     }
@@ -75,11 +76,12 @@ impl Fallback {
         Directory::new(self.cluster.clone(), self.secret.clone()).ok()?.members().ok()
     }
 
-    /// Continues the agent if the job is to end, or if a process cannot stop without it. `was_stuck` says the latter of the last look.
+    /// Continues the agent if the job is to end, or if a process cannot stop or start a program without it. `was_stuck` says the latter of the last look.
     fn rouse_agent(&self, was_stuck: &mut bool) {
         let Some((pid, agent)) = &*self.agent.lock().unwrap_or_else(PoisonError::into_inner) else { return };
         let is_stuck = |slot: &ProcessSlot| slot.is_far.load(SeqCst) && stopping::is_incomplete(slot.pid.load(SeqCst));
-        let is_stuck = stopping::is_stopped(*pid) && self.job_state.slots.iter().any(is_stuck);
+        let is_stuck = stopping::is_stopped(*pid)
+            && (self.job_state.unseen.is_wanted() || self.job_state.slots.iter().any(is_stuck));
         if std::mem::replace(was_stuck, is_stuck) && is_stuck || self.job_state.ending.status().is_some() {
             let _ = pidfd_send_signal(agent, Signal::CONT);
         }

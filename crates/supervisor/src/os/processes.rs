@@ -35,3 +35,8 @@ pub fn resume_on_news(socket: impl AsFd) {
         unsafe { libc::fcntl(socket.as_fd().as_raw_fd(), command, argument) };
     }
 }
+
+/// Whether there is such a process, and it is no zombie.
+pub fn is_alive(pid: u32) -> bool {
+    handle_of(pid).is_ok_and(|process| !has_ended(&process, Some(Duration::ZERO)))
+}

@@ -1,5 +1,6 @@
 //! A job lasts as long as any of its processes, so no background step outlives it.
 
+use std::path::Path;
 use std::time::Duration;
 
 use farside_e2e::{Cluster, Run, Running, Signal, command, scratch, signal, skip, wait_until};
@@ -112,23 +113,98 @@ fn a_job_whose_processes_cannot_be_marked_is_refused() {
     job.finish().failure(78, &["ulimit -Hx"]);
 }
 
-/// A rerun in another container stands for one on another machine.
-#[test]
-fn a_subshell_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_killed_by_a_local_one() {
-    let cluster = Cluster::start(2, "64MiB");
-    let mut job = launch(&cluster, "", "exec 3<&0; ( read _ <&3; echo published ) &");
-    wait_until("the script's end", || !job.is_running());
+/// Kills the only job's agent and gatekeeper, so that neither can act on the other's end.
+fn kill_helpers(cluster: &Cluster) {
     let agent = cluster.agents()[0];
     let status = std::fs::read_to_string(format!("/proc/{agent}/status")).unwrap();
     let gatekeeper = status.lines().find_map(|it| it.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
     signal(gatekeeper, Signal::STOP);
     signal(agent, Signal::KILL);
     signal(gatekeeper, Signal::KILL);
+}
 
-    if command("unshare").args(CONTAINER).arg("true").finish().status == 0 {
-        let mut distant = cluster.command("unshare");
-        distant.args(CONTAINER).args(["farside", "run", "--local-memory=48MiB", "--replaces=nightly", "echo", "begun"]);
-        let distant = distant.start();
+/// A rerun in another container stands for one on another machine. `None` if this machine forbids those.
+fn distant_rerun(cluster: &Cluster) -> Option<Running> {
+    let mut rerun = cluster.command("unshare");
+    rerun.args(CONTAINER).args(["farside", "run", "--local-memory=48MiB", "--replaces=nightly", "echo", "begun"]);
+    (command("unshare").args(CONTAINER).arg("true").finish().status == 0).then(|| rerun.start())
+}
+
+/// Builds a static program that says `ready`, and `published` once it has read a line or its input ends.
+fn static_step(folder: &Path) -> String {
+    const SOURCE: &str = r#"#include <unistd.h>
+int main(void) { char c; write(1, "ready\n", 6); read(0, &c, 1); write(1, "published\n", 10); }"#;
+    std::fs::write(folder.join("step.c"), SOURCE).unwrap();
+    command("clang-22").args(["-static", "step.c", "-o", "step"]).current_dir(folder).success();
+    folder.join("step").display().to_string()
+}
+
+#[test]
+fn a_static_step_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_killed_by_a_local_one() {
+    let folder = scratch();
+    let step = static_step(folder.as_ref());
+    for has_etcd in [true, false] {
+        let mut cluster = Cluster::start(2, "64MiB");
+        let script = format!("exec 3<&0; ( until [ -e {step}.{has_etcd} ]; do read -t .1 _; done; exec {step} ) <&3 &");
+        let mut job = launch(&cluster, "", &script);
+        wait_until("the script's end", || !job.is_running());
+        if !has_etcd {
+            cluster.etcd.kill();
+        }
+        std::fs::write(format!("{step}.{has_etcd}"), "").unwrap();
+        wait_until("the static step", || job.stdout().contains("ready"));
+        kill_helpers(&cluster);
+        if !has_etcd {
+            cluster.etcd.restart().unwrap();
+        }
+
+        if let Some(distant) = distant_rerun(&cluster) {
+            wait_until("its verdict", || distant.stderr().contains("static ones") || !distant.stdout().is_empty());
+            assert_eq!(distant.stdout(), "", "it has started beside the static step");
+        }
+        cluster.run(&["--local-memory=48MiB", "--replaces=nightly"], "true").success();
+        job.close_input();
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(!job.stdout().contains("published"));
+    }
+}
+
+#[test]
+fn a_subshell_whose_helpers_are_all_killed_starts_no_static_step() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    let script = format!("exec 3<&0; ( read _; exec {} ) <&3 &", static_step(folder.as_ref()));
+    let mut job = launch(&cluster, "", &script);
+    wait_until("the script's end", || !job.is_running());
+    kill_helpers(&cluster);
+    job.close_input();
+    wait_until("its outcome", || job.stderr().contains("not implemented") || !job.stdout().is_empty());
+    assert_eq!(job.stdout(), "");
+}
+
+#[test]
+fn a_static_step_that_has_ended_holds_up_no_rerun_of_its_dead_job() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    let script = format!("{} < /dev/null; exec 3<&0; ( read _ ) <&3 &", static_step(folder.as_ref()));
+    let mut job = launch(&cluster, "", &script);
+    wait_until("the script's end", || !job.is_running());
+    wait_until("the record's end", || {
+        cluster.directory().jobs().unwrap().leased.iter().all(|it| !it.has_unseen_processes)
+    });
+    kill_helpers(&cluster);
+    job.close_input();
+    if let Some(distant) = distant_rerun(&cluster) {
+        distant.wait_for_output("begun");
+    }
+}
+
+#[test]
+fn a_subshell_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_killed_by_a_local_one() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = launch(&cluster, "", "exec 3<&0; ( read _ <&3; echo published ) &");
+    wait_until("the script's end", || !job.is_running());
+    kill_helpers(&cluster);
+
+    if let Some(distant) = distant_rerun(&cluster) {
         wait_until("its verdict", || distant.stderr().contains("suspended") || !distant.stdout().is_empty());
         assert_eq!(distant.stdout(), "", "it has started beside the subshell");
     }

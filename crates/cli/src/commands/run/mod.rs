@@ -247,6 +247,8 @@ pub fn run(options: Options) -> Result<Infallible> {
         step: None,
         agent_address: None,
         witnesses: Vec::new(),
+        process_space: host::process_space(),
+        has_unseen_processes: false,
         replaces: options.replaces.clone(),
     };
     host::raise_descriptor_limit();

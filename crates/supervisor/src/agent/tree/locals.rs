@@ -16,7 +16,7 @@ use crate::agent::watch::stopping::is_stopped;
 use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::os::family::{self, family_of};
 use crate::os::mark::Mark;
-use crate::os::processes::{handle_of, has_ended};
+use crate::os::processes::{handle_of, has_ended, is_alive};
 use farside_cluster::values::show_size;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -160,6 +160,13 @@ impl Locals {
         self.all().into_iter().filter(|&pid| can_be_ended(pid)).collect()
     }
 
+    /// The job's processes that show no life of their own, since they have not joined it.
+    pub fn without_runtime(&self) -> Vec<u32> {
+        let mut pids = self.find_with_orphans();
+        pids.retain(|&pid| !SharedJobState::is_mapped_by(pid) && is_alive(pid));
+        pids
+    }
+
     /// One that is left, and that a signal of ours could end.
     pub(super) fn any_left(&self) -> Option<(u32, OwnedFd)> {
         let find = || {
@@ -243,8 +250,7 @@ impl Locals {
 }
 
 fn can_be_ended(pid: u32) -> bool {
-    Pid::from_raw(pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
-        && handle_of(pid).is_ok_and(|process| !has_ended(&process, Some(Duration::ZERO)))
+    Pid::from_raw(pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok()) && is_alive(pid)
 }
 
 #[cfg(test)]

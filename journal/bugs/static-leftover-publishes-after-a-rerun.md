@@ -1,0 +1,33 @@
+# A static program of a replaced job published after its rerun
+
+**Status:** mended. Where it cannot be known whether such a program lives, the rerun now waits and says so.
+
+- **Found by:** reading, after [the subshell's case](background-subshell-leaves-its-job.md#attempts-to-break-it) was mended.
+- **How it showed:** a job's agent and gatekeeper were both killed, and only a static program was left. A rerun on another machine presumed the job dead after 17 s. The old program then wrote its result.
+- **Cause:** the job shows life by its port, which each program holds open through a mapping that the runtime makes. A program without the runtime has none. That also goes for setuid and Go programs, and under `--children local`.
+- **Fix:** the job puts on record that it has such *unseen* processes, [before it starts one](../../crates/launch/src/unseen.rs). The [record](../../crates/supervisor/src/agent/unseen.rs) is in its entry, or with a quorum of its witnesses if etcd does not answer.
+  It is taken out of the entry a few seconds after the last has ended. A rerun that finds it, and no other life, starts only if it can see the job's processes and has killed them, or if the job's machine is silent.
+  With the helpers dead, such an `exec` fails with `ENOSYS`, as the loading of any other program does.
+- **Tests:** three `…static_step…` in `background_steps.rs`. The two that guard the fault were seen to fail without the fix.
+- **Cost:** the first such `exec` after a pause waits for one write to etcd, and for three seconds in an outage. The agent lists the job's processes every two seconds once it has had children.
+  If all of a job is killed at once during such a step, and its machine stays up, a rerun elsewhere waits for `farside cancel --forget`. That is the price of not knowing.
+
+## Why the program cannot show life itself
+
+With no process of ours left, only the kernel can answer a rerun, and only by a socket that something keeps open. So the program must hold a reference to a file.
+
+| Option, by reasoning | Why not |
+|---|---|
+| A mapping | It ends at the `exec`. To make it afterwards takes `ptrace`, which Yama and setuid programs forbid |
+| A descriptor | It is the only reference to a file that outlasts an `exec`, and daemons close them all. The gate could refuse that, but `closefrom` loops until the last has gone. A stranger's program could also accept the agent's calls |
+| The kernel kills it with the gatekeeper: `PTRACE_O_EXITKILL` | No debugger or `strace` could attach, and every signal would pass through the gatekeeper |
+| The same by `O_ASYNC` on a pipe, or `PR_SET_PDEATHSIG` | Neither follows a fork, and a pipeline's reader could see its feed end first |
+| The gate stops its writes, which fail once the gatekeeper is dead | Microseconds for each write, and stores to a mapped file escape |
+| A namespace or a cgroup for each job | Both need privileges |
+| Every rerun waits if the old machine is up and has reported no exit | Sound, but then each `SIGKILL` of any job needs an operator |
+
+## What is left
+
+- A job that has lost its helpers and is also out of reach looks dead, as [a frozen one](replaced-job-publishes-before-it-hears.md#a-frozen-job-has-no-cure) does. The rerun says that it presumes so.
+- A program that was meant to have the runtime and could not join, as another user's, is on record only after up to four seconds.
+- A job whose agent has failed to start 35 times in a row goes on without one, and records nothing more.
