@@ -86,6 +86,12 @@ static void read_when_alone(char *heap) {
     _exit(0);
 }
 
+static long become_nobody_by_instruction(void) {
+    long result = SYS_setresuid;
+    __asm__ volatile("syscall" : "+a"(result) : "D"(NOBODY), "S"(NOBODY), "d"(NOBODY) : "rcx", "r11", "memory");
+    return result;
+}
+
 int main(int count, char **steps) {
     char *volatile heap = NULL;
     static char file[PAGE];
@@ -98,6 +104,7 @@ int main(int count, char **steps) {
         if (!strcmp(*steps, "thread") && (pthread_create(&thread, NULL, nothing, NULL) || pthread_join(thread, NULL))) return 2;
         if (!strcmp(*steps, "nobody") && setuid(NOBODY)) return 2;
         if (!strcmp(*steps, "nobody-by-syscall") && syscall(SYS_setresuid, NOBODY, NOBODY, NOBODY)) return 2;
+        if (!strcmp(*steps, "nobody-by-instruction") && become_nobody_by_instruction()) return 2;
         if (!strcmp(*steps, "nobody-who-may-fork") && become_nobody_who_may_fork()) return 2;
         if (!strcmp(*steps, "seek") && seek_userfaultfd()) return 2;
         if (!strcmp(*steps, "try-forks") && !forks_only_by_right()) return 3;

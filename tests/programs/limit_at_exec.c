@@ -3,6 +3,7 @@
 //   race       limits 1,000 children, each at another moment while it starts a local program
 //   race_raw   the same through `syscall`
 //   race_full  the same without a free descriptor
+//   race_bare  the same by a bare instruction, or through the C library if that is refused
 //   bare       limits itself, and starts a program by a bare instruction
 //   early      limits a child after its exec, and before its runtime starts
 //   raw        limits itself, and starts a program through `syscall`
@@ -44,10 +45,18 @@ static int has_child_failed(void) {
   return wait(&status) < 0 || status;
 }
 
+static long start_bare(char **variables) {
+  long result = SYS_execve;
+  char *words[] = {"limit_at_exec", "check", NULL};
+  __asm__ volatile("syscall" : "+a"(result) : "D"(SELF), "S"(words), "d"(variables) : "rcx", "r11", "memory");
+  return result;
+}
+
 static void start_in_a_race(const char *name, volatile int *is_starting) {
   if (!strcmp(name, "race_full"))
     for (setrlimit(RLIMIT_NOFILE, &(struct rlimit){16, 16}); open("/dev/null", O_CLOEXEC) >= 0;) {}
   *is_starting = 1;
+  if (!strcmp(name, "race_bare") && start_bare((char *[]){"FARSIDE_CHILDREN=local", NULL}) != -EPERM) return;
   if (strcmp(name, "race_raw")) return start_locally(SELF, "check");
   syscall(SYS_execve, SELF, (char *[]){"limit_at_exec", "check", NULL}, (char *[]){"FARSIDE_CHILDREN=local", NULL});
 }
@@ -81,10 +90,7 @@ static int start_by_a_bare_exec(void) {
   if (fork()) return has_child_failed();
   close(0);
   setrlimit(RLIMIT_AS, &LIMIT);
-  long result = SYS_execve;
-  char *words[] = {"limit_at_exec", "check", NULL};
-  __asm__ volatile("syscall" : "+a"(result) : "D"(SELF), "S"(words), "d"(environ) : "rcx", "r11", "memory");
-  return dprintf(1, "%s\n", strerrorname_np(-result)) < 0;
+  return dprintf(1, "%s\n", strerrorname_np(-start_bare(environ))) < 0;
 }
 
 static int map_after_a_failed_exec(int is_too_long) {
@@ -113,7 +119,7 @@ int main(int count, char **words) {
   if (!strcmp(name, "bare")) return start_by_a_bare_exec();
   if (strncmp(name, "race", 4)) return fork() ? has_child_failed() : map_after_a_failed_exec(!strcmp(name, "too_long"));
   int lost = 0, *is_starting = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  int spins = strcmp(name, "race") ? 200 : 100;
+  int spins = !strcmp(name, "race") ? 100 : !strcmp(name, "race_bare") ? 2000 : 200;
   for (int round = 1; round <= 1000; round++) lost += is_lost_in_a_race(name, round * spins, is_starting);
   printf("%d of 1000 limits were lost\n", lost);
 }

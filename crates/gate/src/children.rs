@@ -33,6 +33,8 @@ pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 
 
 const CANNOT_REMAP: &str = "farside: refused a forked child's `mremap` of far memory by a bare instruction. That takes `ptrace`, \
     and the child has another tracer or may not be traced. Call the C library's `mremap` or `syscall`\n";
+const CANNOT_SET_USER: &str = "farside: refused a forked child's change of user by a bare instruction. That takes `ptrace`, \
+    and the child has another tracer or may not be traced. Call the C library's `setuid` or `syscall`\n";
 const CANNOT_LOAD: &str = "farside: refused a second copy of the C library in a forked child, as the child of its `fork` could not \
     read far memory. That takes `ptrace`, and the child has another tracer or may not be traced. Load it before the fork\n";
 const ENDING_TIME: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
@@ -109,6 +111,7 @@ impl Children {
             libc::SYS_mremap if FAR_RANGE.contains(&address) && (new_bytes > bytes || must_move) => {
                 (Errno::NOMEM, Some(CANNOT_REMAP))
             }
+            number if crate::sets_user(number) => (Errno::PERM, Some(CANNOT_SET_USER)),
             _ if maps_c_library(call) => (Errno::PERM, Some(CANNOT_LOAD)),
             libc::SYS_madvise if FAR_RANGE.contains(&address) && UNSEEN_ADVICE.contains(&call.int(2)) => {
                 (Errno::INVAL, None)

@@ -19,6 +19,7 @@ use crate::addresses::{EXECUTABLES, LOW_ADDRESSES, USUAL_LIBRARIES, main_stacks}
 use crate::bypass::RETURN_ADDRESS;
 use crate::c_library::CLibrary;
 use crate::foreign::{I386_STOPPED, X32_BIT};
+use crate::limits::ARCH_SET_FS;
 use crate::rules::{FAR_ENTRIES, MIN_FAR_BYTES, RULES, When};
 
 pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
@@ -76,6 +77,7 @@ pub(crate) fn compile() -> Vec<sock_filter> {
     let (mut program, c_library) = (Vec::new(), CLibrary::locate());
     append_merging(&mut program);
     append_foreign(&mut program);
+    append_start(&mut program);
     for &(number, when) in RULES {
         let is_this_call = || {
             vec![
@@ -121,6 +123,18 @@ fn append_merging(program: &mut Vec<sock_filter>) {
         // An `errno` of 0 is a success.
         append(program, &steps, libc::SECCOMP_RET_ERRNO);
     }
+}
+
+/// Stops each new program once, so that the gatekeeper can [see to its limits](crate::limits). No job is asked about this call.
+fn append_start(program: &mut Vec<sock_filter>) {
+    const ARCH_PRCTL: u32 = 158;
+    let steps = [
+        load_word(offset_of!(seccomp_data, nr)),
+        Step::Require(BPF_JEQ, ARCH_PRCTL, true),
+        load_word(offset_of!(seccomp_data, args)),
+        Step::Require(BPF_JEQ, ARCH_SET_FS.cast_unsigned(), true),
+    ];
+    append(program, &steps, libc::SECCOMP_RET_USER_NOTIF);
 }
 
 /// Decides every call that is not one of x86-64's own.

@@ -24,10 +24,10 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
-use crate::bare_exec::would_lose_a_limit;
 use crate::calls::{Calls, MAX_GIVEN};
 use crate::children::{Children, is_fork};
 use crate::handing_back::hand_back;
+use crate::limits::{make_true_at_start, would_lose_a_limit};
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
 use crate::same_memory::{self, Sameness};
@@ -138,6 +138,10 @@ impl Gatekeeper {
     fn route(&mut self, stopped: Stopped, greet: &dyn Fn(i32)) {
         let Self { listener, poller, jobs, next_number, children, unseen, syncs } = self;
         let (call, mut may_be_in_a_job) = (stopped.call(), false);
+        if call.number == libc::SYS_arch_prctl {
+            make_true_at_start(stopped.thread);
+            return listener.answer(stopped.id, Verdict::Proceed);
+        }
         let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
             jobs.iter().position(|job| {
                 let sameness = job.compare_memory(&stopped);

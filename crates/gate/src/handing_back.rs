@@ -50,6 +50,7 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
         libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
         libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
         libc::SYS_io_uring_setup => (true, false),
+        number if crate::sets_user(number) => (true, false),
         _ => return false,
     };
     let status = Status::of(thread);

@@ -13,7 +13,6 @@
 //! belongs to a process of its own, the [`gatekeeper`], which outlives them all and serves any of them that is a job.
 
 mod addresses;
-mod bare_exec;
 mod bypass;
 mod c_library;
 mod calls;
@@ -24,6 +23,7 @@ pub mod gatekeeper;
 mod handing_back;
 pub mod instructions;
 mod job;
+pub mod limits;
 mod listener;
 mod messages;
 mod rules;
@@ -43,7 +43,7 @@ pub use filter::install;
 pub use handing_back::take_calls_back;
 pub use job::{Gate, allow_tracing, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
 pub use rules::{
-    DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated,
+    DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated, sets_user,
 };
 pub use syncs::Syncer;
 pub use threads::file_of;

@@ -188,6 +188,10 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_dup2, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_dup3, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_unshare, When::Has { argument: 0, bits: libc::CLONE_FILES }),
+    // A small child gives up its power over the job after these.
+    (libc::SYS_setuid, When::Unwrapped),
+    (libc::SYS_setreuid, When::Unwrapped),
+    (libc::SYS_setresuid, When::Unwrapped),
     // These could take away its rights.
     (libc::SYS_seccomp, When::Always),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_SECCOMP }),
@@ -211,10 +215,6 @@ const WRAPPER_RULES: &[(c_long, When)] = &[
     (libc::SYS_unshare, When::Always),
     (libc::SYS_setns, When::Always),
     (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_FIXED_NOREPLACE }, FAR])),
-    // A small child gives up its power over the job after these.
-    (libc::SYS_setuid, When::Always),
-    (libc::SYS_setreuid, When::Always),
-    (libc::SYS_setresuid, When::Always),
     // The cache borrows this switch.
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_THP_DISABLE }),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_GET_THP_DISABLE }),
@@ -277,6 +277,11 @@ impl Call {
             _ => false,
         }
     }
+}
+
+/// Whether the call with this number changes the caller's user.
+pub const fn sets_user(number: c_long) -> bool {
+    matches!(number, libc::SYS_setuid | libc::SYS_setreuid | libc::SYS_setresuid)
 }
 
 /// Whether any rule has this number.

@@ -8,12 +8,14 @@
 //!
 //! That process may be changing them too, or be about to lose its runtime, and neither can wait for the other, which may be stopped.
 //! So each writes first and looks afterwards: the target shows an [`ExecNotice`] before it reads its limits for the last time, and the
-//! setter looks for one after it has lifted them. At least one sees the other, and sets the true ones.
+//! setter looks for one after it has lifted them. At least one sees the other, and sets the true ones. An `exec` by a bare instruction
+//! shows no notice, so [the gatekeeper](farside_gate::limits) sets them when the next program starts.
 
 use std::ffi::{CStr, c_int};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use farside_gate::limits::{LIFTED, VAST, is_lifted};
 use farside_gate::{Call, bypass};
 use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
 
@@ -23,9 +25,6 @@ type Resource = libc::__rlimit_resource_t;
 /// The soft and the hard one.
 type Limits = [u64; 2];
 
-/// A limit from here on limits nothing.
-const VAST: u64 = 1 << 56;
-const LIFTED: u64 = 0x55 * VAST;
 /// For what the runtime maps after its start.
 const SLACK_BYTES: u64 = 64 << 20;
 
@@ -249,8 +248,7 @@ fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
 
 /// Another process's limits as its program has them. Only lifted ones show that it has a runtime.
 fn as_anothers(resource: Resource, kernels: Limits) -> Limits {
-    let is_lifted = |limit: &u64| (LIFTED..LIFTED + VAST).contains(limit);
-    if kernels.iter().any(is_lifted) { as_the_programs(resource, kernels) } else { kernels }
+    if kernels.into_iter().any(is_lifted) { as_the_programs(resource, kernels) } else { kernels }
 }
 
 /// Corrects the limits that the kernel has told the program.

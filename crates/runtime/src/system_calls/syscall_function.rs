@@ -116,7 +116,7 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         if number == libc::SYS_mremap {
             return mremap_for(first, second, third, call.int(3), fifth, caller);
         }
-        if matches!(number, libc::SYS_setuid | libc::SYS_setreuid | libc::SYS_setresuid) {
+        if farside_gate::sets_user(number) {
             return returned(note_new_user(|| bypass(&call)));
         }
         // The runtime itself needs the kernel's `pagemap`.

@@ -85,6 +85,7 @@ fn a_forked_child_that_has_become_another_user_gets_no_userfaultfd_of_the_jobs()
     assert_eq!(found("grow fork seek"), "device 1, own 1\n");
     assert_eq!(found("grow fork nobody check seek"), "device 0, own 0\n");
     assert_eq!(found("grow fork nobody-by-syscall check seek"), "device 0, own 0\n");
+    assert_eq!(found("grow fork nobody-by-instruction check seek"), "device 0, own 0\n");
 }
 
 #[test]

@@ -91,6 +91,11 @@ fn a_supervisors_limit_on_memory_holds_during_an_exec_without_a_free_descriptor(
 }
 
 #[test]
+fn a_supervisors_limit_on_memory_holds_during_an_exec_by_a_bare_instruction() {
+    assert_eq!(run_limit_at_exec("race_bare"), "0 of 1000 limits were lost\n");
+}
+
+#[test]
 fn a_small_childs_bare_exec_is_refused_if_it_would_lose_a_limit_on_memory() {
     assert_eq!(run_limit_at_exec("bare"), "EPERM\n");
 }
