@@ -69,3 +69,12 @@ Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or r
 - Where no code can be changed, such a child's `fork` kills it, with two messages. The second names the wrong cause.
 - Python pools and executors whose workers become `nobody` gave the stock answers, also with `subprocess`. In such a worker `os.fork` and `preexec_fn` raise `PermissionError`, with Farside's message.
 - No false end for the quota: 102 steps of 96 MiB under `--reserve 128MiB`, in two jobs of 100 s, while six lenders were paused in turn for 2 or 8 s and repairs ran. Partitions were not tried.
+
+## A change of user by a bare instruction
+
+- **Fix:** the filter stops `setuid`, `setreuid` and `setresuid` unless they come from the C library, and the gatekeeper hands a small child's back to the runtime's code. A child that cannot be traced gets `EPERM` and a message.
+- **The wrong guess above** was that the filter cannot tell glibc's repetitions from a bare call. Only two instructions of glibc 2.36 load their number from memory, and both are those repetitions. Their offsets are spared like any wrapper's.
+  If another release loads it otherwise, its calls are stopped for nothing and then proceed.
+- **Not chosen:** to have the guardian check the sender's user at each message. That would guard the device and the job's end, but not the shared memory or the child's own userfaultfd, which only the child can give up.
+- **Test:** the case `nobody-by-instruction` of `…gets_no_userfaultfd_of_the_jobs`.
+- **What is left:** as for [every bare call](../system-calls-by-bare-instructions.md#what-is-left), a library's instruction that lies at the same place in its page as one of glibc's, which is 3 places in 4,096.

@@ -64,3 +64,17 @@ A small child's bare `exec` under a limit is refused, with a message. These were
 | Lift a limit for whoever has the runtime's library mapped, so that a starting step does not end the job | A process that has the library but runs locally would lose its limit silently, which is worse than status 78 |
 
 The three tests in `steps.rs` failed before the change. **What is left,** by reading: a limit that another process sets in the microseconds of a bare `exec`.
+
+## The gatekeeper sees each program start
+
+That last race is closed from the other side. The filter stops the `arch_prctl` by which every C library and Go set up their first thread. If the new program has no runtime and its limits are still lifted,
+[the gatekeeper lowers them](../../crates/gate/src/limits.rs). A setter that lifts them later finds no far addresses at its second look, and sets the true ones itself.
+
+| Option | Verdict |
+|---|---|
+| Show the notice for a bare `exec` too | Only a process's own threads can rename it, and a small child has none of ours. A failed `exec` would leave the name changed |
+| The gatekeeper polls until the `exec` has ended | The program would run for a moment without its limit |
+| Use the stop at the C library's `mmap` | It misses static programs |
+| **Stop at `arch_prctl`** | Chosen. It costs each new program one round trip to the gatekeeper |
+
+The notice stays, for programs that never make that call and for those whose limits the gatekeeper may not change. The test is `a_supervisors_limit_on_memory_holds_during_an_exec_by_a_bare_instruction`.
