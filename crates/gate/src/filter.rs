@@ -19,7 +19,6 @@ use crate::addresses::{EXECUTABLES, LOW_ADDRESSES, USUAL_LIBRARIES, main_stacks}
 use crate::bypass::RETURN_ADDRESS;
 use crate::c_library::CLibrary;
 use crate::foreign::{I386_STOPPED, X32_BIT};
-use crate::limits::ARCH_SET_FS;
 use crate::rules::{FAR_ENTRIES, MIN_FAR_BYTES, RULES, When};
 
 pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
@@ -125,14 +124,16 @@ fn append_merging(program: &mut Vec<sock_filter>) {
     }
 }
 
-/// Stops each new program once, so that the gatekeeper can [see to its limits](crate::limits). No job is asked about this call.
+/// Stops each new program once, so that the gatekeeper can see to its limits on memory. No job is asked about this call.
 fn append_start(program: &mut Vec<sock_filter>) {
     const ARCH_PRCTL: u32 = 158;
+    // It gives a thread its own variables. Every C library and Go do that once, before a program's own code runs.
+    const ARCH_SET_FS: u32 = 0x1002;
     let steps = [
         load_word(offset_of!(seccomp_data, nr)),
         Step::Require(BPF_JEQ, ARCH_PRCTL, true),
         load_word(offset_of!(seccomp_data, args)),
-        Step::Require(BPF_JEQ, ARCH_SET_FS.cast_unsigned(), true),
+        Step::Require(BPF_JEQ, ARCH_SET_FS, true),
     ];
     append(program, &steps, libc::SECCOMP_RET_USER_NOTIF);
 }

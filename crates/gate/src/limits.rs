@@ -5,7 +5,6 @@
 //! raised, so the call is refused. A limit that another process sets while the `exec` is under way is raised by just [`LIFTED`], which
 //! the gatekeeper takes off when the next program starts.
 
-use std::ffi::c_int;
 use std::os::fd::AsFd;
 
 use farside_abi::{FAR_BASE, RUNTIME_LIBRARY};
@@ -19,8 +18,6 @@ use crate::threads::{Mappings, Status, read};
 pub const VAST: u64 = 1 << 56;
 /// A limit that is raised by this much makes room for any runtime, and can be told from one that a program has set.
 pub const LIFTED: u64 = 0x55 * VAST;
-/// The request to `arch_prctl` that gives a thread its own variables. Every C library and Go make it once, before a program's own code runs.
-pub(crate) const ARCH_SET_FS: c_int = 0x1002;
 
 const REFUSAL: &str = "farside: refused a forked child's `exec` by a bare instruction, after which its limit on memory would not hold. \
     Call the C library's `execve` or `syscall`\n";
