@@ -66,6 +66,20 @@ class JudgeTest(unittest.TestCase):
             self.assertEqual(broken(refusal), [promise])
             self.assertEqual(broken(during("troubled", refusal)), [])
 
+    def test_overlapping_faults_excuse_an_allocation_but_no_sync(self):
+        allocation, sync = (step(3, name, (0, errno.ENOMEM, 0), table=1) for name in ("allocate", "sync"))
+        self.assertEqual(broken(during("overlapping", allocation)), [])
+        self.assertEqual(broken(during("overlapping", sync)), ["saved"])
+        self.assertEqual(broken(sync[:1] + during("overlapping", sync[1:])), ["saved"])
+
+    def test_copies_on_one_host(self):
+        def status(under_replicated_bytes):
+            return [{"event": "status", "lenders": [], "same_host_bytes": 2, "under_replicated_bytes": under_replicated_bytes}]
+
+        self.assertEqual(broken(status(2)), ["saved"])
+        self.assertEqual(broken(during("overlapping", status(2))), [])
+        self.assertEqual(broken(during("overlapping", status(1))), ["status"])
+
     def test_overcommitment(self):
         self.assertEqual(broken(step(3, "allocate", GRANTED, blocks=4, table=1)), [])
         self.assertEqual(broken(step(3, "allocate", GRANTED, blocks=5, table=1)), ["capacity"])

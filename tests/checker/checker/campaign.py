@@ -78,7 +78,7 @@ def play(run):
     run.folder.mkdir(parents=True)
     log, catalogue = record.Record(run.folder / "record.jsonl"), everything()
     lenders_lost = scenarios.lenders_lost(run.names) if scenarios.catalogue()[0].keys() >= set(run.names) else 2
-    layout = run.layout or tours.LAYOUTS.get(run.names[0]) or Layout.usual(lenders_lost)
+    layout = run.layout or (tours.LAYOUTS | further.LAYOUTS).get(run.names[0]) or Layout.usual(lenders_lost)
     stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, layout)
     try:
         stage.cluster.start()

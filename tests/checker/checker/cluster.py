@@ -1,11 +1,13 @@
 """A cluster of real processes: three etcd members and some lenders, all reached through the proxy."""
 
+import itertools
 import json
 import os
 import secrets
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from dataclasses import dataclass
 
@@ -20,6 +22,7 @@ MEMBERS = 3
 CAPACITY_MIB = {1: 160, 2: 224}
 JOB_GRACE_SECONDS = 40  # Longer than any pause or partition of a job here.
 STATUS_KEYS = ["address", "pid", "capacity_bytes", "used_bytes"]
+RISK_KEYS = ["under_replicated_bytes", "same_host_bytes"]
 
 # Below the ephemeral ports, on a loopback address that is this process's alone: nothing else can take them.
 ETCD_PORT, PEER_PORT, LENDER_PORT, ADVERTISED_PORT, ETCD_PROXY_PORT = 21000, 21010, 21020, 21040, 21100
@@ -86,7 +89,7 @@ class Node:
 class Cluster:
     def __init__(self, farside, program_folder, folder, record, layout):
         self.farside, self.folder, self.record = farside, folder, record
-        self.layout, count = layout, len(layout.lenders)
+        self.layout = layout
         pid = os.getpid()
         self.host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
         self.secret = folder / "secret"
@@ -96,9 +99,13 @@ class Cluster:
         self.named_callers = {}  # Processes that a scenario has to tell from the jobs, by name.
         self.network = Network(self.callers, program_folder)
         self.members = [self.member(index) for index in range(MEMBERS)]
-        self.lenders = [self.lender(index) for index in range(count)]
-        self.job_environment = self.environment("job", count)
-        self.operator_environment = self.environment("operator", count + 1)
+        self.etcd_proxy_ports = itertools.count(ETCD_PROXY_PORT)
+        self.lenders = []
+        for host, capacity_mib in layout.lenders:
+            self.add_lender(host, capacity_mib)
+        self.job_environment = self.environment("job")
+        self.operator_environment = self.environment("operator")
+        self.status_lock = threading.Lock()
         self.last_status = None
         self.listed = []  # Addresses, of lenders that are down too.
 
@@ -114,13 +121,16 @@ class Cluster:
         command += ["--listen-peer-urls", url(PEER_PORT + index), "--initial-advertise-peer-urls", url(PEER_PORT + index)]
         return Node(name, command, os.environ | {"GOMAXPROCS": "2"}, self.folder / f"{name}.log")
 
-    def lender(self, index):
-        name, (host, capacity_mib) = f"lender{index}", self.layout.lenders[index]
+    def add_lender(self, host: str, capacity_mib: int) -> Node:
+        """Gives a lender an address that none has had. It is not started."""
+        index = len(self.lenders)
+        name = f"lender{index}"
         self.network.forward((self.host, ADVERTISED_PORT + index), (self.host, LENDER_PORT + index), name)
         command = [self.farside, "lend", "--capacity", f"{capacity_mib}MiB", "--host", host, "--threads", 2]
-        command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", self.addresses()[index]]
+        command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", f"{self.host}:{ADVERTISED_PORT + index}"]
         command += ["--job-grace", f"{JOB_GRACE_SECONDS}s"]
-        return Node(name, command, self.environment(name, index), self.folder / f"{name}.log")
+        self.lenders.append(Node(name, command, self.environment(name), self.folder / f"{name}.log"))
+        return self.lenders[-1]
 
     def refuse_callers(self, lender):
         index = self.lenders.index(lender)
@@ -130,11 +140,11 @@ class Cluster:
         return self.addresses()[self.lenders.index(lender)]
 
     def addresses(self):
-        return [f"{self.host}:{ADVERTISED_PORT + index}" for index in range(len(self.layout.lenders))]
+        return [f"{self.host}:{ADVERTISED_PORT + index}" for index in range(len(self.lenders))]
 
-    def environment(self, client, index):
+    def environment(self, client):
         """Each node has its own way to etcd, so that a partition cuts that too."""
-        ports = [ETCD_PROXY_PORT + index * MEMBERS + member for member in range(MEMBERS)]
+        ports = list(itertools.islice(self.etcd_proxy_ports, MEMBERS))
         for member, port in enumerate(ports):
             self.network.forward((self.host, port), (self.host, ETCD_PORT + member), f"etcd{member}", client)
         endpoints = ",".join(f"{self.host}:{port}" for port in ports)
@@ -175,8 +185,12 @@ class Cluster:
             if node.meant_to_run and node.process.poll() is not None:
                 tail = node.log.read_text(errors="replace")[-400:]
                 raise Broken("lenders go on", f"{node.name} ended with status {node.process.returncode}: {tail}")
-        command = [self.farside, "status", "--json"]
-        with subprocess.Popen(command, env=self.operator_environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as asking:
+        return self.record_status()
+
+    def record_status(self):
+        """The same without a look at the lenders' processes, so that any thread may call it."""
+        command, pipes = [self.farside, "status", "--json"], {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        with self.status_lock, subprocess.Popen(command, env=self.operator_environment, **pipes) as asking:
             self.status_pid = asking.pid
             try:
                 said, errors = asking.communicate(timeout=PATIENCE_SECONDS)
@@ -190,8 +204,8 @@ class Cluster:
         self.listed = [lender["address"] for lender in status["lenders"]]
         status["lenders"] = [lender for lender in status["lenders"] if lender["up"]]
         lenders = [{key: lender[key] for key in STATUS_KEYS} for lender in status["lenders"]]
-        self.last_status = {"under_replicated_bytes": status["under_replicated_bytes"], "lenders": lenders}
-        self.record.write("status", **self.last_status)
+        self.last_status = summary = {key: status[key] for key in RISK_KEYS} | {"lenders": lenders}
+        self.record.write("status", **summary)
         return status
 
     def wait_for_status(self, accept, promise, complaint):

@@ -42,6 +42,25 @@ def partition(stage, lender):
     return hold(stage, "partition", lender.name, lambda *ends: lender.name in ends)
 
 
+def power_off(stage, lender):
+    """Nobody is told of its death: its connections stay open until it is back."""
+
+    def matches(*ends):
+        return lender.name in ends
+
+    unblock = stage.network.block(matches)
+    lender.kill()
+    stage.fault("power lost", lender.name)
+    return lambda: [stage.network.reset(matches), unblock(), lender.start()]
+
+
+def reject(stage, lender):
+    """A firewall refuses its callers, just as its machine would if it had died."""
+    admit = stage.cluster.refuse_callers(lender)
+    stage.fault("callers rejected", lender.name)
+    return admit
+
+
 def deaf(stage, lender):
     return hold(stage, "one-way partition, inbound", lender.name, lambda _, receiver: receiver == lender.name)
 

@@ -13,12 +13,15 @@ from concurrent import futures
 from functools import partial
 from pathlib import Path
 
-from . import faults, operating, outsiders, programs, scenarios, tours
-from .cluster import wait_until
+from . import faults, operating, outsiders, overlap, programs, scenarios, tours
+from .cluster import Layout, wait_until
 from .faults import ON_A_LENDER
 from .job import PATIENCE_SECONDS, Shape, Variant
 from .record import Broken
+from .stage import Stage
 from .workload import FIRST_SPARE_TABLE, SYNC, Operation
+
+FORKING = Shape(blocks=2 * Shape.blocks, local_mib=2 * Shape.local_mib)
 
 
 def allocate_and_use(stage):
@@ -53,7 +56,7 @@ def exec_under(strike, stage):
 def forked_workers(stage):
     stage.finish_jobs()
     stage.wait_for_reclaim()
-    stage.start_jobs(Shape(blocks=2 * Shape.blocks, local_mib=2 * Shape.local_mib), [programs.python(stage.program_folder, "forking")])
+    stage.start_jobs(FORKING, [programs.python(stage.program_folder, "forking")])
     for name in "kill", "pause", "partition-during-write-back", "empty-restart", "kill-after-drain":
         stage.settle()
         scenarios.catalogue()[0][name](stage)
@@ -152,6 +155,47 @@ def agents_paused(stage):
             os.kill(agent, signal.SIGCONT)
 
 
+def agent_lost(way: str, stage: Stage) -> None:
+    """The agents are "killed", "stopped", or "gone": killed, and not replaced. Then each lender in turn gives way to one at a new address.
+
+    One of the jobs forks for every large read.
+    """
+    cluster = stage.cluster
+    stage.finish_jobs()
+    stage.wait_for_reclaim()
+    for variant, shape in (programs.tuned(stage.program_folder, 0), Shape()), (programs.python(stage.program_folder, "forking"), FORKING):
+        variant.further_options += ["--only-one-agent"] if way == "gone" else []
+        stage.launch(variant, shape)
+        stage.jobs[-1].fill()
+    stage.settle()
+    agents = operating.agents_of(stage)
+    for agent in agents:
+        os.kill(agent, signal.SIGSTOP if way == "stopped" else signal.SIGKILL)
+    stage.fault(f"agents {way}")
+    try:
+        for old, (_, capacity_mib) in zip(list(cluster.lenders), cluster.layout.lenders):
+            cluster.add_lender(f"new-{old.name}", capacity_mib).start()
+            cluster.wait_until_whole()
+            if stage.random.random() < 0.5:
+                operating.terminate(stage, old)
+            else:
+                operating.drain(stage, old, "--patience", "30s")
+                faults.kill(stage, old)
+            stage.settle()
+        stage.read_back()
+        if way != "stopped" and not all("agent" in job.errors.read_text() for job in stage.jobs):
+            raise Broken("agent", "a job has not said that it lost its agent")
+        if way != "killed" and any(map(is_running_agent, operating.agents(stage))):
+            raise Broken("coverage", "an agent has run during the drains")
+    finally:
+        for agent in agents if way == "stopped" else []:
+            os.kill(agent, signal.SIGCONT)
+
+
+def is_running_agent(pid: int) -> bool:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "T"
+
+
 def only_jobs_lack_etcd(stage):
     heal = faults.hold(stage, "jobs cut off from etcd", "job", lambda *ends: "job" in ends and not any(map(faults.is_lender, ends)))
     operating.restart_each(stage)
@@ -245,8 +289,7 @@ def rejected_lender_has_the_last_copy(stage):
     rejected, other = stage.random.sample(stage.cluster.holders()[:4], 2)
     with stage.record.condition("troubled"):
         heal = faults.no_copying(stage)
-        admit = stage.cluster.refuse_callers(rejected)
-        stage.fault("callers rejected", rejected.name)
+        admit = faults.reject(stage, rejected)
         asked = stage.ask_all(lambda job: job.sweep("write"))
         stage.linger(2, 5)
         restart = faults.kill(stage, other)
@@ -270,5 +313,9 @@ PLAIN += [sync_after_unnoticed_loss, sync_when_no_repair_can_end, writes_during_
 PLAIN += [outsiders.metrics_besieged, outsiders.impostor, outsiders.handshakes_damaged, outsiders.secret_stays_secret]
 PLAIN += [outsiders.etcd_entries_forged, outsiders.etcd_entries_replayed, outsiders.etcd_talks_nonsense, outsiders.addresses_mixed_up]
 SCENARIOS = EXECS | {scenario.__name__.replace("_", "-"): scenario for scenario in PLAIN}
+AGENTS = {f"agent-{way}-and-lenders-replaced": partial(agent_lost, way) for way in ("killed", "stopped", "gone")}
+SCENARIOS |= AGENTS | dict.fromkeys(overlap.LAYOUTS, overlap.faults_overlap)
+LAYOUTS = overlap.LAYOUTS | dict.fromkeys(AGENTS, Layout([(f"lender{index}", 384) for index in range(4)]))
+NEED_PYTHON = {"forked-workers", *AGENTS}
 
 SERIES = [[name] for name in SCENARIOS] + [["tls-switched-on", "impostor", "handshakes-damaged"]]

@@ -5,9 +5,10 @@ saw, the sum of their versions, and how many were not that cell's at all. So one
 make up for it, and a torn, zeroed or misplaced cell does not decode.
 
 Conditions in the record:
-  isolated   the jobs can reach at most one lender, even by way of another
-  troubled   more than the one failure that the promises cover, or no room: a sync or an allocation may be refused
-  lost       both copies of some data are gone for good
+  isolated     the jobs can reach at most one lender, even by way of another
+  troubled     more than the one failure that the promises cover, or no room: a sync or an allocation may be refused
+  overlapping  several faults at once, all of which pass: an allocation may be refused, but no sync
+  lost         both copies of some data are gone for good
 """
 
 import errno
@@ -65,7 +66,7 @@ class Heap:
     def __init__(self, start):
         self.start = start
         self.tables, self.lists, self.asked = {}, {}, {}
-        self.asked_in_isolation = self.excused = self.syncing = self.has_selected = False
+        self.asked_in_isolation = self.excused = self.may_fail_sync = self.syncing = self.has_selected = False
 
 
 class Judge:
@@ -100,6 +101,7 @@ class Judge:
         self.conditions[event["condition"]] += 1
         for heap in self.heaps.values():
             heap.excused = True
+            heap.may_fail_sync |= event["condition"] != "overlapping"
 
     def on_end(self, event):
         self.conditions[event["condition"]] -= 1
@@ -111,6 +113,12 @@ class Judge:
         for lender in event["lenders"]:
             if lender["used_bytes"] > lender["capacity_bytes"]:
                 self.violation("capacity", f"a lender is overcommitted: {lender}")
+        # A copy that moves within its host is there twice for a moment. That shows only if the other host's has failed meanwhile.
+        if same_host_bytes := event.get("same_host_bytes"):
+            if not any(self.conditions.values()):
+                self.violation("saved", f"{same_host_bytes} bytes have both copies on one host")
+            elif same_host_bytes > event["under_replicated_bytes"]:
+                self.violation("status", f"copies on one host are not counted as under-replicated: {event}")
 
     def on_start(self, event):
         self.heaps[event["job"]] = Heap(event)
@@ -121,6 +129,7 @@ class Judge:
         heap.asked_in_isolation = self.conditions["isolated"] > 0
         heap.has_selected = False
         heap.excused = any(self.conditions.values())
+        heap.may_fail_sync = any(count for name, count in self.conditions.items() if name != "overlapping")
 
     def on_syncing(self, event):
         self.heaps[event["job"]].syncing = True
@@ -180,7 +189,7 @@ class Judge:
         self.verdict.counts["syncs" if succeeded else "syncs refused"] += 1
         if succeeded and heap.asked_in_isolation and heap.tables:
             self.violation("saved", f"{subject}: succeeded, though only one lender can have answered")
-        if not succeeded and not (heap.excused and error):
+        if not succeeded and not (heap.may_fail_sync and error):
             self.violation("saved", f"{subject}: failed with errno {error}")
 
     def check_allocation(self, heap, table, blocks, answer, subject):

@@ -10,19 +10,24 @@ from .record import Broken
 from .workload import FIRST_SPARE_TABLE, Operation
 
 
-def agents_of(stage):
+def agents(stage):
     """The processes that tell the jobs of the membership."""
     wanted = f"FARSIDE_SECRET_FILE={stage.cluster.secret}".encode()
-    agents = []
+    found = []
     for process in Path("/proc").glob("[0-9]*"):
         try:
             if (process / "cmdline").read_bytes().split(b"\0")[1:2] == [b"agent"] and wanted in (process / "environ").read_bytes():
-                agents.append(int(process.name))
+                found.append(int(process.name))
         except OSError:
             continue
-    if len(agents) < len(stage.jobs):
+    return found
+
+
+def agents_of(stage):
+    """The agents, of which each job must have one."""
+    if len(found := agents(stage)) < len(stage.jobs):
         raise Broken("coverage", "the jobs' agents were not found")
-    return agents
+    return found
 
 
 def drain(stage, lender, *options):
@@ -43,16 +48,22 @@ def drain_while_writing(stage, lender):
     stage.cluster.wait_for_status(lambda status: used_bytes(status, lender) == 0, "drain", f"{lender.name} is not empty")
 
 
+def terminate(stage, lender):
+    lender.meant_to_run = False
+    lender.process.terminate()
+    stage.fault("lender terminated", lender.name)
+    try:
+        status = lender.process.wait(PATIENCE_SECONDS / 2)  # Before its own `--stop-timeout`.
+    except subprocess.TimeoutExpired:
+        raise Broken("drain", f"the jobs do not move their data off {lender.name}") from None
+    if status:
+        raise Broken("drain", f"{lender.name} stopped with status {status}, though the others had room")
+
+
 def restart_each(stage, change=lambda _: None):
     """A rolling restart by SIGTERM. Each lender is changed while it is down."""
     for lender in stage.cluster.lenders:
-        lender.meant_to_run = False
-        lender.process.terminate()
-        stage.fault("lender terminated", lender.name)
-        try:
-            lender.process.wait(PATIENCE_SECONDS / 2)  # Before its own `--stop-timeout`.
-        except subprocess.TimeoutExpired:
-            raise Broken("drain", f"the jobs do not move their data off {lender.name}") from None
+        terminate(stage, lender)
         change(lender)
         lender.start()
         stage.settle()
