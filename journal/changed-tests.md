@@ -771,3 +771,27 @@ By reading the changes against their first forms.
 | Test | Change |
 |---|---|
 | `extra_copies_make_way_for_a_reservation` | It failed in a whole run: its lenders kept up, so its slab [no longer spread](store-hot-means-saturated.md). It now floods slow links, as the store's tests do, with the same sizes, demands and deadline. No second reader |
+
+## A second reading, at 72056f73
+
+By reading each change against its first form, and running what was put back. None needed a change to the system.
+
+| Test | Verdict | Now |
+|---|---|---|
+| The four tests of `balancing.rs`, and `extra_copies_make_way_for_a_reservation` | Sound. Their old load is what must no longer spread, and a fifth test holds that. The sizes, demands and deadlines are the same, and every reply is checked. Only an imitated link saturates a lender in them, never its core or a real link | As they are |
+| Simulated lenders that always claim saturation | The claim is rounded to nothing before it reaches any timeout, so the stories are as strict. But none had a lender that stops being saturated | A further story has a third of the answers deny it |
+| `a_job_runs_its_loops_in_the_ways…` | **Eased.** At 40 MiB each table fitted in the budget of 48. The test's lenders were too small, and not its load too large | 96 MiB and its bound again, on lenders of 384 MiB |
+| `caretakers_in_a_fleet_ask_only_their_circles…` | **Eased, and that was not recorded.** Its first form [failed with 9% of rounds asking all](lender-caretakers-in-a-fleet.md#wrong-guesses). It then lost no answers, and waited for the job's moves to end | A second story has both back. Once the move has been dealt with, rounds that ask all may not outnumber those that lacked an answer, nor reach a twentieth of the others. They were 8, against 57 and 1,311 |
+| `a_crawl_that_no_way_can_end…` | **Eased** by a little: it allowed a slowdown of 1.18, where `replay.rs` had allowed 1.15. The bound of 4% was for a good plan, which must now lose nothing | 1.15 again. Recordings of the old trials cannot be replayed |
+| The simulator's story of slow lenders | The bound of four went with its limit. But the new bound, of under half, could not fail: at most six of 16 were slow, or all | A case has ten slow lenders |
+| `doctor`'s verdicts on hosts | **Narrower,** as the reading at cb3247b0 says | Two tests tell a failure from a warning, and check which lender or host is named |
+| `refusing-firewall-lets-a-replaced-job-run` | **Narrower** as a test | The reproducer is back beside it, with its living job and its firewall, and must pass in `make soak` |
+
+## Two scenarios of the outside check
+
+They are [the project's own](../tests/checker/README.md#overlapping-faults-and-lost-agents) now.
+
+| Outside | Here | What differs |
+|---|---|---|
+| `faults-overlap-suspended` | `faults-overlap-on-abc`, and four more layouts | The faults, their odds, their lengths and the layouts are the same, but for `some-ways`, which is left out. The outside form objects to any copies on one host. Here that holds only while no fault lasts; meanwhile `status` must count them as under-replicated. In exchange half the crashes take a whole host. The jobs also allocate, which may be refused while faults overlap |
+| `agent-lost` | `agent-killed-and-lenders-replaced`, with `stopped` and `gone` | Each way is always played, where the outside form draws one of two. `gone` is its first form, in which no agent returns, and it is checked that none has run |

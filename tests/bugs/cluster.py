@@ -12,10 +12,10 @@ from pathlib import Path
 
 
 class Cluster:
-    def __init__(s, lenders, *extra):
+    def __init__(s, lenders, *extra, ip=None):
         """lenders: (host, capacity) pairs"""
         s.dir = tempfile.mkdtemp(prefix="cluster-", dir=os.environ.get("B"))
-        s.ip = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
+        s.ip = ip or "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
         Path(s.dir, "secret").write_text(os.urandom(32).hex() + "\n")
         os.chmod(s.dir + "/secret", 0o600)
         s.env = dict(os.environ, FARSIDE_CLUSTER=s.ip + ":2379", FARSIDE_SECRET_FILE=s.dir + "/secret")

@@ -175,13 +175,34 @@ mod tests {
     use super::*;
 
     /// Each lender has 100 bytes, and is a letter for its host, with a digit for its rack if it has one.
-    fn survived(lenders: &str, bytes: u64, same_rack_bytes: u64) -> Option<Domain> {
+    fn tolerance(lenders: &str, bytes: u64, same_rack_bytes: u64) -> Tolerance {
         let member = |(port, text): (u16, &str)| Member {
             rack: Some(text[1..].to_owned()).filter(|rack| !rack.is_empty()),
             ..Member::new(LenderId(0), ([127, 0, 0, 1], port).into(), &text[..1], 100)
         };
         let members = Vec::from_iter((1..).zip(lenders.split(' ')).map(member));
-        Tolerance::of(&Vec::from_iter(&members), Heaps { bytes, same_rack_bytes }).survives
+        Tolerance::of(&Vec::from_iter(&members), Heaps { bytes, same_rack_bytes })
+    }
+
+    fn survived(lenders: &str, bytes: u64, same_rack_bytes: u64) -> Option<Domain> {
+        tolerance(lenders, bytes, same_rack_bytes).survives
+    }
+
+    #[test]
+    fn only_a_single_host_is_an_obstacle_to_jobs() {
+        assert!(obstacle(&["a"]).is_some());
+        assert!(obstacle(&["a", "a", "a"]).is_some_and(|text| text.contains("--host")));
+        assert_eq!([&["a", "b"][..], &["a", "a", "b"]].map(obstacle), [None, None]);
+    }
+
+    #[test]
+    fn a_weakness_names_what_must_not_be_lost() {
+        for (lenders, bytes, name) in
+            [("a a b", 0, "lender 127.0.0.1:3 "), ("a a b b b c c d", 251, "host b "), ("a a a b b c", 101, "host a ")]
+        {
+            let weakness = tolerance(lenders, bytes, 0).weakness.unwrap();
+            assert!(weakness.contains(name), "{weakness}");
+        }
     }
 
     #[test]

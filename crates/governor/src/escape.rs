@@ -314,7 +314,7 @@ mod tests {
     #[test]
     fn a_crawl_that_no_way_can_end_loses_little_to_worse_ones() {
         let worse = (3000, 500_000, 1);
-        assert!(run(&mut Escape::new(&Way::ALL), 100, [CRAWLING, worse, worse])[0] > 0.85);
+        assert!(run(&mut Escape::new(&Way::ALL), 100, [CRAWLING, worse, worse])[0] > 1.0 / 1.15);
     }
 
     #[test]

@@ -66,6 +66,9 @@ impl Rounds {
             !answers && asked.is_alive
         });
         let Some(round) = self.round.take_if(|round| round.awaited.is_empty() || now >= round.ends_at) else { return };
+        if !round.awaited.is_empty() {
+            network.count("round lacked an answer");
+        }
         for (id, repair_requests) in self.caretaker.end_round(&round.stocks, now) {
             let (to, due) = (index_of(id), arrival(network));
             if to == own {

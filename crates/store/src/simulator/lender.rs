@@ -197,8 +197,10 @@ impl Lender {
                 (Some(ToLender::Command(command)), Some(Role::Control(job, session))) => {
                     match self.ledger.handle_command(job, session, command.clone(), |_| Some(Memory::default())) {
                         Step::Answer(answer) => {
-                            // It always says that it is saturated, so that slabs spread among the faults.
-                            let answer = Answer { slowest_request: Duration::from_nanos(1), ..answer };
+                            // It says that it is saturated, so that slabs spread among the faults.
+                            let is_saturated = !(network.is_saturation_fickle && network.one_in(3));
+                            let slowest_request = Duration::from_nanos(is_saturated.into());
+                            let answer = Answer { slowest_request, ..answer };
                             network.send_to_job(id, ToJob::Answer(answer));
                         }
                         Step::Pull(order, copy) => {

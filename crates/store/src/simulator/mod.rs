@@ -165,6 +165,19 @@ fn caretakers_in_a_fleet_ask_only_their_circles_until_something_fails() {
 }
 
 #[test]
+fn caretakers_return_to_their_circles_after_a_lost_answer_or_a_job_that_was_suspended_in_mid_move() {
+    let tally = run_each(0..10, |seed| World::new(seed).in_a_fleet(60).run_suspended_abruptly());
+    let full_rounds = tally.get("most lenders asked").copied().unwrap_or(0);
+    assert!(full_rounds <= tally["round lacked an answer"] && 20 * full_rounds < tally["circle asked"], "{tally:?}");
+}
+
+#[test]
+fn slabs_spread_and_lose_nothing_while_lenders_are_saturated_only_at_times() {
+    let tally = run_each(0..300, |seed| World::new(seed).run_with_fickle_saturation());
+    assert!(tally.contains_key("extra copies"), "{tally:?}");
+}
+
+#[test]
 fn a_suspended_job_outlives_any_number_of_restarts_in_a_fleet() {
     let tally = run_each(0..20, |seed| World::new(seed).in_a_fleet(24).run_suspended());
     assert!(tally["circle asked"] > 0);
@@ -252,8 +265,8 @@ fn the_room_for_repair_returns_although_the_job_is_suspended() {
 }
 
 #[test]
-fn a_slow_lender_is_left_but_never_many_and_none_of_a_cluster_that_is_slow_all_over() {
-    for (slow, write_ms) in [(0, 200), (1, 200), (3, 200), (16, 200), (1, 1000), (6, 1000)] {
+fn a_slow_lender_is_left_but_never_half_and_none_of_a_cluster_that_is_slow_all_over() {
+    for (slow, write_ms) in [(0, 200), (1, 200), (3, 200), (16, 200), (1, 1000), (6, 1000), (10, 1000)] {
         run_each(0..30, |seed| World::new(seed).run_beside_slow_lenders(seed, slow, write_ms));
     }
 }

@@ -98,6 +98,8 @@ pub struct Network {
     pub has_bridge: bool,
     /// No caretaker's question comes later than its patience allows.
     pub are_caretakers_prompt: bool,
+    /// Lenders say only now and then that they are saturated. Otherwise they always do.
+    pub is_saturation_fickle: bool,
     max_delay_us: u64,
     last_connection: u64,
 }
@@ -120,6 +122,7 @@ impl Network {
             severed,
             has_bridge: false,
             are_caretakers_prompt: false,
+            is_saturation_fickle: false,
             max_delay_us,
             last_connection,
         }

@@ -7,7 +7,11 @@ use farside_launch::{LoopStats, Stats};
 
 /// Runs a tuned program far, checks that it prints what the stock build does, and returns its statistics.
 fn run(program: &Program, tuned: &Path, governor: &[&str], arguments: &[&str]) -> Stats {
-    let (cluster, folder) = (Cluster::start(4, "256MiB"), scratch());
+    run_on_lenders_of("256MiB", program, tuned, governor, arguments)
+}
+
+fn run_on_lenders_of(capacity: &str, program: &Program, tuned: &Path, governor: &[&str], arguments: &[&str]) -> Stats {
+    let (cluster, folder) = (Cluster::start(4, capacity), scratch());
     let stats = folder.path().join("stats.json");
     let options = [&["--local-memory", "48MiB", "--stats", stats.to_str().unwrap()], governor].concat();
     assert_eq!(cluster.run(&options, tuned).args(arguments).success(), program.stock_output(arguments));
@@ -104,14 +108,15 @@ fn an_original_version_is_relieved_in_an_inner_loop() {
 fn a_job_runs_its_loops_in_the_ways_that_were_cheapest_in_a_recorded_run() {
     let (program, folder) = (Program::compile("rewrites/wrong_plan.c", &[]), scratch());
     let (tuned, record) = (program.tune(&["16", "2000000"]), folder.path().join("record.json"));
-    let night = || run(&program, &tuned, &["--learn-from", record.to_str().unwrap()], &["40", "4000000"]);
+    let options = ["--learn-from", record.to_str().unwrap()];
+    let night = || run_on_lenders_of("384MiB", &program, &tuned, &options, &["96", "4000000"]);
     let buffered_bytes = |stats: &Stats| -> u64 {
         let buffers = stats.sections.iter().filter(|section| section.kind == "combining");
         buffers.map(|section| section.written_bytes).sum()
     };
 
     let mut first = night();
-    assert!(buffered_bytes(&first) > 40 << 20, "{first:#?}");
+    assert!(buffered_bytes(&first) > 96 << 20, "{first:#?}");
     // Page faults are to be far cheaper than the plan, and than they really are, so that no clock decides.
     let paged = |one: &LoopStats| LoopStats { way: "paged".into(), seconds: 1.0, iterations: 1 << 40, ..one.clone() };
     first.loops.retain(|one| one.way == "planned");

@@ -99,6 +99,30 @@ impl World {
         self.wait_until("some rounds", |world| world.network.now >= until);
         let tally = self.network.tally.clone();
         self.network.are_caretakers_prompt = false;
+        self.crash_three_and_wake();
+        tally
+    }
+
+    /// The job is suspended at any moment, as in the middle of a move, and caretakers' answers are lost as usual. Once what it has left
+    /// undone is done, a caretaker asks all lenders only after a round that lacked an answer.
+    pub fn run_suspended_abruptly(mut self) -> Tally {
+        self.fill();
+        self.suspend(Duration::MAX);
+        let until = self.network.now + 2 * FILLING_TIME;
+        self.wait_until("a repair", |world| world.network.now >= until && world.seems_repaired());
+        self.wait_for_standbys();
+        // A caretaker that has asked all rests for some seconds, and may then ask all once more.
+        for _ in 0..2 {
+            self.network.tally = Tally::new();
+            let until = self.network.now + 5 * FILLING_TIME;
+            self.wait_until("some rounds", |world| world.network.now >= until);
+        }
+        let tally = self.network.tally.clone();
+        self.crash_three_and_wake();
+        tally
+    }
+
+    fn crash_three_and_wake(&mut self) {
         for _ in 0..3 {
             let holders = Vec::from_iter(self.newest_copies().into_values().flatten());
             let Some(holder) = self.network.rng.choice(holders) else { break };
@@ -108,7 +132,6 @@ impl World {
         }
         self.suspend(self.network.now);
         self.settle();
-        tally
     }
 
     /// A crash uses up the room for repair of a full cluster. It must return with the capacity, although the job sleeps on.

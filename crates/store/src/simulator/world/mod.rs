@@ -167,6 +167,12 @@ impl World {
         self.recover()
     }
 
+    /// In a world with a hot slab, lenders keep changing their word on whether they are saturated. Other worlds are not played.
+    pub fn run_with_fickle_saturation(mut self) -> Tally {
+        self.network.is_saturation_fickle = true;
+        if self.is_skewed { self.run() } else { Tally::new() }
+    }
+
     pub fn run(mut self) -> Tally {
         while self.network.now < FAULTY_TIME {
             if self.network.one_in(self.calm_steps) {
