@@ -795,3 +795,6 @@ They are [the project's own](../tests/checker/README.md#overlapping-faults-and-l
 |---|---|---|
 | `faults-overlap-suspended` | `faults-overlap-on-abc`, and four more layouts | The faults, their odds, their lengths and the layouts are the same, but for `some-ways`, which is left out. The outside form objects to any copies on one host. Here that holds only while no fault lasts; meanwhile `status` must count them as under-replicated. In exchange half the crashes take a whole host. The jobs also allocate, which may be refused while faults overlap |
 | `agent-lost` | `agent-killed-and-lenders-replaced`, with `stopped` and `gone` | Each way is always played, where the outside form draws one of two. `gone` is its first form, in which no agent returns, and it is checked that none has run |
+
+A second reader found the first as strict as the outside form. The second freed and allocated only small tables while the agent was away; it now does so with 40 MiB, before and after each lender leaves.
+At 72056f73 its forms `stopped` and `gone` failed as the outside one does: `status` never again said that the data was safe.

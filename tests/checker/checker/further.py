@@ -176,11 +176,13 @@ def agent_lost(way: str, stage: Stage) -> None:
         for old, (_, capacity_mib) in zip(list(cluster.lenders), cluster.layout.lenders):
             cluster.add_lender(f"new-{old.name}", capacity_mib).start()
             cluster.wait_until_whole()
+            allocate_and_use(stage)
             if stage.random.random() < 0.5:
                 operating.terminate(stage, old)
             else:
                 operating.drain(stage, old, "--patience", "30s")
                 faults.kill(stage, old)
+            allocate_and_use(stage)
             stage.settle()
         stage.read_back()
         if way != "stopped" and not all("agent" in job.errors.read_text() for job in stage.jobs):
