@@ -29,5 +29,10 @@ With no process of ours left, only the kernel can answer a rerun, and only by a 
 ## What is left
 
 - A job that has lost its helpers and is also out of reach looks dead, as [a frozen one](replaced-job-publishes-before-it-hears.md#a-frozen-job-has-no-cure) does. The rerun says that it presumes so.
-- A program that was meant to have the runtime and could not join, as another user's, is on record only after up to four seconds.
+- A bare `exec` inside an inner job is announced to the outer one, whose gatekeeper stops it. The inner job's agent finds it within four seconds.
 - A job whose agent has failed to start 35 times in a row goes on without one, and records nothing more.
+
+## Attempts to break it
+
+A tester started the step in 23 ways. Four were on record only when the agent next looked, after two to four seconds: an `exec` through `syscall`, one by a bare instruction of a static or a dynamic program, and another user's program.
+The gatekeeper now announces each bare `exec`, and whatever asks it to: a runtime that could not reach the agent, and a child that has given up the shared state. Other stopped calls wait for that one write. The test is `a_step_that_does_not_join…`.

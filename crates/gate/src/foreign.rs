@@ -13,6 +13,11 @@ pub(crate) const X32_BIT: c_long = 0x4000_0000;
 pub(crate) const I386_STOPPED: [u32; 8] = [2, 11, 48, 67, 120, 174, 358, 435];
 
 impl Call {
+    /// Whether it starts a program, by x86-64's numbers or by i386's.
+    pub(crate) fn is_exec(&self) -> bool {
+        [libc::SYS_execve, libc::SYS_execveat, X32_BIT | 11, X32_BIT | 358].contains(&self.number)
+    }
+
     /// Whether it is one of those.
     pub fn is_foreign(&self) -> bool {
         self.number & X32_BIT != 0

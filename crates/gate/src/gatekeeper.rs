@@ -73,6 +73,7 @@ struct Gatekeeper {
     children: Children,
     unseen: Unseen,
     syncs: Syncs,
+    announce: Box<dyn Fn()>,
 }
 
 struct Witness {
@@ -89,10 +90,12 @@ pub fn hand_over(listener: OwnedFd, socket: impl AsFd) -> io::Result<()> {
 /// Takes the listener from `socket`, and serves it until no process is behind the gate any more.
 ///
 /// `greet` is given the thread of each `mmap` that is no job's, while that waits. Every dynamically linked program makes one as it starts.
+/// `announce` is called before a program may run that does not join the job. All calls wait meanwhile.
 /// `save` makes a sync from outside, on another thread; its error is an `errno`.
 pub fn serve(
     socket: impl AsFd,
     greet: impl Fn(i32),
+    announce: impl Fn() + 'static,
     save: impl Fn(Syncer) -> Result<(), c_int> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let Some(listener) = passing::receive(socket)?.map(Listener).map(Arc::new) else { return Ok(()) };
@@ -102,7 +105,8 @@ pub fn serve(
     let (poller, (jobs, next_number, children, unseen)) = (Poller::new()?, Default::default());
     epoll::add(&poller, &listener.0, EventData::new_u64(Source::Listener.key()), EventFlags::IN)?;
     let syncs = Syncs::new(Arc::clone(&listener), Arc::new(save));
-    Gatekeeper { listener, poller, jobs, next_number, children, unseen, syncs }.run(&greet)
+    Gatekeeper { listener, poller, jobs, next_number, children, unseen, syncs, announce: Box::new(announce) }
+        .run(&greet)
 }
 
 impl Gatekeeper {
@@ -136,11 +140,15 @@ impl Gatekeeper {
     }
 
     fn route(&mut self, stopped: Stopped, greet: &dyn Fn(i32)) {
-        let Self { listener, poller, jobs, next_number, children, unseen, syncs } = self;
+        let Self { listener, poller, jobs, next_number, children, unseen, syncs, announce } = self;
         let (call, mut may_be_in_a_job) = (stopped.call(), false);
         if call.number == libc::SYS_arch_prctl {
             make_true_at_start(stopped.thread);
             return listener.answer(stopped.id, Verdict::Proceed);
+        }
+        // Only a bare `exec` is stopped, and that brings no invitation.
+        if call.is_exec() || matches!(Request::of(&call), Some(Request::StayLocal)) {
+            announce();
         }
         let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
             jobs.iter().position(|job| {
@@ -193,7 +201,7 @@ impl Gatekeeper {
                 let parcel = job.parcel.take().ok_or(Errno::MFILE.into());
                 parcel.and_then(|parcel| parcel.with(|parcel| listener.give(&stopped, parcel, Some(number)))?)
             }
-            (Some(Request::Greet), _) => Ok(1),
+            (Some(Request::Greet | Request::StayLocal), _) => Ok(1),
             (Some(Request::Sync(list)), _) => return syncs.begin(stopped, list),
             (Some(Request::Unseen(index)), _) => unseen.edge(stopped.thread, index),
             (Some(Request::Mappings), _) => {

@@ -98,6 +98,11 @@ pub fn is_behind_gate() -> bool {
     matches!(ask(Request::Greet), Ok(1))
 }
 
+/// Has the job put on record that this process does not join it. False if the gatekeeper is dead.
+pub fn announce_local_program() -> bool {
+    matches!(ask(Request::StayLocal), Ok(1))
+}
+
 /// Opens the list of this process's mappings, if it cannot reach `/proc` itself.
 pub fn own_mappings() -> io::Result<OwnedFd> {
     let number = RawFd::try_from(ask(Request::Mappings)?).map_err(|_| io::ErrorKind::InvalidData)?;

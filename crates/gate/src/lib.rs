@@ -41,7 +41,10 @@ pub use c_library::CLibrary;
 pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
 pub use filter::install;
 pub use handing_back::take_calls_back;
-pub use job::{Gate, allow_tracing, entrust_child, is_behind_gate, own_mappings, sync_from_outside, unseen_mappings};
+pub use job::{
+    Gate, allow_tracing, announce_local_program, entrust_child, is_behind_gate, own_mappings, sync_from_outside,
+    unseen_mappings,
+};
 pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated, sets_user,
 };

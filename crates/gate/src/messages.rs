@@ -33,6 +33,8 @@ pub(crate) enum Request {
     Sync(Option<List>),
     /// Returns the start or the end with this index among its [unseen](crate::unseen) mappings, or 0 after the last.
     Unseen(usize),
+    /// The process runs, or is about to run, a program that has not joined the job. Returns 1 once a rerun would learn of that.
+    StayLocal,
 }
 
 /// So many pairs of a start and an end, in the caller's memory.
@@ -55,6 +57,7 @@ impl Request {
             Self::Sync(Some(List { address, count })) => (22, [address, count]),
             Self::Mappings => (31, [0; 2]),
             Self::Unseen(index) => (32, [index, 0]),
+            Self::StayLocal => (33, [0; 2]),
         };
         Call::new(libc::SYS_madvise, &[kind, 0, REQUEST_ADVICE as usize, first, second])
     }
@@ -70,6 +73,7 @@ impl Request {
             22 => Self::Sync(Some(List { address: call.arguments[3], count: call.arguments[4] })),
             31 => Self::Mappings,
             32 => Self::Unseen(call.arguments[3]),
+            33 => Self::StayLocal,
             // An older runtime asks with 0, and would wait for the listener. The kernel refuses its call.
             _ => return None,
         };

@@ -52,6 +52,11 @@ impl Unseen {
         self.set(UNHEARD);
     }
 
+    /// False if the job has no agent for good, or this process has let go of the shared state.
+    pub fn is_heard(&self) -> bool {
+        self.state.load(SeqCst) != UNHEARD
+    }
+
     /// Whether a process waits for the agent.
     pub fn is_wanted(&self) -> bool {
         self.state.load(SeqCst) == WANTED

@@ -91,7 +91,11 @@ fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
         }
         Arrival::Child(call) => {
             let has_addresses = job::check_addresses().is_ok();
-            Ok(Some(call).filter(|_| has_addresses && can_have_threads()).and_then(admit_child))
+            let answer = Some(call).filter(|_| has_addresses && can_have_threads()).and_then(call_agent);
+            if answer.is_none() {
+                farside_gate::announce_local_program();
+            }
+            Ok(answer.and_then(accept_admission))
         }
     }
 }
@@ -102,10 +106,14 @@ fn can_have_threads() -> bool {
     namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children")
 }
 
-fn admit_child(call: farside_launch::Call) -> Option<Admission> {
+/// Whoever gets an answer holds the job's port open from then on.
+fn call_agent(call: farside_launch::Call) -> Option<Admission> {
     let can_be_far =
         farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
-    let admission = can_be_far.then(move || call.make(Admission::receive))?.ok()?;
+    can_be_far.then(move || call.make(Admission::receive))?.ok()
+}
+
+fn accept_admission(admission: Admission) -> Option<Admission> {
     let is_unconfined = crate::system_calls::sandboxes::count_filters() <= admission.job_state.filters.load(SeqCst);
     let may_start = is_unconfined && crate::c_library::limits::allow_a_start();
     (may_start && crate::state::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
@@ -152,7 +160,11 @@ fn start_worker(parent: &'static Job) {
     let may_start = has_room && can_have_threads() && pthread::all_threads() == Some(1);
     fork::without_forks(|| {
         let invitation = parent.place.invitation.as_ref().filter(|_| may_start);
-        let Some(admission) = invitation.map(farside_launch::Invitation::call).and_then(admit_child) else { return };
+        let Some(admission) =
+            invitation.map(farside_launch::Invitation::call).and_then(call_agent).and_then(accept_admission)
+        else {
+            return;
+        };
         let start = || {
             farside_shelter::begin_anew();
             farside_shelter::share_ending(&admission.job_state.ending, false);

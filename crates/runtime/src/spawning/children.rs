@@ -60,8 +60,7 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     };
     let stay_local = || {
         let (may_ask, may_succeed) = (may_ask_for_limits(), LazyCell::new(|| may_succeed(path, arguments, given)));
-        // A rerun would not see this program. With the gatekeeper dead, no dynamically linked one starts either.
-        if (!may_ask || *may_succeed) && !job.place.job_state.unseen.announce(farside_gate::is_behind_gate) {
+        if (!may_ask || *may_succeed) && !announce_local_program() {
             return crate::c_library::glibc::set_errno(libc::ENOSYS);
         }
         limits::around_stock_exec(may_ask, || *may_succeed, || exec(given));
@@ -80,6 +79,15 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     // There may have been room for all but the invitation.
     if crate::c_library::glibc::errno() == libc::E2BIG && fits {
         stay_local();
+    }
+}
+
+/// Call it before the `exec` of a program that will not join the job, as a rerun would not see that. False if the gatekeeper is dead;
+/// the `exec` then fails with `ENOSYS`, as the loading of any other program does.
+pub(crate) fn announce_local_program() -> bool {
+    match JOB.get().map(|job| &job.place.job_state.unseen).filter(|unseen| unseen.is_heard()) {
+        Some(unseen) => unseen.announce(farside_gate::is_behind_gate),
+        None => JOB.get().is_none() || farside_gate::announce_local_program(),
     }
 }
 

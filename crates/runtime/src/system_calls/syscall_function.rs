@@ -123,7 +123,11 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         if caller.is_runtime() {
             return returned(make(&call, caller));
         }
-        let _notice = matches!(number, libc::SYS_execve | libc::SYS_execveat).then(ExecNotice::show);
+        let is_exec = matches!(number, libc::SYS_execve | libc::SYS_execveat);
+        if is_exec && !crate::spawning::children::announce_local_program() {
+            return returned(Err(libc::ENOSYS));
+        }
+        let _notice = is_exec.then(ExecNotice::show);
         transfers::serve(&call).unwrap_or_else(|| transfers::amend(&call, returned(make(&call, caller))))
     }
 }

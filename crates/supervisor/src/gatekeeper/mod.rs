@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use farside_gate::{Syncer, gatekeeper};
 use farside_launch::proxy::{Outcome, persist, send_heap};
-use farside_launch::{Invitation, Link};
+use farside_launch::{Invitation, Link, SharedJobState};
 use farside_shelter::passing;
 use rustix::process::{PTracer, Pid, set_ptracer};
 
@@ -75,9 +75,11 @@ pub fn keep() -> Result<()> {
         let outcome = invitation.as_ref().and_then(|invitation| persist(|| sync_for(&syncer, invitation)).ok());
         outcome.ok_or(libc::ENOTSUP)?.map_err(|(errno, _)| errno)
     };
-    let restart = restart::start(request, pages)?;
+    let job_state = SharedJobState::map(pages.files().next().context("there is no shared job state")?)?;
+    let restart = restart::start(request, pages, job_state)?;
     // The socket of a `farside run` that has been refused may be reset.
-    let served = gatekeeper::serve(link, |thread| mark.renew_on(thread), save);
+    let served =
+        gatekeeper::serve(link, |thread| mark.renew_on(thread), || _ = job_state.unseen.announce(|| true), save);
     let _ = restart.join();
     Ok(served?)
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use farside_launch::{Link, SharedJobState};
 
 use super::fallback::Fallback;
@@ -25,8 +25,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 const MAX_FAILURES: u32 = 35;
 
 /// The thread ends with the job.
-pub fn start(request: Request, pages: Pages) -> Result<JoinHandle<()>> {
-    let job_state = SharedJobState::map(pages.files().next().context("there is no shared job state")?)?;
+pub fn start(request: Request, pages: Pages, job_state: &'static SharedJobState) -> Result<JoinHandle<()>> {
     job_state.ending.describe_job(request.record.pid, Mark::of(request.record.id).value());
     let (files, (unshared, is_unshared)) = (Vec::from_iter(pages.files().map(AsRawFd::as_raw_fd)), mpsc::channel());
     let kept = [&[libc::STDIN_FILENO, libc::STDOUT_FILENO, libc::STDERR_FILENO], &files[..]].concat();

@@ -170,6 +170,29 @@ fn a_static_step_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_ki
 }
 
 #[test]
+fn a_step_that_does_not_join_is_on_record_before_it_runs_however_it_is_started() {
+    const STARTER: &str = r#"#include <sys/syscall.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    long number = SYS_execve;
+    if (words[1][0] == 's') syscall(number, words[2], words + 2, 0);
+    else __asm__ volatile("syscall" : "+a"(number) : "D"(words[2]), "S"(words + 2), "d"(0L) : "rcx", "r11", "memory");
+}"#;
+    let folder = scratch();
+    let step = static_step(folder.as_ref());
+    std::fs::write(format!("{step}-starter.c"), STARTER).unwrap();
+    command("clang-22").args([&format!("{step}-starter.c"), "-o", &format!("{step}-starter")]).success();
+    let without_descriptors = "(ulimit -n 64; sh -c 'echo ready; read _')".to_owned();
+    for start in [format!("{step}-starter syscall {step}"), format!("{step}-starter bare {step}"), without_descriptors]
+    {
+        let cluster = Cluster::start(2, "64MiB");
+        let job = launch(&cluster, "", &format!("{start}; true"));
+        job.wait_for_output("ready");
+        assert!(cluster.directory().jobs().unwrap().leased[0].has_unseen_processes, "{start}");
+    }
+}
+
+#[test]
 fn a_subshell_whose_helpers_are_all_killed_starts_no_static_step() {
     let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
     let script = format!("exec 3<&0; ( read _; exec {} ) <&3 &", static_step(folder.as_ref()));
