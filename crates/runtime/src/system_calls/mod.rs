@@ -2,6 +2,7 @@
 
 pub(crate) mod mmap;
 pub(crate) mod namespaces;
+mod overcommit;
 pub(crate) mod program_break;
 pub(crate) mod references;
 pub(crate) mod sandboxes;

@@ -79,6 +79,10 @@ stand_ins! {
 /// # Safety
 /// The call has just returned that.
 pub(crate) unsafe fn amend(call: &Call, result: c_long) -> c_long {
+    if let (libc::SYS_open, Ok(file @ 0..)) = (call.number, c_int::try_from(result)) {
+        // SAFETY: passed on to the caller.
+        unsafe { super::overcommit::deny(call, file) };
+    }
     let (base, path) = match call.number {
         libc::SYS_open => (libc::AT_FDCWD, call.arguments[0]),
         libc::SYS_openat | libc::SYS_openat2 => (call.int(0), call.arguments[1]),

@@ -83,3 +83,16 @@ fn a_job_leaves_the_allocator_of_glibc_alone() {
     let mut job = cluster.run(&OPTIONS, &program.stock);
     expect_done(job.arg("open_streams_on_fibers").env("MALLOC_ARENA_MAX", "1").env("EXPECT_A_JOB", "1"));
 }
+
+/// It is loaded late, as pyarrow's is. By itself it would open an arena of 1 GiB.
+#[test]
+fn mimalloc_takes_no_more_from_the_lenders_than_it_uses() {
+    const SCRIPT: &str = "import ctypes, sys
+assert ctypes.CDLL('libmimalloc.so.2').mi_malloc(1 << 20)
+print('allocated', flush=True)
+sys.stdin.read()";
+    let cluster = Cluster::start(2, "1200MiB");
+    let job = cluster.run(&OPTIONS, "/usr/bin/python3").args(["-c", SCRIPT]).start();
+    job.wait_for_output("allocated");
+    assert!(cluster.status().used_bytes() < 512 << 20);
+}
