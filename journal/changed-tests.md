@@ -798,3 +798,10 @@ They are [the project's own](../tests/checker/README.md#overlapping-faults-and-l
 
 A second reader found the first as strict as the outside form. The second freed and allocated only small tables while the agent was away; it now does so with 40 MiB, before and after each lender leaves.
 At 72056f73 its forms `stopped` and `gone` failed as the outside one does: `status` never again said that the data was safe.
+
+## A class for a header
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `blocks_that_grow_a_little…` | Its small blocks begin at 4,130 bytes, not 4,100 | 4,100 is in [the new class](bugs/rounded-sizes-break-the-sizing-rule.md#a-class-for-a-header), so the heap would begin a fifth smaller, and grow to what it took before. From 4,130 the steps and the bound are the same, and fine classes would still fail it |
+| `rounded-sizes-break-the-sizing-rule` | Removed, as it passes | `small_blocks_and_mappings…` has both its sizes' kinds, and seven more |

@@ -11,18 +11,18 @@ A study of a data engineer's night, at 902e5cdf, found four things hidden.
 | `TIME` was 29 s for a step that takes 7 | `QUEUED` and `TIME` are apart. In JSON `seconds` keeps its meaning, beside `queued_seconds` |
 | A job that was refused 3 GiB showed a peak of 80 MiB, and ended with its program's 1 or 134 | `WANTED` is what it would have had. It is `null` in JSON if nothing was refused, which tells a full cluster from a bug |
 
-## The exit status stays the program's
+## The exit status stays the program's, unless it asks
 
 | Option | Against it |
 |---|---|
 | End with 75 if the program fails after a refusal | A refusal is the language's own, and programs handle it and choose their status. Some probe with a vast mapping, and fail later for another reason |
-| An option that ends the job with 75 at the first refusal | It is sound, and is the next step. It was not built |
+| An option that ends the job with 75 at the first refusal | Chosen, as `--exit-if-full`. A quota, a `ulimit` or a size beyond the addresses still fails in the language's way, as a retry would not help |
 
 A job whose memory goes to another's request, after `--job-grace`, still leaves no entry.
 
-## A frame of one row reserves 1.1 GiB
+## A frame of one row reserved 1.1 GiB
 
-This is still open. pyarrow's mimalloc maps an arena of 1 GiB at its first use, and lenders reserve all that is mapped. The job's peak for a pandas frame of one row, with pyarrow 27:
+pyarrow's mimalloc maps an arena of 1 GiB at its first use, and lenders reserve all that is mapped. The job's peak for a pandas frame of one row, with pyarrow 27:
 
 | Environment | MiB |
 |---|---|
@@ -37,4 +37,16 @@ This is still open. pyarrow's mimalloc maps an arena of 1 GiB at its first use, 
 | Reserve `MAP_NORESERVE` mappings as they are touched | That overcommits: a store could fail |
 | Answer a job's reading of `/proc/sys/vm/overcommit_memory` with 2, which is true of far memory | mimalloc should then commit on demand, as in the third row. But so would jemalloc, at a cost to polars and DuckDB that has not been measured |
 
-The last is the one to try.
+The last was built, [for mimalloc's way of asking](../crates/runtime/src/system_calls/overcommit.rs) alone, so jemalloc behaves as before. That rests on how two libraries spell an `open`; if either changes, only room or time is lost.
+What committing on demand costs was measured with the third row's variable, on a join of 1 GB from Parquet with 300 MiB local, two runs each:
+
+| | Reserved | Reading the Parquet | The whole job |
+|---|---|---|---|
+| A whole arena | 1,608 MiB | 0.89, 0.92 s | 6.60, 6.47 s |
+| On demand | 1,238 | 1.04, 1.06 | 6.49, 6.67 |
+
+## What stays as it is
+
+- **A slab with one living line stays its job's.** Giving back part of one needs a lender to punch holes in a copy, and the job to ask for each again, in repairs and promises too. Moving the lines is ruled out, as sections read the lenders without a lock.
+- **A reservation needs more room than an allocation.** Its margin is what lets it outlive a lender, so the bug's report is a price.
+

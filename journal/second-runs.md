@@ -13,4 +13,4 @@ At 12168ca7, by the rules of `bench/slowdown`: 4 GiB, 8% local, 4 threads, 4 len
 | `meter-billing` | 24.4 s | failed | | It thrashed, and was then refused 2 MiB by lenders that were sized for its stock peak. stb_ds does not check for that, and crashed |
 
 So the median is 3.2x, where the aim is 2.5x, and two of five do not end. They were not run on an earlier commit, so this shows no gain or loss.
-`meter-billing` makes millions of small, growing arrays. Its refusal is probably [the rounding of blocks](../tests/bugs/rounded-sizes-break-the-sizing-rule/run), which was not checked.
+`meter-billing` makes millions of small, growing arrays. Its refusal was [a third rounding, and the rest room that those had outgrown](bugs/rounded-sizes-break-the-sizing-rule.md#a-class-for-a-header).

@@ -68,6 +68,11 @@ impl Areas {
         self.holes.remove(area.range());
     }
 
+    /// How many areas may hold something.
+    pub(crate) fn count_in_use(&self) -> usize {
+        self.by_start.len() - self.empty.len()
+    }
+
     fn free_of(&mut self, tag: Tag) -> &mut Extents {
         self.free.entry(tag).or_insert_with(|| Extents::new(0..0))
     }

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use rustix_futex_sync::Mutex;
 
-use crate::GRANULE_BYTES;
 use crate::backing::{Backing, Exhausted};
 use crate::bitmaps::Bitmaps;
 use crate::class::Class;
@@ -16,6 +15,7 @@ use crate::permits::Permits;
 use crate::plot::Plot;
 use crate::spans::Spans;
 use crate::table::{ArenaId, Entry, Table, invalid_block};
+use crate::{GRANULE_BYTES, OWN_WASTE_DIVISOR};
 
 /// Far spans are this large, so that there are few of them. The pool is small, and its spans are a granule.
 const FAR_SPAN_BYTES: usize = 64 << 10;
@@ -46,8 +46,11 @@ pub(crate) struct Arena {
 
 impl Arena {
     pub(crate) fn new(id: ArenaId, range: Range<usize>, memory: Memory) -> Self {
-        let min_span_bytes = if id == ArenaId::POOL { GRANULE_BYTES } else { FAR_SPAN_BYTES };
-        let spans = |class: Class| Mutex::new(Spans::new(class.slot_bytes(), class.span_bytes(min_span_bytes)));
+        // The pool takes nothing from the lenders, and has no room for large spans.
+        let (min_bytes, waste_divisor) =
+            if id == ArenaId::POOL { (GRANULE_BYTES, 8) } else { (FAR_SPAN_BYTES, OWN_WASTE_DIVISOR) };
+        let spans =
+            |class: Class| Mutex::new(Spans::new(class.slot_bytes(), class.span_bytes(min_bytes, waste_divisor)));
         let classes = Class::all().map(spans).collect();
         Self {
             id,

@@ -43,8 +43,14 @@ pub struct ObjectRequest {
 
 /// There is no memory for a request. The text says why, for people to read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Exhausted(pub String);
+pub enum Exhausted {
+    /// The cluster has no room now, so a later run may succeed.
+    #[error("{0}")]
+    Lenders(String),
+    /// The request exceeds a limit of the job's own.
+    #[error("{0}")]
+    Other(String),
+}
 
 /// Objects of whole lines, which are named by their first address. Newly committed lines read as zeros.
 pub trait Backing {

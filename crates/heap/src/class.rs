@@ -1,17 +1,25 @@
 //! Size classes: steps of 16 bytes up to 128, then four to each doubling.
+//!
+//! A container that doubles asks for a power of two, often with a header. The next quarter would waste a fifth of those, so they have
+//! a class of their own. Finer classes strand each other's spans: see journal/bugs/rounded-sizes-break-the-sizing-rule.md.
 
 use crate::GRANULE_BYTES;
 
 /// The alignment of every block, as C's `max_align_t` demands.
 pub const MIN_ALIGN_BYTES: usize = 16;
 pub(crate) const MAX_SLOT_BYTES: usize = 32 << 10;
-pub(crate) const CLASS_COUNT: usize = 40;
+pub(crate) const CLASS_COUNT: usize = 47;
+const HEADER_BYTES: usize = 32;
 
 const SLOT_BYTES: [usize; CLASS_COUNT] = {
-    let mut sizes = [0; CLASS_COUNT];
-    let mut index = 0;
+    let mut sizes = [MIN_ALIGN_BYTES; CLASS_COUNT];
+    let mut index = 1;
     while index < CLASS_COUNT {
-        sizes[index] = if index < 8 { 16 * (index + 1) } else { (5 + index % 4) << (3 + index / 4) };
+        let before = sizes[index - 1];
+        let quarter = if before < 4 * MIN_ALIGN_BYTES { MIN_ALIGN_BYTES } else { (1 << before.ilog2()) / 4 };
+        let has_class_for_header = before.is_power_of_two() && quarter > HEADER_BYTES;
+        sizes[index] =
+            if has_class_for_header { before + HEADER_BYTES } else { (before + 1).next_multiple_of(quarter) };
         index += 1;
     }
     sizes
@@ -61,10 +69,10 @@ impl Class {
         SLOT_BYTES[self.index()]
     }
 
-    /// The smallest span of at least `min_bytes` that wastes at most an eighth.
-    pub(crate) fn span_bytes(self, min_bytes: usize) -> usize {
+    /// The smallest span of at least `min_bytes` that wastes at most one part in `waste_divisor`.
+    pub(crate) fn span_bytes(self, min_bytes: usize, waste_divisor: usize) -> usize {
         let mut bytes = min_bytes;
-        while bytes % self.slot_bytes() > bytes / 8 {
+        while bytes % self.slot_bytes() > bytes / waste_divisor {
             bytes += GRANULE_BYTES;
         }
         bytes

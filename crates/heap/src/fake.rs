@@ -67,7 +67,7 @@ impl State {
     fn commit(&mut self, range: Range<usize>) -> Result<(), Exhausted> {
         let new: Vec<_> = touched(&range, LINE_BYTES).filter(|line| !self.committed.contains(line)).collect();
         if self.committed.len() + new.len() > self.capacity_lines {
-            return Err(Exhausted("full".into()));
+            return Err(Exhausted::Lenders("full".into()));
         }
         self.committed.extend(new);
         Ok(())

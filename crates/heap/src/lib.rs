@@ -45,6 +45,8 @@ pub use thread_cache::ThreadCache;
 
 /// The unit of spans, and of the table that says what an address is.
 const GRANULE_BYTES: usize = 16 << 10;
+/// A block or a span may waste this fraction of itself, which docs/jobs/sizing.md allows for. Gaps between runs take as much.
+const OWN_WASTE_DIVISOR: usize = 20;
 
 /// A planned allocation site: one more than its index in the table of sites, or 0 for none.
 pub type Tag = u32;

@@ -31,6 +31,8 @@ pub struct Settings {
     pub unreachable_timeout: Duration,
     /// Whether it waits without a limit while it lacks only a second host.
     pub awaits_second_host: bool,
+    /// Whether it ends when the lenders have no room for an allocation.
+    pub exits_if_full: bool,
     /// The mechanisms that are switched off.
     pub without: Without,
     /// How the governor chooses.

@@ -61,10 +61,23 @@ impl<B: Backing> Heap<B> {
     /// Makes a mapping that reads as zeros.
     pub fn map(&self, tag: Tag, bytes: usize, access: Access) -> Result<usize, Exhausted> {
         self.check_size(bytes)?;
+        let wasted_bytes = self.areas.lock().count_in_use() * (LINE_BYTES / 2);
+        let shares_lines = match access {
+            Access::Open => !self.is_object(tag, bytes) || self.would_waste_too_much(bytes, wasted_bytes),
+            // An area takes whole lines, so a small reservation would take several times its size once it is opened.
+            Access::Reserved => bytes < LINE_BYTES,
+        };
+        self.map_by(if shares_lines { Self::find_in_yard } else { Self::find_alone }, tag, bytes, access)
+    }
+
+    fn map_by(
+        &self,
+        find: fn(&Self, &mut Areas, Tag, usize) -> Result<usize, Exhausted>,
+        tag: Tag,
+        bytes: usize,
+        access: Access,
+    ) -> Result<usize, Exhausted> {
         let mut areas = self.areas.lock();
-        // An area takes whole lines, so a small reservation would take several times its size once it is opened.
-        let is_small = if access == Access::Open { !self.is_object(tag, bytes) } else { bytes < LINE_BYTES };
-        let find = if is_small { Self::find_in_yard } else { Self::find_alone };
         let start = self.insisting(&mut areas, |areas| find(self, areas, tag, bytes))?;
         if access == Access::Open {
             self.commit(&mut areas, &(start..start + bytes))?;
@@ -272,7 +285,9 @@ impl<B: Backing> Heap<B> {
         if !may_move {
             return Err(MappingError::NoRoom);
         }
-        let start = self.map(tag, bytes, Access::Open)?;
+        // What has grown may grow again, and an area of its own then needs no copy.
+        let find = if self.is_object(tag, bytes) { Self::find_alone } else { Self::find_in_yard };
+        let start = self.map_by(find, tag, bytes, Access::Open)?;
         self.ground.backing.copy(old.clone(), start);
         self.unmap(old);
         Ok(start)

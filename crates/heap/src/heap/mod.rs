@@ -21,7 +21,7 @@ use crate::pages::{Memory, Run};
 use crate::permits::Permits;
 use crate::table::{ArenaId, Entry, Table, invalid_block};
 use crate::thread_cache::ThreadCache;
-use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
+use crate::{GRANULE_BYTES, OWN_WASTE_DIVISOR, PAGE_BYTES, Tag};
 pub use mappings::{Access, Claim, MappingError};
 
 /// An object of its own wastes half a line on average. At a planned site that is worth paying sooner: sections buffer
@@ -31,8 +31,6 @@ const MIN_PLANNED_OBJECT_BYTES: usize = 4 << 20;
 /// The ends of objects' last lines may waste this fraction of the heap, or this much. Then blocks that would add to it are runs.
 const WASTE_DIVISOR: usize = 64;
 const LEAST_WASTE_BYTES: usize = 16 << 20;
-/// But not a block that wastes only this fraction of itself, which docs/jobs/sizing.md allows for. Gaps between runs take as much.
-const OWN_WASTE_DIVISOR: usize = 20;
 /// An object costs a slab, a round trip, and a claim in every loop that meets it. Beyond this many, a planned site's block is
 /// one only if it is more than one part in this many of the heap.
 const MANY_OBJECTS: usize = 4096;
@@ -180,9 +178,10 @@ impl<B: Backing> Heap<B> {
     pub fn allocate(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {
         self.check_size(request.bytes.max(request.align_bytes))?;
         let request = Request { tag: self.known(request.tag), ..request };
-        if self.is_object(request.tag, request.bytes)
-            && (self.would_waste_too_much(request) || self.is_one_of_many(request))
-        {
+        let is_wasteful = || {
+            request.align_bytes < LINE_BYTES && self.would_waste_too_much(request.bytes, self.waste_bytes.load(Relaxed))
+        };
+        if self.is_object(request.tag, request.bytes) && (is_wasteful() || self.is_one_of_many(request)) {
             return self.retrying(|| self.allocate_run(self.site_arena(request.tag), request));
         }
         self.allocate_by_size(cache, request)
@@ -367,11 +366,10 @@ impl<B: Backing> Heap<B> {
         Ok(object)
     }
 
-    fn would_waste_too_much(&self, Request { bytes, align_bytes, .. }: Request) -> bool {
+    /// Whether an object of `bytes` would, beside others that waste `wasted_bytes`.
+    fn would_waste_too_much(&self, bytes: usize, wasted_bytes: usize) -> bool {
         let most_bytes = (self.ground.backing.committed_bytes() / WASTE_DIVISOR).max(LEAST_WASTE_BYTES);
-        align_bytes < LINE_BYTES
-            && waste_bytes(bytes) > bytes / OWN_WASTE_DIVISOR
-            && self.waste_bytes.load(Relaxed) + waste_bytes(bytes) > most_bytes
+        waste_bytes(bytes) > bytes / OWN_WASTE_DIVISOR && wasted_bytes + waste_bytes(bytes) > most_bytes
     }
 
     fn is_one_of_many(&self, Request { bytes, align_bytes, tag, .. }: Request) -> bool {
@@ -451,7 +449,7 @@ impl<B: Backing> Heap<B> {
         mut take: impl FnMut(&Arena) -> Result<Option<T>, Exhausted>,
     ) -> Result<T, Exhausted> {
         let taken = preferred.into_iter().chain([&self.general]).find_map(|arena| take(arena).transpose());
-        taken.unwrap_or_else(|| Err(Exhausted("the arena for small allocations is full".into())))
+        taken.unwrap_or_else(|| Err(Exhausted::Other("the arena for small allocations is full".into())))
     }
 
     /// What the arenas keep in hand must never be why an allocation is refused.
@@ -463,7 +461,11 @@ impl<B: Backing> Heap<B> {
     }
 
     fn check_size(&self, bytes: usize) -> Result<(), Exhausted> {
-        if bytes < self.far_bytes { Ok(()) } else { Err(Exhausted("that is more than the far address range".into())) }
+        if bytes < self.far_bytes {
+            Ok(())
+        } else {
+            Err(Exhausted::Other("that is more than the far address range".into()))
+        }
     }
 
     fn is_object(&self, tag: Tag, bytes: usize) -> bool {

@@ -133,8 +133,25 @@ fn rounding_of_large_blocks_stays_within_the_sizing_rule() {
 }
 
 #[test]
+fn small_blocks_and_mappings_of_a_power_of_two_and_a_header_stay_within_the_sizing_rule() {
+    for bytes in (8..15).map(|shift| (1 << shift) + 32).chain([8 * MIB + PAGE_BYTES]) {
+        let (heap, cache, count) = (fake::heap(1 << 40), &mut ThreadCache::default(), 400 * MIB / bytes);
+        for _ in 0..count {
+            let block = if bytes < MIB {
+                heap.allocate(cache, Request::new(0, bytes))
+            } else {
+                heap.map(0, bytes, Access::Open)
+            };
+            block.unwrap();
+        }
+        let committed_bytes = heap.backing().committed_bytes();
+        assert!(committed_bytes <= count * bytes * 21 / 20 + 18 * MIB, "{committed_bytes} in pieces of {bytes}");
+    }
+}
+
+#[test]
 fn blocks_that_grow_a_little_use_the_room_of_those_that_they_replace() {
-    for (sizes, step) in [(4100..5120, 128), (33_000..36_000, 1000)] {
+    for (sizes, step) in [(4130..5120, 128), (33_000..36_000, 1000)] {
         let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
         let mut blocks = allocate_many(&heap, cache, Request::new(0, sizes.start), 64 * MIB / sizes.start);
         let before = heap.backing().committed_bytes();

@@ -66,6 +66,7 @@ pub(crate) struct Job {
     start_worker: fn(&'static Job),
     store: Arc<Store>,
     pub(crate) has_forked: AtomicBool,
+    exits_if_full: bool,
     process_mark: u32,
     pub(crate) program: String,
     started: Instant,
@@ -127,6 +128,7 @@ pub(crate) fn start(
         has_reservation,
         unreachable_timeout,
         awaits_second_host,
+        exits_if_full,
         without,
         governing,
         stats_path,
@@ -221,6 +223,7 @@ pub(crate) fn start(
         place,
         store,
         has_forked: AtomicBool::new(false),
+        exits_if_full,
         process_mark: farside_shelter::process_mark(),
         program: program.unwrap_or_default(),
         started: Instant::now(),
@@ -278,11 +281,13 @@ pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
     if let Some(state) = JOB.get().map(|job| job.place.job_state) {
         state.refused_peak_bytes.fetch_max(state.reserved_bytes().saturating_add(bytes as u64), Relaxed);
     }
+    let message = format_args!("refused an allocation of {}: {why}", ByteSize(bytes as u64));
+    if matches!(why, Exhausted::Lenders(_)) && JOB.get().is_some_and(|job| job.exits_if_full) {
+        Thread::current().inside(|| farside_shelter::end_job_after(farside_launch::EXIT_TRY_AGAIN, message, abandon));
+    }
     let now_seconds = JOB.get().map_or(0, |job| job.started.elapsed().as_secs());
     if QUIET_UNTIL_SECONDS.swap(now_seconds + REFUSAL_QUIET_SECONDS, Relaxed) <= now_seconds {
-        Thread::current().inside(|| {
-            say(format_args!("refused an allocation of {}: {why}", ByteSize(bytes as u64)));
-        });
+        Thread::current().inside(|| say(message));
     }
 }
 

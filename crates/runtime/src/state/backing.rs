@@ -32,7 +32,7 @@ impl FarMemory {
     fn check_limit(&self, more_bytes: impl Fn() -> usize) -> Result<(), Exhausted> {
         match (self.most_bytes)() {
             Some(limit) if self.cache.space.committed_bytes().saturating_add(more_bytes()) as u64 > limit => {
-                Err(Exhausted("the process has reached its own limit (`ulimit -v` or `-d`)".into()))
+                Err(Exhausted::Other("the process has reached its own limit (`ulimit -v` or `-d`)".into()))
             }
             _ => Ok(()),
         }
@@ -93,10 +93,9 @@ fn spec_of(address_bytes: usize, align_bytes: usize, Site { label, stripe_width,
 }
 
 pub(crate) fn exhausted(error: AllocError) -> Exhausted {
-    Exhausted(match error {
-        AllocError::Refused(_) => format!("{error}. `farside status` shows the cluster's capacity"),
-        _ => error.to_string(),
-    })
+    let AllocError::Refused(refused) = error else { return Exhausted::Other(error.to_string()) };
+    let why = format!("{refused}. `farside status` shows the cluster's capacity");
+    if refused.limit_bytes.is_some() { Exhausted::Other(why) } else { Exhausted::Lenders(why) }
 }
 
 impl Backing for FarMemory {
@@ -126,12 +125,13 @@ impl Backing for FarMemory {
         }
         if !self.cache.restrictions.is_plain(&range) {
             if self.cache.restrictions.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
-                return Err(Exhausted("a block cannot be resized while a file is mapped over it".into()));
+                return Err(Exhausted::Other("a block cannot be resized while a file is mapped over it".into()));
             }
             crate::state::withheld::set_hole(range.clone(), false);
             let reset = self.cache.protection.change(range.clone(), Change::Reset, || {});
-            reset
-                .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))?;
+            reset.map_err(|_| {
+                Exhausted::Other("the process has more mappings than `sysctl vm.max_map_count` allows".into())
+            })?;
         }
         let object = self.forget(object);
         // Another thread may get the old addresses as soon as the object has left them.

@@ -49,6 +49,18 @@ fn large_blocks_of_a_power_of_two_and_a_header_fit_by_the_sizing_rule() {
 }
 
 #[test]
+fn a_job_can_end_with_75_when_the_cluster_is_full_but_not_when_it_asks_for_nonsense() {
+    let cluster = Cluster::start(3, "64MiB");
+    let ask = |bytes: &str| {
+        let script = format!("try: bytearray({bytes})\nexcept MemoryError: exit(3)");
+        cluster.run(&["--local-memory=96MiB", "--exit-if-full"], "/usr/bin/python3").args(["-c", &script]).finish()
+    };
+    ask("500 << 20").failure(75, &["refused an allocation of 500"]);
+    ask("1 << 60").failure(3, &["refused an allocation"]);
+    wait_until("the jobs' memory is back", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
 fn a_job_that_has_been_granted_nothing_keeps_nothing() {
     let cluster = Cluster::start(3, "64MiB");
     let mut ledger = Ledger::start(&cluster, &[]);

@@ -74,6 +74,11 @@ pub struct Options {
     // still end in time. Turn it on under a scheduler that retries with more memory. See journal/pipelines-and-schedulers.md.
     #[arg(long, value_name = "TIME", value_parser = values::time)]
     max_thrashing: Option<Duration>,
+    /// End the job, with status 75, if the cluster has no room for an allocation
+    // It lets a scheduler tell a full cluster from a crash; it gains no speed. Off by default because a program may handle the
+    // refusal, or only be probing. Turn it on under a scheduler that retries. See journal/fleet-what-an-operator-sees-of-dead-and-refused-jobs.md.
+    #[arg(long)]
+    exit_if_full: bool,
     /// What `farside status` and `farside cancel` call the job [default: the program's name]
     #[arg(long, value_parser = whole_name)]
     name: Option<String>,
@@ -205,6 +210,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         machine_bytes: farside_launch::memory::machine_bytes().unwrap_or(local_memory_bytes),
         unreachable_timeout: options.unreachable_timeout.unwrap_or(Duration::from_mins(2)),
         awaits_second_host: options.unreachable_timeout.is_none(),
+        exits_if_full: options.exit_if_full,
         without: Without {
             prefetch: off(Mechanism::Prefetch),
             hints: off(Mechanism::Hints),
