@@ -64,6 +64,22 @@ The agent looks up one sample every two seconds, or has `py-spy` take one look, 
 Asking the agent only when somebody calls `farside status` would cost nothing meanwhile, but needs its port, and a second for Python. A step is named as `ps` names it, since arguments may hold secrets.
 A native program that never waits for far memory has no samples, and so no line: stopping a thread to look would interrupt its system calls.
 
+## A forecast for the real input
+
+`farside rehearse --scale` multiplies the time of each run, and the part of its budget that holds data. We rehearsed three scripts of `bench/python` at 400 MB, and then ran each at 4,000 MB in the budget that it had named.
+These are single runs, on 16 cores of their own on a busy machine.
+
+| | Budget, MiB | Seconds: forecast, real | Error | `--reserve` by plain scaling | By the present rule | Real |
+|---|---|---|---|---|---|---|
+| `numpy_sort` | 787 | 31, 22.1 | +40% | 5,080 | 5,080 | 4,108 |
+| `pandas_orders` | 1,110 | 32, 31.5 | +1% | 13,740 | 7,145 | 6,380 |
+| `pandas_many_to_many` | 1,277 | 18, 7.4 | +140% | 15,000 | 5,969 | 5,066 |
+
+The last rehearsal took one second, mostly to import pandas, and the verdict says that this is too short. Two errors cancel in the second: its all-local time grew 15 times, and its slowdown fell.
+
+**A wrong guess:** that the reservation grows with the input. Arrow's allocator maps a GiB at once, and ten times that was asked for. Now only as much as one and a half times the data is scaled.
+That rule was chosen on these three jobs, and its column is computed from their rehearsals. Two rehearsals of different sizes would tell the fixed part from the rest, but a user seldom has two inputs.
+
 ## Not done
 
 The warning still advises tuning a package that is tuned already, with "if you have not". The agent does not know which extensions are.

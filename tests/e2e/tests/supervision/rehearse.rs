@@ -22,6 +22,19 @@ fn it_prints_the_slowdown_and_a_remedy_for_the_costliest_line() {
 }
 
 #[test]
+fn it_says_what_a_larger_input_needs_and_fails_if_that_misses_its_deadline() {
+    let program = Program::compile("crashes/crashes.c", &["-O1"]).far;
+    let by = |deadline| {
+        rehearse(&["--local-memory=48MiB", "--scale=1000", deadline, program.to_str().unwrap(), "33554432", "fill"])
+    };
+    let said = by("--deadline=1year").success();
+    assert!(said.contains("1000 times as large") && said.contains("MiB --reserve"), "{said}");
+    let late = by("--deadline=1s");
+    assert!(late.stdout.contains("No budget that was tried"), "{late:?}");
+    late.failure(3, &[]);
+}
+
+#[test]
 fn it_tries_falling_budgets_and_names_the_least_for_each_slowdown() {
     let job =
         "import time; start = time.time(); kept = b'x' * (100 << 20); time.sleep(max(0, start + 10 - time.time()))";

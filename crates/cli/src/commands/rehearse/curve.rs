@@ -26,6 +26,7 @@ pub struct Point {
     /// If it was stopped, the figure that it had reached.
     pub slowdown: f64,
     pub was_stopped: bool,
+    pub fetched_bytes: u64,
 }
 
 /// What is known of the least budget for some slowdown.
@@ -84,8 +85,9 @@ mod tests {
 
     #[test]
     fn a_near_miss_or_a_stopped_run_proves_nothing() {
-        let points = [(80, 1.2, false), (40, 1.6, false), (20, 1.4, false), (10, 2.0, true)]
-            .map(|(budget_bytes, slowdown, was_stopped)| Point { budget_bytes, slowdown, was_stopped });
+        let points = [(80, 1.2, false), (40, 1.6, false), (20, 1.4, false), (10, 2.0, true)].map(
+            |(budget_bytes, slowdown, was_stopped)| Point { budget_bytes, slowdown, was_stopped, fetched_bytes: 0 },
+        );
         assert_eq!(least_budget(&points, 1.5), Bounds { too_little_bytes: Some(10), enough_bytes: Some(80) });
         assert_eq!(least_budget(&points, 3.0), Bounds { too_little_bytes: None, enough_bytes: Some(20) });
         assert_eq!(least_budget(&points, 1.0), Bounds { too_little_bytes: Some(80), enough_bytes: None });

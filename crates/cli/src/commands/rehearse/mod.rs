@@ -2,6 +2,7 @@
 
 mod cluster;
 mod curve;
+mod forecast;
 mod kin;
 mod sizes;
 mod summary;
@@ -25,6 +26,7 @@ use super::run::stats_file;
 use cluster::{Lenders, PrivateCluster};
 use curve::{Point, TARGETS};
 use farside_cluster::values::{self, show_size};
+use forecast::RealJob;
 use summary::Summary;
 use take::Take;
 
@@ -33,17 +35,18 @@ const MAX_SLOWDOWN: f64 = 10.0;
 const LEAST_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Children as small as a shell and its tools fit beside any budget.
 const HARMLESS_CHILDREN_BYTES: u64 = 32 << 20;
-/// The status if a run had to be stopped, after others had passed in larger budgets.
-const EXIT_STOPPED: i32 = 3;
+/// The status if a run had to be stopped, after others had passed in larger budgets; or if no budget meets the deadline.
+const EXIT_TOO_SLOW: i32 = 3;
 
 const EXAMPLES: &str = "\
 Examples:
   farside rehearse -- ./job.tuned MEDIUM-INPUT
   farside rehearse --local-memory 512MiB --compare scores.csv -- python3 job.py
+  farside rehearse --scale 250 --deadline 8h -- python3 job.py MEDIUM-INPUT
 
 The job runs up to seven times, and the lenders take three times the memory that it maps. The exit status is 0 only if
 every far run ends in time, succeeds, stays within its budget, and gives the local run's output. It is 3 if all did so
-but the last, which was stopped at the time limit.";
+but the last, which was stopped at the time limit; or if no budget meets --deadline.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -63,6 +66,8 @@ pub struct Options {
     /// Stop any run after this long [default: a far run after ten times the local one, or a minute if that is more]
     #[arg(long, value_name = "TIME", value_parser = values::time)]
     time_limit: Option<Duration>,
+    #[command(flatten)]
+    real_job: RealJob,
     #[command(flatten)]
     lenders: Lenders,
     /// The program and its arguments
@@ -126,7 +131,12 @@ pub fn run(options: &Options) -> Result<i32> {
             reserved_bytes = reserved_bytes.max(stats.peak_reserved_bytes).max(cluster.peak_reserved_bytes()?);
             difference = local.first_difference(&far)?;
         }
-        let point = Point { budget_bytes, slowdown: far.seconds / local.seconds, was_stopped: far.was_stopped };
+        let point = Point {
+            budget_bytes,
+            slowdown: far.seconds / local.seconds,
+            was_stopped: far.was_stopped,
+            fetched_bytes: stats.fetched_bytes,
+        };
         points.push(point);
         if difference.is_some() || point.was_stopped || point.clearly_misses(TARGETS[1]) {
             break;
@@ -143,13 +153,17 @@ pub fn run(options: &Options) -> Result<i32> {
         "no far run ended in time, so no output was compared. Raise --local-memory or --time-limit"
     );
     let Some(difference) = difference else {
+        let forecast = options.real_job.forecast(local.needs(), local.seconds, &points, reserved_bytes);
+        if let Some(forecast) = &forecast {
+            print!("{forecast}");
+        }
         if let Some(stopped) = points.iter().find(|point| point.was_stopped) {
             let budget = show_size(stopped.budget_bytes);
             println!("\nIn {budget} the job did not end in time. In the larger budgets its outputs are the same.");
-            return Ok(EXIT_STOPPED);
+            return Ok(EXIT_TOO_SLOW);
         }
         println!("\nThe outputs are the same.");
-        return Ok(0);
+        return Ok(if forecast.is_some_and(|it| it.misses_deadline()) { EXIT_TOO_SLOW } else { 0 });
     };
     println!("\nTHE OUTPUTS DIFFER, first at {difference}.");
     eprintln!("farside: running the job locally once more, to see whether it is repeatable");
