@@ -95,7 +95,7 @@ impl<'a> Packages<'a> {
     }
 
     /// Publishes the packages whose training has the same answers as with the stock ones, and returns their names.
-    pub fn publish(self) -> Result<Vec<String>> {
+    pub fn publish(self, inputs: u64) -> Result<Vec<String>> {
         let paths = [self.overlay.stock_path()?, self.overlay.draft_path()?];
         let choices = keep_if(self.choices, |choice| {
             let Some(training) = Training::of(choice) else { return Ok(()) };
@@ -112,7 +112,7 @@ impl<'a> Packages<'a> {
             Ok(())
         })?;
         self.overlay.redirect(choices.iter().map(Choice::redirection))?;
-        self.overlay.publish()?;
+        self.overlay.publish(inputs)?;
         Ok(choices.iter().map(|choice| choice.package.to_string()).collect())
     }
 }

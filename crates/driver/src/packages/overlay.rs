@@ -5,6 +5,7 @@
 //! tuned                  a link to the latest tuning's tree. A process keeps to the tree that it started with
 //! tuned/finder.py        redirects imports, if the installed package is still the same
 //! tuned/packages.json    what it redirects
+//! tuned/stamp            a hash of what went into the tuning, and of what came out
 //! tuned/numpy/...        what the recipes made, laid out as in site-packages
 //! tuned/.stock/numpy/... the installed extensions that those stand for
 //! .farside-trees/        the trees
@@ -13,10 +14,12 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::hash::{Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use twox_hash::XxHash3_64;
 use walkdir::WalkDir;
 
 use super::installed::Installed;
@@ -25,6 +28,7 @@ const HOOK_NAME: &str = "sitecustomize.py";
 const HOOK: &str = include_str!("../../recipes/sitecustomize.py");
 const TUNED: &str = "tuned";
 const MANIFEST: &str = "tuned/packages.json";
+const STAMP: &str = "stamp";
 const TREES: &str = ".farside-trees";
 
 /// How long a tree stays once it has been replaced. Jobs on other machines may be using it, and nothing here shows that.
@@ -118,8 +122,23 @@ impl Overlay {
         Ok(fs::write(self.draft.join(MANIFEST), serde_json::to_vec_pretty(&entries)?)?)
     }
 
+    /// A hash of all that goes into a tuning: the user's `request`, and the draft before it is tuned.
+    pub fn inputs(&self, request: &impl Hash) -> Result<u64> {
+        digest(request, &self.draft.join(TUNED))
+    }
+
+    /// Whether the folder holds the tuning of these [`inputs`](Self::inputs), undamaged.
+    pub fn is_tuned_from(&self, inputs: u64) -> bool {
+        let tree = self.folder.join(TUNED);
+        let has_hook = fs::read_to_string(self.folder.join(HOOK_NAME)).is_ok_and(|hook| hook == HOOK);
+        let stamp = fs::read_to_string(tree.join(STAMP));
+        has_hook && stamp.is_ok_and(|stamp| digest(&inputs, &tree).is_ok_and(|it| stamp == it.to_string()))
+    }
+
     /// No file that a running job may use is changed, and each step is one rename.
-    pub fn publish(&self) -> Result<()> {
+    pub fn publish(&self, inputs: u64) -> Result<()> {
+        let draft_tree = self.draft.join(TUNED);
+        fs::write(draft_tree.join(STAMP), digest(&inputs, &draft_tree)?.to_string())?;
         let (link, trees, now) = (self.folder.join(TUNED), self.folder.join(TREES), SystemTime::now());
         let tree = Path::new(TREES).join(now.duration_since(SystemTime::UNIX_EPOCH)?.as_nanos().to_string());
         fs::create_dir_all(&trees)?;
@@ -146,6 +165,20 @@ impl Overlay {
     pub fn published(&self, file: &Path) -> PathBuf {
         self.folder.join(file.strip_prefix(&self.draft).unwrap_or(file))
     }
+}
+
+/// A hash of a `seed` and of a tree's files, but for its stamp and for what Python has cached there.
+fn digest(seed: &impl Hash, tree: &Path) -> Result<u64> {
+    let mut hasher = XxHash3_64::new();
+    seed.hash(&mut hasher);
+    let entries = WalkDir::new(tree).sort_by_file_name().into_iter();
+    for entry in entries.filter_entry(|entry| entry.file_name() != STAMP && entry.file_name() != "__pycache__") {
+        let entry = entry?;
+        if entry.file_type().is_file() {
+            (entry.path().strip_prefix(tree)?, fs::read(entry.path())?).hash(&mut hasher);
+        }
+    }
+    Ok(hasher.finish())
 }
 
 impl Drop for Overlay {

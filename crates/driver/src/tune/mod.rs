@@ -151,6 +151,13 @@ impl Tune {
         progress.step("finding the extensions that would wait for far memory");
         workload.each_run(None, Output::Dropped, |command| packages::survey(command, &mut files))?;
         let packages = Packages::build(&files, &overlay, &progress)?;
+        let inputs = overlay.inputs(&self.request()?)?;
+        // Libraries that are tuned in place, and kept files, lie outside the folder.
+        let writes_elsewhere = !self.libraries.is_empty() || self.keep.is_some();
+        if !packages.libraries.is_empty() && !writes_elsewhere && overlay.is_tuned_from(inputs) {
+            let folder = folder.display();
+            return Ok(format!("{folder} is up to date. To tune it all the same, delete {folder}/tuned/stamp\n"));
+        }
 
         let (libraries, _turns) = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
         let workload = workload.with_packages(overlay.draft_path()?, packages.trainings());
@@ -159,7 +166,7 @@ impl Tune {
         }
         progress.step("comparing their answers with the installed packages'");
         let example = packages.libraries.first().map(|library| overlay.published(library));
-        let names = packages.publish()?.join(", ");
+        let names = packages.publish(inputs)?.join(", ");
         progress.step("done");
         let Some(example) = example else {
             return Ok(format!(
@@ -172,6 +179,17 @@ impl Tune {
             "Tuned {names} into {folder}\n\nNext:\n  farside explain {example}\n  \
              PYTHONPATH={folder} farside run --local-memory SIZE -- {program} ...\n"
         ))
+    }
+
+    /// The command line, with the size and age of this tool and of each file that the line names, such as a script and its input.
+    fn request(&self) -> Result<impl std::hash::Hash> {
+        let also = self.also.iter().filter_map(|line| shlex::split(line)).flatten().map(OsString::from);
+        let words = std::env::args_os().skip(1).chain(also).chain([std::env::current_exe()?.into()]);
+        let describe = |word: OsString| {
+            let file = fs::metadata(&word).ok().filter(fs::Metadata::is_file);
+            (word, file.map(|file| (file.len(), file.modified().ok())))
+        };
+        Ok(Vec::from_iter(words.map(describe)))
     }
 
     fn tune_files(&self, program: &Program, output: PathBuf) -> Result<String> {

@@ -85,6 +85,17 @@ fn the_busy_extension_is_tuned_and_used_until_its_package_changes() {
 }
 
 #[test]
+fn a_folder_is_tuned_again_only_if_it_or_its_script_or_package_has_changed() {
+    let user = User::new();
+    let is_tuned_after = |change: &str| !user.shell(&format!("{change}; {TUNE}")).success().contains("is up to date");
+    assert!(is_tuned_after("true"));
+    assert!(!is_tuned_after(&format!("PYTHONPATH='our packages' {SMALL_RUN}")));
+    for change in ["echo >> source/job.py", "truncate -s0 our*/tuned/lookup/busy.so", "release 2"] {
+        assert!(is_tuned_after(change), "{change}");
+    }
+}
+
+#[test]
 fn a_package_whose_build_cannot_be_repeated_is_left_alone() {
     let user = User::new();
     // The installed build has a setting that its source does not know of.
