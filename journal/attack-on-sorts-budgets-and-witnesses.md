@@ -10,7 +10,7 @@ Most of it was at 961719c5. The text keys, narrow gathers, hinted columns and th
 | A replaced job ran beside its rerun behind a firewall that refuses calls. A rolling update of pods made a job stand still without etcd, and its rerun wait for ever | [Mended](bugs/witnesses-are-known-by-address.md) |
 | A depth-first sort that may call `delete` shows a program's own `operator delete` another order, if a move frees something | It landed as b899ec80, and was taken back in 1cda41de |
 | A `qsort` of `char *` by `strcmp` fetched nothing ahead | Mended in 98bb84aa |
-| While a job's agent is stopped, two lenders are drained and then killed. `status --json` then gives `null` for `under_replicated_bytes`, for all of two minutes, although the others hold two copies of everything. So the outside scenario `agent-lost` failed on seed 77002, at bdbd0c05. No answer was wrong | Open. [Two silent hosts could hide a slab](bugs/status-counts-unseen-data-as-safe.md), and drained lenders count among them |
+| While a job's agent is stopped, two lenders are drained and then killed. `status --json` then gives `null` for `under_replicated_bytes`, for all of two minutes, although the others hold two copies of everything. So the outside scenario `agent-lost` failed on seed 77002, at bdbd0c05. No answer was wrong | Mended. Drained lenders counted among the [two silent hosts that could hide a slab](bugs/status-counts-unseen-data-as-safe.md) |
 | With a `PROT_NONE` guard behind its indices, a `qsort` took 117,190 single misses in 96 MiB. Without the guard, it took 547 in 64 MiB | Open. The cause was not looked for |
 | `qsort`s of small groups between writes to their rows, and a comparator that itself sorts bytes of its row, had not ended after two minutes in 32 MiB | Open. Not compared with an older build |
 | Four `farside budget +100MiB` at once added 200, and two said after 30 s that the job had not answered, although it had | [Mended](rescuing-a-job.md#changing-the-budget) |

@@ -805,3 +805,9 @@ At 72056f73 its forms `stopped` and `gone` failed as the outside one does: `stat
 |---|---|---|
 | `blocks_that_grow_a_little…` | Its small blocks begin at 4,130 bytes, not 4,100 | 4,100 is in [the new class](bugs/rounded-sizes-break-the-sizing-rule.md#a-class-for-a-header), so the heap would begin a fifth smaller, and grow to what it took before. From 4,130 the steps and the bound are the same, and fine classes would still fail it |
 | `rounded-sizes-break-the-sizing-rule` | Removed, as it passes | `small_blocks_and_mappings…` has both its sizes' kinds, and seven more |
+
+## The list of holders
+
+| Test | Change |
+|---|---|
+| `a_failed_renewal_changes_no_entry_that_is_still_there` | A lender now has [a third key](bugs/status-counts-unseen-data-as-safe.md#a-slab-that-has-no-witness). The test counts three where it counted two, and compares all of them as before |

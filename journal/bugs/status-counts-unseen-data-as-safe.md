@@ -1,6 +1,6 @@
 # `farside status --json` called data safe that it had not seen
 
-**Status:** mended, but for [a case that has no witness](#what-is-left).
+**Status:** mended.
 
 - **Found by:** a test from outside.
 - **How it showed:** one of two lenders died, and `under_replicated_bytes` was 160 MiB. The other was paused, and the figure fell to 0. Scripts wait for that 0 before they restart the next lender.
@@ -59,7 +59,29 @@ or that freed some in its last second. Neither can be told from a loss.
 | An allocation waits until its size is listed | Jobs would stand still while etcd is away. |
 | A newcomer vouches for itself once it has seen the cluster whole | Two that join together beside a suspended job never could. |
 
-## What is left
+## A slab that has no witness
 
-A slab from the job's last second, or since it was cut off from etcd, is missed if both its lenders and both its standbys are restarted empty at once, but for at most one that is silent, while
-another lender still knows the job. That is a loss of several hosts together, of which nobody but the suspended job has a record. The job ends with an error when it reads the slab.
+A slab from the job's last second, or since it was cut off from etcd, was still missed if its lenders and its standbys were restarted empty at once, while another lender knew the job.
+A test showed that a surviving standby does not help either: its caretaker drops the promise for a slab that has no copy left.
+
+**Nothing can tell that it is lost.** Take two histories. In both, a job is cut off from all but those lenders, and is then suspended with its agent, and those lenders restart. In one of them it has allocated a slab
+just before. etcd and every living lender have the same state in both. More witnesses only enlarge the set that must be lost, and a size in each heartbeat only shortens the second.
+
+**But one can tell that it may be.** A slab is on two hosts before it is used. So it can vanish without a trace only if two hosts are lost between two looks that found nothing at risk.
+The status already gave `null` for two silent hosts. The fault was that a restart overwrites the dead lender's entry in the roster, and with it the count.
+
+So each lender also enters itself in a [list of holders](../../crates/cluster/src/directory/holders.rs), by its id. Whoever finds nothing at risk (`status`, `doctor`, `/ready`) strikes off those that did not answer.
+Beside a job whose agent does not answer, two hosts that are gone and not struck off give `null`. A living lender that is struck off enters itself again, and all of them write back what etcd loses of the list.
+
+A rolling restart that waits for 0 strikes each lender off by that very look. A lender that is drained and struck off no longer counts although it stays in the roster. That mends the outside scenario
+`agent-lost`, in which the status stayed `null` after two lenders had been drained and killed in turn.
+
+The price: after two crashes between which nobody looked, the status is `null` beside a job whose agent does not answer, until it does or the job ends. A lender with `--metrics` looks by itself when it starts.
+So does one that has to leave with copies unmoved: without that, `a_lender_stays_past_its_timeout_with_a_last_copy_and_leaves_once_another_has_one` waited for good.
+
+| Option | Against it |
+|---|---|
+| Each successor vouches for itself, in the background | A script that restarts the next lender as soon as it reads 0 would outrun it, and then wait for good. |
+| A tombstone when an entry is overwritten | A lender that died, was repaired and then restarted would count as a new loss. |
+| Believe any lender that is struck off to hold nothing | One that is only cut off can take new slabs from a job that is cut off with it. |
+| **A list from which a clean look strikes lenders off** | `status` writes to etcd. If it cannot, later answers err towards `null`. |

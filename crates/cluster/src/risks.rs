@@ -2,29 +2,41 @@
 //!
 //! Lenders report only what they hold or keep room for. A slab whose lenders are all silent is in no report, so its absence
 //! proves nothing. What is missing shows only beside each job's size, which its agent tells when asked, and lists now and then.
+//!
+//! Without the agent, a slab that is newer than the listed size shows only at its own lenders, which are on two hosts at least.
+//! So the directory counts the hosts that have been lost since nothing was last seen to be at risk, and from two on the answer is unknown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use farside_lender::Report;
 use farside_wire::{JobId, Member, Risks, Secret, SlabId, are_two_hosts};
 
-use crate::directory::{JobRecord, Jobs};
-use crate::{cluster, liveness_probe};
+use crate::directory::{Directory, Error, JobRecord, Jobs};
+use crate::{cluster, jobs, liveness_probe};
 
 /// How often a job that seems to miss something is compared with the reports. It may have grown or shrunk meanwhile.
 const LOOKS: usize = 3;
 
 /// Judges the data of the `jobs` by the `reports` of those lenders of the `roster` that have answered, which may be asked again.
-/// `None` if nothing is known to be at risk, but some data may be out of sight.
+/// `None` if nothing is known to be at risk, but some data may be out of sight. If all is safe, it strikes off the lenders that are gone.
 pub fn assess<'a>(
     roster: impl IntoIterator<Item = &'a Member>,
     reports: &[(&Member, &Report)],
     jobs: &Jobs,
+    directory: &Directory,
     secret: &Secret,
 ) -> Option<Risks> {
     // An empty roster may be one that etcd has lost.
     if reports.is_empty() {
         return None;
+    }
+    let roster = Vec::from_iter(roster);
+    let mut gone = directory.holders().ok()?;
+    gone.retain(|&lender, _| reports.iter().all(|(member, _)| member.id != lender));
+    // These have joined since the roster was read.
+    let latest_roster = directory.roster().ok()?;
+    for newcomer in latest_roster.iter().filter(|new| roster.iter().all(|old| old.id != new.member.id)) {
+        gone.remove(&newcomer.member.id);
     }
     let answering = || reports.iter().map(|&(member, _)| member);
     let hosts = || answering().map(|member| member.host.as_str());
@@ -35,7 +47,12 @@ pub fn assess<'a>(
     });
 
     let silent = Vec::from_iter(roster.into_iter().filter(|member| answering().all(|it| it.id != member.id)));
-    let seems_whole = silent.is_empty() && are_two_hosts(hosts());
+    // One that is struck off may live and take new slabs, unless it is draining.
+    let may_hold_data = silent.iter().filter(|member| !member.draining || gone.contains_key(&member.id));
+    let unlisted = gone.iter().filter(|&(&lender, _)| silent.iter().all(|member| member.id != lender));
+    let lost_hosts = may_hold_data.map(|member| &member.host).chain(unlisted.map(|(_, host)| host));
+    let could_hide_a_slab = are_two_hosts(lost_hosts.map(String::as_str));
+    let seems_whole = silent.is_empty() && are_two_hosts(hosts()) && !could_hide_a_slab;
     let seen = seen_bytes_by_job(reports.iter().map(|&(_, report)| report));
     let seen_bytes = |job: &JobRecord| seen.get(&job.id).copied().unwrap_or(0);
     let known = BTreeSet::from_iter(reports.iter().flat_map(|(_, report)| report.jobs()));
@@ -51,7 +68,6 @@ pub fn assess<'a>(
     let is_running = |job: &JobRecord| {
         reports.iter().any(|(_, report)| report.connected.contains(&job.id) && !report.silent.contains(&job.id))
     };
-    let could_hide_a_slab = are_two_hosts(silent.iter().map(|member| member.host.as_str()));
     let mut may_miss_data = false;
     for job in jobs.leased.iter().chain(&jobs.lapsed).filter(is_doubted) {
         if let Some(bytes) = missing.get(&job.id) {
@@ -65,7 +81,23 @@ pub fn assess<'a>(
             may_miss_data |= !seems_whole && job.far_bytes.is_none() && seen_bytes(job) == 0;
         }
     }
+    if risks.under_replicated_bytes == 0 && !may_miss_data {
+        // If this fails, they go on counting, which is the safe side.
+        let _ = gone.into_keys().try_for_each(|lender| directory.strike_off(lender));
+    }
     (risks.under_replicated_bytes > 0 || !may_miss_data).then_some(risks)
+}
+
+/// Strikes off the lenders that have been replaced, if there are any, and if all data is safe without them.
+pub fn account_for_replaced_lenders(directory: &Directory, secret: &Secret) -> Result<(), Error> {
+    let roster = Vec::from_iter(directory.roster()?.into_iter().map(|record| record.member));
+    if directory.holders()?.keys().any(|&holder| roster.iter().all(|member| member.id != holder)) {
+        let answers = cluster::query_all(roster.iter(), secret);
+        let reports =
+            Vec::from_iter(roster.iter().zip(&answers).filter_map(|(it, answer)| Some((it, answer.as_ref().ok()?))));
+        assess(&roster, &reports, &jobs::list(directory, secret)?, directory, secret);
+    }
+    Ok(())
 }
 
 /// By how much the present size of each job whose agent answers exceeds what the lenders show of it.

@@ -175,7 +175,7 @@ fn a_failed_renewal_changes_no_entry_that_is_still_there() {
         })
     };
     let (before, settled_since) = (pairs(&etcd), registration.settled_since());
-    assert!(before.len() == 2 && settled_since.is_some());
+    assert!(before.len() == 3 && settled_since.is_some());
     etcd.kill();
     etcd.restart().unwrap();
     let restarted_at = std::time::Instant::now();

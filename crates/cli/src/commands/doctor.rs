@@ -281,7 +281,7 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         Ok(jobs) => jobs,
         Err(error) => return examination.note("etcd", Failure(format!("{:#}", cluster::with_cure(error)))),
     };
-    let risks = risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &secret);
+    let risks = risks::assess(roster.iter().map(|it| &it.member), &reports, &jobs, &directory, &secret);
     data_at_risk(risks).into_iter().try_for_each(|finding| examination.note("data", finding))?;
     jobs.lapsed.iter().filter_map(|job| silent_job(job, &reports)).try_for_each(|it| examination.note("job", it))?;
     let tolerance = Tolerance::assess(&serving, &reports, risks);

@@ -153,7 +153,7 @@ impl Status {
         let answered = roster.iter().zip(&answers).filter_map(|(it, answer)| Some((&it.member, answer.as_ref().ok()?)));
         let same_host_bytes = Report::same_host_bytes(answered.clone().map(|(it, report)| (it.host.as_str(), report)));
         let answered: Vec<_> = answered.collect();
-        let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, &jobs, secret);
+        let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, &jobs, directory, secret);
         let Jobs { leased, lapsed, .. } = jobs;
         let is_serving = |member: &&Member| !member.draining && members.iter().any(|it| it.id == member.id);
         let serving = Vec::from_iter(answered.iter().map(|&(member, _)| member).filter(is_serving));

@@ -11,6 +11,7 @@ use farside_wire::{LenderId, Member, unify_hosts};
 use tokio::runtime::Handle;
 
 use super::LEASE_TIME;
+use super::holders::Holder;
 use super::mirror::{self, Mirror};
 use super::records::{self, LenderRecord, Lenders};
 
@@ -24,7 +25,7 @@ pub enum Standing {
     Listed,
     /// Another with a lease.
     Displaced,
-    /// None with a lease.
+    /// None with a lease, or that lender, struck off the holders.
     Missing,
 }
 
@@ -74,10 +75,18 @@ impl MemberWatch {
         let entries = mirror.as_ref()?;
         let record = records::decode::<LenderRecord>(entries, &records::roster_key(member.address));
         Some(match record.map(|it| it.member.id).filter(|&id| entries.contains_key(&records::alive_key(id))) {
-            Some(id) if id == member.id => Standing::Listed,
-            Some(_) => Standing::Displaced,
-            None => Standing::Missing,
+            Some(id) if id != member.id => Standing::Displaced,
+            Some(id) if records::decode::<Holder>(entries, &records::holder_key(id)).flatten().is_some() => {
+                Standing::Listed
+            }
+            _ => Standing::Missing,
         })
+    }
+
+    pub(crate) fn mirror(&self) -> Mirror {
+        let mut mirror = self.mirror.clone();
+        mirror.mark_changed();
+        mirror
     }
 
     /// True if the members changed.

@@ -11,6 +11,7 @@ mod access;
 mod connection;
 mod exits;
 mod history;
+mod holders;
 mod lease;
 mod local;
 mod members;
@@ -21,6 +22,7 @@ mod records;
 mod signed;
 mod text;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -33,6 +35,8 @@ use connection::Connection;
 pub use connection::{Cluster, Error, Pem, Tls};
 use exits::{EXIT_NOTICE_TIME, announce_exit};
 pub use history::EndedJob;
+use holders::Holder;
+pub use holders::HolderKeeper;
 pub use lease::{LEASE_TIME, Registration, SETTLING_TIME};
 pub use local::LocalEtcd;
 pub use members::{MemberWatch, Standing};
@@ -87,6 +91,21 @@ impl Directory {
     /// Every lender that has joined and not left in good order, dead ones included, by address.
     pub fn roster(&self) -> Result<Vec<LenderRecord>, Error> {
         Ok(self.lenders()?.roster)
+    }
+
+    /// The host of each lender that has joined and has not been struck off, whether or not the roster still has it.
+    pub fn holders(&self) -> Result<BTreeMap<LenderId, String>, Error> {
+        Ok(holders::parse(&records::entries(&self.connection.secret, &self.get(records::HOLDERS)?)))
+    }
+
+    /// Notes that no data depends on a lender. If it lives and lends, it puts itself back among the [holders](Self::holders).
+    pub fn strike_off(&self, lender: LenderId) -> Result<(), Error> {
+        self.put(&records::holder_key(lender), &records::encode(&Holder::None), Some(holders::STRIKE_NOTICE_TIME))
+    }
+
+    /// For a lender, which keeps the list of [holders](Self::holders) through a loss of etcd's data.
+    pub fn holder_keeper(&self, members: &MemberWatch) -> HolderKeeper {
+        HolderKeeper::new(self.runtime.handle().clone(), self.connection.clone(), members.mirror())
     }
 
     /// The lenders that have lately left in good order, and so may only be restarting.
@@ -190,13 +209,17 @@ impl Directory {
     /// Lists a lender, in place of any earlier one at its address, for as long as the result lives.
     pub fn register_lender(&self, record: &LenderRecord) -> Result<Registration<LenderRecord>, Error> {
         let entries = |record: &LenderRecord| {
-            let (alive, roster) = (records::alive_key(record.member.id), records::roster_key(record.member.address));
-            vec![(roster, records::encode(record), false), (alive, MARK.to_vec(), true)]
+            let Member { id, address, host, .. } = &record.member;
+            vec![
+                (records::roster_key(*address), records::encode(record), false),
+                (records::alive_key(*id), MARK.to_vec(), true),
+                (records::holder_key(*id), records::encode(&Holder::Some((*id, host.clone()))), false),
+            ]
         };
         self.wait_for(Registration::start(self.connection.clone(), record.clone(), entries))
     }
 
-    /// Removes every trace of a lender that has stopped for good. Another that has taken its address stays.
+    /// Unlists a lender that has stopped for good, but [strikes](Self::strike_off) nothing off. Another that has taken its address stays.
     pub fn forget_lender(&self, member: &Member) -> Result<(), Error> {
         let roster_key = records::roster_key(member.address);
         self.change(&roster_key, |pair| {

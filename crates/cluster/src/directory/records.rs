@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `lenders/roster/ADDRESS` | [`LenderRecord`] | until the lender leaves in good order, or another takes its address |
 //! | `lenders/alive/ID` | [`MARK`] | as long as the lender's lease |
+//! | `lenders/holder/ID` | its id and host, while it [may hold data](super::holders) | until it is struck off, and an hour more as `null` |
 //! | `lenders/draining/ID` | an order: whether it is to be emptied | until the lender leaves |
 //! | `lenders/capacity/ID` | an order: the most that it should lend, in bytes | until the lender leaves |
 //! | `departed/ADDRESS` | the [`LenderRecord`] of one that has left in good order | ten minutes |
@@ -36,6 +37,7 @@ use super::text::{self, printable};
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
 pub(crate) const CAPACITIES: &str = "/farside/1/lenders/capacity/";
 pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
+pub(crate) const HOLDERS: &str = "/farside/1/lenders/holder/";
 pub(crate) const DEPARTED: &str = "/farside/1/departed/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
@@ -214,6 +216,10 @@ pub(crate) fn roster_key(address: SocketAddr) -> String {
 
 pub(crate) fn alive_key(lender: LenderId) -> String {
     format!("{LENDERS}alive/{lender}")
+}
+
+pub(crate) fn holder_key(lender: LenderId) -> String {
+    format!("{HOLDERS}{lender}")
 }
 
 pub(crate) fn drain_key(lender: LenderId) -> String {

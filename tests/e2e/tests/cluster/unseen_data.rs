@@ -137,9 +137,15 @@ fn suspend(cluster: &Cluster, job: &Ledger) {
 
 /// A job that has grown by [`HEAP_BYTES`] since its size was last listed, and is suspended with its agent.
 fn job_suspended_after_growing(cluster: &Cluster) -> Ledger {
+    job_suspended_after_growing_from(cluster, || {})
+}
+
+/// Like [`job_suspended_after_growing`], with a step while the job is still empty.
+fn job_suspended_after_growing_from(cluster: &Cluster, prepare: impl FnOnce()) -> Ledger {
     let (etcd, through_proxy) = cluster.etcd_proxy();
     let mut job = Ledger::start(cluster, &[&through_proxy]);
     job.run(&["check"]);
+    prepare();
     wait_until("its size to be listed", || {
         cluster.directory().jobs().unwrap().leased.iter().any(|job| job.far_bytes.is_some())
     });
@@ -182,4 +188,63 @@ fn listed_data_of_a_suspended_job_counts_after_its_lenders_restart_empty() {
     (0..2).for_each(|lender| cluster.kill(lender));
     (0..2).for_each(|lender| cluster.restart(lender));
     assert_nothing_is_called_safe(&cluster, job);
+}
+
+/// Like [`job_suspended_after_growing`], among three lenders. The last knows the job, and holds no copy.
+fn job_suspended_beside_a_bystander(cluster: &Cluster) -> Ledger {
+    job_suspended_after_growing_from(cluster, || {
+        cluster.farside(&["drain", &cluster.address(2).to_string()]).success();
+    })
+}
+
+fn assert_nothing_is_called_safe_without_a_trace(cluster: &Cluster, job: Ledger) {
+    wait_until("the bystander to drop its promises for the lost slabs", || sums(cluster)[0].as_u64().unwrap_or(0) == 0);
+    assert_nothing_is_called_safe(cluster, job);
+}
+
+#[test]
+fn newest_data_of_a_suspended_job_is_not_called_safe_because_a_bystander_knows_the_job() {
+    let mut cluster = Cluster::start(3, "128MiB");
+    let job = job_suspended_beside_a_bystander(&cluster);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    (0..2).for_each(|lender| cluster.restart(lender));
+    assert_nothing_is_called_safe_without_a_trace(&cluster, job);
+}
+
+#[test]
+fn lenders_that_were_lost_beside_a_suspended_job_are_remembered_when_etcd_loses_its_data() {
+    let mut cluster = Cluster::start(3, "128MiB");
+    let job = job_suspended_beside_a_bystander(&cluster);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    cluster.wipe_etcd();
+    (0..2).for_each(|lender| cluster.restart(lender));
+    wait_until("the job and all five lenders to be listed again", || {
+        let directory = cluster.directory();
+        directory.jobs().is_ok_and(|jobs| jobs.lapsed.len() == 1) && directory.holders().is_ok_and(|it| it.len() == 5)
+    });
+    assert_nothing_is_called_safe_without_a_trace(&cluster, job);
+}
+
+#[test]
+fn lenders_that_are_drained_and_killed_in_turn_beside_a_stopped_agent_hide_nothing() {
+    let cluster = Cluster::start(4, "192MiB");
+    let mut job = listed_job(&cluster);
+    cluster.agents().into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    for lender in 0..2 {
+        cluster.farside(&["drain", &cluster.address(lender).to_string()]).success();
+        cluster.kill(lender);
+        wait_until("nothing to be at risk", || sums(&cluster)[0] == 0);
+    }
+    cluster.agents().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    job.run(&["check"]);
+}
+
+#[test]
+fn a_lender_that_was_struck_off_while_it_was_paused_counts_again() {
+    let cluster = Cluster::start(3, "128MiB");
+    cluster.pause(0);
+    assert_eq!(sums(&cluster)[0], 0);
+    assert_eq!(cluster.directory().holders().unwrap().len(), 2);
+    cluster.resume(0);
+    wait_until("it to be a holder again", || cluster.directory().holders().unwrap().len() == 3);
 }

@@ -231,9 +231,14 @@ pub fn run(options: &Options) -> Result<()> {
     let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
     let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
     let sizing = Sizing::new(limits, directory.watch_orders(member.id), registration, record.clone(), warnings);
-    serve(&lender, sizing, Presence::new(member.clone(), secret.clone()), &directory, signals, &resized, options);
+    let was_forced =
+        serve(&lender, sizing, Presence::new(member.clone(), secret.clone()), &directory, signals, &resized, options);
 
     let used_bytes = lender.counters().used_bytes;
+    if used_bytes > 0 && !was_forced {
+        // It is about to count as a lost host. With an earlier one, a suspended job's data would be in doubt for good.
+        let _ = farside_cluster::risks::account_for_replaced_lenders(&directory, &secret);
+    }
     ensure!(
         used_bytes == 0,
         "stopped before it is empty, with {} of copies unmoved. Stop no other lender until `farside status` says that nothing awaits repair",
@@ -242,6 +247,8 @@ pub fn run(options: &Options) -> Result<()> {
     // Without the note, a job that needs this lender is refused and not kept waiting.
     let _ = directory.note_departure(&record);
     directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));
+    // Otherwise the next status that finds nothing at risk does it.
+    let _ = directory.strike_off(member.id);
     farside_cluster::admission::upkeep::restore_for_silent_jobs(&directory, &secret);
     tracing::info!("stopped");
     Ok(())
@@ -313,7 +320,7 @@ fn await_directory<T>(call: impl Fn() -> Result<T, farside_cluster::directory::E
     }
 }
 
-/// Returns when it is time to stop. The lease is no longer renewed then. `resized` hears when etcd has a new size of this lender.
+/// Returns when it is time to stop: true if a signal has cut its drain short. The lease is no longer renewed then. `resized` hears when etcd has a new size of this lender.
 fn serve(
     lender: &Lender,
     mut sizing: Sizing,
@@ -322,9 +329,10 @@ fn serve(
     mut signals: Signals,
     resized: &mpsc::SyncSender<()>,
     options: &Options,
-) {
+) -> bool {
     let (mut watch, mut members) = (directory.watch_jobs(), directory.watch_members(Vec::new()));
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
+    let mut holder_keeper = directory.holder_keeper(&members);
     let mut calls = Calls::new(options.job_grace);
     let mut agents = BTreeMap::<JobId, SocketAddr>::new();
     let (mut turn, mut goodbyes) = (0, Goodbyes::default());
@@ -332,7 +340,7 @@ fn serve(
     loop {
         for signal in signals.pending() {
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
-                return;
+                return true;
             }
             directory.set_deadline(deadline);
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
@@ -370,6 +378,7 @@ fn serve(
         for job in goodbyes.unannounced(turn, &watch) {
             directory.announce_exit_later(job);
         }
+        holder_keeper.keep();
         watch.keep_listed(&lender.jobs().into_iter().collect());
         let news = members.news().map(<[_]>::to_vec);
         if news.is_some() {
@@ -402,7 +411,7 @@ fn serve(
         }
         let is_empty = sizing.adjust(lender, stage).capacity_bytes == 0;
         if deadline.is_some_and(|deadline| is_empty || Instant::now() >= deadline) {
-            let bytes @ 1.. = lender.last_copy_bytes(if is_empty { &[] } else { &last_listed }) else { return };
+            let bytes @ 1.. = lender.last_copy_bytes(if is_empty { &[] } else { &last_listed }) else { return false };
             if !std::mem::replace(&mut is_staying, true) {
                 tracing::error!(bytes, "{STAYING}");
             }

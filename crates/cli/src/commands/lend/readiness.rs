@@ -98,6 +98,6 @@ fn obstacle(
     if !are_two_hosts(reports.iter().map(|(member, _)| member.host.as_str())) {
         return Ok(Some(Obstacle::OneHost));
     }
-    let risks = risks::assess(&roster, &reports, &jobs::list(directory, secret)?, secret);
+    let risks = risks::assess(&roster, &reports, &jobs::list(directory, secret)?, directory, secret);
     Ok(risks.is_none_or(|it| it.under_replicated_bytes > 0).then_some(Obstacle::SingleCopy))
 }
