@@ -116,7 +116,7 @@ def machine_runs_short(stage):
 
 
 def lenders_in_small_containers(stage):
-    """Each lender is told that it has the least memory that docs/operating/cluster.md allows. It must serve bursts, and keep within that."""
+    """Each lender is told that it has the least memory that docs/operating/daily-work.md allows. It must serve bursts, and keep within that."""
     limit_mib = max(mib for _, mib in stage.cluster.layout.lenders) + 96
     write_meminfo(meminfo := stage.folder / "meminfo", limit_mib, limit_mib)
 

@@ -88,7 +88,7 @@ pub enum Error {
     #[error("lender {0} has another secret, or an older Farside")]
     WrongSecret(SocketAddr),
     /// etcd has raised its alarm `NOSPACE`.
-    #[error("etcd is full (database space exceeded). docs/operating/cluster.md says how to cure that")]
+    #[error("etcd is full (database space exceeded). docs/operating/etcd.md says how to cure that")]
     Full,
     /// A quota was written by hand, and cannot be read.
     #[error("etcd has `{text}` as the quota of {owner}, which is no size. Set or remove it with `farside quota`")]

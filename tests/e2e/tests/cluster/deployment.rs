@@ -128,8 +128,8 @@ impl Members {
 
     /// The commands of each example under a heading of the guide.
     fn examples(heading: &str) -> Vec<Vec<String>> {
-        let guide = std::fs::read_to_string(root().join("docs/operating/cluster.md")).unwrap();
-        let section = guide.split_once(&format!("## {heading}\n")).unwrap().1.split("\n##").next().unwrap();
+        let guide = std::fs::read_to_string(root().join("docs/operating/etcd.md")).unwrap();
+        let section = guide.split_once(&format!("# {heading}\n")).unwrap().1.split("\n##").next().unwrap();
         let commands = |block: &str| block.lines().filter_map(|line| Some(line.strip_prefix("# ")?.into())).collect();
         section.split("```").skip(1).step_by(2).map(commands).collect()
     }
