@@ -797,7 +797,10 @@ They are [the project's own](../tests/checker/README.md#overlapping-faults-and-l
 | `agent-lost` | `agent-killed-and-lenders-replaced`, with `stopped` and `gone` | Each way is always played, where the outside form draws one of two. `gone` is its first form, in which no agent returns, and it is checked that none has run |
 
 A second reader found the first as strict as the outside form. The second freed and allocated only small tables while the agent was away; it now does so with 40 MiB, before and after each lender leaves.
-At 72056f73 its forms `stopped` and `gone` failed as the outside one does: `status` never again said that the data was safe.
+At 72056f73 its forms `stopped` and `gone` failed as the outside one does: `status` never again said that the data was safe. [That is mended](bugs/status-counts-unseen-data-as-safe.md#a-slab-that-has-no-witness).
+
+**`stopped` was then changed after it failed** its own check that no agent had run. The forking job's agent had: the kernel wakes an agent when a new process calls on it, by design. That agent is now stopped again
+before each lender leaves, and the check is of the other job's agent. The outside form has no such check.
 
 ## A class for a header
 

@@ -158,17 +158,18 @@ def agents_paused(stage):
 def agent_lost(way: str, stage: Stage) -> None:
     """The agents are "killed", "stopped", or "gone": killed, and not replaced. Then each lender in turn gives way to one at a new address.
 
-    One of the jobs forks for every large read.
+    The second job forks for every large read. A worker that calls on its agent wakes it, so that one is stopped again for each lender.
     """
     cluster = stage.cluster
     stage.finish_jobs()
     stage.wait_for_reclaim()
+    agents: list[int] = []
     for variant, shape in (programs.tuned(stage.program_folder, 0), Shape()), (programs.python(stage.program_folder, "forking"), FORKING):
         variant.further_options += ["--only-one-agent"] if way == "gone" else []
         stage.launch(variant, shape)
         stage.jobs[-1].fill()
+        agents += set(operating.agents_of(stage)) - set(agents)
     stage.settle()
-    agents = operating.agents_of(stage)
     for agent in agents:
         os.kill(agent, signal.SIGSTOP if way == "stopped" else signal.SIGKILL)
     stage.fault(f"agents {way}")
@@ -177,6 +178,8 @@ def agent_lost(way: str, stage: Stage) -> None:
             cluster.add_lender(f"new-{old.name}", capacity_mib).start()
             cluster.wait_until_whole()
             allocate_and_use(stage)
+            if way == "stopped":
+                os.kill(agents[-1], signal.SIGSTOP)
             if stage.random.random() < 0.5:
                 operating.terminate(stage, old)
             else:
@@ -187,15 +190,15 @@ def agent_lost(way: str, stage: Stage) -> None:
         stage.read_back()
         if way != "stopped" and not all("agent" in job.errors.read_text() for job in stage.jobs):
             raise Broken("agent", "a job has not said that it lost its agent")
-        if way != "killed" and any(map(is_running_agent, operating.agents(stage))):
+        if way == "gone" and operating.agents(stage) or way == "stopped" and not is_stopped(agents[0]):
             raise Broken("coverage", "an agent has run during the drains")
     finally:
         for agent in agents if way == "stopped" else []:
             os.kill(agent, signal.SIGCONT)
 
 
-def is_running_agent(pid: int) -> bool:
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "T"
+def is_stopped(pid: int) -> bool:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
 
 
 def only_jobs_lack_etcd(stage):
