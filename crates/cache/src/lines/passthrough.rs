@@ -70,6 +70,7 @@ impl Lines {
                 line.fill_holes(PageSet::ALL);
             }
         }
+        if sys::knob(4) > 0 { let _ = sys::allow_huge_pages(&far, false); }
         self.intercepting.store(true, Release);
     }
 }
