@@ -321,8 +321,7 @@ impl Evictor {
         let (was_whole, was_writing) = (matches!(line.state(), State::Clean | State::Dirty), line.machine().is_writing);
         // Not every caller heeds the window, and a lender may be slow to answer.
         let lacks_slots = line.state() == State::DirtyPages && self.budget.split_writes() >= SPARSE_SLOTS / 2;
-        let before = line.pages();
-        if lacks_slots || !choose(&mut line).is_some_and(|pages| {sys::tr(13, id.start(), before.mapped.within(&pages).len() << 16 | before.dirty.within(&pages).len() << 1 | usize::from(was_whole)); line.evict(pages)}) {
+        if lacks_slots || !choose(&mut line).is_some_and(|pages| line.evict(pages)) {
             return false;
         }
         if was_whole {

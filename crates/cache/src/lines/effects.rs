@@ -38,7 +38,6 @@ impl LineGuard<'_> {
             self.note_dirty(pages);
             pages.runs().for_each(|run| self.runs.push(run, heat, sys::now_ns()));
         }
-        if sys::knob(4) > 0 && split.is_none() && self.waiters > 0 { self.drop_page_table(); }
         // SAFETY: nothing is mapped where a page is in a frame.
         unsafe { self.lines.move_from_frame(&frame, split.unwrap_or(PageSet::ALL), self.id) };
         self.mapped_at = self.lines.forks.tick();

@@ -141,7 +141,7 @@ impl LineGuard<'_> {
             return Grain::Huge;
         }
         // The kernel joins no pages that have different protections.
-        let is_kept_small = self.is_kept_small || self.lines.expects_references() || sys::knob(4) > 0;
+        let is_kept_small = self.is_kept_small || self.lines.expects_references();
         if self.is_small && (is_divided || is_kept_small || sys::are_huge_pages_forbidden())
             || self.missing_pages() == PageSet::ALL
         {
@@ -209,7 +209,7 @@ impl LineGuard<'_> {
 
     /// The kernel makes no huge page here, until the line's memory has gone.
     pub(crate) fn keep_small(&mut self) {
-        if sys::knob(4) == 0 && !self.is_kept_small && sys::allow_huge_pages(&self.id.range(), false).is_ok() {
+        if !self.is_kept_small && sys::allow_huge_pages(&self.id.range(), false).is_ok() {
             self.is_kept_small = true;
             self.lines.kept_small.fetch_add(1, Relaxed);
         }

@@ -70,7 +70,6 @@ impl Lines {
                 line.fill_holes(PageSet::ALL);
             }
         }
-        if sys::knob(4) > 0 { let _ = sys::allow_huge_pages(&far, false); }
         self.intercepting.store(true, Release);
     }
 }

@@ -83,23 +83,3 @@ pub unsafe fn trim_for_core_dump(choose: impl Fn(Range<usize>, &mut dyn FnMut(Ra
 fn checked<T: PartialEq + From<i8>>(result: T) -> io::Result<T> {
     if result == T::from(-1) { Err(io::Error::last_os_error()) } else { Ok(result) }
 }
-
-pub(crate) fn knob(i: usize) -> usize {
-    static K: LazyLock<Vec<usize>> = LazyLock::new(|| std::env::var("KNOBS").unwrap_or_default().split(',').filter_map(|x| x.parse().ok()).collect());
-    K.get(i).copied().unwrap_or(0)
-}
-pub(crate) fn tr(kind: u64, a: usize, b: usize) {
-    thread_local! { static B: std::cell::UnsafeCell<(usize, [[u64; 4]; 200])> = const { std::cell::UnsafeCell::new((0, [[0; 4]; 200])) }; }
-    if knob(0) == 0 || !is_own_thread() { return; }
-    B.with(|c| unsafe {
-        let (n, v) = &mut *c.get();
-        v[*n] = [kind | (c.get() as u64) << 8, now_ns(), a as u64, b as u64];
-        *n += 1;
-        if *n == 200 {
-            *n = 0;
-            let fd = libc::syscall(libc::SYS_open, c"/tmp/python/trace.bin".as_ptr(), libc::O_WRONLY | libc::O_APPEND | libc::O_CREAT, 0o644);
-            libc::syscall(libc::SYS_write, fd, v.as_ptr(), 200 * 32);
-            libc::syscall(libc::SYS_close, fd);
-        }
-    });
-}

@@ -246,9 +246,6 @@ impl Habits {
 pub struct Repeats(Share);
 
 impl Repeats {
-    /// x
-    pub fn is_rare(&self) -> bool { !self.0.is_above(2 * RECENT_FAULTS) }
-
     /// Notes a whole line that a sweep has entered. Otherwise the few runs with which sweeps begin would stand for all of them.
     pub fn note_swept_line(&self, capacity_pages: usize) {
         self.0.note(false, LINE_PAGES, capacity_pages);

@@ -69,7 +69,7 @@ impl Faults {
             habits: std::array::from_fn(|_| Habits::default()),
             repeats: Repeats::default(),
             ahead: sweeps::LinesAhead::new()?,
-            handlers: ((2 + sys::knob(8)) * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
+            handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
             config,
             counters,
             table,
@@ -109,7 +109,7 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                 buffers: vec![Vec::new(); 2],
                 order: None,
                 look_ahead: None,
-                to_wake: PageSet::default(), wants_whole: false,
+                to_wake: PageSet::default(),
             };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
@@ -121,7 +121,7 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                     None if faults.bring_line_ahead() => {}
                     // What is left of a write-back is sent only while somebody pumps.
                     None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
-                    None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME && sys::knob(3) == 0) && spinner.pause(Instant::now()) => {}
+                    None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
             }
@@ -139,7 +139,6 @@ struct Handler {
     look_ahead: Option<Look>,
     /// The pages whose threads it has yet to wake.
     to_wake: PageSet,
-    wants_whole: bool,
 }
 
 /// A fault, and what its neighbourhood says about it.
@@ -192,7 +191,6 @@ impl Handler {
             approach: Direction::entering_at(page, EDGE_PAGES).map(|way| (way, faults.history(line, way))),
         };
         let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
-        sys::tr(1, fault.address, (fault.thread_id as usize) << 8 | usize::from(fault.write) | usize::from(fault.missing) << 1 | faults.lines.line_at(fault.address).map_or(0, |l| l.state() as usize) << 2);
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
 
         drop((stall, sampled));
@@ -200,19 +198,18 @@ impl Handler {
         if is_whole {
             self.to_wake = PageSet::ALL;
         }
-        sys::tr(15, 0, 0); self.wake_for_pieces(line); sys::tr(7, 0, 0);
+        self.wake_for_pieces(line);
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             faults.repeats.note_swept_line(faults.budget.capacity_bytes() / PAGE_BYTES);
             faults.want_lines_ahead(&access, direction, was_ready);
         }
-        self.map_pieces_ahead(); sys::tr(8, 0, 0);
-        faults.evictor.clean_ahead(); sys::tr(9, 0, 0);
+        self.map_pieces_ahead();
+        faults.evictor.clean_ahead();
     }
 
     /// Makes the access possible, and says whether its line is whole.
     fn resolve(&mut self, access: &Access) -> bool {
         let faults = self.faults;
-        self.wants_whole = false;
         let (mut waiter, mut wait, mut may_go_whole) = (None, SpinWait::default(), true);
         loop {
             self.to_wake.insert(access.page..access.page + 1);
@@ -225,15 +222,15 @@ impl Handler {
                 return false;
             }
             if line.pages().mapped.contains(access.page) {
-                sys::tr(16, 0, 0); return Self::allow(&mut line, access);
+                return Self::allow(&mut line, access);
             }
             if line.incoming.contains(access.page) {
-                sys::tr(17, 0, 0);// The handler that maps it wakes this thread too.
+                // The handler that maps it wakes this thread too.
                 self.to_wake = PageSet::default();
                 return false;
             }
             if line.parked_at.is_some() && line.pages().writing.contains(access.page) {
-                sys::tr(11, 0, 0); if !self.unpark(&mut line, access) { sys::tr(12,0,0);
+                if !self.unpark(&mut line, access) {
                     drop(line);
                     faults.evictor.hurry(access.line);
                     faults.lanes.help_sent_writes(&mut wait);
@@ -241,7 +238,7 @@ impl Handler {
                 continue;
             }
             if self.splits(&line, access) {
-                if line.state() == State::WritingLine { sys::tr(12,1,0);
+                if line.state() == State::WritingLine {
                     drop(line);
                     faults.lanes.help_sent_writes(&mut wait);
                     continue;
@@ -254,8 +251,8 @@ impl Handler {
                 // A few busy pages would keep it for ever, so now and then it must prove itself again.
                 line.policy.is_table &= !line.heat.is_highest();
             }
-            if may_go_whole && (self.wants_whole || self.goes_whole(&mut line, access)) {
-                let is_table = line.policy.is_table; sys::tr(10, line.machine().backing as usize, usize::from(is_table));
+            if may_go_whole && self.goes_whole(&mut line, access) {
+                let is_table = line.policy.is_table;
                 drop(line);
                 if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
                     // Its pages have left on the way, which ends a table.
@@ -278,7 +275,7 @@ impl Handler {
                 faults.sharing.recall(access.line);
             } else if !may_go_whole && machine.on(Event::Hollow).is_some() {
                 line.hollow();
-            } else { sys::tr(12,2,0);
+            } else {
                 drop(line);
                 faults.lanes.help_sent_writes(&mut wait);
                 may_go_whole = true;

@@ -66,23 +66,6 @@ impl Handler {
         if is_table && !std::mem::replace(&mut line.policy.is_table, true) {
             return false;
         }
-        let k = crate::sys::knob;
-        if k(1) > 0 && !self.wants_whole && (access.intent == Intent::Read || k(9) > 0) && line.pages().dirty.is_empty() && !line.has_spare() && line.incoming.is_empty() && !line.machine().is_writing
-            && pages.len() > 16 && pages.len() + miss.mapped.len() >= k(1) && (k(10) == 0 || miss.heat == Heat::default()) && !line.blank_pages().contains(page) {
-            self.wants_whole = true;
-            let look = line.extents.look(LINE_PAGES - 1);
-            let (id, object) = (line.id, line.place().object);
-            drop(line);
-            if goes_on && k(5) > 0 { self.hand_on(id, object, look, access.intent); }
-            return false;
-        }
-        let pages = if k(6) > 0 && pages.len() > 4 && !miss.extent.begins && miss.mapped.run_before(page) == 0 {
-            let back = miss.available.run_before(page);
-            if back <= k(6) && back < page { pages.with(&(page - back..page).into()) } else { pages }
-        } else { pages };
-        let mut goes_on = goes_on;
-        let next = (line.id, line.place().object, line.extents.look(LINE_PAGES - 1));
-        if goes_on && k(5) > 0 { goes_on = !self.hand_on(next.0, next.1, next.2, access.intent); }
         self.look_ahead = (goes_on && faults.config.prefetch).then(|| line.extents.look(LINE_PAGES - 1));
         let pages = if faults.config.prefetch { pages } else { next_piece(&pages, page) };
         // All handlers' buffers together must take little of the budget.
@@ -115,21 +98,10 @@ impl Handler {
         }
     }
 
-    fn hand_on(&self, id: LineId, object: u32, look: farside_governor::paging::extents::Look, intent: Intent) -> bool {
-        let Some(next) = id.step(1) else { return false };
-        let Some(line) = self.faults.lines.try_line(next) else { return false };
-        let is_long = line.state() == crate::protocol::State::Absent && line.place().object == object && line.extents.look(0) == look && !line.blank_pages().contains(0)
-            && line.incoming.is_empty() && !line.has_spare() && line.extents.from(0).pages >= crate::sys::knob(5) && (intent == Intent::Read || crate::sys::knob(9) > 0);
-        drop(line);
-        if is_long { self.faults.want_line(next, intent); }
-        is_long
-    }
-
     fn finish(&mut self, order: &mut Order) {
         self.ask(order, false);
         while self.map_next_piece(order).is_some() {
             self.ask(order, false);
-            if crate::sys::knob(7) > 0 { self.wake_for_pieces(order.line); }
         }
         self.wake_for_pieces(order.line);
     }
@@ -159,8 +131,6 @@ impl Handler {
             && let Some(mut buffer) = self.buffers.pop()
         {
             let (pages, mut tickets) = (next_piece(&order.unasked, order.page), Vec::new());
-            let k2 = crate::sys::knob(2);
-            let pages = if is_waiting && k2 > 0 && pages.len() > 2 * k2 && order.source == Source::Lenders { pages.within(&(order.page.saturating_sub(1)..(order.page + k2).min(LINE_PAGES)).into()) } else { pages };
             order.unasked = order.unasked.without(&pages);
             buffer.reserve_exact(MAX_PIECE_PAGES * PAGE_BYTES - buffer.len());
             buffer.resize(buffer.len().max(pages.bytes()), 0);
@@ -195,12 +165,12 @@ impl Handler {
     fn map_next_piece(&mut self, order: &mut Order) -> Option<PageSet> {
         let (faults, Piece { pages, buffer, tickets }) = (self.faults, order.pieces.pop_front()?);
         let &mut Order { intent, epoch, heat, .. } = order;
-        crate::sys::tr(3,0,0); tickets.into_iter().for_each(Ticket::finish); crate::sys::tr(4,0,0);
+        tickets.into_iter().for_each(Ticket::finish);
         faults.evictor.charge_for_fault(pages.bytes());
         if faults.lines.line(order.line).pages().mapped.is_empty() {
             faults.evictor.make_room_to_split();
         }
-        crate::sys::tr(5,0,0); let mut line = faults.lines.line(order.line);
+        let mut line = faults.lines.line(order.line);
         line.incoming = line.incoming.without(&pages);
         self.to_wake = self.to_wake.with(&pages);
         let is_void =
@@ -214,7 +184,7 @@ impl Handler {
         if used_bytes < pages.bytes() {
             faults.budget.refund(pages.bytes() - used_bytes);
         }
-        self.buffers.push(buffer); crate::sys::tr(6,used_bytes,order.source as usize);
+        self.buffers.push(buffer);
         Some(line.pages().mapped)
     }
 }
@@ -227,7 +197,7 @@ impl Order {
             false if line.has_spare() => Source::Spare,
             false => Source::Lenders,
         };
-        line.incoming = line.incoming.with(&pages); crate::sys::tr(2, line.id.start() + pages.first_from(0).unwrap_or(0)*4096, pages.len() << 8 | (source as usize) << 4 | miss.heat.index());
+        line.incoming = line.incoming.with(&pages);
         let (&Miss { page, heat, .. }, place, epoch) = (miss, line.place(), line.machine().epoch);
         let (pieces, has_failed) = Default::default();
         Self { line: line.id, place, epoch, source, intent, heat, page, unasked: pages, pieces, has_failed }

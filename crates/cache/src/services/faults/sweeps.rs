@@ -58,25 +58,17 @@ impl Faults {
         let is_mapped = |line: &LineId| self.table.home(line.start()) == Home::Mapped;
         let frames = self.budget.capacity_bytes() / LINE_BYTES;
         let depth = access.habits.lines_ahead(was_ready, frames);
-        let depth = if self.repeats.is_rare() { depth.max(crate::sys::knob(11).min(frames / 12)) } else { depth };
         let depth = walk(-1).take(depth).take_while(is_mapped).count().max(1);
-        let updates = crate::sys::knob(12) > 0 && walk(-1).take(2).filter(|l| self.lines.line_at(l.start()).is_some_and(|l| l.state() == State::Dirty && l.machine().backing == Backing::Stored)).count() == 2;
-        let intent = if updates && !access.line.index().is_multiple_of(16) { Intent::Write } else { access.intent };
         let mut list = self.ahead.list.lock();
         for line in walk(1).take(depth).filter(|line| !is_mapped(line)) {
             if !list.taken.contains(&line) && list.waiting.iter().all(|other| other.line != line) {
                 let is_marker = line.index().is_multiple_of((depth / 2 + 1).next_power_of_two().div_ceil(2));
-                list.waiting.push_back(Wanted { line, intent, is_marker });
+                list.waiting.push_back(Wanted { line, intent: access.intent, is_marker });
             }
         }
         // If handlers have been held up, the sweeps have long passed the oldest.
         let stale = list.waiting.len().saturating_sub(frames / 2);
         list.waiting.drain(..stale);
-    }
-
-    pub(super) fn want_line(&self, line: LineId, intent: Intent) {
-        self.ahead.list.lock().waiting.push_front(Wanted { line, intent, is_marker: false });
-        self.ahead.bell.ring();
     }
 
     /// Brings in one line, unless none is wanted. Half of the handlers stay free for faults.
@@ -90,7 +82,7 @@ impl Faults {
         if wants_help {
             self.ahead.bell.ring();
         }
-        crate::sys::tr(14,wanted.line.start(),0); self.bring(wanted); crate::sys::tr(18,0,0);
+        self.bring(wanted);
         self.ahead.list.lock().taken.retain(|&line| line != wanted.line);
         true
     }
