@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use farside_abi::SECTOR_BYTES;
 use farside_critical::Critical;
 
+use crate::by_slab::BySlab;
 use crate::ring::{AHEAD_SECTORS, Ring, SectorRef};
 
 /// Fetches that have ended. A thread takes the lock only while its signals are blocked.
@@ -19,9 +20,13 @@ impl Spares {
     /// A fetch of no sectors yet.
     pub fn take(&'static self, ring: Ring) -> Fetch {
         let spare = self.lock().pop();
-        spare.unwrap_or_else(|| {
-            let (wanted, slabs, ends, offsets, reply) = Default::default();
-            Fetch { ring, spares: self, wanted, slabs, ends, offsets, reply }
+        spare.unwrap_or_else(|| Fetch {
+            ring,
+            spares: self,
+            wanted: Vec::new(),
+            by_slab: BySlab::default(),
+            offsets: Vec::new(),
+            reply: Vec::new(),
         })
     }
 
@@ -43,9 +48,7 @@ pub struct Fetch {
     spares: &'static Spares,
     /// In the order of their ways.
     wanted: Vec<Wanted>,
-    slabs: Vec<u32>,
-    /// By slab: how many sectors it has; after the sort, where they end.
-    ends: Vec<u32>,
+    by_slab: BySlab,
     offsets: Vec<u32>,
     reply: Vec<[u8; SECTOR_BYTES]>,
 }
@@ -53,35 +56,28 @@ pub struct Fetch {
 impl Fetch {
     #[inline]
     pub(crate) fn add(&mut self, sector: SectorRef, (slab, offset): (u32, u32)) {
-        if self.ends.get(slab as usize).is_none_or(|&count| count == 0) {
-            self.ends.resize(self.ends.len().max(slab as usize + 1), 0);
-            self.slabs.push(slab);
-        }
-        self.ends[slab as usize] += 1;
+        self.by_slab.count(slab, 1);
         self.wanted.push(Wanted { sector, slab, place: offset });
     }
 
-    /// A counting sort. Returns how many sectors there are.
+    /// Sorts the sectors by slab, and returns how many there are.
     pub(crate) fn sort(&mut self) -> usize {
-        self.slabs.iter().fold(0, |start, &slab| start + std::mem::replace(&mut self.ends[slab as usize], start));
-        let count = self.wanted.len();
+        let count = self.by_slab.lay_out();
         self.offsets.resize(self.offsets.len().max(count), 0);
         self.reply.resize(self.offsets.len(), [0; SECTOR_BYTES]);
         for Wanted { slab, place, .. } in &mut self.wanted {
-            let next = &mut self.ends[*slab as usize];
-            self.offsets[*next as usize] = std::mem::replace(place, *next);
-            *next += 1;
+            let position = self.by_slab.take(*slab, 1).expect("it has been counted");
+            self.offsets[position as usize] = std::mem::replace(place, position);
         }
         count
     }
 
     /// Each slab, with the offsets of its sectors and the room for them. Neither moves when the fetch does.
     pub fn gathers(&mut self) -> impl Iterator<Item = (u32, &[u32], &mut [u8])> {
-        let (mut offsets, mut reply, ends, mut done) = (&self.offsets[..], &mut self.reply[..], &self.ends, 0);
-        self.slabs.iter().map(move |&slab| {
-            let count = (ends[slab as usize] - std::mem::replace(&mut done, ends[slab as usize])) as usize;
-            let both = offsets.split_off(..count).zip(reply.split_off_mut(..count));
-            both.map(|(offsets, room)| (slab, offsets, room.as_flattened_mut())).expect("it has been sorted")
+        let (offsets, mut reply) = (&self.offsets, &mut self.reply[..]);
+        self.by_slab.taken().map(move |(slab, positions)| {
+            let room = reply.split_off_mut(..positions.len()).expect("it has been sorted");
+            (slab, &offsets[positions], room.as_flattened_mut())
         })
     }
 
@@ -95,7 +91,7 @@ impl Fetch {
             }
         }
         self.wanted.clear();
-        self.slabs.drain(..).for_each(|slab| self.ends[slab as usize] = 0);
+        self.by_slab.clear();
         self.spares.lock().push(self);
     }
 }

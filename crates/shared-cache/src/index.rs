@@ -4,6 +4,7 @@
 //! under the set's lock before the way gets its tag, and is cleared under the way's lock as the sector leaves. Those are
 //! the only times that a set is written, and when way prediction works they are the only times that it is read.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
 use farside_abi::{INDEX_FACTOR, LINE_BYTES, SECTOR_BYTES};
@@ -27,7 +28,7 @@ impl Set {
     /// The entries that have `value` in the bits of `mask`.
     #[inline]
     fn matching(&self, mask: u32, value: u32) -> impl Iterator<Item = &AtomicU32> {
-        let mut bits = self.0.iter().rev().fold(0, |bits, quad| bits << 4 | quad.matching(mask, value));
+        let mut bits = Quad::matching_among(&self.0, mask, value);
         std::iter::from_fn(move || {
             let number = Some(bits.trailing_zeros() as usize).filter(|&number| number < ENTRIES)?;
             bits &= bits - 1;
@@ -38,7 +39,12 @@ impl Set {
     /// The ways that may hold sectors of the line of an address. None that does is left out.
     #[inline]
     pub fn candidates(&self, address: usize) -> impl Iterator<Item = u32> {
-        self.matching(!WAY_MASK, mark(address)).map(|entry| entry.load(Relaxed) & WAY_MASK)
+        self.ways_marked(mark(address))
+    }
+
+    #[inline]
+    fn ways_marked(&self, mark: u32) -> impl Iterator<Item = u32> {
+        self.matching(!WAY_MASK, mark).map(|entry| entry.load(Relaxed) & WAY_MASK)
     }
 
     /// The way of each entry.
@@ -104,16 +110,35 @@ impl Vacancy<'_> {
 pub(crate) struct Index(pub &'static [Set]);
 
 impl Index {
-    /// Neighbours fall in neighbouring sets, so that a line is flushed by one sweep.
+    /// Neighbours fall in neighbouring sets, so that a region is flushed by one sweep.
     #[inline]
-    pub fn set_of(self, address: usize) -> &'static Set {
-        &self.0[(address / SECTOR_BYTES + hash_line(address) as usize) & (self.0.len() - 1)]
+    fn position_of(self, address: usize) -> usize {
+        (address / SECTOR_BYTES + hash_line(address) as usize) & (self.0.len() - 1)
     }
 
-    /// The ways that may hold sectors of the line at `start`. If the line has stopped being shared, none is left out.
-    pub fn ways_of_line(self, start: usize) -> Vec<u32> {
-        let sets = (start..start + LINE_BYTES).step_by(SECTOR_BYTES).take(self.0.len()).map(|at| self.set_of(at));
-        sets.inspect(|set| set.wait_unlocked()).flat_map(|set| set.candidates(start)).collect()
+    #[inline]
+    pub fn set_of(self, address: usize) -> &'static Set {
+        &self.0[self.position_of(address)]
+    }
+
+    /// The ways that may hold sectors of some regions of one line. If that is closed to new sectors, none is left out.
+    pub fn ways_of(self, regions: impl Iterator<Item = Range<usize>> + Clone) -> Vec<u32> {
+        let mut ways = Vec::new();
+        let mut visit = |start: usize, sectors: usize| {
+            let (first, mark) = (self.position_of(start), mark(start));
+            for position in first..first + sectors {
+                let set = &self.0[position & (self.0.len() - 1)];
+                set.wait_unlocked();
+                ways.extend(set.ways_marked(mark));
+            }
+        };
+        let sectors: usize = regions.clone().map(|region| region.len() / SECTOR_BYTES).sum();
+        match regions.clone().next() {
+            // A small index has fewer sets than that.
+            Some(any) if sectors >= self.0.len() => visit(any.start, self.0.len()),
+            _ => regions.for_each(|region| visit(region.start, region.len() / SECTOR_BYTES)),
+        }
+        ways
     }
 
     /// Starts to bring the set of an address into the processor's cache, to be written.

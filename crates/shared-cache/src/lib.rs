@@ -15,29 +15,32 @@
 //!
 //! | Module, from the bottom up | What it is |
 //! |---|---|
-//! | `primitives` | Atomics, SIMD and waiting. `tests/loom.rs` replaces this module alone, and checks the next five |
+//! | `primitives` | Atomics, SIMD and waiting. `tests/loom.rs` replaces this module alone, and checks the next six |
 //! | `sector` | The state of one sector, which `tests::model` checks against two copies and a reordering network |
 //! | `ring`, `index`, `predictor` | The *ways* that hold sectors; the set-associative index of those; each thread's guesses |
 //! | `table` | Those three together: look-up and replacement |
+//! | `occupancy` | Which regions of each line have had sectors |
 //! | `recent` | The ways that each thread has just used |
-//! | `memory`, `fetch`, `outbox`, `owner` | The sizes of those parts, a round of sectors, their write-backs, and the interface above |
+//! | `memory`, `by_slab`, `fetch`, `outbox`, `owner` | The sizes of those parts, a sort by slab, a round of sectors, their write-backs, and the interface above |
 //! | `traffic` | Fetches, write-backs and flushes |
 //! | `misses`, `runahead`, `access` | What programs and their runahead slices call |
 //!
 //! # Why an access always sees the latest write
 //!
 //! - The owner shares a line only when all of it is on the lenders, and after telling other readers to keep out.
-//! - A sector is given a way only under its set's lock, and is written only under that way's lock, by a thread that has
-//!   then seen its line to be shared.
-//! - A recall first publishes that the line is not shared, and then visits every set. So no sector is added or written
-//!   behind it, and it ends only when all are gone, which they are only once they are clean.
+//! - A sector is given a way only under its set's lock, by a thread that its line's [`Occupancy`] has then admitted. It is written
+//!   only under that way's lock, by a thread that has then seen its line to be shared.
+//! - A recall first closes the occupancy and publishes that the line is not shared, and then visits every set of the regions that were
+//!   admitted. So no sector is added or written behind it, and it ends only when all are gone, which they are only once they are clean.
 //! - An access in place is always right: if its line is shared, it faults, and the fault recalls the line.
 
 mod access;
+mod by_slab;
 mod fetch;
 mod index;
 mod memory;
 mod misses;
+mod occupancy;
 mod outbox;
 mod owner;
 mod predictor;
@@ -54,6 +57,7 @@ mod traffic;
 pub use fetch::Fetch;
 pub use memory::Layout;
 pub use misses::{BlockAround, own_sector_misses};
+pub use occupancy::Occupancy;
 pub use outbox::Transfer;
 pub use owner::{Lenders, Lines};
 pub use runahead::{PeekContext, Want, take_small_trip};

@@ -3,6 +3,7 @@
 use farside_critical::SpinWait;
 
 use crate::fetch::Fetch;
+use crate::occupancy::Occupancy;
 use crate::outbox::Transfer;
 
 /// Which lines are shared. Any address may be asked about, far or not.
@@ -10,6 +11,9 @@ pub trait Lines {
     /// Whether the line of an address is shared now. The load must be sequentially consistent, as must the store that
     /// begins a recall. It is called under spin locks, so it takes no lock.
     fn is_shared(&self, address: usize) -> bool;
+
+    /// The occupancy of a far address's line, which the owner opens and closes.
+    fn occupancy(&self, address: usize) -> &Occupancy;
 
     /// Whether the line is shared, or [`share`](Self::share) would probably make it so. It takes no lock.
     fn would_share(&self, address: usize) -> bool;

@@ -2,7 +2,7 @@
 
 use std::arch::asm;
 use std::arch::x86_64::{
-    __m128i, _MM_HINT_T0, _mm_and_si128, _mm_castsi128_ps, _mm_cmpeq_epi32, _mm_cvtsi32_si128, _mm_movemask_ps,
+    __m128i, _MM_HINT_T0, _mm_and_si128, _mm_castsi128_ps, _mm_cmpeq_epi32, _mm_cvtsi32_si128, _mm_movemask_epi8, _mm_movemask_ps, _mm_packs_epi16, _mm_packs_epi32,
     _mm_or_si128, _mm_prefetch, _mm_set1_epi32, _mm_slli_si128,
 };
 pub(crate) use std::sync::atomic::{AtomicU32, AtomicU64, fence};
@@ -28,14 +28,31 @@ impl Quad {
         words
     }
 
+    /// All ones in each word that has `value` in the bits of `mask`.
+    #[inline(always)]
+    fn compare(&self, mask: u32, value: u32) -> __m128i {
+        // SAFETY: every x86-64 has SSE2.
+        unsafe {
+            let masked = _mm_and_si128(self.load(), _mm_set1_epi32(mask.cast_signed()));
+            _mm_cmpeq_epi32(masked, _mm_set1_epi32(value.cast_signed()))
+        }
+    }
+
     /// A bit for each word that has `value` in the bits of `mask`.
     #[inline(always)]
     pub fn matching(&self, mask: u32, value: u32) -> u32 {
         // SAFETY: every x86-64 has SSE2.
+        unsafe { _mm_movemask_ps(_mm_castsi128_ps(self.compare(mask, value))).cast_unsigned() }
+    }
+
+    /// A bit for each of sixteen words that has `value` in the bits of `mask`.
+    #[inline(always)]
+    pub fn matching_among([a, b, c, d]: &[Self; 4], mask: u32, value: u32) -> u32 {
+        // SAFETY: every x86-64 has SSE2.
         unsafe {
-            let masked = _mm_and_si128(self.load(), _mm_set1_epi32(mask.cast_signed()));
-            let equal = _mm_cmpeq_epi32(masked, _mm_set1_epi32(value.cast_signed()));
-            _mm_movemask_ps(_mm_castsi128_ps(equal)).cast_unsigned()
+            let low = _mm_packs_epi32(a.compare(mask, value), b.compare(mask, value));
+            let high = _mm_packs_epi32(c.compare(mask, value), d.compare(mask, value));
+            _mm_movemask_epi8(_mm_packs_epi16(low, high)).cast_unsigned()
         }
     }
 

@@ -169,7 +169,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         wants.iter().take(2 * AHEAD_SECTORS).for_each(prefetch);
         for (index, &want) in wants.iter().enumerate() {
             wants.get(index + 2 * AHEAD_SECTORS).into_iter().for_each(prefetch);
-            wants.get(index + AHEAD_SECTORS).inspect(|later| table.prefetch_way(predictor, later.address()));
+            wants.get(index + AHEAD_SECTORS).inspect(|later| table.prefetch_way(later.address()));
             let address = want.address();
             if let Some((way, prediction)) = table.predict(predictor, address)
                 && way.tag().is_for(address)

@@ -68,6 +68,12 @@ impl Tag {
         self.0 & flags != 0
     }
 
+    /// How many parts a write-back would send now. A second write-back waits until both copies have the first.
+    #[inline]
+    pub fn parts_to_send(self) -> u32 {
+        if self.has(Self::WRITING) { 0 } else { (self.0 & Self::DIRTY).count_ones() }
+    }
+
     #[inline]
     pub fn is_idle(self) -> bool {
         !self.has(Self::DIRTY | Self::WRITING)
@@ -211,11 +217,10 @@ impl Sector<'_> {
         self.valid = u64::MAX;
     }
 
-    /// The dirty parts, which the caller is to send: each one's offset, bytes and mask. A second write-back waits until
-    /// both copies have the first.
+    /// The [parts](Tag::parts_to_send) which the caller is to send, if there are any: each one's offset, bytes and mask.
     #[inline]
     pub fn begin_write_back(&mut self) -> Option<impl Iterator<Item = (usize, [u8; PART_BYTES], u16)>> {
-        if !self.tag.has(Tag::DIRTY) || self.tag.has(Tag::WRITING) {
+        if self.tag.parts_to_send() == 0 {
             return None;
         }
         let mut dirty = (self.tag.0 & Tag::DIRTY) >> Tag::DIRTY_SHIFT;

@@ -15,7 +15,7 @@ const AHEAD: u32 = 8;
 /// Why a sector has been given no way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
-    /// Its line is not shared.
+    /// Its line is not open to new sectors.
     Unshared,
     /// The thread needs another block.
     NoBlock,
@@ -50,11 +50,10 @@ impl Table {
 
     /// Has the processor prefetch the way of an address's sector, if it seems to have one.
     #[inline(always)]
-    pub fn prefetch_way(&self, predictor: Predictor, address: usize) {
-        let predicted = self.predictors.find(predictor, address).map(Prediction::way);
-        predicted
-            .or_else(|| self.index.set_of(address).candidates(address).next())
-            .inspect(|&way| self.ring.prefetch(way));
+    pub fn prefetch_way(&self, address: usize) {
+        if let Some(way) = self.index.set_of(address).candidates(address).next() {
+            self.ring.prefetch(way);
+        }
     }
 
     /// The way and the tag of an address's sector, unless the sector is just coming or leaving.
@@ -65,13 +64,13 @@ impl Table {
     }
 
     /// Finds an address's sector and marks it as referenced, or else gives it a way from the thread's `block`. That happens
-    /// only if the line `is_shared` once the set is locked.
+    /// only if it `is_admitted` once the set is locked.
     #[inline]
     pub fn find_or_add(
         &self,
         address: usize,
         block: &Cell<Block>,
-        is_shared: impl FnOnce() -> bool,
+        is_admitted: impl FnOnce() -> bool,
     ) -> Result<SectorRef, Refusal> {
         let critical = Critical::begin();
         let set = self.index.set_of(address).lock(&critical);
@@ -81,7 +80,7 @@ impl Table {
             }
             return Ok(SectorRef { way, id: tag.id() });
         }
-        if !is_shared() {
+        if !is_admitted() {
             return Err(Refusal::Unshared);
         }
         let vacancy = set.vacancy().ok_or(Refusal::NoEntry)?;

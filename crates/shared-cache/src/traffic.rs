@@ -10,11 +10,11 @@ use farside_critical::SpinWait;
 use crate::fetch::Spares;
 use crate::index::Set;
 use crate::memory::Layout;
+use crate::occupancy::Occupancy;
 use crate::outbox::Outbox;
 use crate::owner::{Lenders, Lines};
 use crate::predictor::Predictor;
 use crate::ring::{BLOCK_WAYS, Block, SectorRef};
-use crate::sector::Tag;
 use crate::table::{Refusal, Table};
 
 /// A thread cleans at most this many blocks at a time, and at most this fraction of the ring.
@@ -96,18 +96,18 @@ impl<B: Lenders> Sectors<B> {
 
     /// Removes every sector of a line that has stopped being shared, by way of the lenders if it is dirty. Any number of
     /// threads may do so at once; each gives up when the recall `is_due` no longer, as another has finished it.
-    pub fn flush_line(&self, line: Range<usize>, is_due: impl Fn() -> bool) {
-        self.flush(self.table.index.ways_of_line(line.start), |address| line.contains(&address), is_due);
+    pub fn flush_line(&self, line: Range<usize>, occupancy: &Occupancy, is_due: impl Fn() -> bool) {
+        self.flush(self.table.index.ways_of(occupancy.regions(line.start)), |address| line.contains(&address), is_due);
     }
 
     /// Removes all sectors, when no line is shared. False if it has given up, as that `is_due` no longer.
     pub fn flush_all(&self, is_due: impl Fn() -> bool) -> bool {
-        let signals = self.lenders.block_signals();
+        self.table.index.0.iter().for_each(Set::wait_unlocked);
+        let is_flushed = self.flush((0..).take(self.table.ring.len()).collect(), |_| true, is_due);
+        let _signals = self.lenders.block_signals();
         self.spares.free();
         self.outbox.free();
-        drop(signals);
-        self.table.index.0.iter().for_each(Set::wait_unlocked);
-        self.flush((0..).take(self.table.ring.len()).collect(), |_| true, is_due)
+        is_flushed
     }
 
     fn flush(&self, mut ways: Vec<u32>, is_meant: impl Fn(usize) -> bool, is_due: impl Fn() -> bool) -> bool {
@@ -141,7 +141,7 @@ impl<B: Lenders> Sectors<B> {
     pub(crate) fn find_or_add(&self, lines: &impl Lines, address: usize) -> Option<SectorRef> {
         let mut refusals = (0, SpinWait::default());
         while lines.share(address) {
-            match self.table.find_or_add(address, &Own::get().block, || lines.is_shared(address)) {
+            match self.table.find_or_add(address, &Own::get().block, || lines.occupancy(address).admit(address)) {
                 Ok(sector) => return Some(sector),
                 Err(refusal) => self.make_room(address, refusal, &mut refusals),
             }
@@ -154,7 +154,7 @@ impl<B: Lenders> Sectors<B> {
     fn make_room(&self, address: usize, refusal: Refusal, (count, wait): &mut (usize, SpinWait)) {
         *count += 1;
         match refusal {
-            Refusal::Unshared => {}
+            Refusal::Unshared => wait.pause(),
             Refusal::NoBlock => self.take_block(),
             Refusal::NoEntry => {
                 let mut ways: Vec<_> = self.table.index.set_of(address).ways().collect();
@@ -193,9 +193,7 @@ impl<B: Lenders> Sectors<B> {
         if self.outbox.sectors_in_flight() > ring.len() / 4 {
             self.lenders.finish_own_writes();
         }
-        let is_dirty = |&way: &u32| ring.way(way).tag().has(Tag::DIRTY);
-        let dirty: Vec<_> = ways.into_iter().filter(is_dirty).collect();
-        let transfers = self.outbox.pack(ring, &dirty, |address| self.lenders.place(address));
+        let transfers = self.outbox.pack(ring, ways.into_iter(), |address| self.lenders.place(address));
         if !transfers.is_empty() {
             self.lenders.write_back(transfers);
         }

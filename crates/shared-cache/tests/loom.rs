@@ -5,6 +5,8 @@
 
 #[path = "../src/index.rs"]
 mod index;
+#[path = "../src/occupancy.rs"]
+mod occupancy;
 #[path = "../src/predictor.rs"]
 mod predictor;
 #[path = "../src/ring.rs"]
@@ -48,6 +50,10 @@ mod primitives {
             (0..4).map(|word| u32::from(self.0[word].load(Relaxed) & mask == value) << word).sum()
         }
 
+        pub fn matching_among(quads: &[Self; 4], mask: u32, value: u32) -> u32 {
+            quads.iter().rev().fold(0, |bits, quad| bits << 4 | quad.matching(mask, value))
+        }
+
         pub fn push_front(&self, value: u32) {
             let [a, b, c, _] = self.0.each_ref().map(|word| word.load(Relaxed));
             self.0.iter().zip([value, a, b, c]).for_each(|(word, value)| word.store(value, Relaxed));
@@ -66,6 +72,7 @@ use loom::sync::atomic::{AtomicBool, fence};
 use loom::thread;
 
 use index::Index;
+use occupancy::Occupancy;
 use predictor::{Predictor, Predictors};
 use primitives::Critical;
 use ring::{Block, Ring, SectorRef};
@@ -151,13 +158,17 @@ fn a_recall_misses_no_store() {
     loom::model(|| {
         let (table, is_recalled) = (table(), &leak::<AtomicBool>(1)[0]);
         let is_shared = move || (fence(SeqCst), !is_recalled.load(Relaxed)).1;
+        let occupancy = &leak::<Occupancy>(1)[0];
+        occupancy.open();
+        let is_admitted = move || (fence(SeqCst), occupancy.admit(A)).1;
         let writer = thread::spawn(move || {
-            let way = table.ring.way(add(&table, A, 0, 0, is_shared)?.way);
+            let way = table.ring.way(add(&table, A, 0, 0, is_admitted)?.way);
             edit(way, A, is_shared, |sector| sector.write(0, &[1]))
         });
+        occupancy.close();
         is_recalled.store(true, Relaxed);
         fence(SeqCst);
-        let is_empty = table.index.ways_of_line(A).into_iter().all(|way| table.try_to_vacate(way, |_| true));
+        let is_empty = table.index.ways_of(occupancy.regions(A)).into_iter().all(|way| table.try_to_vacate(way, |_| true));
         let has_stored = writer.join().unwrap().is_some();
         assert!(!is_empty || !has_stored && table.find(A).is_none());
     });

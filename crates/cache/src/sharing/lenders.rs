@@ -45,17 +45,17 @@ impl Lenders for SectorLanes {
     fn write_back(self, transfers: Vec<Transfer>) {
         let mut lane = self.lanes.own().lock();
         for transfer in transfers {
-            let (slab, from) = (Slab(transfer.slab), &raw const transfer.bytes[..]);
-            let is_partial = transfer.masks.iter().any(|&mask| mask != u16::MAX);
-            let mask = is_partial.then(|| slice_from_raw_parts(transfer.masks.as_ptr().cast(), from.len() / 8));
-            let op = Op::Scatter { width: narrow(PART_BYTES), offsets: &raw const transfer.offsets[..], from, mask };
+            let (slab, from) = (Slab(transfer.slab), std::ptr::from_ref(transfer.bytes()));
+            let is_partial = transfer.masks().iter().any(|&mask| mask != u16::MAX);
+            let mask = is_partial.then(|| slice_from_raw_parts(transfer.masks().as_ptr().cast(), from.len() / 8));
+            let op = Op::Scatter { width: narrow(PART_BYTES), offsets: transfer.offsets(), from, mask };
             let (evictor, sent_ns) = (self.evictor, sys::now_ns());
             let purpose = Purpose::fallible_write(move |result| match result {
                 Ok(()) => transfer.written(),
                 Err(error) if evictor.failures.report(&error, sent_ns) => transfer.not_written(),
                 Err(error) => evictor.config.end_job(&error),
             });
-            // SAFETY: the request owns the transfer, whose vectors' elements stay where they are.
+            // SAFETY: the request owns the transfer, whose parts stay where they are.
             unsafe { lane.submit(slab, Class::WriteBack, op, purpose) };
         }
         lane.flush();

@@ -14,16 +14,16 @@ use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, Reach};
 use farside_critical::SpinWait;
-use farside_shared_cache::{Layout, Sectors};
+use farside_shared_cache::{Layout, Occupancy, Sectors};
 use farside_store::lanes::Lanes;
 
-use crate::address::{LineId, PAGE_BYTES};
+use crate::address::{FAR_LINES, LineId, PAGE_BYTES};
 use crate::budget::Budget;
 use crate::eviction::Evictor;
 use crate::lines::{LineGuard, Lines};
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sharing::lenders::SectorLanes;
-use crate::sys::{self, Lock, Region, SignalMask};
+use crate::sys::{self, Lock, Region, SignalMask, Zeroable, ZeroedArray};
 use crate::table::{Home, Table};
 
 /// Sectors take at most this fraction of the budget.
@@ -45,6 +45,9 @@ struct Ledger {
     has_index: bool,
 }
 
+// SAFETY: an integer.
+unsafe impl Zeroable for Occupancy {}
+
 /// Shares lines and recalls them.
 pub struct Sharing {
     pub(crate) sectors: Sectors<SectorLanes>,
@@ -59,6 +62,8 @@ pub struct Sharing {
     is_forked: AtomicBool,
     /// Lines are shared only under this lock.
     ledger: Box<Lock<Ledger>>,
+    /// Each is opened and closed under its line's lock.
+    occupancies: &'static [Occupancy; FAR_LINES],
     table: Table,
     budget: &'static Budget,
     lanes: &'static Lanes,
@@ -83,6 +88,7 @@ impl Sharing {
             is_unsaved: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
             ledger: Box::default(),
+            occupancies: ZeroedArray::new()?.leak(),
             table,
             budget,
             lanes,
@@ -177,6 +183,7 @@ impl Sharing {
                         break;
                     }
                     if is_unchanged(&line) && line.fire(Event::Share) {
+                        self.occupancies[id.index()].open();
                         ledger.lines.insert(id);
                         return true;
                     }
@@ -218,7 +225,7 @@ impl Sharing {
             self.end_if_failed(since_ns);
             self.lines.line(id).machine().on(Event::Recalled(epoch)).is_some()
         };
-        self.sectors.flush_line(id.range(), is_due);
+        self.sectors.flush_line(id.range(), &self.occupancies[id.index()], is_due);
         self.lines.line(id).fire(Event::Recalled(epoch));
     }
 
@@ -234,6 +241,7 @@ impl Sharing {
 
     fn begin_recall(&self, id: LineId) -> Option<u32> {
         let mut line = self.lines.line(id);
+        self.occupancies[id.index()].close();
         if line.fire(Event::Recall) {
             line.policy.note_recall(sys::now_ns());
         }
@@ -287,6 +295,11 @@ impl farside_shared_cache::Lines for &Sharing {
     #[inline]
     fn is_shared(&self, address: usize) -> bool {
         self.table.reach(address) == Reach::Shared
+    }
+
+    #[inline]
+    fn occupancy(&self, address: usize) -> &Occupancy {
+        &self.occupancies[address / LINE_BYTES % FAR_LINES]
     }
 
     #[inline]

@@ -1,15 +1,16 @@
 mod model;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
-use farside_abi::{FAR_BASE, SECTOR_BYTES};
+use farside_abi::{FAR_BASE, LINE_BYTES, SECTOR_BYTES};
 use farside_critical::Critical;
 
-use crate::Layout;
 use crate::index::ENTRIES;
 use crate::ring::{Block, SectorRef, WayGuard};
 use crate::sector::SectorBytes;
 use crate::table::{Refusal, Table};
+use crate::{Layout, Occupancy};
 
 thread_local!(static BLOCK: Cell<Block> = Cell::default());
 
@@ -59,6 +60,24 @@ fn a_sector_that_comes_back_to_its_way_has_a_new_id() {
     (1..table.ring.len()).for_each(|number| _ = add(&table, sector(number)).unwrap());
     let second = add(&table, sector(0)).unwrap();
     assert!(second.way == first.way && second.id != first.id);
+}
+
+#[test]
+fn a_recall_finds_the_sectors_of_every_region_that_was_admitted_and_visits_no_other() {
+    let (table, occupancy) = (table(), Occupancy::default());
+    let ways_found = || BTreeSet::from_iter(table.index.ways_of(occupancy.regions(FAR_BASE)));
+    let admit = |number| occupancy.admit(sector(number)).then(|| add(&table, sector(number)).unwrap().way);
+    let last = LINE_BYTES / SECTOR_BYTES - 1;
+    assert_eq!(admit(5000), None);
+    occupancy.open();
+    let mut ways = BTreeSet::from([0, 1023, last].map(|number| admit(number).unwrap()));
+    let unmarked = add(&table, sector(2000)).unwrap().way;
+    assert_eq!(ways_found(), ways);
+
+    // These cover more sectors than the index has sets.
+    ways.extend((1..last).step_by(3000).map(|number| admit(number).unwrap()).chain([unmarked]));
+    occupancy.close();
+    assert_eq!((admit(0), ways_found()), (None, ways));
 }
 
 #[test]
