@@ -11,10 +11,12 @@ declare void @farside_load(ptr, i64, ptr) nounwind nonlazybind
 declare ptr @farside_load_string(ptr, ptr) nounwind nonlazybind
 declare void @farside_store(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_load_1(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_load_2(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_load_4(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_load_8(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_load_16(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_store_1(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_store_2(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_store_4(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_store_8(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_store_16(ptr, i64, ptr) nounwind nonlazybind
@@ -48,12 +50,14 @@ near:
 }
 
 ; The function for accesses of so many bytes, if that is a constant that has one.
-define linkonce_odr hidden ptr @farside.by_width(i64 %bytes, ptr %any, ptr %one, ptr %four, ptr %eight, ptr %sixteen) alwaysinline nounwind {
+define linkonce_odr hidden ptr @farside.by_width(i64 %bytes, ptr %any, ptr %one, ptr %two, ptr %four, ptr %eight, ptr %sixteen) alwaysinline nounwind {
   %fixed = call i1 @llvm.is.constant.i64(i64 %bytes)
   %width = select i1 %fixed, i64 %bytes, i64 0
-  switch i64 %width, label %other [ i64 1, label %is_one  i64 4, label %is_four  i64 8, label %is_eight  i64 16, label %is_sixteen ]
+  switch i64 %width, label %other [ i64 1, label %is_one  i64 2, label %is_two  i64 4, label %is_four  i64 8, label %is_eight  i64 16, label %is_sixteen ]
 is_one:
   ret ptr %one
+is_two:
+  ret ptr %two
 is_four:
   ret ptr %four
 is_eight:
@@ -78,7 +82,7 @@ copy:
 load:
   %from = getelementptr i8, ptr %address, i64 %offset
   %into = getelementptr i8, ptr %scratch, i64 %offset
-  %loader = call ptr @farside.by_width(i64 %bytes, ptr @farside_load, ptr @farside_load_1, ptr @farside_load_4, ptr @farside_load_8, ptr @farside_load_16)
+  %loader = call ptr @farside.by_width(i64 %bytes, ptr @farside_load, ptr @farside_load_1, ptr @farside_load_2, ptr @farside_load_4, ptr @farside_load_8, ptr @farside_load_16)
   call void %loader(ptr %from, i64 %bytes, ptr %into) nounwind
   br label %done
 done:
@@ -103,7 +107,7 @@ define linkonce_odr hidden void @farside.check_in(ptr %address, i64 %offset, i64
 store:
   %to = getelementptr i8, ptr %address, i64 %offset
   %from = getelementptr i8, ptr %scratch, i64 %offset
-  %storer = call ptr @farside.by_width(i64 %bytes, ptr @farside_store, ptr @farside_store_1, ptr @farside_store_4, ptr @farside_store_8, ptr @farside_store_16)
+  %storer = call ptr @farside.by_width(i64 %bytes, ptr @farside_store, ptr @farside_store_1, ptr @farside_store_2, ptr @farside_store_4, ptr @farside_store_8, ptr @farside_store_16)
   call void %storer(ptr %to, i64 %bytes, ptr %from) nounwind
   br label %done
 done:

@@ -66,6 +66,7 @@ impl Job {
     /// The job, unless this process is not one. A forked child is not: the connections are its parent's.
     ///
     /// A signal's handler may fork, so the answer lasts only within a critical section.
+    #[inline]
     pub fn current() -> Option<&'static Job> {
         JOB.get().filter(|_| !FORKED.load(Relaxed))
     }

@@ -27,15 +27,20 @@ fn is_in_one_sector(address: usize, bytes: usize) -> bool {
     (1..=SECTOR_BYTES - address % SECTOR_BYTES).contains(&bytes)
 }
 
-impl<L: Lines, B: Lenders> SharedCache<L, B> {
-    /// Loads bytes if they lie in one sector that this thread has just used, and are valid there.
-    #[inline(always)]
-    pub fn try_load_again(&self, address: usize, into: &mut [u8]) -> bool {
-        self.sectors.note_use();
-        let Some(way) = recent::find(address).filter(|_| is_in_one_sector(address, into.len())) else { return false };
-        way.read(address, into)
-    }
+/// How many of some bytes lie in the sector that they start in.
+#[inline]
+pub fn bytes_in_first_sector(address: usize, bytes: usize) -> usize {
+    bytes.min(SECTOR_BYTES - address % SECTOR_BYTES)
+}
 
+/// Loads bytes if they lie in one sector that this thread has just used, and are valid there. It needs no cache: a way's memory
+/// stays mapped, and in a forked child every way is vacant.
+#[inline(always)]
+pub fn try_load_again(address: usize, into: &mut [u8]) -> bool {
+    is_in_one_sector(address, into.len()) && recent::find(address).is_some_and(|way| way.read(address, into))
+}
+
+impl<L: Lines, B: Lenders> SharedCache<L, B> {
     /// Loads bytes if they lie in one sector whose way this thread predicts, and are valid there.
     #[inline(always)]
     pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
@@ -43,22 +48,39 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         way.read(address, into)
     }
 
+    /// Loads any bytes, up to the first sector whose way this thread does not predict. Returns how many that is.
+    #[inline]
+    pub fn load_predicted(&self, address: usize, into: &mut [u8]) -> usize {
+        let mut done = 0;
+        while done < into.len() {
+            let end = done + bytes_in_first_sector(address + done, into.len() - done);
+            if !self.try_load(address + done, &mut into[done..end]) {
+                break;
+            }
+            done = end;
+        }
+        done
+    }
+
     /// The way in which this thread expects some bytes that it is about to use, if they lie in one sector.
     #[inline(always)]
     fn guess_way(&self, address: usize, bytes: usize, writes: bool) -> Option<&'static Way> {
-        self.sectors.note_use();
         if !is_in_one_sector(address, bytes) {
             return None;
         }
-        if let Some(way) = recent::find(address).filter(|way| way.tag().is_for(address)) {
-            return Some(way);
-        }
+        recent::find(address).filter(|way| way.tag().is_for(address)).or_else(|| self.predict_way(address, writes))
+    }
+
+    /// It is not inlined, so that a use of a recent way saves few registers.
+    #[inline(never)]
+    fn predict_way(&self, address: usize, writes: bool) -> Option<&'static Way> {
+        self.sectors.note_use();
         let (way, _) = self.sectors.table.follow(own_predictor(), address, writes)?;
         recent::note(address, way);
         Some(way)
     }
 
-    /// Likewise, but only if the line is shared. The sectors of a line whose recall was given up can still be loaded, and not changed: a
+    /// As [`Self::try_load`], but only if the line is shared. The sectors of a line whose recall was given up can still be loaded, and not changed: a
     /// caller who loads for an [exchange](Self::exchange) would try for ever.
     #[inline(always)]
     pub fn try_load_shared(&self, address: usize, into: &mut [u8]) -> bool {
@@ -152,6 +174,24 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         is_shared
     }
 
+    /// Stores any bytes, up to the first sector whose way this thread does not predict. Returns how many that is.
+    ///
+    /// # Safety
+    /// The program may write them.
+    #[inline]
+    pub unsafe fn store_predicted(&self, address: usize, from: &[u8]) -> usize {
+        let mut done = 0;
+        while done < from.len() {
+            let end = done + bytes_in_first_sector(address + done, from.len() - done);
+            // SAFETY: passed on to the caller.
+            if !unsafe { self.try_store(address + done, &from[done..end]) } {
+                break;
+            }
+            done = end;
+        }
+        done
+    }
+
     /// Stores any bytes. Nothing is fetched for them.
     ///
     /// # Safety
@@ -161,7 +201,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         for piece in pieces(address..address + from.len(), SECTOR_BYTES) {
             let (address, from) = (piece.start, &from[piece.start - address..piece.end - address]);
             // SAFETY: passed on to the caller.
-            let mut is_stored = unsafe { self.try_store(address, from) };
+            let mut is_stored = self.is_shared(address) && unsafe { self.try_store(address, from) };
             while !is_stored {
                 let Some(found) = self.sectors.find_or_add(&self.lines, address) else {
                     // SAFETY: passed on to the caller.
@@ -169,6 +209,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
                     break;
                 };
                 table.predictors.record(own_predictor(), address, found.way, false);
+                recent::note(address, table.ring.way(found.way));
                 table.index.prefetch(address - NEIGHBOUR_BYTES);
                 table.index.prefetch(address + NEIGHBOUR_BYTES);
                 let write = |sector: &mut Sector| sector.write(address % SECTOR_BYTES, from);
@@ -221,16 +262,21 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             // SAFETY: passed on to the caller.
             return unsafe { std::ptr::copy(from as *const u8, to as *mut u8, bytes) };
         }
-        let mut bounce = [0; BOUNCE_BYTES];
+        let (mut bounce, mut has_fetched) = ([0; BOUNCE_BYTES], false);
         let mut copy_piece = |piece: Range<usize>| {
             let bounce = &mut bounce[..piece.len()];
+            let done = if self.is_shared(piece.start) { self.load_predicted(piece.start, bounce) } else { 0 };
             // SAFETY: passed on to the caller.
             unsafe {
-                self.load(piece.start, bounce);
+                if done < bounce.len() {
+                    if !std::mem::replace(&mut has_fetched, true) {
+                        self.expect_sectors(from, bytes);
+                    }
+                    self.load(piece.start + done, &mut bounce[done..]);
+                }
                 self.store(to + (piece.start - from), bounce);
             }
         };
-        self.expect_sectors(from, bytes);
         let pieces = pieces(from..from + bytes, BOUNCE_BYTES);
         if (from..from + bytes).contains(&to) {
             pieces.rev().for_each(copy_piece)

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Release;
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, Reaches, SECTOR_BYTES};
-use farside_cache::Cache;
+use farside_cache::{Cache, bytes_in_first_sector, try_load_again};
 
 use crate::governing::meter;
 use crate::governing::meter::Stopwatch;
@@ -29,6 +29,13 @@ pub(crate) fn start(cache: &Cache) {
     REACHES.lines.store((1 << FAR_BITS) / LINE_BYTES, Release);
 }
 
+/// The cache, if this thread may lock its ways.
+#[inline(always)]
+fn cache_for_locking() -> Option<&'static Cache> {
+    if stack::is_unfit() { None } else { Job::current().map(|job| job.cache) }
+}
+
+/// The cache, if this thread may also share lines and add sectors.
 #[inline]
 pub(crate) fn cache() -> Option<&'static Cache> {
     Job::current().filter(|job| !stack::is_unfit() && !meter::declines_sharing(job)).map(|job| job.cache)
@@ -60,17 +67,52 @@ pub fn slowly<T>(work: impl FnOnce() -> T) -> T {
     })
 }
 
-/// How many of these bytes lie in the sector that they start in.
-#[inline]
-fn first_bytes(address: usize, bytes: usize) -> usize {
-    bytes.min(SECTOR_BYTES - address % SECTOR_BYTES)
-}
-
-/// A look in the thread's memo and a copy. That takes no lock, so any stack will do.
+/// A look among the ways that the thread remembers, and a copy. That takes no lock, so any stack will do.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
-    // SAFETY: the caller's.
-    unsafe { load(address, bytes, into) }
+    // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
+    unsafe {
+        let into = from_raw_parts_mut(into, bytes);
+        let done = Job::current().map_or(0, |job| job.cache.shared.load_predicted(address, into));
+        if done < bytes {
+            load_unpredicted(address + done, &mut into[done..]);
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn load_unpredicted(address: usize, into: &mut [u8]) {
+    // SAFETY: the program reads these bytes.
+    unsafe {
+        match cache_for(address) {
+            Some(cache) => slowly(move || cache.shared.load(address, into)),
+            None => into.copy_from_slice(from_raw_parts(address as *const u8, into.len())),
+        }
+    }
+}
+
+/// A look among the ways that the thread remembers, and a copy under a lock that no other core is likely to have touched.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
+    // SAFETY: the program writes these bytes, which are on its stack.
+    unsafe {
+        let from = from_raw_parts(from, bytes);
+        let done = cache_for_locking().map_or(0, |cache| cache.shared.store_predicted(address, from));
+        if done < bytes {
+            store_unpredicted(address + done, &from[done..]);
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn store_unpredicted(address: usize, from: &[u8]) {
+    // SAFETY: the program writes these bytes.
+    unsafe {
+        match cache_for(address) {
+            Some(cache) => slowly(move || cache.shared.store(address, from)),
+            None => from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len()),
+        }
+    }
 }
 
 /// Defines the same calls for one width each, which take half as many instructions.
@@ -82,13 +124,16 @@ macro_rules! fixed_widths {
             #[inline(never)]
             unsafe extern "C" fn anew(address: usize, _: usize, into: *mut u8) {
                 // SAFETY: the arguments are those of the function around it.
-                unsafe { load(address, $bytes, into) }
+                unsafe {
+                    if !Job::current().is_some_and(|job| job.cache.shared.try_load(address, from_raw_parts_mut(into, $bytes))) {
+                        farside_load(address, $bytes, into);
+                    }
+                }
             }
 
             // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
             unsafe {
-                let Some(job) = Job::current() else { return anew(address, $bytes, into) };
-                if !job.cache.shared.try_load_again(address, from_raw_parts_mut(into, $bytes)) {
+                if !try_load_again(address, from_raw_parts_mut(into, $bytes)) {
                     anew(address, $bytes, into);
                 }
             }
@@ -96,51 +141,29 @@ macro_rules! fixed_widths {
 
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $store(address: usize, _: usize, from: *const u8) {
-            // SAFETY: the caller's.
-            unsafe { store(address, $bytes, from) }
+            // SAFETY: the program writes these bytes, which are on its stack.
+            unsafe {
+                if !cache_for_locking().is_some_and(|cache| cache.shared.try_store(address, from_raw_parts(from, $bytes))) {
+                    farside_store(address, $bytes, from);
+                }
+            }
         }
     )*};
 }
 
 fixed_widths! {
     1: farside_load_1, farside_store_1;
+    2: farside_load_2, farside_store_2;
     4: farside_load_4, farside_store_4;
     8: farside_load_8, farside_store_8;
     16: farside_load_16, farside_store_16;
-}
-
-#[inline(always)]
-unsafe fn load(address: usize, bytes: usize, into: *mut u8) {
-    // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
-    unsafe {
-        if !Job::current().is_some_and(|job| job.cache.shared.try_load(address, from_raw_parts_mut(into, bytes))) {
-            load_in_pieces(address, from_raw_parts_mut(into, bytes));
-        }
-    }
-}
-
-#[inline(never)]
-unsafe fn load_in_pieces(address: usize, into: &mut [u8]) {
-    // SAFETY: the caller's.
-    unsafe {
-        let Some(cache) = cache_for(address) else {
-            return into.copy_from_slice(from_raw_parts(address as *const u8, into.len()));
-        };
-        let (first, rest) = into.split_at_mut(first_bytes(address, into.len()));
-        if rest.is_empty()
-            || !cache.shared.try_load(address, first)
-            || !cache.shared.try_load(address + first.len(), rest)
-        {
-            slowly(move || cache.shared.load(address, into));
-        }
-    }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize {
     let mut length = 0;
     while length < MAX_WIDTH {
-        let bytes = first_bytes(address + length, MAX_WIDTH - length);
+        let bytes = bytes_in_first_sector(address + length, MAX_WIDTH - length);
         // The program may stop short of the string's end, as `strtol` does, so nothing is read that might be protected.
         if !wants_sector(address + length) {
             break;
@@ -168,7 +191,7 @@ unsafe extern "C" fn farside_find(start: usize, byte: c_int, bytes: usize) -> us
     const MAX_SECTOR_BYTES: usize = 64 << 10;
     let (mut piece, mut done) = ([0; SECTOR_BYTES], 0);
     while done < bytes.min(MAX_SECTOR_BYTES) && wants_sector(start + done) {
-        let piece = &mut piece[..first_bytes(start + done, bytes - done)];
+        let piece = &mut piece[..bytes_in_first_sector(start + done, bytes - done)];
         // SAFETY: the program reads the first of these bytes, and they lie in one page.
         unsafe { farside_load(start + done, piece.len(), piece.as_mut_ptr()) };
         match piece.iter().position(|&one| one == byte.to_le_bytes()[0]) {
@@ -189,7 +212,7 @@ unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) ->
     let mut copies = Copies([[0; SECTOR_BYTES]; 2]);
     let (both, mut done) = (&mut copies.0, 0);
     while done < bytes {
-        let length = first_bytes(right + done, first_bytes(left + done, bytes - done));
+        let length = bytes_in_first_sector(right + done, bytes_in_first_sector(left + done, bytes - done));
         let [left, right] = [(left, 0), (right, 1)].map(|(start, side)| {
             if !wants_sector(start + done) {
                 return (start + done) as *const libc::c_void;
@@ -207,39 +230,6 @@ unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) ->
     0
 }
 
-/// A look in the thread's memo, and a copy under a lock that no other core is likely to have touched.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
-    // SAFETY: the caller's.
-    unsafe { store(address, bytes, from) }
-}
-
-#[inline(always)]
-unsafe fn store(address: usize, bytes: usize, from: *const u8) {
-    // SAFETY: the program writes these bytes, which are on its stack.
-    unsafe {
-        if !cache().is_some_and(|cache| cache.shared.try_store(address, from_raw_parts(from, bytes))) {
-            store_in_pieces(address, from_raw_parts(from, bytes));
-        }
-    }
-}
-
-#[inline(never)]
-unsafe fn store_in_pieces(address: usize, from: &[u8]) {
-    // SAFETY: the caller's.
-    unsafe {
-        let Some(cache) = cache_for(address) else {
-            return from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len());
-        };
-        let (first, rest) = from.split_at(first_bytes(address, from.len()));
-        if rest.is_empty() || !cache.shared.try_store(address, first) {
-            slowly(move || cache.shared.store(address, from));
-        } else if !cache.shared.try_store(address + first.len(), rest) {
-            slowly(move || cache.shared.store(address + first.len(), rest));
-        }
-    }
-}
-
 /// Has an expression compiled apart for the usual widths of atomics.
 macro_rules! by_width {
     ($width:ident, $work:expr) => {
@@ -253,7 +243,7 @@ macro_rules! by_width {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
-    let Some(cache) = cache_for(address).filter(|_| first_bytes(address, width) == width) else { return 0 };
+    let Some(cache) = cache_for(address).filter(|_| bytes_in_first_sector(address, width) == width) else { return 0 };
     let loaded = by_width!(width, cache.shared.try_load_shared(address, &mut old[..width]))
         || slowly(|| cache.shared.load_sector(address, &mut old[..width]));
     *new = *old;
