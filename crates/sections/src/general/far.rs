@@ -201,15 +201,17 @@ impl Far {
         if reads && let Some(next) = self.sweeps.touch(sector) {
             self.follow_sweep(sector, next);
         }
-        if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES
-            && !self.cache.shared.wants_sector(sector)
-        {
-            // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
-            prefetch(sector + 8 * SECTOR_BYTES);
-            return Some(sector);
-        }
-        if !self.cache.shared.is_shared(sector) && !self.is_for_sectors(sector) {
-            return self.find_in_place(sector);
+        if !self.cache.shared.is_shared(sector) {
+            if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES
+                && !self.cache.shared.wants_sector(sector)
+            {
+                // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
+                prefetch(sector + 8 * SECTOR_BYTES);
+                return Some(sector);
+            }
+            if !self.is_for_sectors(sector) {
+                return self.find_in_place(sector);
+            }
         }
         let mut place = self.cache.shared.peek_predicted(self.peek_context, sector);
         // The index knows the sectors that this thread has forgotten. A busy pass finds those more cheaply with its next round.

@@ -1,5 +1,8 @@
 //! Imitates the C and C++ libraries' functions on memory and strings, as a twin sees memory. `None` is an unknown result.
 
+use std::arch::x86_64::{__m128i, _mm_cmpeq_epi8, _mm_loadu_si128, _mm_movemask_epi8, _mm_set1_epi8};
+use std::cmp::Ordering;
+
 use farside_abi::SECTOR_BYTES;
 use farside_abi::general::Library;
 
@@ -44,11 +47,12 @@ fn imitate_any(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) ->
             }
             Some(a)
         }
-        Library::Compare => compare(memory, [a, b], c, false),
+        Library::Compare => compare(memory, a, b, c),
         Library::CompareStrings => {
             // The real call copies both strings whole.
-            [a, b].into_iter().for_each(|string| _ = find(memory, string, 0, c));
-            compare(memory, [a, b], c, true)
+            let (left_end, right_end) = (find(memory, a, 0, c), find(memory, b, 0, c));
+            let shorter = [left_end?, right_end?].into_iter().flatten().min();
+            compare(memory, a, b, shorter.map_or(c, |end| end + 1))
         }
         Library::Find => find(memory, a, b.to_le_bytes()[0], c).map(|at| at.map_or(0, |at| a.wrapping_add(at))),
         Library::Length => find(memory, a, 0, usize::MAX).flatten(),
@@ -115,21 +119,24 @@ fn pieces(start: usize, bytes: usize) -> impl Iterator<Item = (usize, usize)> {
     })
 }
 
-fn compare(memory: &mut Memory, starts: [usize; 2], length: usize, ends_at_zero: bool) -> Option<usize> {
-    let mut both = [[0; SECTOR_BYTES]; 2];
-    for (offset, bytes) in pieces(starts[0], length) {
-        let unknown = [0, 1].map(|side| memory.read(starts[side].wrapping_add(offset), &mut both[side][..bytes]));
-        let known = bytes.min((unknown[0] | unknown[1]).trailing_zeros() as usize);
-        let mut pairs = both[0][..known].iter().zip(&both[1]);
-        if let Some((left, right)) = pairs.find(|(left, right)| left != right || ends_at_zero && **left == 0) {
-            return Some(usize::from(*left).wrapping_sub(usize::from(*right)));
-        }
-        if known < bytes {
+fn compare(memory: &mut Memory, left: usize, right: usize, length: usize) -> Option<usize> {
+    let mut done = 0;
+    while done < length.min(MAX_BYTES) {
+        let (left_place, left_known) = memory.rest_of_sector(left.wrapping_add(done));
+        let (right_place, right_known) = memory.rest_of_sector(right.wrapping_add(done));
+        let known = left_known.min(right_known).min(length - done);
+        if known == 0 {
             // Keys that are compared are mostly equal, so a short one's last sector will be needed too.
             if length <= 2 * SECTOR_BYTES {
-                starts.into_iter().for_each(|start| _ = memory.load(start.wrapping_add(length - 1), 1));
+                memory.load(left.wrapping_add(length - 1), 1);
+                memory.load(right.wrapping_add(length - 1), 1);
             }
             return None;
+        }
+        // SAFETY: so many bytes can be read at both places, if not always with the same result.
+        match unsafe { compare_bytes(left_place, right_place, known) } {
+            Ordering::Equal => done += known,
+            order => return Some((order as isize).cast_unsigned()),
         }
     }
     (length <= MAX_BYTES).then_some(0)
@@ -137,29 +144,66 @@ fn compare(memory: &mut Memory, starts: [usize; 2], length: usize, ends_at_zero:
 
 /// The offset of the first such byte, if there is one.
 fn find(memory: &mut Memory, start: usize, wanted: u8, length: usize) -> Option<Option<usize>> {
-    let mut piece = [0; SECTOR_BYTES];
-    for (offset, bytes) in pieces(start, length) {
-        let known = bytes.min(memory.read(start.wrapping_add(offset), &mut piece[..bytes]).trailing_zeros() as usize);
-        match piece[..known].iter().position(|&byte| byte == wanted) {
-            Some(at) => return Some(Some(offset + at)),
-            None if known < bytes => return None,
-            None => {}
+    let mut done = 0;
+    while done < length.min(MAX_BYTES) {
+        let (place, known) = memory.rest_of_sector(start.wrapping_add(done));
+        let known = Some(known.min(length - done)).filter(|&known| known > 0)?;
+        let within = start.wrapping_add(done) % SECTOR_BYTES;
+        // SAFETY: all of that sector can be read there, if not always with the same result.
+        let matches = unsafe { bytes_equal_to(place.wrapping_sub(within).cast(), wanted) };
+        match (matches >> within).trailing_zeros() as usize {
+            offset if offset < known => return Some(Some(done + offset)),
+            _ => done += known,
         }
     }
     (length <= MAX_BYTES).then_some(None)
+}
+
+/// `memcmp`. A twin must not call that, as it may be the program's own.
+///
+/// # Safety
+/// So many bytes can be read at both places.
+#[inline]
+unsafe fn compare_bytes(left: *const u8, right: *const u8, bytes: usize) -> Ordering {
+    // SAFETY: no read goes beyond the `bytes` that the caller vouches for.
+    unsafe {
+        let word = |text: *const u8, at: usize| u64::from_be_bytes(text.add(at.min(bytes - WORD)).cast::<[u8; WORD]>().read());
+        let difference = match bytes {
+            WORD.. => (0..bytes).step_by(WORD).map(|at| word(left, at).cmp(&word(right, at))).find(|order| order.is_ne()),
+            _ => (0..bytes).map(|at| left.add(at).read().cmp(&right.add(at).read())).find(|order| order.is_ne()),
+        };
+        difference.unwrap_or(Ordering::Equal)
+    }
+}
+
+/// A bit for each of a sector's bytes that is `wanted`.
+///
+/// # Safety
+/// The sector can be read.
+#[inline]
+unsafe fn bytes_equal_to(sector: *const __m128i, wanted: u8) -> u64 {
+    // SAFETY: every x86-64 has SSE2, and a sector is four vectors.
+    let bits = |quarter: usize| unsafe {
+        _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_loadu_si128(sector.add(quarter)), _mm_set1_epi8(wanted.cast_signed())))
+    };
+    (0..4).fold(0, |all, quarter| all | u64::from(bits(quarter).cast_unsigned()) << (16 * quarter))
 }
 
 /// MurmurHash64A, which libstdc++ uses.
 fn hash(memory: &mut Memory, start: usize, length: usize, seed: usize) -> Option<usize> {
     const FACTOR: usize = 0xc6a4_a793_5bd1_e995;
     let fold = |word: usize| word ^ word >> 47;
-    let (mut hash, mut unknown) = (seed ^ length.wrapping_mul(FACTOR), u64::from(length > MAX_BYTES));
-    for offset in (0..length.min(MAX_BYTES)).step_by(size_of::<usize>()) {
-        let (mut word, bytes) = ([0; size_of::<usize>()], (length - offset).min(size_of::<usize>()));
-        unknown |= memory.read(start.wrapping_add(offset), &mut word[..bytes]);
-        let word = usize::from_le_bytes(word);
-        hash ^= if bytes == size_of::<usize>() { fold(word.wrapping_mul(FACTOR)).wrapping_mul(FACTOR) } else { word };
-        hash = hash.wrapping_mul(FACTOR);
+    let (mut hash, mut is_known) = (seed ^ length.wrapping_mul(FACTOR), length <= MAX_BYTES);
+    let (words, rest_bytes) = (length.min(MAX_BYTES) / WORD, length % WORD);
+    for number in 0..words {
+        let word = memory.word(start.wrapping_add(number * WORD));
+        is_known &= word.is_some();
+        hash = (hash ^ fold(word.unwrap_or(0).wrapping_mul(FACTOR)).wrapping_mul(FACTOR)).wrapping_mul(FACTOR);
     }
-    (unknown == 0).then(|| fold(fold(hash).wrapping_mul(FACTOR)))
+    if rest_bytes > 0 {
+        let mut rest = [0; WORD];
+        is_known &= memory.read(start.wrapping_add(words * WORD), &mut rest[..rest_bytes]) == 0;
+        hash = (hash ^ usize::from_le_bytes(rest)).wrapping_mul(FACTOR);
+    }
+    is_known.then(|| fold(fold(hash).wrapping_mul(FACTOR)))
 }

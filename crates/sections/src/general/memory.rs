@@ -171,9 +171,19 @@ impl Memory {
     }
 
     /// The word at an address, if it is known.
+    #[inline]
     pub fn word(&mut self, address: usize) -> Option<usize> {
-        let mut bytes = [0; size_of::<usize>()];
-        (self.read(address, &mut bytes) == 0).then_some(usize::from_le_bytes(bytes))
+        let Answer { value, is_unknown } = self.load(address, size_of::<usize>());
+        // SAFETY: so many bytes can be read at a load's place.
+        (is_unknown == 0).then(|| unsafe { (value as *const usize).read_unaligned() })
+    }
+
+    /// Where the bytes from an address to the end of its sector can be read, and how many of the first are known.
+    #[inline]
+    pub fn rest_of_sector(&mut self, address: usize) -> (*const u8, usize) {
+        let (View { shift, unknown, .. }, within) = (*self.readable_view(address), address % SECTOR_BYTES);
+        let known = ((unknown >> within).trailing_zeros() as usize).min(SECTOR_BYTES - within);
+        (address.wrapping_add(shift) as *const u8, known)
     }
 
     /// Some bytes from an address on, and how many of the first are known. They end where the sector does.
@@ -287,9 +297,15 @@ impl Memory {
     fn readable_view(&mut self, address: usize) -> &View {
         let (sector, number) = (address - address % SECTOR_BYTES, view_number(address));
         if self.overlay.episode.views[number].readable != sector {
-            self.overlay.open_for_loads(sector, || find(&mut self.far, &mut self.local, address, true));
+            self.open_for_loads(address);
         }
         &self.overlay.episode.views[number]
+    }
+
+    #[inline(never)]
+    fn open_for_loads(&mut self, address: usize) {
+        let sector = address - address % SECTOR_BYTES;
+        self.overlay.open_for_loads(sector, || find(&mut self.far, &mut self.local, address, true));
     }
 }
 
