@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use crate::index::Index;
+use crate::index::{Index, Set};
 use crate::predictor::{Prediction, Predictor, Predictors};
 use crate::primitives::Critical;
 use crate::ring::{Block, Ring, SectorRef, Way, WayGuard};
@@ -59,13 +59,18 @@ impl Table {
     /// The way and the tag of an address's sector, unless the sector is just coming or leaving.
     #[inline]
     pub fn find(&self, address: usize) -> Option<(u32, Tag)> {
+        self.find_in(self.index.set_of(address), address)
+    }
+
+    #[inline(always)]
+    fn find_in(&self, set: &Set, address: usize) -> Option<(u32, Tag)> {
         let tagged = |way| (way, self.ring.way(way).tag());
-        self.index.set_of(address).candidates(address).map(tagged).find(|(_, tag)| tag.is_for(address))
+        set.candidates(address).map(tagged).find(|(_, tag)| tag.is_for(address))
     }
 
     /// Finds an address's sector and marks it as referenced, or else gives it a way from the thread's `block`. That happens
     /// only if it `is_admitted` once the set is locked.
-    #[inline]
+    #[inline(always)]
     pub fn find_or_add(
         &self,
         address: usize,
@@ -73,8 +78,9 @@ impl Table {
         is_admitted: impl FnOnce() -> bool,
     ) -> Result<SectorRef, Refusal> {
         let critical = Critical::begin();
-        let set = self.index.set_of(address).lock(&critical);
-        if let Some((way, tag)) = self.find(address) {
+        let own_set = self.index.set_of(address);
+        let set = own_set.lock(&critical);
+        if let Some((way, tag)) = self.find_in(own_set, address) {
             if !tag.has(Tag::REFERENCED) {
                 self.ring.way(way).set_referenced(tag, true);
             }
@@ -91,7 +97,7 @@ impl Table {
     }
 
     /// Vacates the next way of this thread's block that is idle and has not been referenced.
-    #[inline]
+    #[inline(always)]
     fn take_way<'a>(&self, own: &Cell<Block>, critical: &'a Critical) -> Option<(u32, WayGuard<'a>, u64)> {
         loop {
             let block @ Block { next, end, lap } = Some(own.get()).filter(|block| block.next < block.end)?;

@@ -137,11 +137,27 @@ impl<B: Lenders> Sectors<B> {
     }
 
     /// An address's sector, which is given a way now if need be. `None` if the address is to be used in place.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_or_add(&self, lines: &impl Lines, address: usize) -> Option<SectorRef> {
+        if lines.is_shared(address)
+            && let Ok(sector) = self.try_to_add(lines, address)
+        {
+            return Some(sector);
+        }
+        self.add_anyhow(lines, address)
+    }
+
+    #[inline(always)]
+    fn try_to_add(&self, lines: &impl Lines, address: usize) -> Result<SectorRef, Refusal> {
+        self.table.find_or_add(address, &Own::get().block, || lines.occupancy(address).admit(address))
+    }
+
+    /// Shares the address's line and makes room for its sector, as need be.
+    #[cold]
+    fn add_anyhow(&self, lines: &impl Lines, address: usize) -> Option<SectorRef> {
         let mut refusals = (0, SpinWait::default());
         while lines.share(address) {
-            match self.table.find_or_add(address, &Own::get().block, || lines.occupancy(address).admit(address)) {
+            match self.try_to_add(lines, address) {
                 Ok(sector) => return Some(sector),
                 Err(refusal) => self.make_room(address, refusal, &mut refusals),
             }
