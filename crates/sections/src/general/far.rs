@@ -134,10 +134,12 @@ impl Far {
         self.wanted * 2 * SECTOR_BYTES
     }
 
-    /// How many of so many strands may go on: all until the room is used, and none once it has been used twice.
+    /// How many of so many strands may go on: all until the room has been used one and a half times, and none once it has been used twice.
+    /// Windows are fitted to their room, so half of them take a little more.
     #[inline]
     pub fn affordable(&self, strands: usize) -> usize {
-        if self.wanted <= self.room { strands } else { strands * (2 * self.room - self.wanted) / self.room }
+        let left = 2 * self.room - self.wanted;
+        if 2 * left >= self.room { strands } else { strands * 2 * left / self.room }
     }
 
     /// The sector that has just been lacked, and the part in which it will be sent.

@@ -10,7 +10,7 @@ use farside_abi::general::{Answer, View};
 use farside_abi::{FAR_RANGE, PAGE_BYTES, SECTOR_BYTES};
 
 use super::far::{Far, ZEROS};
-use super::overlay::{Overlay, Sector, view_number};
+use super::overlay::{Overlay, Sector, VARIABLES, view_number};
 use super::tables::Tables;
 use crate::job::Job;
 use crate::readable::Snapshot;
@@ -18,8 +18,8 @@ use crate::readable::Snapshot;
 /// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
 pub(super) const MAX_BYTES: usize = 2048;
 /// Addresses that exist only in the overlay: a twin's local variables, and then the blocks that it allocates.
-const PRIVATE: Range<usize> = FAR_RANGE.end..FAR_RANGE.end + (1 << 40);
-const FIRST_BLOCK: usize = PRIVATE.start + (1 << 32);
+const PRIVATE: Range<usize> = VARIABLES.start..VARIABLES.start + (1 << 40);
+const FIRST_BLOCK: usize = VARIABLES.end;
 /// The distance between those blocks. It is an odd number of sectors, so that they use different views.
 const BLOCK_BYTES: usize = (1 << 20) + 3 * SECTOR_BYTES;
 /// The pages of unknown local memory that one episode may have the kernel copy.
@@ -104,10 +104,10 @@ impl Memory {
     }
 
     /// Forgets the last pass's stores, and all that it has seen. The next is meant to want so many sectors.
-    pub fn begin_pass(&mut self, sectors: usize) {
-        self.overlay.begin_spine();
+    pub fn begin_pass(&mut self, sectors: usize, stack_pointer: usize) {
+        self.overlay.begin_spine(stack_pointer);
         self.far.begin_pass(sectors);
-        (self.overlay.episode.variables, self.next_block, self.is_blocked) = (PRIVATE.start, FIRST_BLOCK, false);
+        (self.next_block, self.is_blocked) = (FIRST_BLOCK, false);
     }
 
     /// How much the pass has used of the overlay, or of its share of the shared cache.

@@ -3,9 +3,14 @@
 //! A sector is copied when it is first stored to. The *spine* of a pass appends its copies to a log. Each strand that it leaves
 //! behind must go on seeing the log as it was then, so a fork freezes the log, and later stores make new *versions*.
 //! A strand's own stores go to copies that it carries with it, and that no other strand sees.
+//!
+//! Variables that the spine writes again and again become its own copies too, and each strand starts with a copy of those. That costs
+//! a quarter as much as a new version in each iteration, which every turn would then have to look up.
+
+use std::ops::Range;
 
 use farside_abi::general::{Episode, HISTORIES, VALUES_BYTES, VIEWS, View};
-use farside_abi::{INDEX_FACTOR, SECTOR_BYTES};
+use farside_abi::{FAR_RANGE, INDEX_FACTOR, SECTOR_BYTES};
 
 use super::addresses::prefetch;
 
@@ -13,7 +18,13 @@ pub(super) type Sector = [u8; SECTOR_BYTES];
 
 /// The most copies in the log, and in one strand. A store that needs another is dropped.
 const LOG_COPIES: usize = 16 << 10;
-const OWN_COPIES: usize = 32;
+const OWN_COPIES: usize = 48;
+/// The most of those that a strand gets from the spine.
+const INHERITED_COPIES: usize = OWN_COPIES / 3;
+/// A twin's local variables have addresses that exist only in the overlay.
+pub(super) const VARIABLES: Range<usize> = FAR_RANGE.end..FAR_RANGE.end + (1 << 32);
+/// How much of the program's stack, above the frame in which a twin starts, is taken for variables too.
+const STACK_BYTES: usize = 64 << 10;
 const INDEX_BITS: u32 = (2 * LOG_COPIES).ilog2();
 
 #[derive(Clone, Copy)]
@@ -52,8 +63,12 @@ pub(super) struct Overlay {
     /// How much of it the running strand sees. `None` in the spine.
     visible: Option<usize>,
     own: Vec<Private>,
-    /// A bit for each sector number, modulo 64, that is among those.
+    /// A bit for each sector number, modulo 64, of those that have lost their views. The others need never be searched for.
     own_filter: u64,
+    /// Where stores to missing sectors go.
+    scrap: Private,
+    /// The program's variables.
+    stack: Range<usize>,
     /// The views that are right only for this strand, or for this iteration of the spine, and some that were. If there are too many, all are.
     passing: [u16; VIEWS],
     passing_count: usize,
@@ -112,14 +127,18 @@ impl Overlay {
             visible: None,
             own: Vec::with_capacity(OWN_COPIES),
             own_filter: 0,
+            scrap: Private { bytes: [0; SECTOR_BYTES], unknown: 0, address: 0 },
+            stack: 0..0,
             passing: [0; VIEWS],
             passing_count: 0,
         }
     }
 
-    /// Forgets all stores, and all that has been seen.
-    pub fn begin_spine(&mut self) {
+    /// Forgets all stores, and all that has been seen. The twin is to start in the program's frame at `stack_pointer`.
+    pub fn begin_spine(&mut self, stack_pointer: usize) {
         self.close_views();
+        self.episode.variables = VARIABLES.start;
+        self.stack = stack_pointer.saturating_sub(SECTOR_BYTES)..stack_pointer + STACK_BYTES;
         self.earlier_bytes = self.kept_bytes();
         self.log.clear();
         self.versions.clear();
@@ -138,16 +157,17 @@ impl Overlay {
     /// Ends a strand's turn, or an iteration of the spine.
     #[inline]
     pub fn close_passing_views(&mut self) {
-        let close = |number: usize| {
+        let mut close = |number: usize| {
             let view = &mut self.episode.views[number % VIEWS];
             if self.visible.is_none() && view.writable != foreign(number) {
                 // SAFETY: a writable view shows a copy, and copies never move.
                 unsafe { (*(view.writable.wrapping_add(view.shift) as *mut Private)).unknown = view.unknown };
+                self.own_filter |= filter_bit(view.writable);
             }
             (view.readable, view.writable) = (foreign(number), foreign(number));
         };
         match self.passing.get(..std::mem::take(&mut self.passing_count)).filter(|listed| listed.len() < VIEWS) {
-            Some(listed) => listed.iter().map(|&number| number.into()).for_each(close),
+            Some(listed) => listed.iter().for_each(|&number| close(number.into())),
             None => (0..VIEWS).for_each(close),
         }
     }
@@ -170,7 +190,7 @@ impl Overlay {
     }
 
     pub fn free(&mut self) {
-        self.begin_spine();
+        self.begin_spine(0);
         (self.log, self.versions, self.earlier_bytes) = (Vec::with_capacity(LOG_COPIES), Vec::new(), 0);
     }
 
@@ -178,7 +198,9 @@ impl Overlay {
     #[inline]
     pub fn fork(&mut self, copies: &mut Vec<Private>) -> usize {
         copies.clear();
-        copies.extend(self.own.iter().map(|copy| {
+        // The variables of calls that have returned are left behind.
+        let returned = self.episode.variables..VARIABLES.end;
+        copies.extend(self.own.iter().filter(|copy| !returned.contains(&copy.address)).map(|copy| {
             let view = &self.episode.views[view_number(copy.address)];
             Private { unknown: if view.writable == copy.address { view.unknown } else { copy.unknown }, ..*copy }
         }));
@@ -211,17 +233,16 @@ impl Overlay {
         self.close_passing_views();
         self.own.clear();
         (self.visible, self.own_filter) = (Some(visible), 0);
-        for &copy in copies {
-            if let Some(place) = self.add_own(copy) {
-                self.show_copy(place, true);
-            }
+        self.own.extend_from_slice(copies);
+        for position in 0..copies.len() {
+            let place = self.own.as_mut_ptr().wrapping_add(position);
+            self.show_copy(place, true);
         }
     }
 
     #[inline(always)]
     fn add_own(&mut self, copy: Private) -> Option<*mut Private> {
         let position = Some(self.own.len()).filter(|&count| count < OWN_COPIES)?;
-        self.own_filter |= filter_bit(copy.address);
         self.own.push(copy);
         Some(self.own.as_mut_ptr().wrapping_add(position))
     }
@@ -299,7 +320,7 @@ impl Overlay {
                 let (place, unknown) = below().map_or((self.episode.sink.as_ptr() as usize, u64::MAX), |at| (at, 0));
                 let (writable, shift) = (foreign(view_number(sector)), place.wrapping_sub(sector));
                 let is_passing = unknown != 0 || matches!(found, Found::Later);
-                self.replace_view(View { readable: sector, writable, shift, unknown }, is_passing);
+                self.replace_view(view_number(sector), View { readable: sector, writable, shift, unknown }, is_passing);
             }
         }
     }
@@ -318,14 +339,35 @@ impl Overlay {
                 }
                 // SAFETY: it is in the log.
                 Found::Frozen(place) => (place as usize, unsafe { (*place).unknown }),
-                Found::Later | Found::Nothing => (below()?, 0),
+                Found::Later | Found::Nothing => match below() {
+                    Some(place) => (place, 0),
+                    None => {
+                        self.show_scrap(sector);
+                        return Some(());
+                    }
+                },
             },
         };
         // SAFETY: what a view shows, or what was found, can be read.
         let copy = Private { bytes: unsafe { (source as *const Sector).read() }, unknown, address: sector };
-        let place = if self.visible.is_some() { self.add_own(copy) } else { self.add_version(copy) }?;
+        let place = if self.visible.is_some() || self.is_worth_inheriting(sector) { self.add_own(copy) } else { self.add_version(copy) }?;
         self.show_copy(place, true);
         Some(())
+    }
+
+    /// Whether a sector has variables that the spine has stored to in an earlier iteration too.
+    #[inline(always)]
+    fn is_worth_inheriting(&self, sector: usize) -> bool {
+        (VARIABLES.contains(&sector) || self.stack.contains(&sector))
+            && self.own.len() < INHERITED_COPIES
+            && self.first_version(sector).is_ok()
+    }
+
+    /// Lets further stores to a missing sector be dropped without a call. A load still looks for it.
+    #[inline(always)]
+    fn show_scrap(&mut self, sector: usize) {
+        let (number, shift) = (view_number(sector), (&raw mut self.scrap as usize).wrapping_sub(sector));
+        self.replace_view(number, View { readable: foreign(number), writable: sector, shift, unknown: u64::MAX }, true);
     }
 
     #[inline(always)]
@@ -334,18 +376,20 @@ impl Overlay {
         let (address, unknown) = unsafe { ((*place).address, (*place).unknown) };
         let writable = if is_writable { address } else { foreign(view_number(address)) };
         let view = View { readable: address, writable, shift: (place as usize).wrapping_sub(address), unknown };
-        self.replace_view(view, self.visible.is_some());
+        self.replace_view(view_number(address), view, self.visible.is_some());
     }
 
     #[inline(always)]
-    fn replace_view(&mut self, view: View, is_passing: bool) {
-        let number = view_number(view.readable);
+    fn replace_view(&mut self, number: usize, view: View, is_passing: bool) {
         self.passing[self.passing_count % VIEWS] = number.try_into().expect("there are few views");
         self.passing_count += usize::from(is_passing);
         let old = std::mem::replace(&mut self.episode.views[number], view);
         if old.writable != foreign(number) {
             // SAFETY: a writable view shows a copy, and copies never move.
             unsafe { (*(old.writable.wrapping_add(old.shift) as *mut Private)).unknown = old.unknown };
+            if self.own.as_ptr_range().contains(&(old.writable.wrapping_add(old.shift) as *const Private)) {
+                self.own_filter |= filter_bit(old.writable);
+            }
         }
     }
 }
@@ -377,7 +421,7 @@ mod tests {
     #[test]
     fn a_strand_sees_its_own_stores_and_the_spines_until_its_fork() {
         let (mut overlay, mut copies) = (Box::new(Overlay::new()), [const { Vec::new() }; 3]);
-        overlay.begin_spine();
+        overlay.begin_spine(0);
         let visible = [0, 1, 2].map(|strand: u8| {
             let visible = overlay.fork(&mut copies[usize::from(strand)]);
             store(&mut overlay, SECTORS[0], strand);
@@ -391,5 +435,36 @@ mod tests {
             load(&mut overlay, SECTORS[0]);
             assert_eq!(overlay.fork(&mut copies[strand]), visible[strand]);
         }
+    }
+
+    #[test]
+    fn strands_inherit_the_variables_that_the_spine_keeps_writing_but_not_those_of_calls_that_have_returned() {
+        let (mut overlay, mut copies) = (Box::new(Overlay::new()), [const { Vec::new() }; 4]);
+        let [live, returned] = [VARIABLES.start, VARIABLES.start + SECTOR_BYTES];
+        overlay.begin_spine(0);
+        overlay.episode.variables = returned;
+        let visible = [0, 1, 2, 3].map(|strand: u8| {
+            store(&mut overlay, live, strand);
+            store(&mut overlay, returned, strand);
+            // This takes the view of the live variable.
+            load(&mut overlay, SECTORS[0]);
+            overlay.fork(&mut copies[usize::from(strand)])
+        });
+        assert_eq!((visible, copies.each_ref().map(Vec::len)), ([2; 4], [0, 1, 1, 1]));
+        overlay.close_views();
+        for strand in [3, 0, 2, 1] {
+            overlay.resume(&copies[strand], visible[strand]);
+            let seen = [live, SECTORS[0], live].map(|sector| usize::from(load(&mut overlay, sector)));
+            assert_eq!(seen, [strand, 9, strand]);
+        }
+    }
+
+    #[test]
+    fn a_store_to_a_missing_sector_is_dropped() {
+        let mut overlay = Box::new(Overlay::new());
+        overlay.begin_spine(0);
+        overlay.open_for_stores(SECTORS[0], || None);
+        store(&mut overlay, SECTORS[0], 1);
+        assert_eq!((load(&mut overlay, SECTORS[0]), overlay.bytes()), (9, 0));
     }
 }

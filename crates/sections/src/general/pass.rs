@@ -215,7 +215,7 @@ impl Pass {
         self.patient_steps = if hurries { TURN_STEPS } else { MIN_STEPS + 2 * FUEL_STEPS };
         (self.fuelled_at, self.tail_lacked, self.next_check) = (0, 0, 0);
         self.fit_memory();
-        self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1));
+        self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1), launch.stack_pointer);
         self.waiting.clear();
         self.first_misses.clear();
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
