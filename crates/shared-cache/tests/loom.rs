@@ -168,7 +168,8 @@ fn a_recall_misses_no_store() {
         occupancy.close();
         is_recalled.store(true, Relaxed);
         fence(SeqCst);
-        let is_empty = table.index.ways_of(occupancy.regions(A)).into_iter().all(|way| table.try_to_vacate(way, |_| true));
+        let is_empty =
+            table.index.ways_of(occupancy.regions(A)).into_iter().all(|way| table.try_to_vacate(way, |_| true));
         let has_stored = writer.join().unwrap().is_some();
         assert!(!is_empty || !has_stored && table.find(A).is_none());
     });

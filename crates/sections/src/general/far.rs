@@ -6,6 +6,7 @@ use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
 
 use super::addresses::prefetch;
+use super::blocks::{Blocks, Choice, WholeBytes};
 use super::overlay::{Sector, view_number};
 use super::pointers::{BUSY_SECTORS, EARNED_CREDIT, Pointers};
 use super::sweeps::{Crowds, Sweeps};
@@ -40,8 +41,9 @@ pub(super) struct Far {
     neighbourhoods: [usize; NEIGHBOURHOODS],
     /// How many more have been fetched by following pointers.
     guessed: usize,
-    /// The sector that it has lacked last.
+    /// The sector that it has lacked last, and the address in that.
     last_lacked: usize,
+    lacked_address: usize,
     /// One for each *part* of its wants that it has sent; and how many of those have come.
     tickets: Vec<Ticket>,
     received: usize,
@@ -54,6 +56,7 @@ pub(super) struct Far {
     /// The sector that the running strand has waited for.
     pub awaited: usize,
     pub pointers: Pointers,
+    pub blocks: Blocks,
     /// The lines that sweeps will come to next.
     expected: Vec<usize>,
     /// Those that they came to last.
@@ -71,6 +74,7 @@ impl Far {
             wanted: 0,
             room: 1,
             last_lacked: 0,
+            lacked_address: 0,
             received: 0,
             wants,
             lacked: 0,
@@ -85,6 +89,7 @@ impl Far {
             crowds: Crowds::new(),
             awaited: 0,
             pointers: Pointers::default(),
+            blocks: Blocks::default(),
             expected,
             swept: [0; MAX_SWEEPS],
         }
@@ -183,6 +188,27 @@ impl Far {
         true
     }
 
+    /// Wants the whole heap block of the sector that has just been lacked, if that [pays](super::blocks) at its site.
+    #[inline]
+    pub fn consider_block(&mut self, site: usize, whole: WholeBytes) -> Choice {
+        let (address, left_bytes) = (self.lacked_address, (2 * self.room - self.wanted) * SECTOR_BYTES);
+        let block = || (self.job.config.block_around)(address, 0).filter(|block| block.len() < left_bytes / 2);
+        let choice = self.blocks.choose(site, whole, block);
+        if let Choice::Want(block) = &choice {
+            let before = self.wants.len();
+            let sectors = block.clone().step_by(SECTOR_BYTES);
+            self.wants.extend(
+                sectors
+                    .filter(|&sector| sector != self.last_lacked && self.cache.shared.wants_sector(sector))
+                    .map(Want::fetch),
+            );
+            let more = self.wants.len() - before;
+            (self.wanted, self.lacked, self.clustered) =
+                (self.wanted + more, self.lacked + more, self.clustered + more);
+        }
+        choice
+    }
+
     /// Wants whatever is missing of a few bytes in or near far memory.
     pub fn want_range(&mut self, start: usize, bytes: usize, reads: bool) {
         let sectors = (start - start % SECTOR_BYTES..start + bytes).step_by(SECTOR_BYTES);
@@ -215,6 +241,9 @@ impl Far {
                 return self.find_in_place(sector);
             }
         }
+        if self.blocks.wanted.contains(&sector) {
+            return None;
+        }
         let mut place = self.cache.shared.peek_predicted(self.peek_context, sector);
         // The index knows the sectors that this thread has forgotten. A busy pass finds those more cheaply with its next round.
         if place.is_none() && (self.lacked < BUSY_SECTORS || sector == self.awaited) {
@@ -224,8 +253,9 @@ impl Far {
             self.pointers.note_hit(sector);
         } else if self.wanted < 2 * self.room && (reads || self.wants.last() != Some(&Want::room(sector))) {
             self.wanted += 1;
+            self.blocks.note(address);
             if reads {
-                self.last_lacked = sector;
+                (self.last_lacked, self.lacked_address) = (sector, address);
                 self.pointers.note_miss(address);
                 let number = sector / NEIGHBOURHOOD_BYTES;
                 let recent = &mut self.neighbourhoods
@@ -321,6 +351,7 @@ impl Far {
 
     /// Fetches what a pass has wanted, and what seems likely to follow.
     pub fn end_pass(&mut self, reading: &Reading) {
+        self.blocks.wanted = 0..0;
         self.send();
         self.pointers.end_pass(self.job, self.most_sectors() / 2);
         while let Some(wants) = self.pointers.guess(self.job) {

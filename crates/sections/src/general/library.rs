@@ -167,9 +167,12 @@ fn find(memory: &mut Memory, start: usize, wanted: u8, length: usize) -> Option<
 unsafe fn compare_bytes(left: *const u8, right: *const u8, bytes: usize) -> Ordering {
     // SAFETY: no read goes beyond the `bytes` that the caller vouches for.
     unsafe {
-        let word = |text: *const u8, at: usize| u64::from_be_bytes(text.add(at.min(bytes - WORD)).cast::<[u8; WORD]>().read());
+        let word =
+            |text: *const u8, at: usize| u64::from_be_bytes(text.add(at.min(bytes - WORD)).cast::<[u8; WORD]>().read());
         let difference = match bytes {
-            WORD.. => (0..bytes).step_by(WORD).map(|at| word(left, at).cmp(&word(right, at))).find(|order| order.is_ne()),
+            WORD.. => {
+                (0..bytes).step_by(WORD).map(|at| word(left, at).cmp(&word(right, at))).find(|order| order.is_ne())
+            }
             _ => (0..bytes).map(|at| left.add(at).read().cmp(&right.add(at).read())).find(|order| order.is_ne()),
         };
         difference.unwrap_or(Ordering::Equal)

@@ -7,6 +7,7 @@
 //! **Invariant:** an episode writes only its own memory, and reads only what a runahead slice may read.
 
 mod addresses;
+mod blocks;
 mod boundaries;
 mod calls;
 mod episode;

@@ -350,7 +350,11 @@ impl Overlay {
         };
         // SAFETY: what a view shows, or what was found, can be read.
         let copy = Private { bytes: unsafe { (source as *const Sector).read() }, unknown, address: sector };
-        let place = if self.visible.is_some() || self.is_worth_inheriting(sector) { self.add_own(copy) } else { self.add_version(copy) }?;
+        let place = if self.visible.is_some() || self.is_worth_inheriting(sector) {
+            self.add_own(copy)
+        } else {
+            self.add_version(copy)
+        }?;
         self.show_copy(place, true);
         Some(())
     }

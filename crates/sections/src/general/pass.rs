@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use farside_abi::general::Twin;
 use farside_shelter::floats::QuietX87;
 
+use super::blocks::Choice;
 use super::boundaries::Boundaries;
 use super::library::note_table;
 use super::memory::Memory;
@@ -31,6 +32,8 @@ use crate::restrictions::Reading;
 /// The spine calls the runtime after so many steps.
 const FUEL_STEPS: i64 = 64;
 pub(super) const MIN_STEPS: i64 = 256;
+/// How far a tail that is not to hurry may go without a miss.
+const PATIENT_STEPS: i64 = MIN_STEPS + 2 * FUEL_STEPS;
 /// About what a twin's step takes.
 const STEP_CYCLES: u64 = 64;
 /// The memory that a window is meant to take for each sector that it may fetch. One that turns out too long may take twice as much.
@@ -138,6 +141,8 @@ pub(super) struct Pass {
     /// How far the spine's tail has gone since it last lacked a sector, and how far it may go before it hurries.
     fruitless_steps: i64,
     patient_steps: i64,
+    /// This tail is not to hurry.
+    is_patient: bool,
     /// The steps that had been taken when it was last given fuel.
     fuelled_at: i64,
     /// The sectors that had been lacked when a tail was last given fuel, and the steps at which the spine is next checked.
@@ -182,6 +187,7 @@ impl Pass {
             turn_steps: 0,
             fruitless_steps: 0,
             patient_steps: 0,
+            is_patient: false,
             fuelled_at: 0,
             tail_lacked: 0,
             next_check: 0,
@@ -212,10 +218,13 @@ impl Pass {
         idle_cycles: u64,
         miss_cycles: u64,
     ) {
-        self.patient_steps = if hurries { TURN_STEPS } else { MIN_STEPS + 2 * FUEL_STEPS };
+        self.patient_steps = if hurries { TURN_STEPS } else { PATIENT_STEPS };
         (self.fuelled_at, self.tail_lacked, self.next_check) = (0, 0, 0);
         self.fit_memory();
         self.memory.begin_pass((self.window_bytes / BYTES_PER_SECTOR).max(1), launch.stack_pointer);
+        if let Some(watched) = self.memory.far.blocks.begin_pass() {
+            self.sites.get(watched.site).whole.learn(&watched);
+        }
         self.waiting.clear();
         self.first_misses.clear();
         (self.reach, self.window_steps, self.idle_cycles) = (Reach::default(), window_steps, idle_cycles);
@@ -288,6 +297,7 @@ impl Pass {
             && let Some((position, part)) = self.waiting.pop_front()
         {
             let Memory { far, tables, overlay, .. } = &mut self.memory;
+            far.blocks.wanted = 0..0;
             // If the window turns out too long, its start is finished at the cost of its end.
             self.kept = self.kept.min(far.affordable(self.forks));
             if position >= self.kept {
@@ -403,7 +413,10 @@ impl Pass {
         if self.running.is_none() {
             self.first_misses.push((self.memory.far.last_lack().0, self.forks));
         }
-        match self.sites.get(site).from_miss.steps_left() {
+        // A twin must get through a block that is watched, however little there has lately been to find.
+        let is_watched = self.memory.far.consider_block(site, self.sites.get(site).whole) == Choice::Watch;
+        self.is_patient = is_watched;
+        match self.sites.get(site).from_miss.steps_left().filter(|_| !is_watched) {
             Some(steps) => self.reach.real_steps += steps,
             None if self.strand_bytes > self.window_bytes * 3 / 2 || !self.has_memory() => {}
             // SAFETY: the caller's.
@@ -412,7 +425,7 @@ impl Pass {
         let lacked = self.memory.far.lacked;
         if self.running.is_some() {
             self.memory.far.note_turn(self.forks);
-            if !self.sites.get(site).has_tail() {
+            if !self.sites.get(site).has_tail() && !is_watched {
                 self.end_turn();
             }
             self.turn.tail = Some((site, self.steps(), lacked));
@@ -472,6 +485,7 @@ impl Pass {
         if self.sure_since.is_none() {
             (self.sure_since, self.fruitless_steps) = (Some(self.steps()), 0);
             self.memory.overlay.close_passing_views();
+            self.memory.far.blocks.wanted = 0..0;
         }
     }
 
@@ -508,7 +522,7 @@ impl Pass {
         if is_due {
             self.check_spine();
         }
-        let hurries = self.fruitless_steps >= self.patient_steps;
+        let hurries = self.fruitless_steps >= if self.is_patient { PATIENT_STEPS } else { self.patient_steps };
         self.reach.has_hurried |= hurries && self.patient_steps == TURN_STEPS;
         self.give_fuel(if hurries {
             0

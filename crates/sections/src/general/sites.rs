@@ -6,6 +6,8 @@
 
 use farside_abi::INDEX_FACTOR;
 
+use super::blocks::WholeBytes;
+
 const SITES: usize = 256;
 /// Suspending a strand and resuming it costs about as much as this many steps.
 pub(super) const TURN_STEPS: i64 = 16;
@@ -48,6 +50,7 @@ pub(super) struct Site {
     pub from_quiet: [Streak; QUIET_STEPS.len()],
     /// The steps that its tails have lately saved, less those that they have taken.
     tail_gain: i64,
+    pub whole: WholeBytes,
 }
 
 impl Site {
