@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use farside_abi::general::{PATIENCE_STEPS, Pace};
 use farside_governor::backoff::Backoff;
 
-use super::pass::{End, Launch, Pass, Reach};
+use super::pass::{End, Launch, MIN_STEPS, Pass, Reach};
 use super::registry::{self, Recent};
 use super::windows::{MAX_PASSES, MAX_STEPS, Window};
 use crate::governing::meter::Stopwatch;
@@ -196,6 +196,13 @@ impl Speculation {
         if self.pause.take() != pause && pause.is_some() {
             return None;
         }
+        // An inner loop may run under one of the program's locks, for which other threads would then wait as long as the episode takes.
+        // So the episode waits a few steps for the outer loop, unless there is a miss, which takes more off the countdown.
+        let is_inner = || self.windows.get(&(launch.twin as usize)).is_some_and(|window| window.is_inner(launch.entry));
+        // SAFETY: it is this thread's.
+        if pause.is_none() && unsafe { pace.as_ref() }.countdown > -MIN_STEPS && is_inner() {
+            return Some(Outcome::Paced);
+        }
         let (paid, miss_cycles) = MISSES.with(|misses| {
             misses.pace.set(Some(pace));
             misses.debt.take();
@@ -224,6 +231,7 @@ impl Speculation {
                 self.pause = Some(Pause(PAUSES.fetch_add(1, Relaxed)));
                 return self.pause.map(Outcome::Paused);
             }
+            self.windows.entry(self.twin).or_default().note_start(launch.entry, self.reach.has_started_at_boundary);
             pace.floor = launch.stack_pointer + usize::from(self.reach.end.is_none());
             self.end_episode(miss_cycles)
         };

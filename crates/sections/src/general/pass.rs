@@ -79,6 +79,8 @@ pub(super) struct Reach {
     /// The next pass will make strands of a loop further out.
     pub has_widened: bool,
     pub has_hurried: bool,
+    /// It has started at the header of the loop whose iterations become strands, and not within one of those.
+    pub has_started_at_boundary: bool,
 }
 
 #[derive(Default)]
@@ -482,6 +484,7 @@ impl Pass {
             self.end_turn();
         }
         self.boundaries.cross(level);
+        self.reach.has_started_at_boundary |= self.fuelled_steps == 0;
         if self.sure_since.is_none() {
             (self.sure_since, self.fruitless_steps) = (Some(self.steps()), 0);
             self.memory.overlay.close_passing_views();

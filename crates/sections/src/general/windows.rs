@@ -20,6 +20,8 @@ pub(super) struct Window {
     /// Whether the last was to hurry, and the steps of the other kind. The same iterations may take a twentieth as many in a hurry.
     hurries: bool,
     other_steps: i64,
+    /// A bit for each of the twin's entries, modulo 64, that lies in an inner loop of its strands.
+    inner_entries: u64,
 }
 
 impl Default for Window {
@@ -31,11 +33,23 @@ impl Default for Window {
             hurry: Backoff::default(),
             hurries: true,
             other_steps: MIN_STEPS,
+            inner_entries: 0,
         }
     }
 }
 
 impl Window {
+    /// Notes where a pass has started. Entry zero is the function's start, which lies in none of its loops.
+    pub fn note_start(&mut self, entry: u32, is_at_boundary: bool) {
+        let bit = 1 << (entry % u64::BITS);
+        self.inner_entries =
+            if is_at_boundary || entry == 0 { self.inner_entries & !bit } else { self.inner_entries | bit };
+    }
+
+    pub fn is_inner(&self, entry: u32) -> bool {
+        self.inner_entries >> (entry % u64::BITS) & 1 != 0
+    }
+
     /// Says whether the next episode hurries, and sets [`Self::steps`] for that.
     pub fn choose_hurry(&mut self) -> bool {
         if std::mem::replace(&mut self.hurries, self.hurry.take_chance()) != self.hurries {
