@@ -38,7 +38,7 @@ before the fork, and no thread has to stand still.
 
 **The old bytes.** Before such an event, a line that some child still sees gets [a version](../crates/cache/src/lines/history.rs). That is free if the line is zeros, if
 the child has inherited all of it, or if it is being freed with the rest of its slabs, which then simply stay. Otherwise the event waits
-until [the keeper](../crates/cache/src/services/keeper.rs) has copied the line to a new place on the lenders. Versions go when the last process that sees them exits or calls `exec`.
+until [the keeper](../crates/cache/src/services/keeper/mod.rs) has copied the line to a new place on the lenders. Versions go when the last process that sees them exits or calls `exec`.
 
 **The faults.** The child makes a userfaultfd, hands it to the job's server, and closes its own copy. Nobody can drop another
 process's anonymous pages: `process_madvise` and `UFFDIO_MOVE` both refuse. So where the child has inherited nothing, it

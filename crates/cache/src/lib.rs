@@ -171,7 +171,7 @@ impl Cache {
         far.leak();
         faults::start_handlers(leak(Faults::new(pager, space, cores)?))?;
         janitor::start(evictor)?;
-        keeper::start(evictor, store.clone())?;
+        keeper::start(evictor, store.clone(), cores)?;
         sharing.start()?;
         Ok(leak(Cache {
             table,

@@ -94,12 +94,16 @@ impl KeeperWork {
 
     pub fn ask_for_sweep(&self) {
         self.is_sweep_due.store(true, SeqCst);
+        self.wake();
+    }
+
+    pub fn wake(&self) {
         self.keeper.get().map(Thread::unpark);
     }
 
     fn ask_for_copy(&self, id: LineId) {
         if self.to_copy.lock().insert(id) {
-            self.keeper.get().map(Thread::unpark);
+            self.wake();
         }
     }
 }

@@ -38,8 +38,10 @@ const NO_READS_AHEAD_FOR: Duration = Duration::from_secs(5);
 
 /// The most threads that serve faults.
 pub const MAX_HANDLERS: usize = 24;
-/// Those, the janitor, the keeper and the thread that tidies sectors.
-const MAX_OWN_THREADS: usize = MAX_HANDLERS + 3;
+/// The most that copy old lines for forked children.
+pub const MAX_COPIERS: usize = 4;
+/// Those, the janitor and the thread that tidies sectors.
+const MAX_OWN_THREADS: usize = MAX_HANDLERS + MAX_COPIERS + 2;
 
 /// The most lanes that a job has on a machine with this many cores.
 pub const fn most_lanes(cores: usize) -> usize {
