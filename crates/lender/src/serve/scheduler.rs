@@ -6,6 +6,10 @@
 //! Putting demand first shortens its wait only while there are gaps in it. Once it has had no gap for long, it would merely
 //! take the lender from jobs that prefetch. So then the prefetches of a job that has no demand waiting count as demand.
 //!
+//! Putting write-back first helps only the job that writes. So the prefetches of a job that has no writes waiting take turns with
+//! other jobs' writes. A small job asks for a line or two at a time, and would wait half of that time if turns merely alternated. So among
+//! write-backs and prefetches, a job that has lately had far more turns than the others gets fewer. See journal/lender-fair-shares.md.
+//!
 //! A job's pulls are demand, since its writes may wait for them, and take turns as if they were another job. Among its own
 //! reads they would be slowest just when the lender is hot, and they are the cure. But a repair fills a slow link for
 //! minutes, and the writes and prefetches of healthy slabs must move meanwhile, or their jobs give their connections up.
@@ -22,6 +26,8 @@ use rustc_hash::FxHashMap;
 
 /// A waiting class gets at least one turn in this many.
 const MAX_PASSED_OVER: u32 = 16;
+/// A job that has had more than its share gets a turn in one round of this many.
+const HEAVY_ROUNDS: u64 = MAX_PASSED_OVER as u64 / 2;
 /// How many turns one of a pull's counts as, for a class that it passes over. A write takes little of the way out.
 const PULL_PASSES: [(Class, u32); 2] = [(Class::WriteBack, MAX_PASSED_OVER), (Class::Prefetch, 4)];
 
@@ -49,7 +55,12 @@ pub(crate) struct Scheduler<T> {
     arrivals: u64,
     /// How many connections each job has waiting with real demand, if any.
     demands: FxHashMap<JobId, u32>,
-    /// The turns that it has had since there was none.
+    /// Likewise with writes.
+    writes: FxHashMap<JobId, u32>,
+    /// Each job's turns of any class, which count half as much after each [`Self::prune`], and their sum.
+    recent_turns: FxHashMap<JobId, u64>,
+    recent_sum: u64,
+    /// The turns that demand has had since there was none.
     gapless_turns: u32,
     /// The pulls that are waiting, oldest first.
     pulls: BTreeMap<T, JobId>,
@@ -65,6 +76,9 @@ impl<T: Copy + Ord> Scheduler<T> {
             queues: std::array::from_fn(rounds),
             arrivals: 0,
             demands: FxHashMap::default(),
+            writes: FxHashMap::default(),
+            recent_turns: FxHashMap::default(),
+            recent_sum: 0,
             gapless_turns: 0,
             pulls: BTreeMap::new(),
             ceded_turns: 0,
@@ -82,8 +96,16 @@ impl<T: Copy + Ord> Scheduler<T> {
             {
                 Queue::Data(job, Class::Demand)
             }
+            Queue::Data(job, Class::WriteBack) => {
+                *self.writes.entry(job).or_default() += 1;
+                own
+            }
+            Queue::Data(job, Class::Prefetch) if !self.writes.is_empty() && !self.writes.contains_key(&job) => {
+                Queue::Data(job, Class::WriteBack)
+            }
             _ => own,
         };
+        let is_heavy = matches!(queue, Queue::Data(job, class) if class != Class::Demand && self.is_heavy(job));
         let rounds = &mut self.queues[match queue {
             Queue::Control => 0,
             Queue::Data(_, class) => 1 + class as usize,
@@ -97,7 +119,7 @@ impl<T: Copy + Ord> Scheduler<T> {
             rounds.round
         } else {
             let last_round = rounds.last_round.entry(queue).or_default();
-            *last_round = rounds.round.max(*last_round + 1);
+            *last_round = rounds.round.max(*last_round + if is_heavy { HEAVY_ROUNDS } else { 1 });
             *last_round
         };
         self.arrivals += 1;
@@ -137,26 +159,47 @@ impl<T: Copy + Ord> Scheduler<T> {
             }
         }
         let Queue::Data(job, class) = own else { return Some((connection, own)) };
-        if class == Class::Demand
-            && let Entry::Occupied(mut count) = self.demands.entry(job)
-        {
-            self.gapless_turns = self.gapless_turns.saturating_add(1);
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+        match class {
+            Class::Demand => {
+                self.gapless_turns = self.gapless_turns.saturating_add(1);
+                count_down(&mut self.demands, job);
             }
+            Class::WriteBack => count_down(&mut self.writes, job),
+            Class::Prefetch => {}
         }
+        *self.recent_turns.entry(job).or_default() += 1;
+        self.recent_sum += 1;
         Some((connection, Queue::Data(job, Class::ALL[index - 1])))
+    }
+
+    /// Whether a job has lately had a quarter more turns than the mean, and more than a few. Equal jobs stay within that.
+    fn is_heavy(&self, job: JobId) -> bool {
+        let turns = self.recent_turns.get(&job).copied().unwrap_or(0).saturating_sub(HEAVY_ROUNDS);
+        4 * turns * self.recent_turns.len() as u64 > 5 * self.recent_sum
     }
 
     pub fn is_waiting(&self, class: Class) -> bool {
         !self.queues[1 + class as usize].waiting.is_empty()
     }
 
-    /// Forgets the jobs that are not ahead of the current round: they would start from it anyway.
+    /// Forgets the jobs that are not ahead of the current round: they would start from it anyway. Call it every second.
     pub fn prune(&mut self) {
         for Rounds { last_round, round, .. } in &mut self.queues {
             last_round.retain(|_, last| last > round);
+        }
+        self.recent_turns.retain(|_, turns| {
+            *turns /= 2;
+            *turns > 0
+        });
+        self.recent_sum = self.recent_turns.values().sum();
+    }
+}
+
+fn count_down(counts: &mut FxHashMap<JobId, u32>, job: JobId) {
+    if let Entry::Occupied(mut count) = counts.entry(job) {
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
         }
     }
 }
@@ -188,6 +231,29 @@ mod tests {
     fn endless_demand_takes_no_more_than_its_share_from_a_job_that_prefetches() {
         let (demand, prefetch) = (Queue::Data(JobId(1), Class::Demand), Queue::Data(JobId(2), Class::Prefetch));
         assert!(turns(&[demand, demand, demand, prefetch])[3].abs_diff(800) <= MAX_PASSED_OVER as usize);
+    }
+
+    #[test]
+    fn endless_writes_take_no_more_than_their_share_from_a_job_that_prefetches() {
+        let (write, prefetch) = (Queue::Data(JobId(1), Class::WriteBack), Queue::Data(JobId(2), Class::Prefetch));
+        assert!(turns(&[write, write, write, prefetch])[3].abs_diff(800) <= MAX_PASSED_OVER as usize);
+    }
+
+    #[test]
+    fn a_job_that_has_had_few_turns_gets_most_for_a_while_and_the_other_does_not_starve() {
+        let queues = [Queue::Data(JobId(1), Class::WriteBack), Queue::Data(JobId(2), Class::Prefetch)];
+        let mut scheduler = Scheduler::new();
+        let mut newcomers_turns = |count: usize, arrival: usize| {
+            scheduler.push(queues[arrival], arrival);
+            let turn = |_: &usize| {
+                let (index, _) = scheduler.pop(|_| true).unwrap();
+                scheduler.push(queues[index], index);
+                index == 1
+            };
+            (0..count).filter(turn).count()
+        };
+        newcomers_turns(1000, 0);
+        assert!((70..90).contains(&newcomers_turns(90, 1)));
     }
 
     #[test]
