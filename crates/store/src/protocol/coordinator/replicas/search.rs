@@ -73,7 +73,9 @@ impl Replicas {
         let source =
             kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
         let Some(source) = source else { return Search::Busy };
-        if peers[source].pulls_out + usize::from(!self.is_urgent) >= MAX_PULLS_PER_LENDER {
+        // Every write waits for a slow copy.
+        let is_urgent = self.is_urgent || self.leaving.iter().any(|&peer| peers[peer].is_slow);
+        if peers[source].pulls_out + usize::from(!is_urgent) >= MAX_PULLS_PER_LENDER {
             return Search::Busy;
         }
         let others = if purpose == Purpose::Repair { kept } else { staying };
