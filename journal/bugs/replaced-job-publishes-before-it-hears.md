@@ -38,12 +38,20 @@ The tests are `a_job_that_is_cut_off_together_with_one…` and `a_rerun_waits_wh
 | Question | Chosen | Not chosen, by reasoning |
 |---|---|---|
 | Which lenders? | Addresses, fixed at the start. A restarted lender stays a witness, and a restored etcd has the right list | A list that follows the membership needs both quorums during each change, and an old backup would give the rerun the wrong one |
-| How many? | A third and one: 1 of 2, 2 of 3 to 5, 3 of 6 to 8 | A majority stops the job of a two-host cluster when etcd and one lender are down. One makes every rerun wait for any dead witness |
+| How many? | At first a third and one: 1 of 2, 2 of 3 to 5, 3 of 6 to 8. Now [half](#half-of-the-witnesses) | A majority stops the job of a two-host cluster when etcd and one lender are down. One makes every rerun wait for any dead witness |
 | May another lender vouch, if it reads etcd? | No | It believes that for up to 15 s after it has ceased to |
 | Does the rerun wait for every silent lender? | No | One machine that died last month would hold up all reruns |
 
 It costs time in two cases. A job whose witnesses have nearly all been retired stands still while it cannot hear etcd. A dead job's rerun waits for `farside cancel --forget` if a quorum's machines are silent too:
 with eight witnesses and a tenth of the hosts lost at random, that is 4% of the jobs that died with them. With two hosts, one silent lender is enough, but then no job can start anyway.
+
+### Half of the witnesses
+
+With three racks, eight witnesses lie three, three and two. So a quorum of three made the rerun of a job that died with its rack wait for an operator, two times in three.
+The quorum is now half, rounded up, which differs for five, seven and eight. By the sums, the 4% above become 0.5%. In return, a job without etcd stands still once five of its eight have gone, not six.
+
+No rule ends that wait altogether. To the rerun, dead witnesses look the same as ones that are cut off with the job; to the job, the rerun's side looks dead. So the witnesses that the job may lack, and those that its rerun may lack, must add up to fewer than all.
+Half divides that evenly. With two racks, the loss of one is still enough.
 
 ## A frozen job has no cure
 

@@ -38,7 +38,30 @@ pub fn are_enough<'a>(lenders: impl IntoIterator<Item = &'a Member>, witnesses: 
     BTreeSet::from_iter(spoken_for.map(|witness| &witness.host)).len() >= quorum(witnesses)
 }
 
-/// How many of its `witnesses` a job must hear. Of three or more, neither the job nor its rerun depends on any one.
+/// How many of its `witnesses` a job must hear. With half, both the job and its rerun can do without any minority of them.
 fn quorum(witnesses: &[Witness]) -> usize {
-    witnesses.len() / 3 + 1
+    witnesses.len().div_ceil(2).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::LenderId;
+
+    use super::*;
+
+    #[test]
+    fn the_loss_of_one_of_three_racks_stops_neither_a_job_without_etcd_nor_a_dead_jobs_rerun() {
+        let member = |index: u16| Member {
+            rack: Some(format!("rack{}", index % 3)),
+            ..Member::new(LenderId(index.into()), ([127, 0, 0, 1], index).into(), format!("host{index}"), 0)
+        };
+        for count in 5..30 {
+            let members = Vec::from_iter((0..count).map(member));
+            let witnesses = choose(&members);
+            for rack in ["rack0", "rack1", "rack2"] {
+                let (lost, left): (Vec<_>, Vec<_>) = members.iter().partition(|it| it.rack() == rack);
+                assert!(are_enough(left, &witnesses) && !are_enough(lost, &witnesses), "{rack} of {count} hosts");
+            }
+        }
+    }
 }
