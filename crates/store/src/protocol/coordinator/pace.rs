@@ -149,13 +149,10 @@ impl Pace {
             admit(&mut slow, vec![peer]);
         }
         let domains: [fn(&Member) -> &str; 2] = [|member| &member.host, Member::rack];
-        // Neighbours that have each lagged once without a relay confirm each other, and need no second period.
-        let lagging = Vec::from_iter(up.clone().filter(|(_, it)| it.lags > LAGS_TO_DOUBT).map(|(peer, _)| peer));
         for domain in domains {
-            for name in BTreeSet::from_iter(slow.iter().chain(&lagging).map(|&peer| domain(&peers[peer].member))) {
+            for name in BTreeSet::from_iter(slow.iter().map(|&peer| domain(&peers[peer].member))) {
                 let all = Vec::from_iter(up.clone().filter(|(_, it)| domain(&it.member) == name).map(|(peer, _)| peer));
-                let counts = |peer: &&Peer| slow.contains(peer) || (all.len() > 1 && lagging.contains(peer));
-                if 2 * all.iter().filter(counts).count() > all.len() {
+                if 2 * all.iter().filter(|peer| slow.contains(peer)).count() > all.len() {
                     admit(&mut slow, all);
                 }
             }
@@ -334,22 +331,6 @@ mod tests {
         (0..12).for_each(|peer| peers[Peer(peer)].room.is_slow = true);
         pace.review(&mut peers);
         assert_eq!(slow(&peers).len(), 5);
-    }
-
-    #[test]
-    fn a_rack_whose_lenders_lag_together_is_left_a_period_sooner_than_lone_lenders() {
-        let (mut peers, mut pace) = (Peers::with_lenders(&[1; 12]), Pace::default());
-        for peer in 0..12 {
-            peers[Peer(peer)].member.rack = Some(format!("rack{}", peer / 3));
-        }
-        for _ in 0..=LAGS_TO_DOUBT {
-            for peer in 0..12 {
-                let time = if [0, 1, 3].contains(&peer) { 2 * REVIEW_PERIOD } else { REVIEW_PERIOD / 10 };
-                pace.handle_wait(Peer(peer), Wait { time, bytes: 1 << 20, trips: 1, is_shared: false });
-            }
-            pace.review(&mut peers);
-        }
-        assert_eq!(slow(&peers), [0, 1, 2]);
     }
 
     fn slow(peers: &Peers) -> Vec<u32> {
