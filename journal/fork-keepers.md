@@ -1,6 +1,6 @@
 # Rewriting a heap beside an idle child
 
-**Status:** open. One design was tried, and taken back.
+**Status:** 2.5 times, where it was 6. The aim of 1.3 is missed.
 
 ## The problem
 
@@ -18,6 +18,25 @@ Eight lenders, a budget of 128 MiB, on 16 cores of a very crowded machine, alter
 | Up to four | 3.02, **4.07** | 1.50, 0.47 | 3.04, **5.14** |
 
 One run in three gained a half, and the others made the *second* pass slow too. That was not traced; the governor may have left the stream buffer while its stores were refused. The further keepers also take lanes for which no socket is set aside, and all must share one rescue of the snapshots.
+
+## One keeper, and copiers that run ahead
+
+The keeper still makes every decision, so there is one wait for room and one rescue. It hands the bytes to one to four *copiers*, as the budget allows, for whose lanes sockets are set aside.
+When a line is asked for and those before it have been kept, it also copies a quarter as many ahead, up to 16, but only into room that it has already. So a stream's stores are seldom refused. New shelves come one for each copier, on different lenders.
+
+| Seconds for the first pass; the same load | Runs | Alone |
+|---|---|---|
+| One keeper, on busy cores | 4.03, 3.41, 3.24 | 0.38-0.45 |
+| Copiers and copying ahead, alternately with that | 1.52, 1.72, 1.25 | 0.37-0.43 |
+| And shelves on several lenders, a few minutes later | 0.91, 1.25, 1.24 | 0.34-0.44 |
+| One keeper, on quieter cores | 2.00, 2.07, 1.92 | 0.33-0.35 |
+| All of it, alternately with that | 0.87, 0.85, 0.81 | 0.33-0.35 |
+
+No second pass was slow in the ten runs with copiers; one of the old keeper's six was. Copying ahead was not measured apart from the copiers.
+A profile of the second row showed the copiers 70% idle: one shelf is one pair of lenders, and all four wrote to it.
+
+**The price** is up to four more threads and three more sockets in every far process, and up to a quarter more lines kept than a sweep goes on to change.
+The first version looked ahead past the end of the heap, at a line that had no record, and aborted; `snapshots_become_local…` caught that.
 
 ## What to try next
 

@@ -80,3 +80,20 @@ These four were judged on paper. So the evidence is still each job's; only the v
 The first try counted a period in which a lender was hardly awaited in its favour. But among six slow lenders the job waits for one after another, so each count went down about as often as up.
 
 **The mark of 0.8 within 10 s is missed.** With these links ten lenders can give only 0.63, and the job's copies of 1.1 GiB move one at a time from each source, over the same links. No run went on until they all had. Next: one finding on a host should make its other suspects slow at once, and writes should not wait for a slow copy that is being replaced. The flood was not run again.
+
+## Two pulls from each source
+
+**That miss was mostly the experiment's.** Its job had 3 GiB of copies, and the ten sound lenders held 2.5 GiB, so it could never leave. With half the heap, and five of 16 lenders slow, the same code was back at 0.8 after about 14 s.
+
+Of those, 5 s went to the verdict and 8 to the moves. A source serves one pull at a time unless writes are held, and that pull's turn lasts until the slow lender has answered its fence. Now a slab that leaves a slow lender may take the second place too.
+The old and the new build ran side by side, three times, with one rack of five running a tenth of the time. Every word was right.
+
+| | Named after, s | Speed in seconds 8-10 | 10-12 | 12-14 | Seconds lost in all |
+|---|---|---|---|---|---|
+| Before | 5.2, 5.0, 5.9 | 0.30, 0.19, 0.26 | 0.23, 0.41, 0.39 | 0.49, 0.44, 0.50 | 10.5, 9.9, 9.0 |
+| After | 5.2, 5.7, 4.8 | 0.61, 0.36, 0.70 | 0.89, 0.95, 1.02 | 0.89, 0.88, 0.91 | 8.1, 8.0, 7.1 |
+
+So the job has 0.8 of its speed from the tenth second on, which just meets the mark. The price: during the moves it all but stands still for two seconds, at 0.03-0.2, and a repair may wait for one of those pulls.
+
+**What gained nothing.** The new build also left a rack as soon as most of its lenders had lagged once without a relay. The verdict came no sooner, so that was taken back: the commit is "Leave a slow rack a period sooner…", and "Take back the earlier verdict…" reverts that part.
+The figures above include it. By reasoning, the time goes into the relayed writes that are already queued, which neither convict nor acquit.
