@@ -1,4 +1,5 @@
-"""Faults beside the runtime's shortcuts: fields that it keeps, zeros that it does not move, and appends that it does not wait for.
+"""Faults beside the runtime's shortcuts: fields that it keeps, zeros that it does not move, appends that it does not wait for,
+and long sweeps that it fetches in large pieces.
 
 Each scenario first shows from outside that its shortcut is taken. It then changes the data in every way that must end it.
 """
@@ -13,8 +14,9 @@ from .cluster import Node, wait_until
 from .faults import ON_A_LENDER, is_lender
 from .job import Job, Shape, Variant
 from .network import Chunk
+from .record import Broken
 from .stage import Stage
-from .workload import BLOCK_BYTES, FIELDS, FIRST_SPARE_TABLE, MAIN_TABLE, SHARING, SYNC, THREADS, Operation
+from .workload import BLOCK_BYTES, FIELDS, FIRST_SPARE_TABLE, MAIN_TABLE, MAX_BLOCKS, SHARING, SYNC, THREADS, Operation
 
 Round = list[Operation]
 Fault = Callable[[Stage, Node], Callable[[], object]]
@@ -186,3 +188,30 @@ def appends_in_flight(stage: Stage) -> None:
                 job.run(uses[-1])
                 rust_job.run(uses.pop())
             cure()
+
+
+def longest_stream_bytes(job: Job) -> int:
+    """The largest piece in which any of the job's streams fetches, by `--stats`."""
+    fetched_bytes(job)
+    return max(section["line_bytes"] for section in json.loads(job.stats.read_text())["sections"] if section["kind"] == "stream")
+
+
+def long_sweeps(stage: Stage) -> None:
+    """In the usual small budget a stream has no room for large pieces. Here each fault meets the replies to a sweep of 1 GiB."""
+    stage.sweep("read")
+    usual_bytes = longest_stream_bytes(stage.jobs[0])
+    replace_jobs(stage, [(programs.tuned(stage.program_folder, 0), Shape(blocks=MAX_BLOCKS, local_mib=640))])
+    for name in stage.random.sample(names := [*FAULTS, "cut", "half-silent", "bit-flip"], len(names)):
+        stage.settle()
+        stage.sweep("write")
+
+        def strike(chunk: Chunk, name: str = name) -> Callable[[], object]:
+            return ON_A_LENDER[name](stage, stage.cluster.named(chunk.sender))
+
+        with stage.quiet():
+            with stage.on_traffic(lambda sender, receiver: is_lender(sender) and receiver == "job", strike, "reply") as cures:
+                asked = stage.ask_all(lambda job: job.sweep("read"))
+            stage.wait(asked)
+            cures[0]()
+    if longest_stream_bytes(stage.jobs[0]) <= usual_bytes:
+        raise Broken("coverage", "no stream has fetched larger pieces than in a small budget")

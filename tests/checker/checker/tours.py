@@ -156,11 +156,13 @@ TOURS = {
     "kept-fields": shortcuts.kept_fields,
     "zero-pages": shortcuts.zero_pages,
     "appends-in-flight": shortcuts.appends_in_flight,
+    "long-sweeps": shortcuts.long_sweeps,
     "few-partners": fleet.few_partners,
     "racks-lost": fleet.racks_lost,
     "replaced-jobs": fleet.replaced_jobs,
 }
 # For the tours that need more room than the usual lenders have, or more lenders.
 LAYOUTS = dict.fromkeys(["zero-pages", "replaced-jobs"], Layout([(f"lender{index}", 320) for index in range(LENDERS)]))
+LAYOUTS["long-sweeps"] = Layout([(f"lender{index}", 1100) for index in range(4)], jobs=1)
 LAYOUTS["few-partners"] = Layout([(f"lender{index}", 224) for index in range(16)])
 LAYOUTS["racks-lost"] = Layout([(f"lender{index}", 160) for index in range(12)])

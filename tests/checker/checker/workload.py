@@ -8,6 +8,7 @@ FIELDS = 8
 BLOCK_ROWS = 4096
 BLOCK_PICKS = 64
 BLOCK_BYTES = BLOCK_ROWS * FIELDS * 8
+MAX_BLOCKS = 1024 * THREADS  # In a table, as a client's thread has room for the picks of 1,024.
 MAIN_TABLE = 0
 INDEX_BLOCKS = 16
 MUTEX_FIELDS = 5
