@@ -800,7 +800,7 @@ A second reader found the first as strict as the outside form. The second freed 
 At 72056f73 its forms `stopped` and `gone` failed as the outside one does: `status` never again said that the data was safe. [That is mended](bugs/status-counts-unseen-data-as-safe.md#a-slab-that-has-no-witness).
 
 **`stopped` was then changed after it failed** its own check that no agent had run. The forking job's agent had: the kernel wakes an agent when a new process calls on it, by design. That agent is now stopped again
-before each lender leaves, and the check is of the other job's agent. The outside form has no such check.
+before each lender leaves, and the check is of the other job's agent. The outside form has no such check, and a second reader found this one as strict.
 
 ## A class for a header
 
@@ -814,3 +814,10 @@ before each lender leaves, and the check is of the other job's agent. The outsid
 | Test | Change |
 |---|---|
 | `a_failed_renewal_changes_no_entry_that_is_still_there` | A lender now has [a third key](bugs/status-counts-unseen-data-as-safe.md#a-slab-that-has-no-witness). The test counts three where it counted two, and compares all of them as before |
+
+## Later readings
+
+| Test | Verdict |
+|---|---|
+| `a_failed_renewal_changes_no_entry…`, with a third key | Sound. It still compares every key |
+| The fuzzer's transposition | Sound: its first form broke the generator's own bound on trips, and nothing else changed. It is **lighter** than that bound asks, by half. So it seldom runs long enough for an idle core to send its stores |
