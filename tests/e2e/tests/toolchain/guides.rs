@@ -53,9 +53,9 @@ fn the_cmake_guide_works_with_installed_tools_and_those_on_sizing_and_slow_jobs_
     let libraries = command("ldd").arg(folder.path().join("readings.tuned")).success();
     assert!(libraries.contains(prefix.path().to_str().unwrap()), "{libraries}");
     follow(command("bash"), "jobs/rehearsing.md");
-    follow(command("bash"), "sizing.md");
+    follow(command("bash"), "jobs/sizing.md");
     let cluster = Cluster::start(4, "128MiB");
-    follow(cluster.command("bash"), "slow-jobs.md");
+    follow(cluster.command("bash"), "jobs/slow-jobs.md");
     let page = std::fs::read_to_string(folder.path().join("run.html")).unwrap();
     assert!(page.contains("main.cpp:") && page.contains(&cluster.address(0).to_string()), "{page}");
 
