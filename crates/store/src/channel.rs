@@ -34,6 +34,8 @@ enum Appetite {
     All,
     /// Only as much as it takes to complete a request, the most urgent and oldest first.
     OneCompletion,
+    /// Only the answers to writes.
+    Writes,
 }
 
 /// A queue of requests, which has a connection to itself for as long as it has requests on it.
@@ -155,11 +157,31 @@ impl Channel {
 
     /// Sends and receives what it can without blocking, and appends the completions.
     pub fn poll(&mut self, completions: &mut Vec<Completion>) {
+        self.poll_for(Appetite::All, completions);
+    }
+
+    /// Like [`Self::poll`], but leaves the replies to reads in their sockets.
+    pub fn poll_writes(&mut self, completions: &mut Vec<Completion>) {
+        self.poll_for(Appetite::Writes, completions);
+    }
+
+    fn poll_for(&mut self, appetite: Appetite, completions: &mut Vec<Completion>) {
         if self.in_flight() > 0 {
             self.flush();
-            self.pump(Duration::ZERO, Appetite::All);
+            self.pump(Duration::ZERO, appetite);
             self.hand_out(completions);
         }
+    }
+
+    /// Has the read that was to fill `old` fill as many bytes at `new`, if its reply is the next on its connection and none of
+    /// that has been received. Says whether it did; `old` is then free.
+    ///
+    /// # Safety
+    /// As for [`Self::submit`], for that memory.
+    pub unsafe fn redirect(&mut self, old: *mut [u8], new: *mut u8) -> bool {
+        let mut due = self.links.iter().filter(|(_, link)| link.is_between_replies());
+        // SAFETY: as the caller promises; and a read is on one link only.
+        due.any(|(&id, _)| unsafe { self.requests.payload(id, 0).redirect(old, new) })
     }
 
     /// Like `poll`, but returns only with a new completion, with nothing in flight, or after `timeout`.
@@ -198,6 +220,9 @@ impl Channel {
         let awaits_demand = self.requests.busy_links().iter().any(|id| id.class == Class::Demand);
         for index in 0..self.readable.len() {
             let (_, _, id) = self.readable[index];
+            if appetite == Appetite::Writes && id.class != Class::WriteBack && self.links[&id].socket.is_open() {
+                continue;
+            }
             while !(appetite == Appetite::OneCompletion && self.requests.has_completions())
                 && self.receive(id).unwrap_or_else(|_| self.lose(id))
             {

@@ -88,6 +88,11 @@ impl Link {
         self.sent_bytes == 0
     }
 
+    /// Whether the next byte that it receives is the first of a reply.
+    pub fn is_between_replies(&self) -> bool {
+        self.sent_requests > 0 && self.received_bytes == 0
+    }
+
     /// The length of the requests that have been begun, and not answered.
     pub fn unanswered_bytes(&self) -> usize {
         self.unanswered_bytes

@@ -157,6 +157,18 @@ impl Transfer {
         }
     }
 
+    /// If its reply is to fill just `old`, has it go to `new` instead.
+    ///
+    /// # Safety
+    /// As for [`Self::new`], for as many bytes at `new`. Nothing of the reply has arrived.
+    pub unsafe fn redirect(&mut self, old: *mut [u8], new: *mut u8) -> bool {
+        let is_meant = std::ptr::eq(self.into, old);
+        if is_meant {
+            self.into = slice_from_raw_parts_mut(new, old.len());
+        }
+        is_meant
+    }
+
     /// Where these bytes of the reply's data go, in pieces that are not empty.
     pub fn room(&self, bytes: Range<usize>) -> impl Iterator<Item = *mut [u8]> {
         let bundled = self.bundle.as_ref().map_or(&[][..], |bundle| &bundle.elements);

@@ -13,6 +13,7 @@ mod shortfall;
 pub mod turns;
 mod zeros;
 
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::OnceLock;
@@ -258,6 +259,15 @@ impl Lines {
     pub(crate) fn recorded(&self) -> impl Iterator<Item = LineId> {
         let chunks = (0..self.end_chunk.load(SeqCst)).filter(|&chunk| self.chunks[chunk].get().is_some());
         chunks.flat_map(|chunk| chunk * CHUNK_LINES..(chunk + 1) * CHUNK_LINES).map(LineId::new)
+    }
+
+    /// Asks the processor for a line's record, which is about to be locked.
+    pub(crate) fn prefetch_record(&self, id: LineId) {
+        let Some(record) = self.record(id) else { return };
+        for offset in (0..size_of_val(record)).step_by(farside_abi::SECTOR_BYTES) {
+            // SAFETY: a prefetch changes nothing.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(record).byte_add(offset).cast()) };
+        }
     }
 
     fn record(&self, id: LineId) -> Option<&Lock<Record>> {

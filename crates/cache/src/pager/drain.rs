@@ -56,6 +56,14 @@ impl Pager {
         }
     }
 
+    /// Says that a drain to the line at `address` is about to begin. Another thread has probably used its record last, and the misses
+    /// of many such drains can overlap.
+    pub fn expect_drain(&self, address: usize) {
+        if let Some(id) = LineId::of(address) {
+            self.lines.prefetch_record(id);
+        }
+    }
+
     /// Joins the line's queue of drains, and moves along those that must complete first.
     fn wait_for_turn(&self, id: LineId, turn: &Turn) {
         let Some(mut line) = self.lines.line_if_ever_committed(id) else { return };

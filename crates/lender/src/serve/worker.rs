@@ -23,6 +23,7 @@ use crate::mailbox::{ConnectionId, Letter};
 use crate::serve::buffers::Buffers;
 use crate::serve::connection::Connection;
 use crate::serve::credits::Credits;
+use crate::serve::inbox::BATCH_BYTES;
 use crate::serve::packer::Packer;
 use crate::serve::polling::{Polling, preemptions};
 use crate::serve::scheduler::{Queue, Scheduler};
@@ -384,7 +385,10 @@ impl Worker {
         }
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         let has_written = received_bytes > 0 && connection.is_for_writes();
-        self.polling.handle_turn(connection.queue(), self.now, preemptions);
+        // Whoever writes in bulk has more in flight, and is not waiting for this.
+        if !(has_written && received_bytes >= BATCH_BYTES / 2) {
+            self.polling.handle_turn(connection.queue(), self.now, preemptions);
+        }
         if has_written {
             self.note_postponed();
         }

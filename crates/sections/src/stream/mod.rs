@@ -4,6 +4,9 @@
 //! of [rows]. The load's view covers one chunk. When the loop runs off its end, the stream points the view at the next,
 //! which has usually arrived, and requests another. How far ahead it fetches depends on the length of the [run] and on
 //! the [loop's speed](lead_time). If the loop also stores, the marked cells drain as each chunk is left.
+//!
+//! A reply waits in its socket until the loop needs it, and then lands in the buffer that the loop has just left, which is still in the
+//! processor's cache. So a ring's other buffers are touched only if somebody else takes the replies in.
 
 pub mod changes;
 pub mod lead_time;
@@ -23,7 +26,7 @@ use self::rows::{Rows, Shape};
 use self::run::Run;
 use crate::buffers::memory::BufferMemory;
 use crate::buffers::transfer::Transfer;
-use crate::buffers::{Ahead, Buffer, Miss, Served, copy};
+use crate::buffers::{Ahead, Buffer, Miss, Served, copy, span};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
@@ -32,13 +35,12 @@ use crate::kept::columns::Sparing;
 /// The chunks in a ring: one behind the cursor, one under it, and enough ahead to keep several lenders busy. A stream
 /// that writes has twice as many, since a chunk keeps its buffer until its stores are acknowledged.
 const RING_CHUNKS: usize = 8;
-/// A ring of larger chunks would not stay in the processor's cache.
+/// A longer chunk would leave the processor's cache before the loop had used it, or before the next took its buffer.
 const LARGEST_CHUNK_BYTES: usize = 256 << 10;
-/// Each request costs the loop tens of microseconds, as it finds the runtime and the kernel out of the processor's cache. So a long,
-/// quick sweep changes to a ring of few long chunks. See journal/store-cost-of-bulk.md.
-const LONG_CHUNK_BYTES: usize = 1 << 20;
-const LONG_RING_CHUNKS: usize = 4;
-const LONG_RING_BYTES: usize = LONG_RING_CHUNKS * LONG_CHUNK_BYTES;
+/// Each send costs the loop tens of microseconds, as it wakes a lender. So a long, quick sweep gets a *deep* ring, and asks for a
+/// batch of chunks at a time. See journal/store-cost-of-bulk.md.
+const BATCH_BYTES: usize = LINE_BYTES / 2;
+const DEEP_RING_BYTES: usize = 4 * BATCH_BYTES;
 /// A smaller chunk would cost much more to request than to receive.
 const SMALLEST_CHUNK_BYTES: usize = 16 << 10;
 /// A stream starts at a multiple of this before its first byte, for loops that look at their neighbours.
@@ -68,7 +70,9 @@ pub(crate) struct Stream {
     reached_chunks: usize,
     /// Chunks that are done with, but whose buffers a request may still be using.
     leaving: VecDeque<Chunk>,
+    /// The one that was freed last comes last.
     free_buffers: Vec<usize>,
+    buffer_bytes: usize,
     /// The first row that no chunk holds yet.
     frontier: usize,
     /// The boundary that this run began at.
@@ -78,12 +82,12 @@ pub(crate) struct Stream {
     unversioned: bool,
     /// For an access that straddles two chunks.
     joined: Box<[u8; MAX_WIDTH]>,
-    /// It has tried to change to long chunks.
-    has_lengthened: bool,
+    /// It has asked for a deep ring.
+    has_tried_depth: bool,
     /// Last, so that they outlive the chunks' requests.
     memory: BufferMemory,
-    /// That of the short chunks, while any of those is left.
-    old_memory: Option<BufferMemory>,
+    /// The further buffers of a deep ring.
+    deep_memory: Option<BufferMemory>,
 }
 
 impl Stream {
@@ -110,6 +114,7 @@ impl Stream {
             reached_chunks: 0,
             leaving: VecDeque::new(),
             free_buffers: (0..buffers).map(|buffer| memory.address() + buffer * buffer_bytes).collect(),
+            buffer_bytes,
             frontier: 0,
             own_boundary: 0,
             object: 0..0,
@@ -117,9 +122,9 @@ impl Stream {
             unversioned: false,
             joined: Box::new([0; MAX_WIDTH]),
             shape,
-            has_lengthened: false,
+            has_tried_depth: false,
             memory,
-            old_memory: None,
+            deep_memory: None,
         })
     }
 
@@ -156,38 +161,71 @@ impl Stream {
             self.chunks[position].hold = Some(self.job.cache.pager.hold(self.chunks[position].rows.first));
         }
 
-        if !self.has_lengthened && !self.chunks[position].rows.mapped && self.suits_long_chunks() {
-            self.lengthen_chunks();
+        if !self.has_tried_depth && !self.chunks[position].rows.mapped && self.suits_deep_ring() {
+            self.deepen_ring();
         }
-
-        // Two chunks at a time, since a send costs as much as 40 KiB.
         self.reclaim_buffers();
-        if self.job.config.prefetch && (self.free_buffers.len() >= 2 || self.chunks.len() <= 3) {
-            let lead_rows = self.lead_rows();
-            while self.run.wants_more(lead_rows) && !self.free_buffers.is_empty() && self.extend(Class::Prefetch, None)
-            {
-            }
+        self.use_warm_buffer(position);
+        if self.job.config.prefetch {
+            self.fetch_ahead();
         }
         self.job.cache.lane().flush();
+        self.lead_time.waited(self.chunks[position].transfer.wait_timed());
         Some(position)
     }
 
-    /// A slice would wait longer for its first rows, and the gathers behind it for the link.
-    fn suits_long_chunks(&self) -> bool {
-        self.shape.is_whole()
-            && self.slice_rows == 0
-            && self.run.reached_rows() >= LONG_RING_BYTES
-            && self.lead_time.rows() >= LONG_CHUNK_BYTES
-            && self.job.most_bytes(Use::StreamBuffer) >= LONG_RING_BYTES
+    /// Has a chunk land in the buffer that was freed last, unless some of it has arrived.
+    fn use_warm_buffer(&mut self, position: usize) {
+        let Chunk { rows, transfer, .. } = &mut self.chunks[position];
+        // Otherwise its buffer holds more than the reply.
+        let is_only_reply = !self.shape.writes() && rows.kept == 0 && !rows.mapped;
+        let Some(warm) = self.free_buffers.last_mut().filter(|_| is_only_reply && !transfer.is_done()) else { return };
+        let reply = span(rows.buffer, self.shape.fetched_bytes(rows));
+        // SAFETY: all buffers have one size, and the chunk keeps this one until its transfer is done.
+        if unsafe { self.job.cache.lane().lock().redirect(reply, *warm as *mut u8) } {
+            std::mem::swap(&mut rows.buffer, warm);
+        }
     }
 
-    fn lengthen_chunks(&mut self) {
-        self.has_lengthened = true;
-        let Some(memory) = BufferMemory::new(self.job, LONG_RING_BYTES) else { return };
-        self.free_buffers = (0..LONG_RING_CHUNKS).map(|buffer| memory.address() + buffer * LONG_CHUNK_BYTES).collect();
-        self.old_memory = Some(std::mem::replace(&mut self.memory, memory));
-        self.run.allow_rows(LONG_CHUNK_BYTES);
-        self.counters.set_unit_bytes(LONG_CHUNK_BYTES);
+    /// Queues requests for the chunks that the loop will soon reach.
+    fn fetch_ahead(&mut self) {
+        // At least two chunks at a time, since a send costs as much as 40 KiB.
+        let is_deep = self.deep_memory.is_some();
+        let batch_chunks = if is_deep { BATCH_BYTES / LARGEST_CHUNK_BYTES } else { 2 };
+        let lead_rows = self.lead_rows();
+        if self.free_buffers.len() < batch_chunks && self.chunks.len() > 3 {
+            return;
+        }
+        // A deep ring's batches are aligned, so each lies in one line, and goes to one lender.
+        let mut is_in_batch = false;
+        while is_in_batch || self.run.wants_more(lead_rows) {
+            if self.free_buffers.is_empty() || !self.extend(Class::Prefetch, None) {
+                return;
+            }
+            is_in_batch = is_deep && !(self.frontier + usize::from(self.backwards)).is_multiple_of(BATCH_BYTES);
+            if is_deep && !is_in_batch && self.free_buffers.len() < batch_chunks {
+                return;
+            }
+        }
+    }
+
+    /// A slice would wait longer for its first rows, and the gathers behind it for the link.
+    fn suits_deep_ring(&self) -> bool {
+        self.shape.is_whole()
+            && self.slice_rows == 0
+            && self.run.reached_rows() >= DEEP_RING_BYTES
+            && self.lead_time.rows() >= BATCH_BYTES
+            && self.job.most_bytes(Use::StreamBuffer) >= DEEP_RING_BYTES
+    }
+
+    fn deepen_ring(&mut self) {
+        self.has_tried_depth = true;
+        let Some(memory) = BufferMemory::new(self.job, DEEP_RING_BYTES - self.memory.bytes()) else { return };
+        let buffers = (0..memory.bytes() / self.buffer_bytes).map(|index| memory.address() + index * self.buffer_bytes);
+        // Below those that are warm.
+        self.free_buffers.splice(..0, buffers);
+        self.deep_memory = Some(memory);
+        self.counters.set_unit_bytes(BATCH_BYTES);
     }
 
     fn lead_rows(&self) -> usize {
@@ -292,14 +330,9 @@ impl Stream {
     }
 
     fn reclaim_buffers(&mut self) {
-        let ring = self.memory.address()..self.memory.address() + self.memory.bytes();
         while let Some(chunk) = self.leaving.pop_front_if(|chunk| chunk.transfer.is_done()) {
-            if ring.contains(&chunk.rows.buffer) {
-                self.free_buffers.push(chunk.rows.buffer);
-            }
+            self.free_buffers.push(chunk.rows.buffer);
         }
-        self.old_memory
-            .take_if(|_| self.chunks.iter().chain(&self.leaving).all(|chunk| ring.contains(&chunk.rows.buffer)));
     }
 
     /// Points a view at a chunk, and returns the place of `address` in it. `None` if its bytes could not be fetched.

@@ -22,11 +22,6 @@ impl Run {
         Self { fewest_rows, most_rows, expected_rows: 0, last_rows: 0, planned_rows: 0, reached_rows: 0 }
     }
 
-    /// Lets chunks be this long from now on.
-    pub fn allow_rows(&mut self, most_rows: usize) {
-        self.most_rows = most_rows;
-    }
-
     /// How far the loop has come in this run.
     pub fn reached_rows(&self) -> usize {
         self.reached_rows

@@ -14,6 +14,7 @@ use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH, Section};
 use farside_cache::{Holders, Home, LANE_WRITE_BYTES, Object, Op, SignalMask, Slab};
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::held::{Held, Limits, Load};
 use crate::buffers::memory::{Array, BufferMemory};
@@ -44,7 +45,8 @@ const SEND_BYTES: usize = 1 << SHIFTS[0];
 
 struct Block {
     buffer: usize,
-    extents: Vec<Extent>,
+    /// In a partition nearly every block has one, and a list elsewhere would cost each use a cache miss.
+    extents: SmallVec<[Extent; 1]>,
 }
 
 struct Extent {
@@ -97,8 +99,6 @@ pub(crate) struct CombiningBuffer {
     filling: Group,
     sent: VecDeque<Group>,
     free: Vec<usize>,
-    /// Empty lists of extents, so that a block costs no allocation.
-    spare_lists: Vec<Vec<Extent>>,
     collisions: u32,
     /// Last, so that it outlives the requests.
     memory: Vec<BufferMemory>,
@@ -132,7 +132,6 @@ impl CombiningBuffer {
             filling: Group::new(job, counters),
             sent: VecDeque::new(),
             free: Vec::new(),
-            spare_lists: Vec::new(),
             collisions: 0,
             memory: Vec::new(),
         };
@@ -216,11 +215,10 @@ impl CombiningBuffer {
         });
         let (_signals, start) = (SignalMask::block(), block << self.shift());
         self.hint_scans(start);
-        for Extent { range, .. } in extents.drain(..) {
+        for Extent { range, .. } in extents {
             // SAFETY: the program stored the extent, and the group keeps the buffer.
             unsafe { self.filling.transfer.drain(range.clone(), buffer + (range.start - start)) };
         }
-        self.spare_lists.push(extents);
         self.filling.has_readers |= self.job.cache.object_at(block << self.shift()).is_none_or(Object::has_readers);
         self.filling.buffers.push(buffer);
         if self.filling.buffers.len() >= self.limits().send_blocks {
@@ -263,6 +261,9 @@ impl CombiningBuffer {
             let _signals = SignalMask::block();
             self.send_group();
             self.filling.load = Some(load);
+            for &block in &blocks {
+                self.job.cache.pager.expect_drain(block << self.shift());
+            }
             blocks.into_iter().for_each(|block| self.close(block));
             self.send_group();
         }
@@ -275,7 +276,7 @@ impl CombiningBuffer {
         }
         let next = Group::new(self.job, self.counters);
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
-        self.job.cache.lane().poll();
+        self.job.cache.lane().poll_writes();
         while self.sent_bytes() > LANE_WRITE_BYTES.min(self.most_bytes() / 4)
             || self.sent.front().is_some_and(|group| group.transfer.is_done())
         {
@@ -406,7 +407,7 @@ impl CombiningBuffer {
         }
         let open = self.open.entry(block).or_insert_with(|| Block {
             buffer: self.free.pop().expect("`make_room` has left one"),
-            extents: self.spare_lists.pop().unwrap_or_default(),
+            extents: SmallVec::new(),
         });
         let extent = continued.unwrap_or_else(|| {
             open.extents.push(Extent { range: address..address, entry: None });

@@ -275,6 +275,16 @@ impl Lane {
         }
     }
 
+    /// Sends what is queued, and takes in the answers to writes.
+    pub fn poll_writes(&'static self) {
+        if self.is_busy() {
+            let mut guard = self.lock();
+            let Inner { channel, completions, .. } = &mut *guard.inner;
+            channel.poll_writes(completions);
+            guard.complete_all();
+        }
+    }
+
     /// A drain of scattered stores is a request for each, and nothing else bounds their number.
     pub fn wait_for_room(&'static self) {
         let is_full = || self.requests.load(Relaxed) >= self.lanes.max_requests;
@@ -395,6 +405,15 @@ impl LaneGuard {
         let Inner { channel, completions, .. } = &mut *self.inner;
         channel.poll(completions);
         self.complete_all();
+    }
+
+    /// See [`Channel::redirect`].
+    ///
+    /// # Safety
+    /// As for [`Self::read`], for the memory at `new`.
+    pub unsafe fn redirect(&mut self, old: *mut [u8], new: *mut u8) -> bool {
+        // SAFETY: passed on to the caller.
+        unsafe { self.inner.channel.redirect(old, new) }
     }
 
     /// Sends what is queued, and waits a moment for a completion.

@@ -17,6 +17,8 @@ const WORD_BYTES: usize = size_of::<u32>();
 const VECTOR_BYTES: usize = size_of::<__m256i>();
 /// A vector's mask is a byte.
 const MASK_BYTES: usize = PAGE_BYTES / VECTOR_BYTES;
+/// The vectors whose masks make up 64 bits.
+const GROUP_BYTES: usize = 8 * VECTOR_BYTES;
 
 type Vector = [u8; VECTOR_BYTES];
 type Masks = [u8; MASK_BYTES];
@@ -81,23 +83,28 @@ fn unpack_words(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
 
 #[target_feature(enable = "avx2,popcnt")]
 fn unpack_vectors(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
-    // Whole vectors are read, so the last words need room behind them.
-    let (tail_start, mut tail, mut end) = (kept.len().saturating_sub(VECTOR_BYTES), [0; 2 * VECTOR_BYTES], 0);
-    tail[..kept.len() - tail_start].copy_from_slice(&kept[tail_start..]);
-    for (bytes, &mask) in page.as_chunks_mut::<VECTOR_BYTES>().0.iter_mut().zip(masks) {
-        let words: Vector = match kept.get(end..end + VECTOR_BYTES) {
-            Some(words) => words.try_into().ok()?,
-            None => {
-                std::hint::cold_path();
-                *tail.get(end - tail_start..)?.first_chunk()?
-            }
-        };
-        let order = widen(ORDERS.1[usize::from(mask)]);
-        let spread = _mm256_permutevar8x32_epi32(transmute!(words), order);
-        *bytes = transmute!(_mm256_andnot_si256(_mm256_srai_epi32::<31>(order), spread));
-        end += WORD_BYTES * mask.count_ones() as usize;
+    let count = |word: &[u8; 8]| u64::from_le_bytes(*word).count_ones() as usize;
+    if WORD_BYTES * masks.as_chunks().0.iter().map(count).sum::<usize>() != kept.len() {
+        return None;
     }
-    (end == kept.len()).then_some(())
+    // Whole vectors are read, so the last words need room behind them.
+    let (tail_start, mut tail, mut end) = (kept.len().saturating_sub(GROUP_BYTES), [0; 2 * GROUP_BYTES], 0);
+    tail[..kept.len() - tail_start].copy_from_slice(&kept[tail_start..]);
+    for (group, masks) in page.as_chunks_mut::<GROUP_BYTES>().0.iter_mut().zip(masks.as_chunks::<8>().0) {
+        let words: &[u8; GROUP_BYTES] = kept[end..].first_chunk().or_else(|| tail[end - tail_start..].first_chunk())?;
+        let bits = u64::from_le_bytes(*masks);
+        for (index, bytes) in group.as_chunks_mut::<VECTOR_BYTES>().0.iter_mut().enumerate() {
+            // Each vector finds its words by itself, so that none waits for the one before.
+            let start = WORD_BYTES * (bits & ((1 << (8 * index)) - 1)).count_ones() as usize;
+            let order = widen(ORDERS.1[usize::from(masks[index])]);
+            // SAFETY: the vectors before this one have taken at most their own length of the group.
+            let spread =
+                _mm256_permutevar8x32_epi32(unsafe { _mm256_loadu_si256(words.as_ptr().add(start).cast()) }, order);
+            *bytes = transmute!(_mm256_andnot_si256(_mm256_srai_epi32::<31>(order), spread));
+        }
+        end += WORD_BYTES * count(masks);
+    }
+    Some(())
 }
 
 /// All ones for each word that is zero.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use farside_wire::Class;
+use farside_wire::{Class, SlabId};
 
 use super::links::{LinkId, Queue};
 use super::replies::{Load, Replies};
@@ -67,6 +67,8 @@ pub(super) struct Lenders {
     relays_upwards: bool,
     /// Counts sends: all requests of one batch to one link leave with one system call.
     batch: u64,
+    /// The latest prefetch of this batch.
+    last_prefetch: Option<(SlabId, Peer)>,
     rng: fastrand::Rng,
 }
 
@@ -79,6 +81,7 @@ impl Lenders {
             balances,
             relays_upwards: seed.is_multiple_of(2),
             batch: 1,
+            last_prefetch: None,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -199,6 +202,7 @@ impl Lenders {
 
     pub fn end_batch(&mut self) {
         self.batch += 1;
+        self.last_prefetch = None;
     }
 
     pub fn shun(&mut self, peer: Peer, now: Duration) {
@@ -239,6 +243,17 @@ impl Lenders {
                 && lender.expected_bytes < 4 * SEND_COST_BYTES
         };
         copies.iter().copied().filter(is_asked).min_by_key(|peer| self.all[peer.index()].queued_bytes())
+    }
+
+    /// Like [`Self::choose`], but a batch's consecutive prefetches from one slab take the same copy, and so one send.
+    pub fn choose_for(&mut self, slab: SlabId, copies: &[Peer], class: Class, now: Duration) -> Option<Peer> {
+        if class != Class::Prefetch {
+            return self.choose(copies, class, now);
+        }
+        let suits = |&(last, peer): &(SlabId, Peer)| last == slab && copies.contains(&peer) && self.is_well(peer, now);
+        self.last_prefetch =
+            self.last_prefetch.filter(suits).or_else(|| Some((slab, self.choose(copies, class, now)?)));
+        self.last_prefetch.map(|(_, peer)| peer)
     }
 
     /// The copy to read from, if any is up: the one that should answer first, counting the cost of asking.

@@ -467,7 +467,7 @@ impl<P: Payload> Dispatcher<P> {
                 None => links.extend(copies.iter().map(|&peer| LinkId::direct(Class::WriteBack, peer))),
             }
         } else {
-            let Some(peer) = self.lenders.choose(&copies, request.class, self.now) else { return Try::Stuck };
+            let Some(peer) = self.lenders.choose_for(id, &copies, request.class, self.now) else { return Try::Stuck };
             links.push(LinkId::direct(request.class, peer));
         }
         self.tag = self.tag.wrapping_add(1);

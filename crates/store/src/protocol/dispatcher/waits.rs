@@ -13,8 +13,6 @@ struct Count {
     counted_to: Duration,
     /// The serial of the newest request when the last round trip ended. A later one makes another trip.
     trip_began_after: u64,
-    /// It has answered while the channel was left alone, and nobody knows how soon.
-    is_excused: bool,
 }
 
 #[derive(Default)]
@@ -24,6 +22,8 @@ pub(super) struct Waits {
     /// Since `now`.
     awaited: Vec<LinkId>,
     pub was_left_alone: bool,
+    /// Those that have answered while the channel was left alone, and nobody knows how soon.
+    excused: Vec<Peer>,
     now: Duration,
     told_at: Duration,
 }
@@ -42,7 +42,11 @@ impl Waits {
 
     pub fn handle_progress(&mut self, link: LinkId) {
         if self.was_left_alone {
-            link.peers().for_each(|peer| count_of(&mut self.counts, peer).is_excused = true);
+            for peer in link.peers() {
+                if !self.excused.contains(&peer) {
+                    self.excused.push(peer);
+                }
+            }
         }
     }
 
@@ -50,13 +54,13 @@ impl Waits {
     pub fn handle_time(&mut self, now: Duration, busy: &[LinkId], notices: &mut Vec<Notice>) {
         for (link, peer) in self.awaited.drain(..).flat_map(|link| link.peers().map(move |peer| (link, peer))) {
             let count = count_of(&mut self.counts, peer);
-            if !count.is_excused {
+            if !self.excused.contains(&peer) {
                 count.wait.time += now - std::mem::replace(&mut count.counted_to, now).max(self.now);
                 count.wait.is_shared |= link.tail.is_some();
             }
         }
         if std::mem::take(&mut self.was_left_alone) {
-            self.counts.iter_mut().for_each(|count| count.is_excused = false);
+            self.excused.clear();
         }
         self.awaited.extend_from_slice(busy);
         self.now = now;
