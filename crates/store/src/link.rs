@@ -214,7 +214,7 @@ impl Link {
                 slices.push(IoSliceMut::new(&mut trailer.as_mut_bytes()[trailer_start..self.trailer_bytes()]));
                 asked_bytes += self.trailer_bytes() - trailer_start;
             }
-            if asked_bytes >= PIECE_BYTES || (self.id.class == farside_wire::Class::Prefetch && data_bytes >= 64 << 10) || end < data_bytes {
+            if asked_bytes >= PIECE_BYTES || end < data_bytes {
                 break;
             }
             start = 0;

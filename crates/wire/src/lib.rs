@@ -73,10 +73,3 @@ impl From<FrameError> for std::io::Error {
 pub fn is_slab_size(bytes: u64) -> bool {
     bytes > 0 && bytes <= MAX_SLAB_BYTES && bytes.is_multiple_of(SLAB_UNIT_BYTES)
 }
-
-/// For an experiment.
-#[macro_export]
-macro_rules! knob { ($name:literal, $default:expr) => {{
-    static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|v| v.parse().ok()).unwrap_or($default));
-    *V
-}}; }

@@ -299,7 +299,6 @@ impl Lines {
 /// A whole line at `start` is mapped, and does not change meanwhile.
 unsafe fn fingerprint_of(start: usize) -> u64 {
     static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
-if farside_wire::knob!("X_FP", 1) == 0 { return 0; }
     // SAFETY: passed on to the caller.
     XxHash3_64::oneshot_with_seed(*SEED, unsafe { std::slice::from_raw_parts(start as *const u8, LINE_BYTES) })
 }

@@ -239,7 +239,7 @@ fn store(permit: &WritePermit<Region>, shape: &Shape, body: &Body<'_>, items: Ra
 }
 
 fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
-    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, if frame_bytes > 8192 { farside_wire::knob!("X_INBOX", 64) << 10 } else { BATCH_BYTES }, turn.work_bytes + BATCH_BYTES)?;
+    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, BATCH_BYTES, turn.work_bytes + BATCH_BYTES)?;
     turn.received_bytes += bytes;
     // Small requests are served in the turn in which they arrive.
     turn.spend(bytes.saturating_sub(BATCH_BYTES / 2));

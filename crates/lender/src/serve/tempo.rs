@@ -64,7 +64,7 @@ impl Tempo {
             usize::try_from(u128::from(self.link_bytes_per_s) * time.as_micros()).unwrap_or(usize::MAX) / 1_000_000
         };
         let least_bytes = least_bytes.max(on_link(self.overslept)).clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES);
-        let bytes = on_link(TURN_ON_LINK).clamp(least_bytes, farside_wire::knob!("X_TURN", 128) << 10);
+        let bytes = on_link(TURN_ON_LINK).clamp(least_bytes, TURN_BYTES);
         if matches!(queue, Queue::Pull(_)) { TURN_BYTES.min(TURNS_PER_PULL_TURN * bytes) } else { bytes }
     }
 }

@@ -26,11 +26,10 @@ pub(crate) unsafe fn load(from: *const u8, out: &mut [u8]) {
         if out.len() < LEAST_BYTES {
             return copy_nonoverlapping(from, out.as_mut_ptr(), out.len());
         }
-let nta = farside_wire::knob!("X_NTA", 0) == 1;
         let (lines, rest) = out.as_chunks_mut::<LINE_BYTES>();
         for (index, line) in lines.iter_mut().enumerate() {
             let from = from.add(index * LINE_BYTES);
-            if nta { _mm_prefetch::<_MM_HINT_NTA>(from.wrapping_add(AHEAD_BYTES).cast()); } else { _mm_prefetch::<_MM_HINT_T0>(from.wrapping_add(AHEAD_BYTES).cast()); }
+            _mm_prefetch::<_MM_HINT_T0>(from.wrapping_add(AHEAD_BYTES).cast());
             *line = from.cast::<[u8; LINE_BYTES]>().read();
             // Or the compiler would turn the loop back into a call.
             std::arch::asm!("", options(nostack, preserves_flags));

@@ -94,7 +94,7 @@ impl Stream {
     pub fn new(job: &'static Job, shape: Shape, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
         let buffers = if shape.writes() { 2 * RING_CHUNKS } else { RING_CHUNKS };
         let chunk_bytes =
-            (job.most_bytes(Use::StreamBuffer) / buffers).clamp(SMALLEST_CHUNK_BYTES, if shape.is_whole() { farside_wire::knob!("X_CHUNK", 256) << 10 } else { LARGEST_CHUNK_BYTES }) & !63;
+            (job.most_bytes(Use::StreamBuffer) / buffers).clamp(SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES) & !63;
         let most_rows = (chunk_bytes / shape.row_bytes).min(LINE_BYTES.div_ceil(shape.stride));
         let buffer_bytes = (most_rows * shape.buffer_bytes_per_row()).next_multiple_of(64);
         let fewest_rows = (SMALLEST_CHUNK_BYTES / shape.row_bytes).min(most_rows);
@@ -165,7 +165,7 @@ impl Stream {
             self.deepen_ring();
         }
         self.reclaim_buffers();
-if farside_wire::knob!("X_WARM", 1) == 1 { self.use_warm_buffer(position); }
+        self.use_warm_buffer(position);
         if self.job.config.prefetch {
             self.fetch_ahead();
         }
@@ -191,7 +191,7 @@ if farside_wire::knob!("X_WARM", 1) == 1 { self.use_warm_buffer(position); }
     fn fetch_ahead(&mut self) {
         // At least two chunks at a time, since a send costs as much as 40 KiB.
         let is_deep = self.deep_memory.is_some();
-        let batch_chunks = if is_deep { BATCH_BYTES / self.buffer_bytes } else { 2 };
+        let batch_chunks = if is_deep { BATCH_BYTES / LARGEST_CHUNK_BYTES } else { 2 };
         let lead_rows = self.lead_rows();
         if self.free_buffers.len() < batch_chunks && self.chunks.len() > 3 {
             return;

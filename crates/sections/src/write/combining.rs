@@ -153,7 +153,6 @@ impl CombiningBuffer {
 
     /// No block is open or in flight.
     fn set_level(&mut self, level: usize) {
-let level = if level == 2 { farside_wire::knob!("X_LEVEL", 2) } else { level };
         self.level = level;
         let blocks =
             if self.block_bytes() >= LARGE_BLOCK_BYTES { 0 } else { self.most_bytes() >> self.shift().max(13) };
@@ -239,7 +238,7 @@ let level = if level == 2 { farside_wire::knob!("X_LEVEL", 2) } else { level };
 
     fn limits(&self) -> Limits {
         let most_blocks = (self.most_bytes() / 4) >> self.shift();
-        let send_blocks = ((farside_wire::knob!("X_SEND", 256) << 10) >> self.shift()).min(most_blocks / 2).max(1);
+        let send_blocks = (SEND_BYTES >> self.shift()).min(most_blocks / 2).max(1);
         Limits { send_blocks, patient_blocks: LINE_BYTES >> self.shift(), most_blocks }
     }
 
@@ -278,7 +277,7 @@ let level = if level == 2 { farside_wire::knob!("X_LEVEL", 2) } else { level };
         let next = Group::new(self.job, self.counters);
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
         self.job.cache.lane().poll_writes();
-        while self.sent_bytes() > (farside_wire::knob!("X_WIN", 6) << 20).min(self.most_bytes() / 4)
+        while self.sent_bytes() > LANE_WRITE_BYTES.min(self.most_bytes() / 4)
             || self.sent.front().is_some_and(|group| group.transfer.is_done())
         {
             self.finish_group();
