@@ -63,6 +63,8 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Committing memory for a large copy may outlast its job's patience. So a drained lender keeps that memory this long, for the next try.
 const RECOMMITTED_TIME: Duration = Duration::from_secs(10);
+/// Enough for several large jobs.
+const EXPECTED_DESCRIPTORS: i32 = 4095;
 
 impl Config {
     /// One worker on a free loopback port, with no TLS, no added latency and no bandwidth limit.
@@ -101,6 +103,8 @@ pub fn start(config: Config) -> io::Result<Lender> {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
 
     let listener = listen(config.listen)?;
+    // Each time that the table of descriptors doubles, the kernel stops the worker for tens of milliseconds. So it grows now, if it may.
+    let _ = rustix::io::fcntl_dupfd_cloexec(&listener, EXPECTED_DESCRIPTORS);
     let address = listener.local_addr()?;
     let mut lender = Lender { state: Arc::new(State::new(config)?), address, threads: Vec::new() };
     let mut listener = Some(listener);

@@ -85,6 +85,11 @@ impl Credits {
         (self.budget_bytes / jobs / connections).min(MAX_CREDIT_BYTES)
     }
 
+    /// Whether only this job has lately had replies.
+    pub fn is_alone(&self, job: JobId) -> bool {
+        self.jobs.len() == 1 && self.jobs.contains_key(&job)
+    }
+
     /// How long a class's requests have lately waited, for clients that can choose between lenders.
     pub fn delay_us(&self, class: Class) -> u16 {
         u16::try_from(self.recent_delays[class as usize].as_micros()).unwrap_or(u16::MAX)

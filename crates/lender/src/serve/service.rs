@@ -47,6 +47,8 @@ pub(crate) struct Turn<'a> {
     pub uptime: Duration,
     /// The work that may still be done, in bytes copied or their like.
     pub work_bytes: usize,
+    /// How much of a stream of frames may be received with one call.
+    pub batch_bytes: usize,
     pub received_bytes: usize,
     pub relayed_bytes: usize,
 }
@@ -239,7 +241,8 @@ fn store(permit: &WritePermit<Region>, shape: &Shape, body: &Body<'_>, items: Ra
 }
 
 fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
-    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, BATCH_BYTES, turn.work_bytes + BATCH_BYTES)?;
+    let room_bytes = if frame_bytes > PAGE_BYTES { turn.batch_bytes } else { BATCH_BYTES };
+    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, room_bytes, turn.work_bytes + BATCH_BYTES)?;
     turn.received_bytes += bytes;
     // Small requests are served in the turn in which they arrive.
     turn.spend(bytes.saturating_sub(BATCH_BYTES / 2));
@@ -300,7 +303,7 @@ impl Task {
             }
         } else if class == Class::Demand {
             turn.tally().record_demand_wait(delay);
-            turn.tempo.handle_demand_read(shape.payload_bytes());
+            turn.tempo.handle_demand_read(shape.payload_bytes(), turn.started_at);
         }
     }
 

@@ -358,6 +358,11 @@ impl Worker {
         let Some(connection) = find(&mut self.connections, id) else { return true };
         connection.is_queued = false;
         self.credits.handle_time(started_at - self.started_at);
+        let queue = queue.unwrap_or(connection.queue());
+        let is_lone_writer =
+            matches!(connection.queue(), Queue::Data(job, Class::WriteBack) if self.credits.is_alone(job));
+        let has_buffers = self.buffers.held_bytes() < self.buffers.limits.relay_bytes / 4;
+        let bulk_bytes = self.tempo.bulk_turn_bytes(started_at).filter(|_| is_lone_writer && has_buffers);
         let mut turn = Turn {
             state: &self.state,
             worker: self.index,
@@ -366,7 +371,8 @@ impl Worker {
             packer: &mut self.packer,
             uptime: started_at - self.started_at,
             started_at,
-            work_bytes: self.tempo.turn_bytes(queue.unwrap_or(connection.queue())),
+            work_bytes: bulk_bytes.unwrap_or_else(|| self.tempo.turn_bytes(queue)),
+            batch_bytes: bulk_bytes.map_or(BATCH_BYTES, |bytes| bytes / 2),
             tempo: &mut self.tempo,
             received_bytes: 0,
             relayed_bytes: 0,

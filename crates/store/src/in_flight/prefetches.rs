@@ -21,11 +21,23 @@ pub(crate) struct PrefetchWindow {
 }
 
 impl PrefetchWindow {
-    /// Takes room for a request, if there is enough.
-    pub fn admit(&self, request: &Request, limit_bytes: usize) -> bool {
-        let bytes = window_bytes(request);
-        let take = |used_bytes: usize| Some(used_bytes + bytes).filter(|&sum| sum <= limit_bytes);
-        bytes == 0 || self.used_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
+    /// Takes the oldest of `waiting`, as long as there is room. Consecutive ones for one slab go together or not at all, up to a line:
+    /// if each took the room of the last reply, each would cost a send.
+    pub fn admit(&self, waiting: &mut VecDeque<Request>, limit_bytes: usize, mut send: impl FnMut(Request)) {
+        while let Some(first) = waiting.front() {
+            let (mut count, mut bytes) = (1, window_bytes(first));
+            while let Some(next) = waiting.get(count)
+                && next.slab == first.slab
+                && bytes + window_bytes(next) <= LINE_BYTES
+            {
+                (count, bytes) = (count + 1, bytes + window_bytes(next));
+            }
+            let take = |used_bytes: usize| Some(used_bytes + bytes).filter(|&sum| sum <= limit_bytes);
+            if self.used_bytes.fetch_update(Relaxed, Relaxed, take).is_err() {
+                return;
+            }
+            waiting.drain(..count).for_each(&mut send);
+        }
     }
 
     /// Takes the request with this token out of `waiting`, whether it fits or not, and with it the next ones, up to a line
@@ -69,21 +81,36 @@ mod tests {
         Request { slab: Slab(0), class, op, token }
     }
 
+    fn admitted(window: &PrefetchWindow, waiting: &mut VecDeque<Request>) -> Vec<u64> {
+        let mut sent = Vec::new();
+        window.admit(waiting, LINE_BYTES, |request| sent.push(request.token));
+        sent
+    }
+
     #[test]
     fn a_full_window_holds_back_only_prefetches_that_nobody_waits_for() {
         let window = PrefetchWindow::default();
-        assert!(window.admit(&read(Class::Prefetch, 0, LINE_BYTES), LINE_BYTES));
-        assert!(!window.admit(&read(Class::Prefetch, 0, 1), LINE_BYTES));
-        assert!(window.admit(&read(Class::Demand, 0, LINE_BYTES), LINE_BYTES));
+        let mut waiting = VecDeque::from([read(Class::Prefetch, 0, LINE_BYTES), read(Class::Prefetch, 1, 1)]);
+        assert_eq!(admitted(&window, &mut waiting), [0]);
+        assert_eq!(window_bytes(&read(Class::Demand, 0, LINE_BYTES)), 0);
 
-        let mut waiting: VecDeque<_> = (1..=4).map(|token| read(Class::Prefetch, token, LINE_BYTES / 2)).collect();
-        let mut sent = Vec::new();
+        let half = |token: u32| Request { slab: Slab(token), ..read(Class::Prefetch, token.into(), LINE_BYTES / 2) };
+        let (mut waiting, mut sent): (VecDeque<_>, _) = ((1..=4).map(half).collect(), Vec::new());
         window.hurry(&mut waiting, 2, |request| sent.push(request.token));
         assert_eq!((sent, waiting.len()), (vec![2, 3], 2));
 
         window.release(LINE_BYTES);
-        assert!(!window.admit(&waiting[0], LINE_BYTES));
+        assert_eq!(admitted(&window, &mut waiting), [0_u64; 0]);
         window.release(LINE_BYTES / 2);
-        assert!(window.admit(&waiting[0], LINE_BYTES));
+        assert_eq!(admitted(&window, &mut waiting), [1]);
+    }
+
+    #[test]
+    fn a_batch_for_one_slab_waits_until_all_of_it_fits() {
+        let window = PrefetchWindow { used_bytes: AtomicUsize::new(LINE_BYTES / 2) };
+        let mut waiting: VecDeque<_> = (0..3).map(|token| read(Class::Prefetch, token, LINE_BYTES / 4)).collect();
+        assert_eq!(admitted(&window, &mut waiting), [0_u64; 0]);
+        window.release(LINE_BYTES / 4);
+        assert_eq!(admitted(&window, &mut waiting), [0, 1, 2]);
     }
 }

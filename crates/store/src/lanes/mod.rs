@@ -204,7 +204,7 @@ struct Token {
 
 struct Inner {
     channel: Channel,
-    /// Prefetches for which the window had no room, oldest first.
+    /// Prefetches that await the next flush, or room in the window. The oldest comes first.
     waiting: VecDeque<Request>,
     tokens: Vec<Token>,
     free_tokens: Vec<usize>,
@@ -418,8 +418,8 @@ impl LaneGuard {
 
     /// Sends what is queued, and waits a moment for a completion.
     pub fn wait(&mut self) {
+        self.admit_waiting();
         let Inner { channel, completions, .. } = &mut *self.inner;
-        channel.flush();
         channel.wait(completions, SLEEP);
         self.complete_all();
     }
@@ -457,7 +457,7 @@ impl LaneGuard {
         let request = Request { slab, class, op, token: inner.tokens[index].for_store() };
         inner.tokens[index].window_bytes = window_bytes(&request);
         inner.tokens[index].reply_bytes = lane.lanes.reply_bytes(&request);
-        if self.lane.lanes.admit(&request) {
+        if inner.tokens[index].window_bytes == 0 {
             // SAFETY: passed on to the caller.
             unsafe { lane.lanes.send(&mut inner.channel, request) };
         } else {
@@ -487,9 +487,11 @@ impl LaneGuard {
     fn admit_waiting(&mut self) -> bool {
         let Inner { channel, waiting, .. } = &mut *self.inner;
         let count = waiting.len();
-        while let Some(request) = waiting.pop_front_if(|request| self.lane.lanes.admit(request)) {
+        if count > 0 {
+            let lanes = self.lane.lanes;
             // SAFETY: its submitter has validated its memory until it is done.
-            unsafe { self.lane.lanes.send(channel, request) };
+            let send = |request| unsafe { lanes.send(channel, request) };
+            lanes.prefetch_window.admit(waiting, lanes.job.socket_share().prefetch_bytes(), send);
         }
         waiting.len() < count
     }
@@ -595,10 +597,6 @@ impl Lanes {
     /// The milliseconds from the start until `later` from now.
     fn uptime_ms(&self, later: Duration) -> u64 {
         (self.started_at.elapsed() + later).as_millis().try_into().unwrap_or(u64::MAX)
-    }
-
-    fn admit(&self, request: &Request) -> bool {
-        self.prefetch_window.admit(request, self.job.socket_share().prefetch_bytes())
     }
 
     /// What a request's reply may take in a socket.
