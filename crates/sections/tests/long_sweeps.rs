@@ -1,4 +1,4 @@
-//! A long sweep changes to long chunks as it goes, and reads what was written, also if the lenders were told to store that in columns.
+//! A long sweep gets a deep ring as it goes, and reads what was written, also if the lenders were told to store that in columns.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
 #[allow(dead_code, reason = "it runs no slice")]
@@ -14,7 +14,7 @@ use support::Far;
 
 const BUDGET_BYTES: usize = 384 << 20;
 const SWEPT_BYTES: usize = 32 * LINE_BYTES;
-/// A sweep on a crowded core may be too slow to need long chunks.
+/// A sweep on a crowded core may be too slow to need a deep ring.
 const MAX_SWEEPS: usize = 100;
 
 fn loop_of(kind: Kind, effect: Effect, record_bytes: u32) -> Loop {
@@ -23,7 +23,7 @@ fn loop_of(kind: Kind, effect: Effect, record_bytes: u32) -> Loop {
 }
 
 #[test]
-fn a_long_sweep_changes_to_long_chunks_and_reads_what_was_written() {
+fn a_long_sweep_gets_a_deep_ring_and_reads_what_was_written() {
     let cache = support::start(BUDGET_BYTES);
     compiled::start_sections(cache, farside_launch::Governing::Off);
     let far = Far::new(cache, 2 * BUDGET_BYTES / LINE_BYTES);
@@ -35,7 +35,7 @@ fn a_long_sweep_changes_to_long_chunks_and_reads_what_was_written() {
         addresses().for_each(|address| filling.pointer(0, address).cast::<usize>().write(address));
         filling.leave();
     }
-    let has_long_chunks = |_| unsafe {
+    let has_deep_ring = |_| unsafe {
         sweeping.enter();
         for address in addresses() {
             assert_eq!(sweeping.pointer(0, address).cast::<usize>().read(), address);
@@ -43,5 +43,5 @@ fn a_long_sweep_changes_to_long_chunks_and_reads_what_was_written() {
         sweeping.leave();
         farside_sections::stats().iter().any(|it| it.kind == "stream" && it.line_bytes == 1 << 20)
     };
-    assert!((0..MAX_SWEEPS).any(has_long_chunks));
+    assert!((0..MAX_SWEEPS).any(has_deep_ring));
 }

@@ -3,6 +3,7 @@
 mod flapping;
 mod packing;
 mod proxy;
+mod redirects;
 mod repairs;
 mod slowness;
 mod tls;
