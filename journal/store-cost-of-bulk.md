@@ -39,7 +39,7 @@ A stream of whole rows changes to a ring of four chunks of 1 MiB once its run is
 At 8 GiB, with the old window four times as wide, long chunks cut sends from 188,000 to 128,000, and ranking from 7.6 to 7.2 s, in single runs.
 
 The experiments gave every such stream the long ring from the start. That takes 4 MiB for the slow stream of offsets too, and in several runs the array of ranks lost its place in local memory for a while.
-So a stream now earns its long ring. In that form sends fall from 188,000 to 129,000 at 8 GiB. **It has not been timed on a quiet machine,** nor has anything else on this page.
+So a stream now earns its long ring. In that form sends fall from 188,000 to 129,000 at 8 GiB. **It was not timed by itself,** and [warm buffers](#warm-buffers) have since replaced it.
 
 ### One window, where the bytes enter the sockets
 
@@ -66,6 +66,74 @@ See [lender-records-by-field](lender-records-by-field.md#columns-on-arrival).
 - **Packing only where the link is the limit.** The codec costs `pagerank`'s job about 2 core-seconds of 120, and turning it off gained no time that showed. A wait does not say whether it was for the link, and the
   rules that we thought of, by the peak rate or by a smaller allowance, misjudge one phase or another. A lender could say in its trailer that its sends were held back.
 - **A wrong guess:** that counting waits for input. Twice the ring and nearly three times the window of prefetches changed nothing: its stalls are the copy and the checksum.
-- **Left, by size:** one request for all of a send's blocks (about 3 core-seconds, and as much on the lenders); fingerprints and the flushes of mappings under the tile that reads the edges (1.3);
-  lenders that poll after writes (about 8 of their 63); a filling loop that keeps its last lines (about 0.15 s, by estimate).
-- Lanes are still in `cache`, a request still has four records, and four places group by slab.
+
+## The second pass
+
+### The budget at full size
+
+72056f73, 16 GiB, 16 threads, 8% local, on a quiet machine of 32 EPYC cores. Farside has 120 lenders on 16 cores and 100 Gbit/s; none is killed. The program written by hand has 16 and no limit.
+One run each. The split of its build is from [its own study](study-writes.md#by-hand). Processor seconds are user/kernel.
+
+| Seconds | All-local | By hand | Farside | The job's processors | The lenders' | All-local's |
+|---|---|---|---|---|---|---|
+| Generate | 0.76 | 1.17 | 1.33 | 14/5 | 6/11 | 11/1 |
+| Two counts | 0.21 | 0.6 | 0.85 | | | |
+| Two partitions | 1.26 | 3.1 | 3.92 | 37/17 | 20/34 | 18/2 |
+| Degrees | 0.10 | 0.4 | 0.59 | 3/2 | 2/1 | |
+| Adjacency lists | 0.54 | 1.4 | 2.12 | 25/7 | 7/11 | 8/1 |
+| Ten rankings | 7.68 | 8.73 | 11.21 | 155/19 | 22/25 | 123/0 |
+| In all | 10.8 | 15.5 | 20.3 | | | |
+
+Without the limit on the link it took 18.4 s, and on 16 lenders 17.4. With 16 lenders, 25 Gbit/s and 100 µs it took 24.0, of which the counts and ranking are bound by the link.
+`rollup` took 9.4, 8.4 and 9.1 s on 120 lenders, on 16, and on the slow link.
+
+- **The host's memory drifts by more than any one change gains.** Over ten minutes, the job's user time in ranking went from 153 to 120 s, whatever the settings, and that is nearly all the program's own loop. Compare waits and kernel time.
+- **The kernel's copy is the largest cost that is ours:** about 0.35 s for each GB that the job receives, and 0.45 for each that a lender moves. The program written by hand pays that too.
+- A partition keeps both sides over 80% busy. Its blocks cost the job about 6 µs each, spread over some twenty functions, none above a tenth of that. They are cache misses.
+
+### Warm buffers
+
+By hand, ranking took 9.09, 8.73 and 8.47 s with messages of 1 MiB, 256 KiB and 128 KiB. That program has *one* buffer for each thread, and leaves replies in their sockets. Our sixteen rings took 64 MiB of a cache of 32.
+
+So chunks are 256 KiB again, and four of them go in one send. When the loop reaches a chunk, its reply is [redirected](../crates/store/src/channel.rs) to the buffer that the loop has just left. A partition's sends no longer take the replies in early.
+
+The settings were tried in turn, three times each, at the commit "Try settings of the bulk path", which the next one reverts. Same machine and cluster as above; medians.
+
+| | Ranking's wait for `sources`, core-s | Its kernel time | Both partitions, s | Adjacency lists, s | In all, s |
+|---|---|---|---|---|---|
+| Short chunks, in their own buffers | 19.9 | 20 | 4.32 | 2.18 | 21.1, 20.0, 19.9 |
+| **Redirected** | 18.2 | 18 | 4.06 | 2.21 | 19.9, 20.5, 19.0 |
+| And chunks of 128 KiB; no fingerprints | 16.4, but 4.5 more for `offsets` | 22 | 4.19 | 2.02 | 20.1, 19.8, 19.2 |
+| And lenders load past their caches; 3 MiB of writes in flight | 17.6 | 18 | 4.12 | 2.17 | 20.6, 19.3, 18.7 |
+| And **lenders' turns of 512 KiB**, for reads too | 18.1 | 18 | 3.95 | 2.15 | 20.5, 19.1, 19.1 |
+| 128 KiB, long turns, such loads, and sends of 512 KiB | 15.9, but 4.3 more | 21 | 4.02 | 2.12 | 20.9, 19.7, 17.6 |
+
+- **A wrong guess:** that this alone would gain half a second. It only won back what short chunks had lost, as those runs made 374,000 sends for 260,000.
+  The window of prefetches was full, so each reply made room for one request, which went by itself. A batch now [waits until all of it fits](../crates/store/src/in_flight/prefetches.rs).
+- **Long turns** are kept for writes only, and only while one job has the lender and sends no demand reads. Fair shares count turns, so the flood and the storm get the old ones. For reads they cost the lenders 2 s more of user time.
+- **Fingerprints** cost the adjacency lists 0.2 s. They close a race with the kernel's move, so they stay.
+
+### Smaller changes, not timed apart
+
+- A block's extents lie in its own record, and a send asks the processor for all its lines' records at once. Those misses were 0.6 of a partition's 21 core-seconds, by the profile.
+- A lender does not poll after a turn of bulk writes.
+- Zeros are unpacked eight vectors at a time, none waiting for the one before. That was a quarter of the lenders' time while `rollup` generates.
+- A lender grows its table of descriptors at its start. One doubling took a process with threads 35 to 48 ms here.
+- A wait no longer sweeps the records of all lenders.
+
+### Lanes, and the bounds
+
+Lanes are now in `store`, and [one module](../crates/store/src/in_flight/mod.rs) derives the windows, the sockets' sizes and a lane's limits. That saved no lines: lanes need six things of the cache, which became a trait.
+A request still has four records, and four places group by slab.
+
+### Not built
+
+- **One request for a send's blocks.** They lie in about sixteen slabs, each with its own epoch and order, so the dispatcher would need bundles of writes. It would save at most 2 of a partition's 30 core-seconds on the job.
+- **Replies straight from the slab.** The lender's copy costs what its cache misses cost, and the checksum would pay those instead. The job's cores are the limit wherever replies are.
+- **A filling loop that keeps its lines.** Beside a partition's buffers there is room for 8% of one array: about 0.25 s, by estimate.
+
+### Next
+
+1. A tile that is only read could lie in private frames, behind a view. That spares the fingerprints and the flushes of mappings: about 0.4 s of the adjacency lists.
+2. The first reads of an object on 120 lenders lose 0.1 to 0.4 s at random (degrees: 0.49-0.78 s, against 0.42 on 16), while the lenders are idle. A suspect, not confirmed: a new socket is made under the pool's lock, by way of two other threads.
+3. The adjacency lists' rewritten loop takes perhaps 1.7 times the stock one's time, and prefetches nothing.
