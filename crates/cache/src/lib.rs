@@ -55,7 +55,7 @@ mod table;
 
 pub use crate::eviction::failures::is_outage;
 pub use farside_shared_cache::{
-    BlockAround, PeekContext, SectorBytes, Want, bytes_in_first_sector, own_sector_misses, take_small_trip,
+    BlockAround, PeekContext, SectorBytes, Want, bytes_in_first_sector, move_short, own_sector_misses, take_small_trip,
     try_load_again,
 };
 pub use farside_store::lanes::{Lane, LaneGuard, Ticket, most_lanes};

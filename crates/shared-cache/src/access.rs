@@ -126,7 +126,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             let into = &mut into[piece.start - address..piece.end - address];
             if !self.load_sector(piece.start, into) {
                 // SAFETY: passed on to the caller.
-                unsafe { copy_in_place(piece.start as *const u8, into.as_mut_ptr(), into.len()) };
+                unsafe { move_short(piece.start as *const u8, into.as_mut_ptr(), into.len()) };
             }
         }
     }
@@ -205,7 +205,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             while !is_stored {
                 let Some(found) = self.sectors.find_or_add(&self.lines, address) else {
                     // SAFETY: passed on to the caller.
-                    unsafe { copy_in_place(from.as_ptr(), address as *mut u8, from.len()) };
+                    unsafe { move_short(from.as_ptr(), address as *mut u8, from.len()) };
                     break;
                 };
                 table.predictors.record(own_predictor(), address, found.way, false);
@@ -306,26 +306,36 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     }
 }
 
-/// Makes the program's own access of at most a sector's bytes, by two moves that may overlap. A word takes one.
+/// `memmove` for at most a sector, without a call: two moves that may overlap. A word takes one, so this can make the program's own access.
 ///
 /// # Safety
-/// Both ranges must be valid and apart.
+/// Both ranges must be valid.
 #[inline(always)]
-unsafe fn copy_in_place(from: *const u8, to: *mut u8, bytes: usize) {
-    // SAFETY: passed on to the caller; no move is wider than the range.
-    let ends = |width: usize| unsafe {
-        from.copy_to_nonoverlapping(to, width);
-        if bytes > width {
-            from.add(bytes - width).copy_to_nonoverlapping(to.add(bytes - width), width);
+pub unsafe fn move_short(from: *const u8, to: *mut u8, bytes: usize) {
+    #[inline(always)]
+    unsafe fn ends<const WIDTH: usize>(from: *const u8, to: *mut u8, bytes: usize) {
+        // SAFETY: the caller vouches for both ranges, and no move is wider than those.
+        unsafe {
+            let first = from.cast::<[u8; WIDTH]>().read();
+            if bytes > WIDTH {
+                let last = from.add(bytes - WIDTH).cast::<[u8; WIDTH]>().read();
+                to.cast::<[u8; WIDTH]>().write(first);
+                to.add(bytes - WIDTH).cast::<[u8; WIDTH]>().write(last);
+            } else {
+                to.cast::<[u8; WIDTH]>().write(first);
+            }
         }
-    };
-    match bytes {
-        8..16 => ends(8),
-        16..32 => ends(16),
-        32.. => ends(32),
-        4..8 => ends(4),
-        2..4 => ends(2),
-        1 => ends(1),
-        0 => {}
+    }
+    // SAFETY: passed on to the caller.
+    unsafe {
+        match bytes {
+            32.. => ends::<32>(from, to, bytes),
+            16.. => ends::<16>(from, to, bytes),
+            8.. => ends::<8>(from, to, bytes),
+            4.. => ends::<4>(from, to, bytes),
+            2.. => ends::<2>(from, to, bytes),
+            1 => ends::<1>(from, to, bytes),
+            0 => {}
+        }
     }
 }

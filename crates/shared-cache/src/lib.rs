@@ -54,7 +54,7 @@ mod table;
 mod tests;
 mod traffic;
 
-pub use access::{bytes_in_first_sector, try_load_again};
+pub use access::{bytes_in_first_sector, move_short, try_load_again};
 pub use fetch::Fetch;
 pub use memory::Layout;
 pub use misses::{BlockAround, own_sector_misses};

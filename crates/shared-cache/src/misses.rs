@@ -12,6 +12,7 @@ use farside_governor::runs::{Clusters, NEIGHBOURHOOD_BYTES, Runs};
 
 use crate::SharedCache;
 use crate::owner::{Lenders, Lines};
+use crate::ring::RING_DIVISOR;
 use crate::runahead::Want;
 
 /// Finds the program's heap block around an address, looking back `reach_bytes` for its start. It takes no lock, and is only
@@ -21,8 +22,6 @@ pub type BlockAround = fn(address: usize, reach_bytes: usize) -> Option<Range<us
 /// What a first miss fetches, and the most that a run grows to without a block to go by.
 const FIRST_RUN_BYTES: usize = 512;
 const MAX_GROWN_BYTES: usize = 64 << 10;
-/// A run takes at most this fraction of the ways.
-const RING_DIVISOR: usize = 16;
 /// A long run is requested in pieces, so that lenders work on one while the next is given its ways.
 const REQUEST_SECTORS: usize = 768;
 

@@ -16,6 +16,8 @@ use crate::primitives::{AtomicU64, Critical, SpinWait, fence, prefetch, prefetch
 use crate::sector::{Sector, SectorBytes, Tag};
 
 pub(crate) const BLOCK_WAYS: usize = 256;
+/// A run that is fetched for a miss, or a batch that is cleaned, takes at most this fraction of the ways.
+pub(crate) const RING_DIVISOR: usize = 16;
 /// The width of a way's number.
 pub(crate) const WAY_BITS: u32 = 21;
 pub(crate) const WAY_MASK: u32 = (1 << WAY_BITS) - 1;

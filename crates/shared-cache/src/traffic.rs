@@ -14,12 +14,11 @@ use crate::occupancy::Occupancy;
 use crate::outbox::Outbox;
 use crate::owner::{Lenders, Lines};
 use crate::predictor::Predictor;
-use crate::ring::{BLOCK_WAYS, Block, SectorRef};
+use crate::ring::{BLOCK_WAYS, Block, RING_DIVISOR, SectorRef};
 use crate::table::{Refusal, Table};
 
-/// A thread cleans at most this many blocks at a time, and at most this fraction of the ring.
+/// A thread cleans at most this many blocks at a time.
 const MAX_BATCH_BLOCKS: usize = 32;
-const BATCH_DIVISOR: usize = 16;
 /// Ways are cleaned this many eighths of a lap ahead of the hand: after their loops' batches, and in time for the answer.
 const CLEANING_EIGHTHS: usize = 3;
 
@@ -188,7 +187,7 @@ impl<B: Lenders> Sectors<B> {
     }
 
     fn batch_blocks(&self) -> usize {
-        (self.table.ring.blocks() / BATCH_DIVISOR).min(MAX_BATCH_BLOCKS)
+        (self.table.ring.blocks() / RING_DIVISOR).min(MAX_BATCH_BLOCKS)
     }
 
     /// Whoever moves the hand into a new batch of blocks cleans the batch that lies some way ahead.

@@ -9,7 +9,7 @@ use super::addresses::prefetch;
 use super::blocks::{Blocks, Choice, WholeBytes};
 use super::overlay::{Sector, view_number};
 use super::pointers::{BUSY_SECTORS, EARNED_CREDIT, Pointers};
-use super::sweeps::{Crowds, Sweeps};
+use super::sweeps::{Crowds, Sweeps, WATCHED_LINES};
 use crate::job::Job;
 use crate::restrictions::Reading;
 
@@ -23,7 +23,6 @@ const MAX_SWEEPS: usize = 8;
 /// A miss may fetch its whole neighbourhood, so it takes this many sectors near earlier ones to save a miss.
 const CLUSTERED_PER_MISS: usize = 16;
 const NEIGHBOURHOODS: usize = 512;
-const MAPPED_LINES: usize = 256;
 
 pub(super) struct Far {
     job: &'static Job,
@@ -48,7 +47,7 @@ pub(super) struct Far {
     tickets: Vec<Ticket>,
     received: usize,
     /// Lines that this pass has found mapped and unrestricted. One that is evicted meanwhile only faults.
-    mapped: [usize; MAPPED_LINES],
+    mapped: [usize; WATCHED_LINES],
     /// For each view, a copy of the last sector that it has shown of a split line.
     split: Vec<Sector>,
     sweeps: Sweeps,
@@ -83,7 +82,7 @@ impl Far {
             neighbourhoods: [0; NEIGHBOURHOODS],
             guessed: 0,
             tickets,
-            mapped: [0; MAPPED_LINES],
+            mapped: [0; WATCHED_LINES],
             split: vec![ZEROS; farside_abi::general::VIEWS],
             sweeps,
             crowds: Crowds::new(),
@@ -96,13 +95,13 @@ impl Far {
     }
 
     pub fn forget_mapped(&mut self) {
-        self.mapped = [0; MAPPED_LINES];
+        self.mapped = [0; WATCHED_LINES];
     }
 
     pub fn begin_pass(&mut self, sectors: usize) {
         self.pointers.begin_pass();
         self.crowds.fade(self.fullness());
-        (self.guessed, self.mapped) = (0, [0; MAPPED_LINES]);
+        (self.guessed, self.mapped) = (0, [0; WATCHED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
         self.tickets.clear();
         (self.wanted, self.room, self.received) = (0, sectors, 0);
@@ -230,7 +229,7 @@ impl Far {
             self.follow_sweep(sector, next);
         }
         if !self.cache.shared.is_shared(sector) {
-            if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES
+            if self.mapped[sector / LINE_BYTES % WATCHED_LINES] == sector / LINE_BYTES
                 && !self.cache.shared.wants_sector(sector)
             {
                 // The processor's own prefetcher does not keep up with a sweep that is spread over strands.
@@ -281,7 +280,7 @@ impl Far {
         match self.cache.home(sector) {
             _ if self.cache.restrictions.is_restricted(sector, Intent::Read) => None,
             Home::Mapped => {
-                self.mapped[sector / LINE_BYTES % MAPPED_LINES] = sector / LINE_BYTES;
+                self.mapped[sector / LINE_BYTES % WATCHED_LINES] = sector / LINE_BYTES;
                 Some(sector)
             }
             // The real run uses this page in place, so its line will not be shared for it.

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use farside_abi::general::{Answer, View};
 use farside_abi::{FAR_RANGE, PAGE_BYTES, SECTOR_BYTES};
+use farside_cache::move_short;
 
 use super::far::{Far, ZEROS};
 use super::overlay::{Overlay, Sector, VARIABLES, view_number};
@@ -52,35 +53,6 @@ struct Local {
 #[inline]
 fn bits(bytes: usize) -> u64 {
     u64::MAX >> (SECTOR_BYTES - bytes)
-}
-
-/// `memmove` for at most a sector, without a call.
-///
-/// # Safety
-/// Both ranges must be valid.
-#[inline(always)]
-unsafe fn move_bytes(from: *const u8, to: *mut u8, bytes: usize) {
-    #[inline(always)]
-    unsafe fn ends<const WIDTH: usize>(from: *const u8, to: *mut u8, bytes: usize) {
-        // SAFETY: the caller's, and no move is wider than the range.
-        unsafe {
-            let [first, last] = [0, bytes - WIDTH].map(|at| from.add(at).cast::<[u8; WIDTH]>().read());
-            to.cast::<[u8; WIDTH]>().write(first);
-            to.add(bytes - WIDTH).cast::<[u8; WIDTH]>().write(last);
-        }
-    }
-    // SAFETY: the caller's.
-    unsafe {
-        match bytes {
-            32.. => ends::<32>(from, to, bytes),
-            16.. => ends::<16>(from, to, bytes),
-            8.. => ends::<8>(from, to, bytes),
-            4.. => ends::<4>(from, to, bytes),
-            2.. => ends::<2>(from, to, bytes),
-            1 => ends::<1>(from, to, bytes),
-            0 => {}
-        }
-    }
 }
 
 impl Memory {
@@ -165,7 +137,7 @@ impl Memory {
         let (first, rest) = into.split_at_mut(into.len().min(SECTOR_BYTES - within));
         let view = *self.readable_view(address);
         // SAFETY: a view's sector can be read, if not always with the same result.
-        unsafe { move_bytes(address.wrapping_add(view.shift) as *const u8, first.as_mut_ptr(), first.len()) };
+        unsafe { move_short(address.wrapping_add(view.shift) as *const u8, first.as_mut_ptr(), first.len()) };
         let later = if rest.is_empty() { 0 } else { self.read(address.wrapping_add(first.len()), rest) << first.len() };
         view.unknown >> within & bits(first.len()) | later
     }
@@ -217,7 +189,7 @@ impl Memory {
         assert!(address % SECTOR_BYTES + from.len() <= SECTOR_BYTES);
         if let Some(place) = self.place_of_store(address, from.len(), unknown) {
             // SAFETY: it lies in one of the overlay's copies.
-            unsafe { move_bytes(from.as_ptr(), place as *mut u8, from.len()) };
+            unsafe { move_short(from.as_ptr(), place as *mut u8, from.len()) };
         }
     }
 
@@ -271,7 +243,7 @@ impl Memory {
         let View { shift, unknown, .. } = *self.readable_view(from);
         if let Some(place) = self.place_of_store(to, bytes, unknown >> (from % SECTOR_BYTES)) {
             // SAFETY: a view's sector can be read even after the view is replaced, and the place is in one of the overlay's copies.
-            unsafe { move_bytes(from.wrapping_add(shift) as *const u8, place as *mut u8, bytes) };
+            unsafe { move_short(from.wrapping_add(shift) as *const u8, place as *mut u8, bytes) };
         }
         bytes
     }

@@ -4,7 +4,7 @@
 use farside_abi::{LINE_BYTES, SECTOR_BYTES};
 
 /// This many lines are watched at once. A random access to another line may take a sweep's place, but only a young one's.
-const WATCHED: usize = 256;
+pub(super) const WATCHED_LINES: usize = 256;
 /// A run is a sweep once its sectors have cost as much as the line would. It may skip this much at each step.
 const SWEEP_BYTES: usize = 256 << 10;
 const GAP_BYTES: usize = 4 * SECTOR_BYTES;
@@ -23,11 +23,11 @@ const CROWDED_SECTORS: usize = SWEEP_BYTES / GAP_BYTES;
 
 /// Finds the lines that draw so many of a thread's misses within about two windows, in whatever order, that they are cheaper whole.
 /// A loop over a graph's communities drifts through its edges in that way.
-pub(super) struct Crowds([(usize, usize); WATCHED]);
+pub(super) struct Crowds([(usize, usize); WATCHED_LINES]);
 
 impl Crowds {
     pub fn new() -> Self {
-        Self([(0, 0); WATCHED])
+        Self([(0, 0); WATCHED_LINES])
     }
 
     /// A pass has used this much of its room.
@@ -40,7 +40,7 @@ impl Crowds {
     /// Notes a miss, and says whether to map its line.
     #[inline]
     pub fn note(&mut self, sector: usize) -> bool {
-        let (line, misses) = &mut self.0[sector / LINE_BYTES % WATCHED];
+        let (line, misses) = &mut self.0[sector / LINE_BYTES % WATCHED_LINES];
         if *misses == 0 {
             *line = sector / LINE_BYTES;
         }
@@ -49,17 +49,17 @@ impl Crowds {
     }
 }
 
-pub(super) struct Sweeps([Run; WATCHED]);
+pub(super) struct Sweeps([Run; WATCHED_LINES]);
 
 impl Sweeps {
     pub fn new() -> Self {
-        Self([Run::default(); WATCHED])
+        Self([Run::default(); WATCHED_LINES])
     }
 
     /// Notes a touch. If that makes a sweep, returns the address of the line that the sweep will come to next.
     #[inline(always)]
     pub fn touch(&mut self, sector: usize) -> Option<usize> {
-        let run = &mut self.0[sector / LINE_BYTES % WATCHED];
+        let run = &mut self.0[sector / LINE_BYTES % WATCHED_LINES];
         let bytes = run.high - run.low;
         if sector.wrapping_sub(run.low.wrapping_sub(GAP_BYTES)) > bytes + 2 * GAP_BYTES {
             match run.strength.checked_sub(1) {
@@ -69,7 +69,11 @@ impl Sweeps {
             return None;
         }
         let next = if sector < run.low { sector - LINE_BYTES } else { sector + LINE_BYTES };
-        *run = Run { low: run.low.min(sector), high: run.high.max(sector), strength: (run.strength + 2).min(WATCHED) };
+        *run = Run {
+            low: run.low.min(sector),
+            high: run.high.max(sector),
+            strength: (run.strength + 2).min(WATCHED_LINES),
+        };
         (bytes < SWEEP_BYTES && run.high - run.low >= SWEEP_BYTES).then_some(next)
     }
 }
