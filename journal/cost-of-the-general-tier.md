@@ -32,7 +32,7 @@ The timed runs are on a quiet machine of 32 cores, at 3 GiB with 8% local, 4 thr
 
 ## Recalling a line without a sweep
 
-The sweep reads up to 32,768 sets. It was 3.6% of one run of `card_velocity`, and about 1% of what the twenty programs lose. None of these was built.
+The sweep reads up to 32,768 sets. It was 3.6% of one run of `card_velocity`, and about 1% of what the twenty programs lose. None of these was built, but [marks by region](cheaper-twins-and-sectors.md) were later.
 
 | Option | Why not |
 |---|---|

@@ -13,7 +13,7 @@ The last five columns are processor seconds on the job's four cores. *Own* inclu
 |---|---|---|---|---|---|---|---|---|
 | `referral_network` | stopped at 10x | 13.2, 133 | `score` 1.0 → over 90: gathers in tiny rounds (`Records::locate`, polling); `build_graph` 4.9 → 18; `communities` 7.3 → 24 | 137 | 119 | 67 | 135 | 64 |
 | `care_pathways` | stopped at 5.5x | 25.6, 141 | `ingest` 17 → over 141: twins' stores and copies, new sectors | 78 | 232 | 101 | 91 | 38 |
-| `audience-reach` | 6.9x | 6.8, 47 | `reach` 2.2 → 35: twins, and polling | 60 | 20 | 29 | 59 | 11 |
+| `audience-reach` | 6.9x | 6.8, 47 | `reach` 2.2 → 35: sectors, recalls and polling | 60 | 20 | 29 | 59 | 11 |
 | `watch_sessions` | 6.7x | 6.8, 45 | `sort` 5.1 → 37: page faults, 31 of them clearing pages | 22 | 0 | 32 | 80 | 41 |
 | `fraud-rings` | 5.2x | 6.8, 35 | `dedup` 3.5 → 28: rayon's quicksort, on page faults | 27 | 0 | 23 | 38 | 48 |
 | `roaming_settlement` | 4.8x | 9.0, 43 | `settle` 2.6 → 33: twins | 48 | 56 | 19 | 29 | 12 |
