@@ -30,9 +30,13 @@ With no process of ours left, only the kernel can answer a rerun, and only by a 
 
 - A job that has lost its helpers and is also out of reach looks dead, as [a frozen one](replaced-job-publishes-before-it-hears.md#a-frozen-job-has-no-cure) does. The rerun says that it presumes so.
 - A bare `exec` inside an inner job is announced to the outer one, whose gatekeeper stops it. The inner job's agent finds it within four seconds.
-- A job whose agent has failed to start 35 times in a row goes on without one, and records nothing more.
+- What lenders are told in place of etcd is lost if all the job's witnesses restart before its rerun comes.
 
 ## Attempts to break it
 
 A tester started the step in 23 ways. Four were on record only when the agent next looked, after two to four seconds: an `exec` through `syscall`, one by a bare instruction of a static or a dynamic program, and another user's program.
 The gatekeeper now announces each bare `exec`, and whatever asks it to: a runtime that could not reach the agent, and a child that has given up the shared state. Other stopped calls wait for that one write. The test is `a_step_that_does_not_join…`.
+
+A job whose agent has failed to start 35 times in a row goes on without one, and its port was then closed. So even a subshell showed no life. The gatekeeper now tells the lenders first, if it reaches them and etcd just then.
+A first version left the port open if they did not hear it. A job that was cut off then passed for suspended for good, and never gave up its memory; `no_rival_gets_the_room…` caught that.
+A rerun on the job's machine kills such a job once it has been silent for a term. The test is `a_small_step_of_a_job_that_gets_no_further_agent…`.

@@ -90,7 +90,9 @@ impl<'a> Fence<'a> {
     fn is_taken_for_dead(&mut self, say: impl Fn(String)) -> Result<bool, Error> {
         let roster = Vec::from_iter(self.directory.roster()?.into_iter().map(|lender| lender.member));
         self.spread_order(&roster)?;
-        self.kill_leftovers();
+        if beacon::is_out(self.job.id) {
+            self.kill_leftovers();
+        }
         let companions = self.possible_companions(&roster);
         let looked_at = Instant::now();
         let presence = match jobs::presence(self.job, &mut self.caller, self.directory, self.secret)? {
@@ -118,8 +120,8 @@ impl<'a> Fence<'a> {
         }
         let line = match presence {
             _ if is_silent => format!(
-                "waiting for {job}, which has lost its helpers while it had programs without Farside's runtime, such as \
-                 static ones. Those may run on. Rerun it on that machine, or see that they are dead and end this wait \
+                "waiting for {job}, which has lost its agent. It may have programs that show no life, such as \
+                 static ones. Rerun it on that machine, or see that they are dead and end this wait \
                  with `farside cancel --forget {id}`"
             ),
             Some(Presence::Running) => format!("waiting for {job} to end, as it still runs"),
@@ -166,6 +168,7 @@ impl<'a> Fence<'a> {
             return Ok(false);
         }
         if proc::is_of_this_namespace() && self.job.process_space.as_deref().is_some_and(host::sees_into) {
+            self.kill_leftovers();
             return Ok(self.leftovers().any(is_alive));
         }
         Ok(liveness_probe::may_machine_be_up(self.job))
@@ -177,11 +180,8 @@ impl<'a> Fence<'a> {
         family::all().filter(move |&pid| Mark::all_on(pid).any(|mark| mark == old) && !own.is_on(pid))
     }
 
-    /// Kills the job's processes on this machine if its gatekeeper has died, as no helper of its own may be left to do that.
+    /// Kills the job's processes on this machine. Call it if no helper of its own may be left to do that.
     fn kill_leftovers(&self) {
-        if !beacon::is_out(self.job.id) {
-            return;
-        }
         // All are stopped first, so that none takes another's end for the end of its input.
         let mut stopped = Vec::new();
         while let running @ [_, ..] = &Vec::from_iter(self.leftovers().filter(|pid| !stopped.contains(pid)))[..] {

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use farside_cluster::cluster::{self, QUERY_TIMEOUT};
 use farside_cluster::directory::{Cluster, Directory, JobRecord};
 use farside_launch::{ProcessSlot, SharedJobState};
 use farside_wire::{JobId, Member, Secret};
@@ -70,6 +71,13 @@ impl Fallback {
         self.job_state.unseen.end_hearing();
         duties.thread().unpark();
         let _ = duties.join();
+    }
+
+    /// Tells the lenders that the job may run on and show no life.
+    pub fn warn_of_unseen_processes(&self) {
+        let lenders = self.lenders().unwrap_or_default();
+        let tell = |lender: &_| farside_lender::exchange_unseen(lender, &self.secret, self.job, true, QUERY_TIMEOUT);
+        cluster::ask_all(lenders.iter(), tell);
     }
 
     fn lenders(&self) -> Option<Vec<Member>> {

@@ -61,6 +61,10 @@ fn keep_an_agent(mut pages: Pages, fallback: &Fallback, is_replaced: bool) {
     }
     // The job's processes hold the port open. With nobody to answer there, a job that runs would pass for suspended.
     if let Some(port) = pages.take::<()>(Key::Port).and_then(|((), mut files)| files.next()) {
+        // That is all the life that its small steps show, so a rerun must be warned of those.
+        if !pages.has(Key::Done) && !pages.has(Key::Ended) {
+            fallback.warn_of_unseen_processes();
+        }
         let _ = rustix::net::shutdown(port, rustix::net::Shutdown::Read);
     }
 }

@@ -84,15 +84,13 @@ fn a_job_leaves_the_allocator_of_glibc_alone() {
     expect_done(job.arg("open_streams_on_fibers").env("MALLOC_ARENA_MAX", "1").env("EXPECT_A_JOB", "1"));
 }
 
-/// It is loaded late, as pyarrow's is. By itself it would open an arena of 1 GiB.
+/// Told otherwise, mimalloc from 2.1 on opens an arena of 1 GiB. Debian's is older, so the script asks as that does.
 #[test]
-fn mimalloc_takes_no_more_from_the_lenders_than_it_uses() {
-    const SCRIPT: &str = "import ctypes, sys
-assert ctypes.CDLL('libmimalloc.so.2').mi_malloc(1 << 20)
-print('allocated', flush=True)
-sys.stdin.read()";
-    let cluster = Cluster::start(2, "1200MiB");
-    let job = cluster.run(&OPTIONS, "/usr/bin/python3").args(["-c", SCRIPT]).start();
-    job.wait_for_output("allocated");
-    assert!(cluster.status().used_bytes() < 512 << 20);
+fn mimalloc_is_told_that_memory_is_not_overcommitted_and_jemalloc_is_not() {
+    const SCRIPT: &str = "import ctypes, os
+for flags in os.O_RDONLY, os.O_RDONLY | os.O_CLOEXEC:
+    print(os.read(ctypes.CDLL(None).syscall(2, b'/proc/sys/vm/overcommit_memory', flags), 32).decode(), end='')";
+    let machines = std::fs::read_to_string("/proc/sys/vm/overcommit_memory").unwrap();
+    let cluster = Cluster::start(2, "128MiB");
+    assert_eq!(cluster.run(&OPTIONS, "/usr/bin/python3").args(["-c", SCRIPT]).success(), format!("2\n{machines}"));
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Run, Running, Signal, command, scratch, signal, skip, wait_until};
+use farside_e2e::{Cluster, ONLY_ONE_AGENT, Run, Running, Signal, command, scratch, signal, skip, wait_until};
 
 const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
 const NIGHTLY: &str = "farside run --local-memory=96MiB --name=nightly --";
@@ -167,6 +167,24 @@ fn a_static_step_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_ki
         std::thread::sleep(Duration::from_secs(1));
         assert!(!job.stdout().contains("published"));
     }
+}
+
+#[test]
+fn a_small_step_of_a_job_that_gets_no_further_agent_holds_up_a_distant_rerun_and_is_killed_by_a_local_one() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.run(&["--local-memory=96MiB", "--name=nightly", ONLY_ONE_AGENT], "bash");
+    let mut job = job.args(["-c", "exec 3<&0; ( read _ <&3; echo published ) &"]).start();
+    wait_until("the script's end", || !job.is_running());
+    signal(cluster.agents()[0], Signal::KILL);
+
+    if let Some(distant) = distant_rerun(&cluster) {
+        wait_until("its verdict", || distant.stderr().contains("show no life, such") || !distant.stdout().is_empty());
+        assert_eq!(distant.stdout(), "", "it has started beside the step");
+    }
+    cluster.run(&["--local-memory=48MiB", "--replaces=nightly"], "true").success();
+    job.close_input();
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(!job.stdout().contains("published"));
 }
 
 #[test]
