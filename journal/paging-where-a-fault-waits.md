@@ -4,7 +4,7 @@
 
 Stock polars and DuckDB take 2.8 and 3.0 times as long as all-local, and the pager spends three to four times its floor on a gigabyte.
 [Earlier](paging-sweeps-and-tables.md) [pages](paging-fewer-round-trips.md) found the profile flat, on machines that hid any gain under a fifth. This time we timed each step of every fault, and ran each change **at the same moment** as the unchanged code, on other cores.
-**None gained, and the pager is as it was.** The commit "Try whole lines, short first pieces and deeper sweeps behind switches" has the trace and the switches.
+**None gained, and the pager is as it was.** Commit 83b842d1 has the trace and the switches.
 
 Figures are for `bench/jobs/tpch` with tables of scale 2.07, in 440 MiB for polars and 370 for DuckDB. Each had 4 threads on 4 cores, and 4 lenders on 4 more, of a Xeon whose other cores were overloaded. Every answer was right.
 

@@ -31,6 +31,6 @@ python vendored-meson/meson/meson.py setup build -Dbuildtype=release -Db_ndebug=
 files='mapping|item_selection|lowlevel_strided_loops|binsearch|radixsort|loops|loops_arithm_fp|loops_minmax'
 moves='array_subscript|PyArray_(TakeFrom|PutTo)|mapiter_(trivial_)?[gs]et'
 orders='get_(arg)?binsearch_func|atimsort_(u?(int|long)|float|double|datetime|timedelta)|aradixsort_(byte|short)'
-orders="$orders|aquicksort_(datetime|timedelta)|.*ArgQSort_X86.*"
+orders="$orders|aquicksort_(datetime|timedelta)|.*ArgQSort_(X86|AVX).*"
 updates='arr_bincount|(U?(BYTE|SHORT|INT|LONG|LONGLONG)|FLOAT|DOUBLE)_(add|subtract|multiply|minimum|maximum)_indexed.*'
 python graft.py "$1" build "$files" "$moves|$orders|$updates" 'timsort|quicksort|x86_simd_argsort|compiled_base'

@@ -15,7 +15,7 @@ namespace {
 // A node, as `malloc` rounds it, and two buckets.
 constexpr size_t SET_BYTES_EACH = 48;
 
-_PyCFunctionFastWithKeywords wheels_unique_hash;
+PyCFunction wheels_unique_hash;
 
 // Whether numpy's own `unique` is calling, for this very array and not a view of some subclass, and will sort the answer.
 bool is_sorted_next(PyObject *array) {
@@ -35,22 +35,31 @@ bool is_sorted_next(PyObject *array) {
     return answer;
 }
 
+bool declines(PyObject *object) {
+    const auto array = strcmp(Py_TYPE(object)->tp_name, "numpy.ndarray") ? nullptr : (PyArrayObject *)object;
+    if (!array || PyArray_NDIM(array) != 1 || PyArray_TYPE(array) < NPY_INT || PyArray_TYPE(array) > NPY_ULONGLONG) return false;
+    const size_t width = PyArray_TYPE(array) <= NPY_UINT ? sizeof(int) : sizeof(long);
+    const farside_keys keys = {PyArray_BYTES(array), PyArray_STRIDE(array, 0), (size_t)PyArray_DIM(array, 0), width, false};
+    const bool is_plain = PyArray_DESCR(array)->byteorder == '=' && !((_PyArray_LegacyDescr *)PyArray_DESCR(array))->metadata;
+    return is_plain && farside_outgrows(keys, SET_BYTES_EACH) && is_sorted_next(object);
+}
+
 PyObject *unique_hash(PyObject *module, PyObject *const *arguments, Py_ssize_t count, PyObject *names) {
-    const auto array = count == 1 && !strcmp(Py_TYPE(arguments[0])->tp_name, "numpy.ndarray") ? (PyArrayObject *)arguments[0] : nullptr;
-    if (array && PyArray_NDIM(array) == 1 && PyArray_TYPE(array) >= NPY_INT && PyArray_TYPE(array) <= NPY_ULONGLONG) {
-        const size_t width = PyArray_TYPE(array) <= NPY_UINT ? sizeof(int) : sizeof(long);
-        const farside_keys keys = {PyArray_BYTES(array), PyArray_STRIDE(array, 0), (size_t)PyArray_DIM(array, 0), width, false};
-        const bool is_plain = PyArray_DESCR(array)->byteorder == '=' && !((_PyArray_LegacyDescr *)PyArray_DESCR(array))->metadata;
-        if (is_plain && farside_outgrows(keys, SET_BYTES_EACH) && is_sorted_next(arguments[0])) Py_RETURN_NOTIMPLEMENTED;
-    }
-    return wheels_unique_hash(module, arguments, count, names);
+    if (count == 1 && declines(arguments[0])) Py_RETURN_NOTIMPLEMENTED;
+    return ((_PyCFunctionFastWithKeywords)wheels_unique_hash)(module, arguments, count, names);
+}
+
+// In numpy 2.3 it takes only the array.
+PyObject *unique_hash_of_one(PyObject *module, PyObject *array) {
+    if (declines(array)) Py_RETURN_NOTIMPLEMENTED;
+    return wheels_unique_hash(module, array);
 }
 
 __attribute__((constructor)) void replace_unique_hash() {
     for (PyMethodDef *method = array_module_methods; method->ml_name; method++) {
         if (strcmp(method->ml_name, "_unique_hash")) continue;
-        wheels_unique_hash = (_PyCFunctionFastWithKeywords)method->ml_meth;
-        method->ml_meth = (PyCFunction)unique_hash;
+        wheels_unique_hash = method->ml_meth;
+        method->ml_meth = method->ml_flags == METH_O ? unique_hash_of_one : (PyCFunction)unique_hash;
     }
 }
 

@@ -15,6 +15,16 @@ static inline void farside_classify(farside_keys keys, size_t parts, uint8_t *pa
     for (size_t row = 0; row < keys.count; row++) counts[part[row] = (farside_hash(keys, row, keys.count) >> 32) * parts >> 32]++;
 }
 
+/* By ranges of `step` labels, with the negative ones in the first. Returns how often a row is in another part than the one before. */
+static inline size_t farside_classify_by_range(const intptr_t *labels, size_t count, intptr_t step, uint8_t *part, intptr_t *counts) {
+    size_t changes = 0;
+    for (size_t row = 0; row < count; row++) {
+        counts[part[row] = labels[row] < 0 ? 0 : labels[row] / step]++;
+        changes += row > 0 && part[row] != part[row - 1];
+    }
+    return changes;
+}
+
 #define FARSIDE_FOR_EACH_ROW(count, width, step)                                 \
     if (width == 8) for (size_t row = 0; row < count; row++) step(8);            \
     else if (width == 4) for (size_t row = 0; row < count; row++) step(4);       \

@@ -3,32 +3,14 @@
 #
 # Each `*_by_wheel` returns None if the rebuilt code has to serve the call.
 
-from libc.stdint cimport intptr_t
-
-
-cdef extern from "pandas_parts.h" nogil:
-    enum: FARSIDE_MAX_PARTS
-    ctypedef struct farside_keys:
-        const char *start
-        Py_ssize_t stride
-        size_t count, width
-        bint is_float
-    bint farside_serves_all()
-    size_t farside_room()
-    bint farside_outgrows(farside_keys keys, size_t bytes_each)
-    size_t farside_parts()
-    void farside_classify(farside_keys keys, size_t parts, uint8_t *part, intptr_t *counts)
-    void farside_split(farside_keys keys, const uint8_t *part, char **cursors)
-    void farside_join(const uint8_t *part, size_t count, char **cursors, size_t width, char *joined)
-    void farside_number_all(const uint8_t *part, size_t count, char **labels, char **numbers, uint8_t *owners)
-    void farside_relabel(intptr_t *labels, size_t count, const intptr_t *numbers)
-
 cdef extern from "Python.h":
     void *PyEval_GetFrame()
 
 cdef enum:
     # A bucket has 16 bytes, and between 38% and 77% of them are in use.
     TABLE_BYTES_EACH = 32
+    # In a table that is sized by the rows, each key may have a page of keys and a page of counts to itself.
+    SPARSE_TABLE_BYTES_EACH = 2 * 4096
 
 
 cdef bint suits_wheel(values):
@@ -43,10 +25,6 @@ cdef bint is_called_by(str module, str function):
     return frame != NULL and (<object>frame).f_code.co_name == function and (<object>frame).f_globals.get("__name__") == module
 
 
-cdef farside_keys keys_of(ndarray values):
-    return farside_keys(values.data, values.strides[0], values.shape[0], cnp.PyArray_ITEMSIZE(values), cnp.PyArray_ISFLOAT(values))
-
-
 cdef bint must_split(ndarray values, bint is_part):
     cdef farside_keys keys = keys_of(values)
     if keys.width not in (4, 8) or is_part and farside_serves_all():
@@ -55,26 +33,16 @@ cdef bint must_split(ndarray values, bint is_part):
         return farside_outgrows(keys, TABLE_BYTES_EACH)
 
 
-cdef int point_at(list arrays, char **cursors) except -1:
-    cdef Py_ssize_t index
-    for index in range(len(arrays)):
-        cursors[index] = (<ndarray?>arrays[index]).data
-    return 0
-
-
 cdef tuple split(ndarray values):
     """Returns each row's part, and each part's keys."""
     cdef:
         farside_keys keys = keys_of(values)
         size_t parts = farside_parts()
         ndarray part = np.empty(keys.count, np.uint8), counts = np.zeros(parts, np.intp)
-        char *cursors[FARSIDE_MAX_PARTS]
     with nogil:
         farside_classify(keys, parts, <uint8_t *>part.data, <intptr_t *>counts.data)
     pieces = [np.empty(count, values.dtype) for count in counts]
-    point_at(pieces, cursors)
-    with nogil:
-        farside_split(keys, <uint8_t *>part.data, cursors)
+    deal(values, part, pieces)
     return part, pieces
 
 
@@ -159,3 +127,24 @@ cdef object groups_by_wheel(values):
         return number(values, lambda keys: wheel.Int64HashTable(len(keys)).get_labels_groupby(keys)[::-1], False)[::-1]
     except MemoryError:
         return None
+
+
+cdef object counts_by_wheel(values, dropna):
+    """The wheel's table for counts is sized by the rows. Unless that fits, or hardly any of it is touched, keys are numbered and the numbers counted."""
+    if not suits_wheel(values):
+        return None
+    cdef farside_keys keys = keys_of(values)
+    if keys.width not in (4, 8) or keys.count * TABLE_BYTES_EACH <= farside_room() or not farside_outgrows(keys, SPARSE_TABLE_BYTES_EACH):
+        return wheel.value_count(values, dropna)
+    kind = getattr(wheel, values.dtype.name.capitalize().replace("Ui", "UI") + "HashTable")
+    try:
+        uniques, labels = number(values, lambda part: kind(len(part)).factorize(part, ignore_na=dropna), False)
+        labels += 1
+        return uniques, np.bincount(labels)[1:].copy(), 0
+    except MemoryError:
+        return None
+
+
+cdef object members_by_wheel(candidates, members):
+    fits = suits_wheel(members) and len(members) * TABLE_BYTES_EACH <= farside_room()
+    return wheel.ismember(candidates, members) if fits else None

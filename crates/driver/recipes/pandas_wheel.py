@@ -8,21 +8,9 @@ from pathlib import Path
 
 LIBS = Path("pandas/_libs")
 # These move, compare and count.
-MOVES = r"take_\w+|groupsort_indexer|group_(\w+_indexer|any_all|last|nth|idxmin_idxmax|(cum)?(min|max))"
-# IEEE 754 fixes every bit of these, but for which of two different NaNs survives, and for complex numbers.
-SUMS = "group_(?:sum|prod|mean|var)"
-
-# Without a mask and with `skipna`, no NaN of the input is an operand. Those that arise are all the same.
-# A group has up to four accumulators, of the size of its answer.
-HAND_OVER = """
-    if ((<object>values).dtype.kind == "c" or (<object>values).dtype.kind == "f" and (mask is not None or not skipna)
-            or 4 * (<object>out).nbytes < farside_room()):
-        return wheel.{name}({arguments})"""
-
-ROOM = """
-cdef extern from "room.h":
-    size_t farside_room()
-"""
+MOVES = r"take_\w+|groupsort_indexer|group_(\w+_indexer|any_all|idxmin_idxmax|cum(min|max))"
+# These only hand their groups to the wheel's.
+REDUCTIONS = "group_(?:sum|prod|mean|var|min|max|last|nth)"
 
 LOAD_WHEEL = """
 
@@ -45,7 +33,11 @@ cdef object wheel = load_wheel({rebuilt!r})
 
 # In the templates of `hashtable`: where a function's body begins, and what may serve it instead.
 OFFERS = {
-    "func": {r"cpdef duplicated\(.*?\):": "duplicated_by_wheel(values, keep) if mask is None else None"},
+    "func": {
+        r"cpdef duplicated\(.*?\):": "duplicated_by_wheel(values, keep) if mask is None else None",
+        r"cpdef value_count\(.*?\):": "counts_by_wheel(values, dropna) if mask is None else None",
+        r"cpdef ismember\(.*?\):": "members_by_wheel(arr, values)",
+    },
     "class": {
         r'def unique\(self, const \{\{dtype.*?""".*?"""': "unique_by_wheel(self, values.base) if mask is None and not return_inverse else None",
         r'def factorize\(self, const \{\{dtype.*?""".*?"""': "factorize_by_wheel(self, values.base, na_value, ignore_na) if mask is None else None",
@@ -55,15 +47,17 @@ OFFERS = {
 
 
 def hand_over(function: re.Match[str]) -> str:
-    arguments = re.findall(r"(\w+)(?:=\S+)?,\n", function["parameters"])
-    return function[0] + HAND_OVER.format(name=function["name"], arguments=", ".join(arguments))
+    """Keeps a function's signature and documentation, and replaces its body."""
+    arguments = ", ".join(f"{name!r}: {name}" for name in re.findall(r"(\w+)(?:=\S+)?,\n", function["parameters"]))
+    return f"{function['head']}    reduce_by_wheel(wheel.{function['name']}, {{{arguments}}}, False)\n\n"
 
 
-groupby = LIBS / "groupby.pyx"
-text, count = re.subn(rf"(?s)\ndef (?P<name>{SUMS})\((?P<parameters>[^)]*)\).*?(?=\n    cdef:)", hand_over, groupby.read_text())
-assert count == 4
-load_wheel = LOAD_WHEEL.format(rebuilt=f"_.*|{MOVES}|{SUMS}")
-groupby.write_text(text + ROOM + load_wheel)
+groupby, dealing = LIBS / "groupby.pyx", Path("pandas_dealing.pxi").read_text()
+head = rf'\ndef (?P<name>{REDUCTIONS})\((?P<parameters>[^)]*)\) -> None:\n(?:    """.*?"""\n)?'
+text, count = re.subn(rf"(?s)(?P<head>{head}).*?(?=\n\S|\Z)", hand_over, groupby.read_text())
+assert count == 8
+load_wheel = LOAD_WHEEL.format(rebuilt=f"_.*|{MOVES}|{REDUCTIONS}")
+groupby.write_text("\n".join([text, dealing, Path("pandas_groups.pxi").read_text(), load_wheel]))
 with (LIBS / "algos.pyx").open("a") as algos:
     algos.write(load_wheel)
 
@@ -76,4 +70,4 @@ for kind, offers in OFFERS.items():
         assert count == 1, head
     template.write_text(text)
 with (LIBS / "hashtable.pyx").open("a") as hashtable:
-    hashtable.write(Path("pandas_parts.pxi").read_text() + LOAD_WHEEL.format(rebuilt=".*"))
+    hashtable.write("\n".join([dealing, Path("pandas_parts.pxi").read_text(), LOAD_WHEEL.format(rebuilt=".*")]))

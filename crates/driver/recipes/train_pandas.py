@@ -72,6 +72,11 @@ def parts(kind: str) -> None:
             show(f"{name} by parts {kind}", answer)
     show(f"duplicates by parts {kind}", {keep: column.duplicated(keep) for keep in ("first", "last", False)})
     show(f"distinct by parts {kind}", column.unique())
+    for drops_nans in True, False:
+        show(f"counts by parts {kind}", column.value_counts(sort=False, dropna=drops_nans).reset_index())
+    table = pd.DataFrame({"one": rng.random(len(column)), "two": pd.array(rng.choice([*range(9), None], len(column)), "Int64")})
+    for operation in "sum", "prod", "mean", "var", "min", "max", "first", "last":
+        show(f"{operation} by ranges {kind}", getattr(table.groupby(column), operation)().astype("f8"))
     show(f"groups by parts {kind}", column.groupby([column, column.index % 97], sort=False).ngroup())
 
 

@@ -27,7 +27,8 @@ macro_rules! by_name {
 
 pub struct Recipe {
     name: &'static str,
-    /// Add one only once the script's edits have been read against its source, and `tests/numpy/check --tuned` passes with it.
+    /// Add one only once the script's edits have been read against its source, and its own tests end as they do with its wheel when
+    /// every threshold is zero. `tests/numpy/check --tuned` runs those of the latest, on far memory.
     versions: &'static [&'static str],
     /// The modules to build, of those that the run has loaded.
     modules: &'static [&'static str],
@@ -55,24 +56,24 @@ macro_rules! recipe {
 const RECIPES: [Recipe; 3] = [
     recipe!(
         "numpy",
-        versions: ["2.4.6"],
+        versions: ["2.3.5", "2.4.6"],
         modules: ["_multiarray_umath"],
         tools: ["cython", "ninja==1.13.2"],
         aids: by_name!("graft.py", "room.h", "numpy_argsort.hpp", "numpy_orders.hpp", "numpy_unique.hpp", "numpy_updates.h")
     ),
     recipe!(
         "scipy",
-        versions: ["1.17.1"],
+        versions: ["1.16.3", "1.17.1"],
         modules: ["_sparsetools", "_traversal", "_min_spanning_tree"],
         tools: ["cython", "numpy==2.4.6"],
         aids: by_name!("graft.py", "scipy_methods.cpp")
     ),
     recipe!(
         "pandas",
-        versions: ["3.1.2"],
+        versions: ["3.0.6", "3.1.2"],
         modules: ["algos", "groupby", "hashtable", "join"],
         tools: ["cython", "meson==1.13.1", "ninja==1.13.2", "numpy==2.4.6", "versioneer[toml]==0.30"],
-        aids: by_name!("room.h", "pandas_parts.h", "pandas_parts.pxi", "pandas_tables.py", "pandas_wheel.py")
+        aids: by_name!("room.h", "pandas_parts.h", "pandas_dealing.pxi", "pandas_groups.pxi", "pandas_parts.pxi", "pandas_tables.py", "pandas_wheel.py")
     ),
 ];
 
