@@ -57,7 +57,7 @@ Single runs afterwards, on a crowded machine, at 768 MiB with 160 MiB local: a g
 
 ## Versions
 
-Only one version of each is listed, as each edit names lines of that source. `tests/numpy/check --tuned` runs the packages' own tests on them,
+Only one version of each was listed at first, as each edit names lines of that source. [Three more](driver-python-parts.md#counts-and-groups-by-parts) came later. `tests/numpy/check --tuned` runs the packages' own tests on them,
 with `TUNED_NUMPY_ALL_SIZES` set, so that every threshold is zero. [Later recipes](driver-python-parts.md) won back the default `argsort`, `unique`, and tables by partitions.
 
 These were each left alone with the message, and gave the stock answers in a job: numpy 1.26.4, 2.0.2, 2.1.3, 2.2.6 and 2.3.5; pandas 2.0.3, 2.1.4, 2.2.3, 2.3.3 and 3.0.6; scipy 1.13.1 and 1.16.3.

@@ -61,10 +61,59 @@ With every threshold at zero, outside a job, on a processor with AVX2:
 - So did 700 random arrays, of ten types and six shapes, strided and with NaNs, through every operation above.
 - 14,170 of numpy's own tests of sorts, sets and counts passed, and 12,355 of pandas' tests of algorithms, tables, reshaping and groups. One failed for want of a data file that the wheel lacks.
 
-**The sort for AVX-512 is built from the same edit, and has not been run.** Tuning checks it on a machine that has it. Nor has `tests/numpy/check --tuned` been run again, which also pages and kills a lender.
+The sort for AVX-512 is built from the same edit, and was run only later. `tests/numpy/check --tuned` was not run again, which also pages and kills a lender.
+
+## Counts and groups by parts
+
+**The problem.** `pivot_table` and `value_counts` still thrashed. A profile of page faults put 79% of the former's in the rebuilt `group_sum`, which ran on faults although it had been tuned. We did not find out why.
+`value_counts` sizes its table by the rows, so even 50,000 keys lie on as many pages.
+
+| Operation | If it fits | Otherwise | Why the bits are the wheel's |
+|---|---|---|---|
+| Groups' sum, product, mean, variance, extremes, first and last | The wheel | [The wheel's kernel](../crates/driver/recipes/pandas_groups.pxi) on one range of groups at a time; or on all, if the labels are as good as sorted | A group's rows keep their order, and all arithmetic is the wheel's |
+| `value_counts` | The wheel | The keys are numbered as for `factorize`, and `bincount` counts the numbers | Both list keys by their first rows |
+| `isin` | The wheel | The tuned loop, as before | |
+
+Those eight reductions are no longer rebuilt at all, so their exceptions for NaNs and complex numbers are gone. Not built: one sweep of all rows for each range, as `bincount` does. The kernel keeps no state between calls, so each sweep would write a whole array of labels.
+
+Seconds at 2 GiB, with 8% local and 100 MiB, on eight cores of their own that the lenders shared. The runs before and after were an hour apart, not alternate. Every answer that came was right.
+
+| | All-local | Tuned before; thousands of faults | Now |
+|---|---|---|---|
+| `pivot_table`, millions of cells | 7.0 | Stopped after 40; 456 | 13.8, 12.0, 14.3; 11 |
+| `value_counts`, millions of keys | 6.5 | Stopped after 39; 322 | 10.7, 10.7, 9.6; 5.5 |
+| **Not tuned to:** mean and maximum of floats, in as many groups as half the rows | 9.2 | Not run | 17.0; 9.1 |
+| Group-by, many groups; stock takes 12.6 | 8.1 | 14.1; 5.9 | 14.2; 8.0 |
+| Group-by, few; stock takes 2.2 to 2.6 | 1.4 | 2.2; 2.7 | 2.6; 2.9 |
+
+These builds reckoned with five accumulators for a group, and so split the many groups, whose four do just fit: 6.7 GB read for 4.3, in the same time. The recipe now reckons with four, as before. That was not built again.
+
+**Exactness,** with every threshold at zero, on a processor with AVX-512. The failures are for want of a data file, of `dateutil`'s time zones or of Meson. Those of pandas 3.0.6 were run again with the stock wheel, and failed alike.
+
+| | Outside a job: passed, failed | In 192 MiB, with a lender killed |
+|---|---|---|
+| pandas 3.1.2: groups, algorithms, tables, reshaping, resampling | 33,772; 1 | 3,247; none |
+| pandas 3.0.6: those, and indexing | 35,972; 319 | 3,372; none |
+| numpy 2.3.5: `_core`, `lib`, `ma`, `linalg` | 45,474; 9 | With scipy's: 4,233; none |
+| scipy 1.16.3: `sparse` | 13,538; none | |
+
+The first column's libraries had been built by the recipes, and the second's rewritten by the pass too. The two jobs of pandas were ended in the collection of garbage after their last test, which thrashes. `tests/numpy/check --tuned` was not run whole.
+Thirteen of the study's operations gave the stock answers on far memory with the three older versions.
+
+numpy 2.3.5 took two edits: its hash set for `unique` has another calling convention, and its sorts have other names. Of numpy 2.2.6 the library for `argsort` differs in 255 lines, so its edit must be made anew; neither it nor pandas 2.3 was tried.
+
+**The `argsort` for AVX-512 has now run.** On 400 arrays of seven types and five shapes, with ties, infinities and NaNs, both versions gave the wheel's indices. A profile showed the partitions on 512-bit registers.
+
+## What a tuning costs
+
+Processor minutes for numpy and pandas, from a profile: building 6.1, unpacking 1.1, counting 0.4, preparing 2.8, instrumenting 1.2, profiling 0.9, rewriting 6.2, and comparing 0.5. In all it took 21.5, both before and after the changes above.
+No stage is most of it, so the mark of 5 would need the recipes' own plans to be shipped, and only the functions that those name to be compiled.
+
+A folder now has a stamp: a hash of the command, the size and age of the files that it names, the tuner, and the libraries before and after. If that stands, tuning ends after the first run of the script.
+A module that the script imports is not in the hash. That can leave a stale plan, which costs only time.
 
 ## What is left
 
-- `value_counts`, `isin`, merges, `ufunc.at` and scipy still always run tuned code. `value_counts` sizes its table by the rows, so it should go by parts next.
-- An `argsort` of floats with NaNs, or on a processor without AVX2, still thrashes. The first needs only `std::sort` on pairs.
-- One version of each package is listed, and tuning takes as long as it did: 22 processor minutes for all three before, and now 20 with the builds in the cache. So rewriting is most of it, not building.
+- Merges, `ufunc.at` and scipy still always run tuned code. A merge whose table fits took 4.8 s against the stock wheel's 3.5, of which 2.4 s were in looking ahead for tables that were pinned.
+- Groups' `count` is in a module that is not rebuilt. `median`, `skew`, `kurt` and `ohlc` could go by ranges as they are; `cumsum` and `rank` would need their rows dealt back.
+- An `argsort` of floats with NaNs, or on a processor without AVX2, still thrashes. The first needs only `std::sort` on pairs. So does any whose copy of the keys the lenders have no room for.
