@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 
 from .commands import Failure, output, pinned, start
 
@@ -47,3 +48,10 @@ def busiest_share(before, after):
     """The busiest lender's percentage of all that was served between two calls of `served`."""
     gains = [after[lender] - before[lender] for lender in after.keys() & before.keys()]
     return 100 * max(gains) / max(sum(gains), 1)
+
+
+def kill_busiest() -> int:
+    """Kills the lender that has served the most, and returns its process id."""
+    busiest = max(status()["lenders"], key=lambda lender: (lender["served_bytes"], lender["used_bytes"]))
+    os.kill(busiest["pid"], signal.SIGKILL)
+    return busiest["pid"]
