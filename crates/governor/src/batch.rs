@@ -111,7 +111,7 @@ impl Batches {
         } else if self.ceiling < self.overflow_iterations / 8 * 7 || self.growth.take_chance() {
             self.ceiling += self.ceiling / 16 + 1;
         }
-        self.ceiling = self.ceiling.clamp(MIN_ITERATIONS, crate::knob!("X_ITER", 32) << 10);
+        self.ceiling = self.ceiling.clamp(MIN_ITERATIONS, MAX_ITERATIONS);
 
         let used = given_up.unwrap_or(visited);
         let wanted = match given_up {

@@ -30,12 +30,3 @@ pub mod paging;
 pub mod processes;
 pub mod runs;
 pub mod trips;
-
-/// Experiment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
-        *VALUE
-    }};
-}

@@ -85,7 +85,7 @@ impl Job {
     /// batch saves far less than a pin does, so they share what pins leave.
     pub fn gather_bytes(&self, gathers: usize, pinned_bytes: usize) -> usize {
         let unpinned_bytes = self.cache.budget_bytes().saturating_sub(pinned_bytes);
-        Use::OrderedGathers.most_bytes(thread_share_bytes(unpinned_bytes, self.readable.thread_count())) / (gathers + 1) * farside_governor::knob!("X_MEM", 4) / 4
+        Use::OrderedGathers.most_bytes(thread_share_bytes(unpinned_bytes, self.readable.thread_count())) / (gathers + 1)
     }
 
     pub fn rest_other_frames(&self) {

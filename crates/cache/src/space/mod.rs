@@ -178,8 +178,6 @@ impl AddressSpace {
         let ObjectSpec { stripe_width, site, density, .. } = spec;
         let stripe_width =
             (stripe_width * self.cores.div_ceil(CORES_PER_STRIPE)).min(self.store.stripe_width(0).max(stripe_width));
-        let x = if spec.address_bytes < 2 << 30 { farside_governor::knob!("X_COL", 0) } else { farside_governor::knob!("X_IDX", 0) };
-        let stripe_width = if stripe_width != 0 && x != 0 { x } else { stripe_width };
         let (placement, committed) = (Placement::new(stripe_width), RangeSet::new());
         space.holdings.insert(id, Holding { placement, stripe_width, committed, may_be_copied: false });
         let object = self.table.object(id);
@@ -427,7 +425,6 @@ impl AddressSpace {
             let generous = stripe.growth_lines(reserved).min(needed + spare_left).min(limit - reserved).max(needed);
             let [slab_lines, small_lines] =
                 self.store.slab_limits().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX) / LINE_BYTES);
-            let slab_lines = if stripe.is_narrow { slab_lines * farside_governor::knob!("X_SLAB", 1) } else { slab_lines };
             let count_for = |lines: usize| stripe.slab_count(lines, reserved).max(stripe.count_of(lines, slab_lines));
             let mut attempt = |lines: usize, slabs: usize| {
                 let reserve = if lines > needed { Store::reserve_spare } else { Store::reserve };
