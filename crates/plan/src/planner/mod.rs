@@ -38,7 +38,6 @@ use shape::{FarAccess, Shape};
 use sites::{Sites, Tag};
 
 /// The lender pairs for an object that is gathered in short batches, which could not fill a request to each of many lenders.
-/// Also for one that gets a small part of its nest's gathers.
 const NARROW_STRIPE: u32 = 1;
 /// The lender pairs for a site that is much gathered from: a lender's core for each of the job's. Every round costs a send to each pair,
 /// however small it is.
@@ -59,21 +58,16 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
         let accesses = far_accesses(function, &sites);
         let nests = Nests::new(function, &accesses);
         let mut planned = counts(function, &nests, &sites);
-        let mut gathers = Vec::new();
         for (number, group) in (0..).zip(nests.groups(&accesses)) {
             let choice = Choice::new(&group, &sites);
             for access in &group.members {
                 let pattern = choice.pattern(access);
                 let is_gathered = matches!(pattern, Pattern::Gather { .. });
                 let short_batches = is_gathered && in_short_batches(function, access, &accesses);
-                uses[access.site.index()].add(access, short_batches);
-                if is_gathered {
-                    gathers.push((nests.around(access.outline.within), access.site.index(), access.touches));
-                }
+                uses[access.site.index()].add(access, short_batches, is_gathered);
                 insert(&mut planned, access, &choice, number);
             }
         }
-        count_gathers(&mut uses, &gathers);
         growth::log(&mut planned, function, &nests, &accesses, &sites);
         let often = function.profile.accesses.iter().filter(|(_, access)| access.count >= u64::from(MIN_SAMPLES));
         planned.local_accesses = often.map(|(&index, _)| function.outline.accesses[index].ordinal).collect();
@@ -120,34 +114,21 @@ struct SiteUse {
     at_random: f64,
     in_short_batches: f64,
     gathered: f64,
-    /// Those of `gathered` whose nests gather at least twice as much from other sites.
-    gathered_among_others: f64,
-}
-
-/// Takes the nest, the site and the touches of each gathered access of a function.
-fn count_gathers(uses: &mut [SiteUse], gathers: &[(Option<usize>, usize, f64)]) {
-    for &(nest, site, touches) in gathers {
-        let of_nest = gathers.iter().filter(|other| other.0 == nest);
-        let own: f64 = of_nest.clone().filter(|other| other.1 == site).map(|other| other.2).sum();
-        let all: f64 = of_nest.map(|other| other.2).sum();
-        uses[site].gathered += touches;
-        uses[site].gathered_among_others += if own * 3.0 <= all { touches } else { 0.0 };
-    }
 }
 
 impl SiteUse {
-    fn add(&mut self, access: &FarAccess, short_batches: bool) {
+    fn add(&mut self, access: &FarAccess, short_batches: bool, is_gathered: bool) {
         self.touches += access.touches;
         self.at_random += if matches!(access.shape, Shape::Random { .. }) { access.touches } else { 0.0 };
         self.in_short_batches += if short_batches { access.touches } else { 0.0 };
+        self.gathered += if is_gathered { access.touches } else { 0.0 };
     }
 
     fn stripe_width(&self) -> u32 {
         if self.in_short_batches * 2.0 > self.at_random {
             NARROW_STRIPE
         } else if self.gathered * 3.0 > self.touches {
-            // Each pair costs every round a request, and the nest's other sites keep lenders of their own busy.
-            if self.gathered_among_others * 2.0 > self.gathered { NARROW_STRIPE } else { GATHER_STRIPE }
+            GATHER_STRIPE
         } else {
             0
         }

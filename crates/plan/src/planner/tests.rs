@@ -233,16 +233,6 @@ fn a_gather_fed_by_a_short_local_array_narrows_its_stripe() {
 }
 
 #[test]
-fn sites_that_share_a_nests_gathers_share_its_lenders() {
-    let stripes = |sites: &[ContextId]| {
-        let case = sites.iter().fold(Case::new(), |case, &site| case.word(Load, site, random()));
-        Vec::from_iter(case.plan_with(&[]).sites.iter().map(|site| site.stripe_width).filter(|&width| width > 0))
-    };
-    assert_eq!(stripes(&[0, 1]), [super::GATHER_STRIPE; 2]);
-    assert_eq!(stripes(&[0, 0, 0, 1]), [super::GATHER_STRIPE, super::NARROW_STRIPE]);
-}
-
-#[test]
 fn a_site_that_is_gathered_from_has_a_narrow_stripe() {
     let stripes = |case: &Case| case.plan_with(&[]).sites.iter().map(|site| site.stripe_width).max();
     assert_eq!(stripes(&Case::new().word(Load, 0, sweep(8))), Some(0));

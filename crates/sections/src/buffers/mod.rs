@@ -94,13 +94,10 @@ pub(crate) trait Batched {
         false
     }
 
-    /// Whether the slice never reads these records, so that the wants of all its rounds can go with the last.
+    /// Whether what the last round wanted had better go with a later one, if there will be one.
     fn can_wait(&self) -> bool {
         false
     }
-
-    /// Ends a round whose wants [wait](Self::can_wait) for a later one.
-    fn put_off(&mut self) {}
 
     /// Whether the loop can do without the slice from here on, by following a forecast.
     fn follow_forecast(&mut self) -> bool {

@@ -329,8 +329,6 @@ impl Frame {
         let mut sent = self.fed_by(runahead).filter(|buffers| !buffers.can_wait()).fold(false, send);
         if !sent || self.runaheads.slices[runahead].rounds.is_last() {
             sent = self.fed_by(runahead).filter(|buffers| buffers.can_wait()).fold(sent, send);
-        } else {
-            self.fed_by(runahead).for_each(|buffers| buffers.put_off());
         }
         sent
     }

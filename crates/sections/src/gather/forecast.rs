@@ -238,14 +238,9 @@ impl Batched for Forecast {
         self.filling.as_mut().is_some_and(|batch| batch.request(None))
     }
 
+    /// The slice never looks at a forecast's records, so the stragglers of all its rounds can go together.
     fn can_wait(&self) -> bool {
-        true
-    }
-
-    fn put_off(&mut self) {
-        if let Some(batch) = &mut *self.filling {
-            batch.trace.end_round();
-        }
+        self.filling.as_ref().is_some_and(|batch| 2 * batch.trace.unrequested() < batch.trace.len())
     }
 
     fn seal(&mut self) {

@@ -26,7 +26,7 @@ static PARKING: [GatherEntry; 2] = [GatherEntry::VACANT; 2];
 pub(crate) struct Trace {
     head: *mut TraceHead,
     capacity: usize,
-    /// The entries that have been requested, and those of the first round that had any. Its entries may still wait.
+    /// The entries that have been requested, and those of the first round that had any.
     requested: usize,
     first_round: usize,
     is_sealed: bool,
@@ -128,18 +128,13 @@ impl Trace {
         (entries[len], orders[len]) = (entry, order);
     }
 
-    /// Ends a round. Its entries are in program order, and the next round's begin that order again.
-    pub fn end_round(&mut self) {
-        if self.first_round == 0 {
-            self.first_round = self.len();
-        }
-    }
-
-    /// Ends a round, and returns the entries that have not been requested. The caller gives each a place, unless it has one.
+    /// Ends a round. The caller gives each of the entries that it has added a place, unless it has one.
     pub fn take_round(&mut self) -> &mut [GatherEntry] {
-        self.end_round();
         let round = self.requested..self.len();
         self.requested = round.end;
+        if round.start == 0 {
+            self.first_round = round.end;
+        }
         self.head().room = 0;
         &mut self.parts().0[round]
     }
@@ -150,7 +145,6 @@ impl Trace {
             return;
         }
         (self.head().len, self.head().room) = (self.requested, 0);
-        self.first_round = self.first_round.min(self.requested);
         let (mut later, rounds) = (std::mem::take(&mut self.later), self.first_round..self.requested);
         let (entries, orders) = self.parts();
         later.extend(rounds.map(|entry| (orders[entry], entries[entry])));
@@ -319,23 +313,6 @@ mod tests {
         assert_eq!(trace.find(record(80, 2), Order::of(80)), Some(record(80, 2) + 7));
         assert_eq!(trace.find(record(4, 1), Order::of(4)), Some(record(4, 1) + 7));
         assert_eq!(trace.find(record(4, 2), Order::of(4)), None);
-    }
-
-    #[test]
-    fn rounds_that_are_requested_together_fall_into_their_iterations() {
-        let mut memory = vec![0u64; Trace::bytes_for(400) / 8];
-        // SAFETY: `memory` outlives the trace.
-        let mut trace = unsafe { Trace::new(memory.as_mut_ptr() as usize, 400) };
-        let record = |iteration: u16| FAR_BASE + usize::from(iteration);
-        for is_straggler in [false, true] {
-            for iteration in (0..100).filter(|iteration| (iteration % 10 == 3) == is_straggler) {
-                trace.push(GatherEntry { record: record(iteration), place: 0 }, Order::of(iteration));
-            }
-            trace.end_round();
-        }
-        assert_eq!(trace.take_round().len(), 100);
-        trace.seal();
-        assert!(trace.entries().iter().map(|entry| entry.record).eq((0..100).map(record)));
     }
 
     #[test]
