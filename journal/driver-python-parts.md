@@ -88,6 +88,9 @@ Seconds at 2 GiB, with 8% local and 100 MiB, on eight cores of their own that th
 
 These builds reckoned with five accumulators for a group, and so split the many groups, whose four do just fit: 6.7 GB read for 4.3, in the same time. The recipe now reckons with four, as before. That was not built again.
 
+The study's other rows, tuned, in one run each: `to_parquet` 1.1x, `drop_duplicates` 1.3x, `sort_values` 1.4x, a merge on text 1.7x, `take` and `sort` 1.8x, a merge on integers 2.1x, `bincount` 3.0x, and `read_parquet` 4.1x, which takes 0.4 s all-local.
+**Two are over a tenth slower than stock.** The merge took 4.8 and 6.4 s against 3.5 and 5.1. `bincount` took 6.7 s against 3.7 and 4.6: its bins exceed the room, so it sweeps twice, while the stock loop gets by with one.
+
 **Exactness,** with every threshold at zero, on a processor with AVX-512. The failures are for want of a data file, of `dateutil`'s time zones or of Meson. Those of pandas 3.0.6 were run again with the stock wheel, and failed alike.
 
 | | Outside a job: passed, failed | In 192 MiB, with a lender killed |
