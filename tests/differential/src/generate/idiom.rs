@@ -84,6 +84,31 @@ impl Phase<'_> {
         self.rng.seed(rng.get_seed());
     }
 
+    /// A sweep that copies records of an uneven size to random places, and counts them in a table. Places come again, and overlap.
+    pub fn transposition(&mut self) -> Option<()> {
+        let from = self.view(|role| matches!(role, Role::Shared | Role::Blocks))?;
+        let to = self.largest_view(|role| role == Role::Blocks)?;
+        let width = self.pick(&[4, 8, 12, 20, 24, 40, 56, 100]);
+        let [from_bytes, to_bytes] = [&from, &to].map(|view| view.extent * self.arrays[view.array].record_bytes());
+        let (trips, room) = ((from_bytes / width).min(4 * MAX_TRIPS / self.threads), to_bytes.checked_sub(width)?);
+        let [from, to] = [&from, &to].map(|view| {
+            let start = self.dialect.address(&self.record_at(view, "0"), 0);
+            self.bind("start", &self.dialect.cast(&start, 64))
+        });
+        let (keys, counts) = (self.pick(&[7, 700]), self.name("counts"));
+        self.declarations.push(self.dialect.declare_zeros(&counts, keys));
+        // A key is read as a word, and `counted` leaves out up to seven trips.
+        self.counted(trips.checked_sub(2).filter(|&trips| trips >= 8)?, |phase| {
+            let row = phase.bind("row", &format!("{from} + {} * {width}", phase.innermost()));
+            let key = phase.bind("key", &format!("mix(load_word(pointer({row})) + {})", phase.innermost()));
+            let count = phase.dialect.element(&counts, &format!("{key} % {keys}"));
+            let place = phase.bind("place", &format!("mix({count} * salt + {key} % {keys}) % {}", room + 1));
+            phase.line(format!("{count} += 1;"));
+            phase.line(format!("copy(pointer({to} + {place}), pointer({row}), {width});"));
+        });
+        Some(())
+    }
+
     /// A sweep that stores to a field of every record, but mostly what was there. It may allocate as it goes.
     fn relaxation(&mut self) -> Option<()> {
         let view = self.view(Role::is_owned)?;

@@ -121,7 +121,7 @@ impl Phase<'_> {
         Some(())
     }
 
-    fn largest_view(&self, suits: impl Fn(Role) -> bool) -> Option<View> {
+    pub fn largest_view(&self, suits: impl Fn(Role) -> bool) -> Option<View> {
         let bytes = |view: &&View| self.arrays[view.array].length * self.arrays[view.array].record_bytes();
         self.views.iter().filter(|view| suits(view.role)).max_by_key(bytes).cloned()
     }

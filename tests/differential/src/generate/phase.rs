@@ -273,6 +273,9 @@ impl Phase<'_> {
                     Style::Free | Style::Team => phase.nest(threads * rounds),
                 }
             }
+            if phase.style == Style::Lookups {
+                phase.transposition();
+            }
             if rounds > 1 {
                 let arrivals = format!("({number}, (round + 1) * {threads});");
                 let meetings = [
