@@ -447,15 +447,10 @@ define linkonce_odr hidden ptr @farside.log(ptr %access, ptr %address, i64 %widt
 
 ; Scattered stores: a guard, then an entry in the log.
 define linkonce_odr hidden ptr @farside.scatter(ptr %access, ptr %address, i64 %width) alwaysinline nounwind {
-  %is_local = call i1 @farside.in_view(ptr %access, ptr %address)
-  br i1 %is_local, label %direct, label %look
-direct:
-  ret ptr %address
-look:
-  %hit = call i1 @farside.may_log(ptr %access, ptr %address, i64 %width)
+  %hit = call i1 @farside.may_scatter(ptr %access, ptr %address, i64 %width)
   br i1 %hit, label %fast, label %slow, !prof !0
 fast:
-  %pointer = call ptr @farside.log(ptr %access, ptr %address, i64 %width)
+  %pointer = call ptr @farside.scatter_next(ptr %access, ptr %address, i64 %width)
   ret ptr %pointer
 slow:
   %found = call ptr @farside_miss(ptr %access, ptr %address)

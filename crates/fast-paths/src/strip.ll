@@ -4,7 +4,7 @@ declare i64 @llvm.abs.i64(i64, i1)
 declare i64 @llvm.umax.i64(i64, i64)
 declare i64 @llvm.usub.sat.i64(i64, i64)
 
-; Whether a gather or a scatter works in place. A view of one gathered record is narrower.
+; Whether a section works in place. A view of one gathered record is narrower.
 define linkonce_odr hidden i1 @farside.is_open(ptr %access) alwaysinline nounwind {
   %span = call i64 @farside.get(ptr %access, i64 $View.span)
   %open = icmp ugt i64 %span, $MAX_WIDTH
@@ -15,6 +15,28 @@ define linkonce_odr hidden i1 @farside.is_closed(ptr %access) alwaysinline nounw
   %open = call i1 @farside.is_open(ptr %access)
   %closed = xor i1 %open, true
   ret i1 %closed
+}
+
+; Whether a scattered store can be made without the runtime.
+define linkonce_odr hidden i1 @farside.may_scatter(ptr %access, ptr %address, i64 %width) alwaysinline nounwind {
+  %in_place = call i1 @farside.in_view(ptr %access, ptr %address)
+  br i1 %in_place, label %direct, label %look
+direct:
+  ret i1 true
+look:
+  %may_log = call i1 @farside.may_log(ptr %access, ptr %address, i64 %width)
+  ret i1 %may_log
+}
+
+; Where it then goes.
+define linkonce_odr hidden ptr @farside.scatter_next(ptr %access, ptr %address, i64 %width) alwaysinline nounwind {
+  %in_place = call i1 @farside.in_view(ptr %access, ptr %address)
+  br i1 %in_place, label %direct, label %log
+direct:
+  ret ptr %address
+log:
+  %pointer = call ptr @farside.log(ptr %access, ptr %address, i64 %width)
+  ret ptr %pointer
 }
 
 define linkonce_odr hidden i1 @farside.in_rows(ptr %access, ptr %address, i64 %inverse, i64 %twos) alwaysinline nounwind {

@@ -5,7 +5,7 @@
 //!
 //! - after an access, `; plan: PATTERN [NUMBER] [in OBJECT] [from PATTERN]`;
 //! - after a call, `; plan: often` (else it never ran);
-//! - after a loop's header, `; plan: trips NUMBER`, `; plan: nest`, or both.
+//! - after a loop's header, `; plan: trips NUMBER`, `; plan: nest`, or both; or `; plan: never`.
 //!
 //! `; holds: TEXT` and `; lacks: TEXT` state what matters about the output, so that a careless blessing fails too.
 //! `; defines: SYMBOL` says that the program has its own.
@@ -140,10 +140,9 @@ fn plan(input: &str) -> Plan {
             let words: Vec<_> = line.split_once("; plan: ").map_or(Vec::new(), |(_, words)| words.split(' ').collect());
             if !line.starts_with(' ') {
                 let trips = after(&words, "trips").map_or(USUAL_TRIPS, |trips| trips[0].parse().unwrap());
-                function.loops.insert(
-                    ordinal,
-                    LoopPlan { entries: COUNT / trips, iterations: COUNT, nest: words.contains(&"nest") },
-                );
+                let iterations = if words == ["never"] { 0 } else { COUNT };
+                let nest = words.contains(&"nest");
+                function.loops.insert(ordinal, LoopPlan { entries: iterations / trips, iterations, nest });
                 continue;
             }
             if words == ["often"] {
@@ -181,6 +180,7 @@ fn pattern(words: &[&str]) -> Pattern {
     let number = words.get(1).and_then(|word| word.parse().ok()).unwrap_or(1);
     match words[0] {
         "tile" => Pattern::SWEEP,
+        "wander" => Pattern::Tile { range_share: 0.001, random: false, backward: false },
         "random" => Pattern::Tile { range_share: 0.0, random: true, backward: false },
         "stream" => Pattern::Stream { backward: false },
         "fields" => Pattern::Fields { stride: number },

@@ -297,6 +297,14 @@ impl Value {
         ffi!(LLVMSetMetadata(self.0, kind, LLVMMetadataAsValue(context, list)));
     }
 
+    /// Gives an access the alias scopes of another.
+    pub fn copy_scopes_from(self, other: Value) {
+        for kind in ["alias.scope", "noalias"].map(|kind| self.metadata_kind(kind)) {
+            let scopes = ffi!(LLVMGetMetadata(other.0, kind));
+            ffi!(LLVMSetMetadata(self.0, kind, scopes));
+        }
+    }
+
     /// Drops a call's promise to use nothing on its caller's stack.
     pub fn forget_tail(self) {
         if self.opcode() == Some(Opcode::LLVMCall) {

@@ -42,13 +42,13 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
                 Section { fill: Some(local), ..Section::new(Kind::Combining, std::mem::take(&mut section.members)) };
         }
     }
-    if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines) {
-        for section in &mut sections {
-            let accesses = section.hottest().map_or(0, |member| member.planned.count);
-            // For random accesses even a short batch is far better than faults.
-            if section.is_buffered() && !section.wants_runahead() && accesses / BRIEF_ITERATIONS < count {
-                section.demote(obstacle.clone());
-            }
+    // For random accesses even a short batch is far better than faults.
+    for section in sections.iter_mut().filter(|section| section.is_buffered() && !section.wants_runahead()) {
+        let accesses = section.hottest().map_or(0, |member| member.planned.count);
+        if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines, section.stores())
+            && accesses / BRIEF_ITERATIONS < count
+        {
+            section.demote(obstacle);
         }
     }
     sections.extend(list_ranking::sections(loops, advice, &sections));
@@ -56,12 +56,22 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
     sections
 }
 
-/// The call or atomic that most often drains the nest's buffers, and about how often.
-fn most_frequent_barrier(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Option<(u64, Obstacle)> {
+/// The call or atomic that most often disturbs a buffer, and about how often. Loads mostly survive an atomic, but any release
+/// drains `stores`.
+fn most_frequent_barrier(
+    loops: &Loops,
+    nest: &Loop,
+    advice: &Advice,
+    defines: Defines,
+    stores: bool,
+) -> Option<(u64, Obstacle)> {
     let barriers = nest.instructions().into_iter().filter_map(|instruction| match Effect::of(instruction, defines) {
         Effect::Opaque if instruction.is_call() => {
             let callee = instruction.callee().map(Function::name).unwrap_or_default();
             Some((advice.call_count(instruction), Obstacle::OpaqueCall { callee }))
+        }
+        Effect::Synchronises if stores && advice.call_count(instruction) > 0 => {
+            Some((advice.call_count(instruction), Obstacle::Synchronises))
         }
         Effect::Acquires | Effect::Synchronises => {
             let block = instruction.block()?;

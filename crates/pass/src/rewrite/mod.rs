@@ -112,7 +112,7 @@ fn rewrite_function(
     let ends = function.blocks().into_iter().map(Block::terminator);
     ends.filter(|end| end.asks_to_vectorise()).for_each(|end| end.remove_metadata("llvm.loop"));
     let obstacles: Vec<_> =
-        headers.iter().map(|&header| nests::obstacle(&loops, loops.headed_by(header)?, &advice)).collect();
+        headers.iter().map(|&header| nests::obstacle(&loops, loops.headed_by(header)?, &advice, defines)).collect();
     lengthen_chunks(&loops, &[&headers[..], &governed].concat(), &advice, defines);
     let mut versions = twins.prepare(function, &advice, &governed);
     text_loops.turn_on(function);
@@ -122,7 +122,7 @@ fn rewrite_function(
         let loops = Loops::new(function);
         let nest = loops.headed_by(header).expect("nests are disjoint, so each keeps its header");
         let location = remarks::place(nest, &advice);
-        let outcome = match obstacle.or_else(|| nests::obstacle(&loops, nest, &advice)) {
+        let outcome = match obstacle.or_else(|| nests::obstacle(&loops, nest, &advice, defines)) {
             Some(obstacle) => left_alone(nest, &advice, obstacle),
             None => rewrite_nest(&loops, nest, &advice, versions.take(nest), defines, &location.to_string()),
         };
@@ -140,6 +140,7 @@ fn rewrite_function(
         || !ranges.is_empty()
         || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)));
     if has_changed {
+        copies::cut_uneven_moves(function);
         function.forget_promises();
         function.set_string_attribute(crate::settle::HAS_VERSIONS, "true");
     }

@@ -5,8 +5,9 @@
 //! planner has weighed this already; its nests are changed only where they could not be rewritten, or covered.
 
 use super::advice::Advice;
+use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::loops::{Loop, Loops};
-use crate::ir::{Block, Opcode, Value};
+use crate::ir::{Block, Function, Opcode, Value};
 use farside_plan::scales::{BRIEF_ITERATIONS, PHASE_ITERATIONS};
 use farside_plan::{Obstacle, Pattern};
 
@@ -42,7 +43,7 @@ pub fn choose(loops: &Loops, advice: &Advice) -> Vec<Block> {
 }
 
 /// Why a chosen loop must be left alone, if it must.
-pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice) -> Option<Obstacle> {
+pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Option<Obstacle> {
     if let Some(what) = unsupported(nest) {
         return Some(Obstacle::Unsupported { what: what.into() });
     }
@@ -51,7 +52,16 @@ pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice) -> Option<Obstacle>
     let only_hints = planned.iter().all(|(_, planned)| matches!(planned.pattern, Pattern::Tile { random: false, .. }));
     let least = if only_hints { SHORT_HINTING_RUN } else { SHORT_RUN };
     let is_short = advice.runs(nest).entries > 0 && advice.work_per_entry(loops, nest) < least;
-    (is_short && !moves_ranges).then_some(Obstacle::ShortLoop)
+    if is_short && !moves_ranges {
+        return Some(Obstacle::ShortLoop);
+    }
+    // Leaving the frame for a call and resuming it costs as much as an entry, and the pager follows a sweep by itself.
+    let only_sweeps = planned.iter().all(|(_, planned)| planned.pattern == Pattern::SWEEP);
+    let calls = nest.instructions().into_iter().filter(|&one| Effect::of(one, defines) == Effect::Opaque);
+    let busiest = calls.max_by_key(|&call| advice.call_count(call)).filter(|_| only_sweeps)?;
+    let accesses = planned.iter().map(|(_, planned)| planned.count).max()?;
+    let callee = busiest.callee().map(Function::name).unwrap_or_default();
+    (accesses / SHORT_HINTING_RUN < advice.call_count(busiest)).then_some(Obstacle::OpaqueCall { callee })
 }
 
 /// What keeps a loop from being copied, if anything does.

@@ -6,6 +6,7 @@
 mod rows;
 
 use super::advice::Advice;
+use super::fast_paths::shift;
 use crate::analysis::access::Access;
 use crate::ir::{Builder, Function, Value};
 use farside_abi::MAX_WIDTH;
@@ -39,6 +40,33 @@ pub fn lower(function: Function, advice: &mut Advice) {
         };
         advice.transfer(destination, builder.store(value, destination.address()).aligned(1));
         call.erase();
+    }
+}
+
+/// Cuts each move of an uneven number of bytes into pieces that fit registers. Once a check has come between its load and its store,
+/// LLVM would give each byte a register of its own, and take a hundred instructions for 24 bytes. Call it after all other rewrites.
+pub fn cut_uneven_moves(function: Function) {
+    let byte = function.unit().int(8);
+    let is_plain = |one: Value| Access::of(one).first().is_some_and(Access::is_plain);
+    for load in function.instructions().into_iter().filter(|&one| one.is_load() && is_plain(one)).collect::<Vec<_>>() {
+        let bytes = load.ty().lanes().filter(|_| load.ty().element() == Some(byte)).unwrap_or(0);
+        let stores = load.users();
+        if bytes.count_ones() < 2 || !stores.iter().all(|&user| user.is_store() && is_plain(user)) {
+            continue;
+        }
+        for width in (0..u32::BITS).rev().map(|bit| 1 << bit).filter(|width| bytes & width != 0) {
+            let offset = i64::from(bytes & !(2 * width - 1));
+            let builder = Builder::before(load);
+            let piece = builder.load(byte.vector(width), shift(&builder, load.operand(0), offset)).aligned(1);
+            piece.copy_scopes_from(load);
+            for &store in &stores {
+                let builder = Builder::before(store);
+                builder.store(piece, shift(&builder, store.operand(1), offset)).aligned(1).copy_scopes_from(store);
+            }
+        }
+        for replaced in stores.into_iter().chain([load]) {
+            replaced.erase();
+        }
     }
 }
 

@@ -110,7 +110,7 @@ impl<'a> Twins<'a> {
         let Some(plan) = self.plan_of(function).filter(|_| self.of.contains_key(&function)) else { return Vec::new() };
         let mut governed = Vec::new();
         let may_crawl = |nest: &&Loop| {
-            nests::obstacle(loops, nest, advice).is_none()
+            nests::obstacle(loops, nest, advice, self.defines).is_none()
                 && loops.all().iter().any(|inner| {
                     nest.contains(inner.header)
                         && inner.children.is_empty()

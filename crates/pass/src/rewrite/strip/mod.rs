@@ -43,7 +43,7 @@ pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: D
         access.is_atomic_load()
             && advice.planned(access).is_some_and(|planned| matches!(planned.pattern, Pattern::Gather { .. }))
     };
-    // The quick copy cannot log a store.
+    // The quick copy cannot log a vector's growth.
     let is_logged = |access: &Access| advice.planned(access).is_some_and(|planned| planned.pattern == Pattern::Growth);
     let is_simple = |instruction: Value| match Effect::of(instruction, defines) {
         _ if instruction.is_terminator() => matches!(instruction.opcode(), Some(Opcode::LLVMBr | Opcode::LLVMSwitch)),
@@ -351,12 +351,12 @@ impl Quick<'_> {
         self.nest.kind(check)
     }
 
-    /// The copy serves gathers and scatters only in place, so it is no use while their objects are not pinned. It
+    /// The copy serves gathers only in place, so it is no use while their objects are not pinned. It
     /// serves appends to many cursors only in buffers.
     fn require_pinned(&self, builder: &Builder, then: Block) {
         let requirement = |&(_, index): &(Value, usize)| {
             let name = match self.kind(index) {
-                Kind::Gather | Kind::Scatter => "farside.is_open",
+                Kind::Gather => "farside.is_open",
                 Kind::Combining | Kind::Partition if !self.tracks.contains_key(&index) => "farside.is_closed",
                 _ => return None,
             };

@@ -15,14 +15,15 @@ use farside_abi::Kind;
 const AHEAD_INSTRUCTIONS: usize = 4096;
 
 /// Adds the prefetches to the copy. Returns how many iterations ahead they read, which is worked out at the strip's `start`, and
-/// whether every random access has one.
+/// whether they leave a slice nothing to prefetch.
 pub fn insert(quick: &Quick, start: &Builder) -> (Value, bool) {
     let (layout, is_swept) = (quick.nest.layout, |value| tracked(quick, value).is_some());
     let (mut seen, mut covers_all, mut ahead) = (Vec::new(), true, None);
     for &(fast_path, index) in quick.checks {
-        let (address, is_random) =
-            (fast_path.operand(1), layout.sections[layout.checks[index].section].wants_runahead());
-        if is_random
+        let (check, address) = (&layout.checks[index], fast_path.operand(1));
+        let section = &layout.sections[check.section];
+        // A range that is small beside the heap may still be large beside the processor's cache.
+        if (section.wants_runahead() || section.range_share > 0.0)
             && !seen.contains(&address)
             && follows_sweeps(quick.inner, address, &is_swept, DEPTH_LIMIT) == Some(true)
         {
@@ -35,7 +36,8 @@ pub fn insert(quick: &Quick, start: &Builder) -> (Value, bool) {
             );
             seen.push(address);
         }
-        covers_all &= !is_random || seen.contains(&address);
+        let is_left_to_slice = section.runahead.is_some() && !section.unpredicted.contains(&check.parts[0].0);
+        covers_all &= !is_left_to_slice || seen.contains(&address);
     }
     ahead.map_or((start.unit().i64(0), false), |ahead| (ahead, covers_all))
 }

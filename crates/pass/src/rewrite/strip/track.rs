@@ -69,13 +69,14 @@ pub fn copy_view(start: &Builder, slot: Value) -> Value {
     copy
 }
 
-/// Whether a call of a fast path would do without the runtime, and, for a gather or a scatter, stay in place.
+/// Whether a call of a fast path would do without the runtime, and, for a gather, stay in place.
 pub fn hits(builder: &Builder, kind: Kind, slot: Value, fast_path: Value) -> Value {
     let arguments = [&[slot], &fast_path.arguments()[1..]].concat();
     match kind {
         Kind::Fields => call(builder, "farside.in_rows", &arguments[..4]),
         Kind::Combining => call(builder, "farside.is_next", &arguments),
         Kind::Partition => call(builder, "farside.is_next_of", &arguments),
+        Kind::Scatter => call(builder, "farside.may_scatter", &arguments),
         _ => {
             let inside = call(builder, "farside.in_view", &arguments[..2]);
             exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
@@ -92,6 +93,7 @@ pub fn after_hit(builder: &Builder, kind: Kind, slot: Value, fast_path: Value) -
         Kind::Partition => {
             call(builder, "farside.append_next_of", &[slot, address, fast_path.operand(2), fast_path.operand(3)])
         }
+        Kind::Scatter => call(builder, "farside.scatter_next", &[slot, address, fast_path.operand(2)]),
         _ => builder.freeze(address),
     }
 }

@@ -1,6 +1,6 @@
 //! One iteration of a loop, as a runahead slice sees it: only the usual paths, and only values that it can compute.
 //!
-//! Exits, unwinding and blocks with rare calls are cut away, so that bounds checks and a vector's growth need no
+//! Exits, unwinding and rare calls and loops are cut away, so that bounds checks and a table's growth need no
 //! code in the slice. A branch on something that the slice cannot know always goes the way that leads to most of what
 //! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
 
@@ -9,6 +9,7 @@ mod reloads;
 
 pub use self::fixed::Cell;
 use self::fixed::{Fixed, fresh_fields};
+use super::detours::DETOUR_RATIO;
 use crate::analysis::access::{Access, is_hash, strings_read};
 use crate::analysis::{cfg::Cfg, effects::Effect, induction::are_alike, loops::Loop, loops::Loops};
 use crate::effort;
@@ -79,7 +80,11 @@ impl<'a> Region<'a> {
                 // Moving on to a queue's next block frees the last; that is rare, but no detour.
                 && !matches!(Effect::of(call, &|_| false), Effect::Accesses | Effect::Allocator { frees: true, fills: false })
         };
-        let is_rare = |block: Block| block.instructions().into_iter().any(is_rare_call);
+        let is_rare_loop = |inner: &Loop| advice.runs(inner).entries < advice.runs(covered).iterations / DETOUR_RATIO;
+        let is_rare = |block: Block| {
+            block != covered.header && loops.headed_by(block).is_some_and(is_rare_loop)
+                || block.instructions().into_iter().any(is_rare_call)
+        };
         let comparisons = covered.instructions().into_iter().filter(|&one| is_comparison(one));
         let mut region = Self {
             covered,
