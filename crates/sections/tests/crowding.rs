@@ -150,3 +150,30 @@ fn copies_of_a_loop_share_their_buffers() {
     assert_ne!(first, start);
     assert_eq!(place_of(start + 8192), first + 8192);
 }
+
+/// The loop runs alone, so the watcher sends some of its logs. Each place is stored to in several of them.
+#[test]
+fn more_cursors_than_blocks_go_over_to_a_log_that_keeps_their_order() {
+    const CURSORS: usize = 50_000;
+    const PITCH: usize = 1024;
+    let cache = CACHE.lock();
+    let start = allocate(&cache, CURSORS * PITCH).range().start;
+    let mut nest = simple_loop(Kind::Combining, Effect::Store, 0.0);
+    let place = |cursor: usize, turn: usize| start + cursor * PITCH + turn % 2 * 8;
+    unsafe {
+        nest.enter();
+        for turn in 0..20 {
+            for cursor in 0..CURSORS {
+                nest.pointer(0, place(cursor, turn)).cast::<usize>().write_unaligned(turn * CURSORS + cursor);
+            }
+        }
+        nest.leave();
+    }
+    let is_logged = farside_sections::stats().iter().any(|one| one.kind == "combining" && one.line_bytes == 8);
+    assert!(is_logged, "it kept to its blocks");
+    for cursor in 0..CURSORS {
+        for turn in [18, 19] {
+            assert_eq!(unsafe { (place(cursor, turn) as *const usize).read_volatile() }, turn * CURSORS + cursor);
+        }
+    }
+}

@@ -72,6 +72,13 @@ impl BySlab {
         (slab, first + key as usize % MAX_ELEMENTS)
     }
 
+    /// The positions alone, in a form that a loop keeps in registers.
+    #[inline(always)]
+    pub fn positions(&self) -> impl Fn(u32) -> usize {
+        let groups = &self.groups[..];
+        move |key| groups[(key >> RANK_BITS) as usize].1 + key as usize % MAX_ELEMENTS
+    }
+
     /// Each slab with its positions. When all have been taken, the next sort can begin.
     pub fn finish(&mut self) -> impl ExactSizeIterator<Item = (Slab, Range<usize>)> {
         self.groups.drain(1..).map(|(slab, first)| {

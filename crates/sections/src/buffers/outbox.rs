@@ -15,6 +15,22 @@ use crate::job::Job;
 /// In `places`: the element is not allocated, or has nothing to store.
 const NOWHERE: [u32; 2] = [u32::MAX; 2];
 
+/// How many lines a sort remembers. They take half of a processor's first cache.
+const RECENT_LINES: usize = 1024;
+
+/// A line and its place.
+#[derive(Clone, Copy)]
+struct Line {
+    start: usize,
+    slab: Slab,
+    offset: u32,
+}
+
+impl Line {
+    /// No line starts here.
+    const NONE: Self = Self { start: 1, slab: Slab(0), offset: 0 };
+}
+
 /// One element to store. It lies within one line.
 #[derive(Clone, Copy)]
 pub(crate) struct Element {
@@ -37,6 +53,8 @@ pub(crate) struct Outbox {
     bits: usize,
     /// By slab and then by line in it: the line's address.
     lines: Vec<Vec<usize>>,
+    /// Some that this sort has entered there, by their numbers.
+    recent: Box<[Line; RECENT_LINES]>,
     /// Last, so that it outlives the requests.
     _memory: BufferMemory,
 }
@@ -66,6 +84,7 @@ impl Outbox {
             marks,
             bits: marks + marks_bytes,
             lines: Vec::new(),
+            recent: Box::new([Line::NONE; RECENT_LINES]),
             _memory: memory,
         })
     }
@@ -104,35 +123,42 @@ impl Outbox {
     /// Gives each element its position. With a constant `width`, each copy is one move.
     #[inline(always)]
     unsafe fn sort(&mut self, elements: impl Iterator<Item = Element> + Clone, width: usize) -> bool {
-        let (cache, mut any) = (self.transfer.cache, false);
-        for (element, place) in elements.clone().zip(self.places.iter_mut()) {
+        // The loops store through raw pointers, so they would load each field of `self` again for each element.
+        let Self { marks_distance, offsets, data, marks, .. } = *self;
+        let (cache, places, recent) = (self.transfer.cache, &mut self.places[..], &mut *self.recent);
+        recent.fill(Line::NONE);
+        for (element, place) in elements.clone().zip(places.iter_mut()) {
             // SAFETY: the element has its marks.
             let is_marked = |distance| marks::any(unsafe { &*span(element.data + distance, width) });
-            let is_stored = self.marks_distance.is_none_or(is_marked);
-            any |= is_stored;
-            *place = cache
-                .place(element.address)
-                .filter(|_| is_stored)
-                .map_or(NOWHERE, |(slab, offset)| [self.by_slab.count(slab), offset]);
+            *place = NOWHERE;
+            if !marks_distance.is_none_or(is_marked) {
+                continue;
+            }
+            let (start, line) =
+                (element.address & !(LINE_BYTES - 1), &mut recent[element.address / LINE_BYTES % RECENT_LINES]);
+            if line.start != start {
+                let Some((slab, offset)) = cache.place(start) else { continue };
+                note_line(&mut self.lines, slab, offset, start);
+                *line = Line { start, slab, offset };
+            }
+            *place = [self.by_slab.count(line.slab), line.offset + narrow(element.address % LINE_BYTES)];
         }
-        if !any {
+        if self.by_slab.assign(0) == 0 {
             return false;
         }
         self.transfer.wait();
-        self.by_slab.assign(0);
-        for (index, element) in elements.enumerate() {
-            let place @ [key, offset] = self.places[index];
+        let position_of = self.by_slab.positions();
+        for (element, &place @ [key, offset]) in elements.zip(places.iter()) {
             if place == NOWHERE {
                 continue;
             }
-            let (slab, position) = self.by_slab.position(key);
-            self.note_line(slab, offset, element.address);
+            let position = position_of(key);
             // SAFETY: the position is below the capacity.
             unsafe {
-                (self.offsets as *mut u32).add(position).write(offset);
-                copy(element.data, self.data + position * width, width);
-                if let Some(distance) = self.marks_distance {
-                    copy(element.data + distance, self.marks + position * width, width);
+                (offsets as *mut u32).add(position).write(offset);
+                copy(element.data, data + position * width, width);
+                if let Some(distance) = marks_distance {
+                    copy(element.data + distance, marks + position * width, width);
                 }
             }
         }
@@ -142,18 +168,6 @@ impl Outbox {
     /// Returns once everything sent has reached its home.
     pub fn wait(&mut self) {
         self.transfer.wait();
-    }
-
-    #[inline]
-    fn note_line(&mut self, slab: Slab, offset: u32, address: usize) {
-        let (slab, line) = (slab.0 as usize, offset as usize / LINE_BYTES);
-        if slab >= self.lines.len() {
-            self.lines.resize(slab + 1, Vec::new());
-        }
-        if line >= self.lines[slab].len() {
-            self.lines[slab].resize(line + 1, 0);
-        }
-        self.lines[slab][line] = address & !(LINE_BYTES - 1);
     }
 
     /// Sends one slab's elements. Each line's home is looked up once for all of its elements, so that they stay in
@@ -223,4 +237,16 @@ impl Outbox {
         }
         kept
     }
+}
+
+/// Enters a line in [`Outbox::lines`].
+fn note_line(lines: &mut Vec<Vec<usize>>, slab: Slab, offset: u32, start: usize) {
+    let (slab, line) = (slab.0 as usize, offset as usize / LINE_BYTES);
+    if slab >= lines.len() {
+        lines.resize(slab + 1, Vec::new());
+    }
+    if line >= lines[slab].len() {
+        lines[slab].resize(line + 1, 0);
+    }
+    lines[slab][line] = start;
 }

@@ -318,7 +318,12 @@ impl Frame {
                 Some(pointer)
             }
             // Only this store straddles two lines. With a view of the object, all later ones would run in place too.
-            Served::Refused if matches!(self.sections[section].spec.kind, Kind::Scatter | Kind::Growth) => {
+            Served::Refused
+                if matches!(
+                    self.sections[section].spec.kind,
+                    Kind::Scatter | Kind::Growth | Kind::Combining | Kind::Partition
+                ) =>
+            {
                 self.make_way(&(address..address + handle.width()), true, None);
                 Some(address)
             }

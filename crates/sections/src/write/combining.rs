@@ -6,6 +6,9 @@
 //! or in a partition by whatever key compiled code gives.
 //!
 //! A block that its cursor has left stays open until it is [due](super::held). So waiting changes no order among stores.
+//!
+//! Cursors may be more than the budget has blocks for, as when a large input has ten times the profile's. Each extent then drains
+//! with a store or two in it, so the section goes over to a [log](super::scatter).
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -17,6 +20,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::held::{Held, Limits, Load};
+use super::log::Log;
+use super::scatter::Scatter;
 use crate::buffers::memory::{Array, BufferMemory};
 use crate::buffers::transfer::Transfer;
 use crate::buffers::{Buffer, Miss, Served, copy};
@@ -40,6 +45,8 @@ const MAX_COLLISIONS: u32 = 1 << 14;
 const PARTING_ENTRIES: usize = 1 << 14;
 /// A block with this many extents drains, since each miss searches their list.
 const MAX_EXTENTS: usize = 64;
+/// To send an extent costs about as much as to log so many stores (journal/why-loops-forfeit-the-plan.md).
+const STORES_PER_EXTENT: usize = 16;
 /// Blocks are sent in groups of about the size of the largest.
 const SEND_BYTES: usize = 1 << SHIFTS[0];
 
@@ -100,6 +107,10 @@ pub(crate) struct CombiningBuffer {
     sent: VecDeque<Group>,
     free: Vec<usize>,
     collisions: u32,
+    /// Its smallest blocks have run out while their extents were short.
+    is_outnumbered: bool,
+    /// What serves it from then on. No block is open, so compiled code calls for every store.
+    log: Option<Scatter>,
     /// Last, so that it outlives the requests.
     memory: Vec<BufferMemory>,
 }
@@ -133,6 +144,8 @@ impl CombiningBuffer {
             sent: VecDeque::new(),
             free: Vec::new(),
             collisions: 0,
+            is_outnumbered: false,
+            log: None,
             memory: Vec::new(),
         };
         cursors.set_level(level);
@@ -195,8 +208,11 @@ impl CombiningBuffer {
 
     /// The first of a block's extents that matches.
     fn find(&self, block: usize, matches: impl Fn(Range<usize>) -> bool) -> Option<usize> {
-        let end = |extent: &Extent| extent.entry.map_or(extent.range.end, |entry| self.table[entry][0]);
-        self.open.get(&block)?.extents.iter().position(|extent| matches(extent.range.start..end(extent)))
+        self.open.get(&block)?.extents.iter().position(|extent| matches(self.range_of(extent)))
+    }
+
+    fn range_of(&self, extent: &Extent) -> Range<usize> {
+        extent.range.start..extent.entry.map_or(extent.range.end, |entry| self.table[entry][0])
     }
 
     fn close(&mut self, block: usize) {
@@ -340,9 +356,27 @@ impl CombiningBuffer {
         if !too_large && (!self.free.is_empty() || self.grow() || self.free_a_buffer()) {
             return;
         }
+        let is_smallest = self.level + 1 == SHIFTS.len();
+        self.is_outnumbered = is_smallest && self.has_short_extents();
         self.drain_all();
-        if self.level + 1 < SHIFTS.len() {
+        if !is_smallest {
             self.set_level(self.level + 1);
+        }
+    }
+
+    fn has_short_extents(&self) -> bool {
+        let extents = self.open.values().flat_map(|block| &block.extents);
+        let bytes: usize = extents.clone().map(|extent| self.range_of(extent).len()).sum();
+        Log::width_of(&self.handles).is_some_and(|width| bytes < extents.count() * STORES_PER_EXTENT * width)
+    }
+
+    #[cold]
+    fn begin_log(&mut self) {
+        self.drain_all();
+        self.is_outnumbered = false;
+        self.log = Log::width_of(&self.handles).and_then(|width| Scatter::hidden(self.job, width, self.counters));
+        if self.log.is_some() {
+            (self.free, self.memory) = (Vec::new(), Vec::new());
         }
     }
 
@@ -426,7 +460,13 @@ impl CombiningBuffer {
 }
 
 impl Buffer for CombiningBuffer {
-    fn access(&mut self, &Miss { handle, address, ref object, .. }: &Miss) -> Served {
+    fn access(&mut self, miss @ &Miss { handle, address, ref object, .. }: &Miss) -> Served {
+        if self.is_outnumbered {
+            self.begin_log();
+        }
+        if let Some(log) = &mut self.log {
+            return log.access(miss);
+        }
         if address + handle.width() > object.end {
             return Served::Refused;
         }
@@ -436,6 +476,9 @@ impl Buffer for CombiningBuffer {
     }
 
     fn release(&mut self) {
+        if let Some(log) = &mut self.log {
+            return log.release();
+        }
         let _signals = SignalMask::block();
         self.send_all();
         while self.sent.iter().any(|group| group.has_readers) {

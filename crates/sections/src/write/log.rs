@@ -1,4 +1,6 @@
 //! A log of stores of one width, which compiled code appends to by itself: each is its address, and then its bytes.
+//!
+//! It has two halves that take turns, so that one can be sent while the loop fills the other.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Acquire};
@@ -15,6 +17,8 @@ pub(crate) struct Log {
     handles: Vec<AccessHandle>,
     pub width: usize,
     memory: BufferMemory,
+    /// The half that is being filled, and the other.
+    halves: [Range<usize>; 2],
     /// The entries before this one have been taken.
     taken: usize,
 }
@@ -28,17 +32,20 @@ impl Log {
             .filter(|&width| width > 0 && handles.iter().all(|it| it.width() == width))
     }
 
-    pub fn new(job: &Job, handles: &[AccessHandle], capacity: usize) -> Option<Self> {
-        let width = Self::width_of(handles)?;
-        let bytes = size_of::<LogHead>() + capacity * LogHead::entry_bytes(width);
-        let mut log = Self { handles: handles.to_vec(), width, memory: BufferMemory::new(job, bytes)?, taken: 0 };
-        log.taken = log.first();
-        *log.head() = LogHead { next: log.first(), end: log.memory.address() + bytes, published: log.first() };
+    pub fn new(job: &Job, handles: &[AccessHandle], width: usize, capacity: usize) -> Option<Self> {
+        let half_bytes = capacity * LogHead::entry_bytes(width);
+        let memory = BufferMemory::new(job, size_of::<LogHead>() + 2 * half_bytes)?;
+        let middle = memory.address() + size_of::<LogHead>() + half_bytes;
+        let halves = [middle - half_bytes..middle, middle..middle + half_bytes];
+        let mut log = Self { handles: handles.to_vec(), width, memory, halves, taken: 0 };
+        log.begin_half();
         Some(log)
     }
 
-    fn first(&self) -> usize {
-        self.memory.address() + size_of::<LogHead>()
+    fn begin_half(&mut self) {
+        let Range { start, end } = self.halves[0];
+        self.taken = start;
+        *self.head() = LogHead { next: start, end, published: start };
     }
 
     fn head(&mut self) -> &mut LogHead {
@@ -74,27 +81,25 @@ impl Log {
         self.handles.iter().for_each(|handle| handle.edit(|slot| slot.buffer.log = log));
     }
 
-    /// Empties the log. Its stores stay readable until the next is logged.
-    #[inline]
-    pub fn take(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
-        let first = self.first();
-        self.head().published = first;
-        let end = std::mem::replace(&mut self.head().next, first);
-        let start = std::mem::replace(&mut self.taken, first);
-        self.entries(start..end)
+    /// Empties the log. Returns where its entries are, which stay readable until the next call.
+    pub fn take(&mut self) -> Range<usize> {
+        let written = self.taken..self.head().next;
+        self.halves.swap(0, 1);
+        self.begin_half();
+        written
     }
 
     /// The stores up to the last atomic one that have not been taken yet. Compiled code may be appending meanwhile.
-    pub fn take_published(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+    pub fn take_published(&mut self) -> Range<usize> {
         let published = self.memory.address() + std::mem::offset_of!(LogHead, published);
         // SAFETY: the word is the log's own, and compiled code stores to it atomically.
         let end = unsafe { AtomicUsize::from_ptr(published as *mut usize) }.load(Acquire);
-        let start = std::mem::replace(&mut self.taken, end);
-        self.entries(start..end)
+        std::mem::replace(&mut self.taken, end)..end
     }
 
+    /// The stores of a range that has been taken.
     #[inline]
-    fn entries(&self, written: Range<usize>) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+    pub fn entries(&self, written: Range<usize>) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
         let (first, entry_bytes) = (written.start, LogHead::entry_bytes(self.width));
         (0..written.len() / entry_bytes).map(move |index| {
             let entry = first + index * entry_bytes;

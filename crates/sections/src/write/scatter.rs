@@ -2,7 +2,11 @@
 //!
 //! The loop sends its log when that is full, and at a release. A relaxed atomic store must become visible even if neither
 //! ever happens, so a log that may hold such stores is also [watched](super::overdue) by another thread.
+//!
+//! That thread also sends the full logs of a loop that runs alone, as when a library transposes a matrix: sorting and sending
+//! them takes longer than filling them, and the job's other cores are idle (journal/why-loops-forfeit-the-plan.md).
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use farside_abi::Effect;
@@ -12,7 +16,7 @@ use parking_lot::Mutex;
 use super::log::Log;
 use super::overdue;
 use super::overdue::Watched;
-use crate::buffers::outbox::{Element, Outbox};
+use crate::buffers::outbox::Outbox;
 use crate::buffers::{Buffer, Miss, Served};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -29,6 +33,8 @@ pub(crate) struct Scatter(Arc<Mutex<Stores>>);
 struct Stores {
     outbox: Outbox,
     log: Log,
+    /// The entries that were left for the watcher. Whoever next sends anything sends these first.
+    left: Range<usize>,
     /// The loop has emptied the log since the watcher last looked, so what is there now is recent.
     was_emptied: bool,
 }
@@ -38,29 +44,38 @@ unsafe impl Send for Stores {}
 
 impl Scatter {
     pub fn new(job: &Job, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
-        let width = Log::width_of(handles)?;
+        Self::with_width(job, Log::width_of(handles)?, handles, counters)
+    }
+
+    /// One that compiled code does not see. Its stores are plain.
+    pub fn hidden(job: &Job, width: usize, counters: &'static Counters) -> Option<Self> {
+        Self::with_width(job, width, &[], counters)
+    }
+
+    fn with_width(job: &Job, width: usize, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
         let capacity =
-            (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MAX_LOG_BYTES / width).clamp(64, MAX_ELEMENTS);
+            (job.most_bytes(Use::WriteLog) / (3 * width + 48)).min(MAX_LOG_BYTES / width).clamp(64, MAX_ELEMENTS);
         counters.set_unit_bytes(width);
         let outbox = Outbox::new(job, capacity, width, None, counters)?;
         let is_atomic = handles.iter().any(|handle| handle.access.effect == Effect::AtomicStore);
-        let stores =
-            Arc::new(Mutex::new(Stores { outbox, log: Log::new(job, handles, capacity)?, was_emptied: false }));
-        (!is_atomic || overdue::watch(Arc::downgrade(&stores) as _)).then_some(Self(stores))
+        let log = Log::new(job, handles, width, capacity)?;
+        let stores = Arc::new(Mutex::new(Stores { outbox, log, left: 0..0, was_emptied: false }));
+        (overdue::watch(Arc::downgrade(&stores) as _) || !is_atomic).then_some(Self(stores))
     }
 }
 
 impl Stores {
-    fn empty(&mut self) {
-        self.was_emptied = true;
-        let stores = self.log.take();
-        self.send(stores);
+    /// Empties the log, and leaves its entries to be sent.
+    fn turn_log(&mut self) {
+        self.send_left();
+        (self.left, self.was_emptied) = (self.log.take(), true);
     }
 
-    fn send(&mut self, stores: impl ExactSizeIterator<Item = Element> + Clone) {
-        if stores.len() > 0 {
-            // SAFETY: the log holds at most `capacity` of the program's stores.
-            unsafe { self.outbox.send(stores) };
+    fn send_left(&mut self) {
+        let left = std::mem::take(&mut self.left);
+        if !left.is_empty() {
+            // SAFETY: half of the log holds at most `capacity` of the program's stores.
+            unsafe { self.outbox.send(self.log.entries(left)) };
         }
     }
 }
@@ -68,9 +83,10 @@ impl Stores {
 impl Watched for Mutex<Stores> {
     fn send_overdue(&self) {
         let mut stores = self.lock();
+        stores.send_left();
         if !std::mem::take(&mut stores.was_emptied) {
-            let overdue = stores.log.take_published();
-            stores.send(overdue);
+            stores.left = stores.log.take_published();
+            stores.send_left();
             stores.outbox.wait();
         }
     }
@@ -80,14 +96,18 @@ impl Buffer for Scatter {
     fn access(&mut self, miss: &Miss) -> Served {
         let mut stores = self.0.lock();
         if stores.log.is_full() {
-            stores.empty();
+            stores.turn_log();
+            if !overdue::offer_work() {
+                stores.send_left();
+            }
         }
         stores.log.push(miss.address, &miss.object).map_or(Served::Refused, Served::At)
     }
 
     fn release(&mut self) {
         let mut stores = self.0.lock();
-        stores.empty();
+        stores.turn_log();
+        stores.send_left();
         stores.outbox.wait();
     }
 
