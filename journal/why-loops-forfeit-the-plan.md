@@ -26,3 +26,35 @@ Seconds are by the clock, all local and then far. Every run that ended was right
 
 **The wrong guess** was that the programs in the middle lose by forfeiting the plan. Those between 2x and 5x mostly keep it, and lose in the code that we generate for them.
 The worst ones lose to releases and allocations in each iteration, which no private buffer can survive.
+
+## What was mended
+
+Each figure is one run at 2 GiB on a crowded machine, so a difference of under a third means little by itself. `perf` showed each cause before it was mended.
+
+| Change | Why | Gain by itself |
+|---|---|---|
+| **A copy of an uneven size is cut into pieces that fit registers** | A record travels as `<24 x i8>`, so that undefined padding stays apart. Across a check's branch LLVM gave each byte a register: about two thirds of the instructions in a radix sort's loop | That loop: 13.0 to 9.7 processor seconds in `cdr_rating`, 11.2 to 8.4 in `click-sessions` |
+| **Strips log scattered stores,** and prefetch a table that passed for a small range | A strip ran only if every scatter was pinned. In `citation-hits` two thirds of the loop's samples were on the load of one cursor | `link_scores`' matrices 8.9 to 7.7 s; `supplier-exposure`'s build 11.5 to 9.4; `citation-hits`' transposition 5.2 to 3.7 |
+| **An idle core sends a lone loop's full logs,** and the sort by slab looks each line up once | The loop spent 11 ns a store on sorting, then checksums and sockets, while three cores were idle | The same three: 7.7 to 4.7 s, 9.4 to 6.7, 3.7 to 2.0. The two halves were not timed apart |
+| **An append is not buffered beside a frequent release** | The pass had looked only for atomics in every iteration. The profile counts them all | `churn-features`' join: over 35 s to 4.1 |
+| **A sweep that makes a call for each row is left to the pager** | Leaving and resuming the frame took a quarter of `basket-affinity`'s samples, much of it in two locked instructions | Its parse: 3.2 to 2.1 s |
+| **A slice skips loops that hardly ran** | It skipped rare calls only, and Boost inlines its rehash | `invoice-match`'s insertion now has a slice, but see below |
+| **More cursors than blocks go over to a log** | `sprs` transposed through 2,340 cursors in the profile, and ten times as many in the run. Each extent then drained with one store in it: 13 to 17 s, unless the loop happened to escape | LOGGAIN |
+
+## What failed
+
+**The sender first waited for each log's replies,** as it does for overdue stores. It held the log's lock meanwhile, and a transposition has two logs. `link_scores`' matrices took 9.0 s, against 7.7 without it.
+It now waits only if the loop has gone quiet.
+
+**Lanes of 64 bits** would have been the short cure for uneven copies. But one poisoned byte would then poison seven others, so it was not tried.
+
+**A slice did not suffice for `invoice-match`.** Its first 5 million iterations took 250 ns each, against 1,160 in general code. Then it crawled: 118,822 misses in 45 s with the governor off.
+One of Boost's loads reads either a bucket or a node. Probably the buckets' gather so claims the nodes' arena, which the sectors use too. Such a gather should go to sectors with them.
+
+## What to try next
+
+1. **A sequentially consistent load is only an acquire,** and an acquire of a buffered value whose object has stood still tells the thread nothing that is newer than that claim. With both, `ledger_recon`'s probe could update its rows in a gather.
+   The first alone would crawl: each thread's drain moves the object's version, and so empties the others' buffers, which drain in their turn.
+2. **A scatter through a sequentially consistent `fetch_add`** is how GAP builds every graph, at 400 to 700 ns a store in sectors. One log for each slab, under a lock, would keep the threads' order, if every reader of the slab sent it first.
+3. **A frame with no buffers needs no lock,** if the thread that rests idle frames pays for a `membarrier`. That would serve the nests with sectors and calls, which cannot be left to the pager.
+4. `call-rating`'s slice walks a trie that lies partly in the local pool, and takes a lock in `Readable::around` whenever it changes between pool and arena.

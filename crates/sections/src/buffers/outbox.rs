@@ -127,6 +127,7 @@ impl Outbox {
         let Self { marks_distance, offsets, data, marks, .. } = *self;
         let (cache, places, recent) = (self.transfer.cache, &mut self.places[..], &mut *self.recent);
         recent.fill(Line::NONE);
+        let mut any = false;
         for (element, place) in elements.clone().zip(places.iter_mut()) {
             // SAFETY: the element has its marks.
             let is_marked = |distance| marks::any(unsafe { &*span(element.data + distance, width) });
@@ -134,6 +135,7 @@ impl Outbox {
             if !marks_distance.is_none_or(is_marked) {
                 continue;
             }
+            any = true;
             let (start, line) =
                 (element.address & !(LINE_BYTES - 1), &mut recent[element.address / LINE_BYTES % RECENT_LINES]);
             if line.start != start {
@@ -143,10 +145,11 @@ impl Outbox {
             }
             *place = [self.by_slab.count(line.slab), line.offset + narrow(element.address % LINE_BYTES)];
         }
-        if self.by_slab.assign(0) == 0 {
+        if !any {
             return false;
         }
         self.transfer.wait();
+        self.by_slab.assign(0);
         let position_of = self.by_slab.positions();
         for (element, &place @ [key, offset]) in elements.zip(places.iter()) {
             if place == NOWHERE {

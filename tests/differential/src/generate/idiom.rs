@@ -90,7 +90,7 @@ impl Phase<'_> {
         let to = self.largest_view(|role| role == Role::Blocks)?;
         let width = self.pick(&[4, 8, 12, 20, 24, 40, 56, 100]);
         let [from_bytes, to_bytes] = [&from, &to].map(|view| view.extent * self.arrays[view.array].record_bytes());
-        let (trips, room) = ((from_bytes / width).min(4 * MAX_TRIPS / self.threads), to_bytes.checked_sub(width)?);
+        let (trips, room) = ((from_bytes / width).min(MAX_TRIPS / 2 / self.threads), to_bytes.checked_sub(width)?);
         let [from, to] = [&from, &to].map(|view| {
             let start = self.dialect.address(&self.record_at(view, "0"), 0);
             self.bind("start", &self.dialect.cast(&start, 64))
