@@ -821,3 +821,8 @@ before each lender leaves, and the check is of the other job's agent. The outsid
 |---|---|
 | `a_failed_renewal_changes_no_entry…`, with a third key | Sound. It still compares every key |
 | The fuzzer's transposition | Sound: its first form broke the generator's own bound on trips, and nothing else changed. It is **lighter** than that bound asks, by half. So it seldom runs long enough for an idle core to send its stores |
+
+## The fuzzer's transposition
+
+Its first form had up to 120,000 trips, where the other idioms have 30,000 because each trip may cost a fault. Under a random plan seed 4 took 59,000 faults there, and passed the limit of five minutes
+on cores that were twelve times oversubscribed. No answer was wrong. It now has up to 15,000 trips. The first form was never on the main branch, and no limit or seed has changed.
