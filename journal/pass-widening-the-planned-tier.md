@@ -26,6 +26,8 @@ A gather that only reads survives a call already, by its object's version, and t
 
 ## What to try next
 
+[A later survey](why-loops-forfeit-the-plan.md) has more.
+
 1. `HashedSet::note_onwards` reads ahead only upwards. A list that is built from its end, as petgraph's edges are, runs downwards. Commit 9b4aed0a reads ahead that way too, by as much as the run has already.
    In one run it took the rounds of `referral_network`'s label propagation from 161,000 to 112,000, for 4% more bytes. That run was on crowded cores, so it has no timing. It has no test either, and was reverted.
 2. Versions by the record, so that one thread's drain does not empty the others' buffers at an acquire. That would serve `ledger_recon`'s probe.

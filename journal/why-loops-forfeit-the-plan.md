@@ -39,7 +39,10 @@ Each figure is one run at 2 GiB on a crowded machine, so a difference of under a
 | **An append is not buffered beside a frequent release** | The pass had looked only for atomics in every iteration. The profile counts them all | `churn-features`' join: over 35 s to 4.1 |
 | **A sweep that makes a call for each row is left to the pager** | Leaving and resuming the frame took a quarter of `basket-affinity`'s samples, much of it in two locked instructions | Its parse: 3.2 to 2.1 s |
 | **A slice skips loops that hardly ran** | It skipped rare calls only, and Boost inlines its rehash | `invoice-match`'s insertion now has a slice, but see below |
-| **More cursors than blocks go over to a log** | `sprs` transposed through 2,340 cursors in the profile, and ten times as many in the run. Each extent then drained with one store in it: 13 to 17 s, unless the loop happened to escape | LOGGAIN |
+| **More cursors than blocks go over to a log** | `sprs` transposed through 2,340 cursors in the profile, and ten times as many in the run. Each extent then drained with one store in it: 13 to 17 s, unless the loop happened to escape | With the governor off: over 38 s to 3.6 |
+
+Whole runs, before and after: `link_scores` 2.5x to 1.7x, `citation-hits` 2.3x to 1.7x, `supplier-exposure` 2.7x to 2.3x, `cdr_rating` 2.9x to 2.1x, and `churn-features` from over 11x to 5.2x.
+`customer-dedup` did not change. `ledger_reconcile` took 26 s for 23, with the same sections. The core jobs' counts are as recorded.
 
 ## What failed
 
