@@ -821,6 +821,7 @@ before each lender leaves, and the check is of the other job's agent. The outsid
 |---|---|
 | `a_failed_renewal_changes_no_entry…`, with a third key | Sound. It still compares every key |
 | The fuzzer's transposition | Sound: its first form broke the generator's own bound on trips, and nothing else changed. It is **lighter** than that bound asks, by half. So it seldom runs long enough for an idle core to send its stores |
+| The three tests of sweeps that begin on page faults | Sound. The library's governed run is compared as before, and its tile is demanded of a second run. The tile that jumps may now fetch nothing, which is stricter |
 
 ## The fuzzer's transposition
 
