@@ -42,6 +42,8 @@ pub enum Switching {
     WithGeneral,
     /// It has no planned version, and so no frame: only the original and the general one.
     OnlyToGeneral,
+    /// As [`Self::WithGeneral`], but it begins in its original version, as the profile found that page faults would serve it.
+    FromOriginal,
 }
 
 /// Accesses that share a buffer and a policy.

@@ -5,24 +5,33 @@
 //! end for as long as the next run of the loop turns out to continue there.
 //!
 //! A slice that finds all its data local only issues processor prefetches, about a hundred iterations ahead.
+//!
+//! A slice makes no stores, so an inner loop that empties a container never ends in it. Once it has run out of fuel, it gets only as
+//! much as its fetches have saved.
+
+use farside_abi::SECTOR_BYTES;
 
 use crate::backoff::Backoff;
+use crate::escape::{GENERAL_ITERATION, ROUND_TRIP};
 
 /// The first batch is short, as nothing is known of the buffers that it needs.
 const FIRST_ITERATIONS: usize = 256;
 const MIN_ITERATIONS: usize = 16;
 /// Longer batches leave the processor's cache, which costs more than their fewer sends save (journal/sections-batch-length.md).
-const MAX_ITERATIONS: usize = 32 << 10;
+pub const MAX_ITERATIONS: usize = 32 << 10;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
 /// Beyond this length, a batch saves less than a few such misses cost.
 const AMPLE_ITERATIONS: usize = 8 << 10;
 /// This many misses in a batch are chance. Misses that are this few iterations apart mean that the slice has lost the loop.
-const FEW: usize = 3;
+pub const FEW: usize = 3;
 /// Enough to hide a miss of the processor's cache, and to pay for starting a batch (journal/scale-sixteen-threads.md).
 const LOCAL_ITERATIONS: usize = 128;
-/// The trips that a slice's inner loops may make for each iteration of its longest batch. This ends a slice that is
-/// going round in circles.
+/// The trips that a slice's inner loops may make for each iteration, whatever they find.
 const TRIPS_PER_ITERATION: usize = 32;
+/// The most for one batch. This ends a slice that is going round in circles.
+const MAX_FUEL: usize = TRIPS_PER_ITERATION * MAX_ITERATIONS;
+/// A miss takes as long as this many trips of a slice through sectors.
+pub const TRIPS_PER_MISS: usize = (ROUND_TRIP.as_nanos() / GENERAL_ITERATION.as_nanos()) as usize;
 
 /// What the slice is to do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +55,8 @@ pub struct Outcome {
     pub end: Option<usize>,
     /// It stopped for want of room.
     pub full: bool,
+    /// It stopped for want of fuel.
+    pub is_dry: bool,
     /// It wanted something from lenders.
     pub gathered: bool,
 }
@@ -54,6 +65,7 @@ pub struct Outcome {
 pub struct Batches {
     iterations: usize,
     ceiling: usize,
+    fuel: usize,
     /// The length at which a batch last ran out of room.
     overflow_iterations: usize,
     /// How long its batches were when its buffers last went.
@@ -75,6 +87,7 @@ impl Default for Batches {
         Self {
             iterations: FIRST_ITERATIONS,
             ceiling: MAX_ITERATIONS,
+            fuel: MAX_FUEL,
             overflow_iterations: 0,
             former_iterations: 0,
             last: Outcome { gathered: true, ..Outcome::default() },
@@ -92,13 +105,19 @@ impl Batches {
     pub fn start_again(&mut self) {
         let former_iterations =
             if self.iterations == FIRST_ITERATIONS { self.former_iterations } else { self.iterations };
-        *self = Self { former_iterations, past_end: self.past_end, fetching: self.fetching, ..Self::default() };
+        *self = Self {
+            former_iterations,
+            fuel: self.fuel,
+            past_end: self.past_end,
+            fetching: self.fetching,
+            ..Self::default()
+        };
     }
 
-    /// Plans the next batch. During the last one, the thread had `misses` in the shared cache.
-    pub fn next(&mut self, misses: usize) -> Batch {
+    /// Plans the next batch. During the last one, the thread had `misses` in the shared cache, and fetched so many bytes.
+    pub fn next(&mut self, misses: usize, fetched_bytes: usize) -> Batch {
         let given_up = self.used.take();
-        let Outcome { visited, end, full, gathered } = self.last;
+        let Outcome { visited, end, full, is_dry, gathered } = self.last;
         if !gathered {
             let fuel = TRIPS_PER_ITERATION * LOCAL_ITERATIONS;
             return Batch { iterations: LOCAL_ITERATIONS, past_end: false, fuel, is_local: true };
@@ -125,7 +144,10 @@ impl Batches {
             Some(_) => self.past_end.succeed(),
             None => {}
         }
-        let (past_end, fuel) = (self.past_end.take_chance(), TRIPS_PER_ITERATION * MAX_ITERATIONS);
+        if is_dry {
+            self.fuel = (fetched_bytes / SECTOR_BYTES).saturating_mul(TRIPS_PER_MISS).min(MAX_FUEL);
+        }
+        let (past_end, fuel) = (self.past_end.take_chance(), self.fuel.max(TRIPS_PER_ITERATION * self.iterations));
         Batch { iterations: self.iterations, past_end, fuel, is_local: false }
     }
 
@@ -182,6 +204,19 @@ impl Batches {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_slice_that_runs_dry_gets_only_the_fuel_that_its_fetches_have_earned() {
+        let mut batches = Batches::default();
+        let mut fuel_after = |is_dry, sectors: usize| {
+            batches.finish(Outcome { visited: 100, is_dry, gathered: true, ..Outcome::default() });
+            batches.next(0, sectors * SECTOR_BYTES).fuel
+        };
+        assert_eq!(fuel_after(false, 0), MAX_FUEL);
+        assert_eq!(fuel_after(true, 100), 100 * TRIPS_PER_MISS);
+        assert_eq!(fuel_after(true, 0), FIRST_ITERATIONS * TRIPS_PER_ITERATION);
+        assert_eq!(fuel_after(true, 10_000), MAX_FUEL);
+    }
+
     /// Enters a loop of 1,000 iterations `entries` times. Returns the number of batches, and their iterations in all.
     fn run(entries: usize, is_continuous: bool) -> (usize, usize) {
         let (mut batches, mut credit, mut count, mut covered) = (Batches::default(), 0, 0, 0);
@@ -191,10 +226,10 @@ mod tests {
             for left in (1..=1000).rev() {
                 credit -= 1;
                 if credit < 0 {
-                    let Batch { iterations, past_end, .. } = batches.next(0);
+                    let Batch { iterations, past_end, .. } = batches.next(0, 0);
                     let visited = if past_end { iterations } else { iterations.min(left) };
                     let end = (left <= visited).then_some(left);
-                    batches.finish(Outcome { visited, end, full: false, gathered: true });
+                    batches.finish(Outcome { visited, end, gathered: true, ..Outcome::default() });
                     credit = i64::try_from(visited).unwrap() - 1;
                     (count, covered, is_astray) = (count + 1, covered + visited, false);
                 }
@@ -223,7 +258,7 @@ mod tests {
     fn a_slice_that_never_wants_anything_is_seldom_sent_far() {
         let (mut batches, mut far) = (Batches::default(), 0);
         for _ in 0..10_000 {
-            far += usize::from(!batches.next(0).is_local);
+            far += usize::from(!batches.next(0, 0).is_local);
             batches.finish(Outcome { visited: 1, ..Outcome::default() });
             batches.give_up(0);
         }
@@ -234,9 +269,14 @@ mod tests {
     fn batches_seldom_outgrow_buffers_that_stay_the_same() {
         let (mut batches, mut overflows, mut visited) = (Batches::default(), 0, 0);
         for _ in 0..1000 {
-            let iterations = batches.next(0).iterations;
+            let iterations = batches.next(0, 0).iterations;
             let full = iterations > 5000;
-            batches.finish(Outcome { visited: if full { 1 } else { iterations }, end: None, full, gathered: true });
+            batches.finish(Outcome {
+                visited: if full { 1 } else { iterations },
+                full,
+                gathered: true,
+                ..Outcome::default()
+            });
             (overflows, visited) = (overflows + usize::from(full), visited + batches.iterations());
         }
         assert!(overflows < 12 && visited > 4_000_000, "{overflows} {visited}");

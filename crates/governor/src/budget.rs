@@ -9,10 +9,9 @@ use std::time::Duration;
 
 /// Pinned objects and buffers together. Beyond this share the cache would evict pinned lines.
 const PINNED_AND_BUFFERS_PERCENT: usize = 95;
-/// A pinned object in use gives way only to a bid worth this many times as much, or two loops would swap for ever.
-const OUTBID: f32 = 2.0;
-/// An idle one gives way to any bid once it has been idle for this many times as long as the swap would take.
-const IDLE_SWAPS: u32 = 2;
+/// A pinned object in use gives way only to a bid worth this many times as much, or two loops would swap for ever. An idle one
+/// gives way to any bid once it has been idle for this many times as long as the swap would take.
+const MARGIN: f32 = 2.0;
 /// One that no loop has used for this long leaves unasked.
 pub const FORGOTTEN: Duration = Duration::from_secs(2);
 
@@ -117,10 +116,10 @@ impl Budget {
         // Buffers come and go, and an object that only just fitted beside them would be fetched again and again.
         let beside_buffers = self.unborrowed_bytes() / 6 * bid.fallback.terms().unborrowed_sixths;
         let spare_bytes = Self::most_pinned_bytes(self.bytes, bid.fallback).min(beside_buffers).checked_sub(bytes)?;
-        let is_idle = |one: &Pinned| one.idle > IDLE_SWAPS * fetch_time(one.bytes + bytes);
+        let is_idle = |one: &Pinned| one.idle > fetch_time(one.bytes + bytes).mul_f32(MARGIN);
         let worth = |one: &Pinned| if is_idle(one) { 0.0 } else { one.bid.worth() };
         let mut yielding: Vec<_> =
-            (0..pinned.len()).filter(|&one| OUTBID * worth(&pinned[one]) < bid.worth()).collect();
+            (0..pinned.len()).filter(|&one| MARGIN * worth(&pinned[one]) < bid.worth()).collect();
         yielding.sort_by(|&a, &b| {
             worth(&pinned[a]).total_cmp(&worth(&pinned[b])).then(pinned[b].idle.cmp(&pinned[a].idle))
         });

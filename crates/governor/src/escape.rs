@@ -5,12 +5,14 @@
 //! that waits for a busy link, a slow lender or a core does not crawl, however long it waits. A plan also crawls if its buffers
 //! are used against their grain, so that the runtime's work takes most of the time.
 //!
-//! Each other way keeps a *debt*: what the nest would have saved there. That goes by the way's cost during its whole last
-//! stay, or by hope if it has had none. The nest moves once a debt reaches the *price*, and each move doubles the price.
+//! Each other way keeps a *debt*: what the nest would have saved there. That goes by the way's cost when it was last
+//! left, or by hope if it has never run. The nest moves once a debt reaches the *price*, and each move doubles the price.
 //! So all its mistakes together cost about as much as the last, and a stay soon outlasts the change of home that it begins with.
 //!
 //! For example, a stream that meets random addresses waits in each iteration. After a tenth of a second its nest moves to the
 //! general version. Had that cost more than the stream, the nest would have left it after losing a fifth of a second.
+//!
+//! A nest may also [begin on page faults](Escape::page_tables_first), and keep its plan for the case that those take too long.
 //!
 //! A job that repeats can [learn](Escape::learn) from its last run. That is how a nest leaves a way which is slow without crawling.
 //!
@@ -18,21 +20,29 @@
 
 use std::time::Duration;
 
+use farside_abi::PAGE_BYTES;
+
+use crate::paging::fetch::FIRST_RUN_PAGES;
+
 /// What a nest must have lost before its first move. A healthy one loses less while its batches grow.
 const FIRST_PRICE: Duration = Duration::from_millis(100);
+/// One report may include other code's waits, so it takes at least this many to move a nest.
+const REPORTS_PER_MOVE: u32 = 4;
 /// No wait counts for more than this towards a crawl: a slow round trip for a page.
-const ROUND_TRIP: Duration = Duration::from_micros(100);
+pub(crate) const ROUND_TRIP: Duration = Duration::from_micros(100);
 /// A page fault may bring a run of pages, and write another back.
 const FAULT: Duration = ROUND_TRIP.saturating_mul(4);
 /// The most that either counts towards a way's cost, where a wait may be for whole lines. Any longer one is an outage.
 const LONGEST_WAIT: Duration = Duration::from_millis(2);
 /// What the general version adds to an iteration that misses, and how many times over it does the program's own work.
-const GENERAL_ITERATION: Duration = Duration::from_nanos(200);
+pub(crate) const GENERAL_ITERATION: Duration = Duration::from_nanos(200);
 const GENERAL_FACTOR: f64 = 2.0;
 /// A way that has lost may have been unlucky, or the program may have changed its behaviour. So hope still counts, by this share.
 const RENEWED_HOPE: f64 = 1.0 / 16.0;
 /// A nest that has run before may lose this share of that time in a way that it begins in.
-const LEARNING_SHARE: f64 = 1.0 / 32.0;
+const LEARNING_SHARE: f64 = RENEWED_HOPE / 2.0;
+/// What checking each address adds to a nest's own work. See journal/page-faults-first.md.
+const CHECKS_SHARE: f64 = 1.0 / 3.0;
 
 /// How a nest runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,12 +111,14 @@ impl Spent {
 #[derive(Clone, Copy, Default)]
 struct Account {
     is_offered: bool,
-    /// In its last stay, or in the present one.
+    /// In the end of its last stay: the part that made the nest leave. A table may have outgrown the budget since its start.
     stay: Spent,
     /// In all stays of this run.
     total: Spent,
     /// In seconds.
     debt: f64,
+    /// What the present way has spent while that built up.
+    while_in_debt: Spent,
 }
 
 /// The policy of one nest, for all its threads.
@@ -116,17 +128,39 @@ pub struct Escape {
     /// In seconds.
     price: f64,
     reported_at: Duration,
+    /// How many more faults are taken to be filling local memory, and so say nothing of those to come.
+    filling_faults: u32,
+    /// What the plan is expected to add to the nest's own work, as a multiple of that.
+    plan_share: f64,
 }
 
 impl Escape {
     /// For a nest that can run in these ways, and begins in the first.
     pub fn new(offered: &[Way]) -> Self {
         let accounts = Way::ALL.map(|way| Account { is_offered: offered.contains(&way), ..Account::default() });
-        Self { way: offered[0], accounts, price: FIRST_PRICE.as_secs_f64(), reported_at: Duration::ZERO }
+        Self {
+            way: offered[0],
+            accounts,
+            price: FIRST_PRICE.as_secs_f64(),
+            reported_at: Duration::ZERO,
+            filling_faults: 0,
+            plan_share: CHECKS_SHARE,
+        }
     }
 
-    /// Begins from what each way has cost in earlier runs: in the cheapest, or on page faults if those are untried and the nest
-    /// is long enough to repay a try. It falls back on the cheapest once it has lost the price.
+    /// Begins on page faults, as its plan only fetches ahead of sweeps, which the pager does too.
+    pub fn page_sweeps_first(&mut self) {
+        self.way = Way::Paged;
+    }
+
+    /// Begins on page faults, which should serve the nest once they have brought its tables into `local_bytes`.
+    pub fn page_tables_first(&mut self, local_bytes: usize) {
+        (self.way, self.plan_share) = (Way::Paged, GENERAL_FACTOR);
+        self.filling_faults = u32::try_from(local_bytes / (FIRST_RUN_PAGES * PAGE_BYTES)).unwrap_or(u32::MAX);
+    }
+
+    /// Begins from what each way has cost in earlier runs: in the cheapest, or in page faults or the plan if one is untried and the
+    /// nest is long enough to repay a try. It falls back on the cheapest once it has lost the price.
     pub fn learn(&mut self, earlier: [Spent; 3]) {
         for (account, spent) in self.accounts.iter_mut().zip(earlier).filter(|(account, _)| account.is_offered) {
             account.stay = spent;
@@ -134,10 +168,10 @@ impl Escape {
         let costs = Way::ALL.into_iter().filter_map(|way| Some((way, self.accounts[way as usize].stay.cost()?)));
         let Some((cheapest, _)) = costs.min_by(|one, other| one.1.total_cmp(&other.1)) else { return };
         let stake = LEARNING_SHARE * earlier[cheapest as usize].wall_seconds;
-        let is_untried = earlier[Way::Paged as usize].cost().is_none();
-        self.way = if is_untried && stake > self.price / 4.0 { Way::Paged } else { cheapest };
+        let is_untried = |&way: &Way| self.accounts[way as usize].is_offered && earlier[way as usize].cost().is_none();
+        let untried = [Way::Paged, Way::Planned].into_iter().find(is_untried);
+        self.way = untried.filter(|_| stake > self.price / 4.0).unwrap_or(cheapest);
         self.price = self.price.max(stake);
-        self.accounts[self.way as usize].stay = Spent::default();
     }
 
     /// What each way has cost in this run, or else in an earlier one.
@@ -153,10 +187,10 @@ impl Escape {
     /// Moves the nest, if it can run in that way.
     pub fn move_to(&mut self, way: Way) {
         if self.accounts[way as usize].is_offered && way != self.way {
+            self.accounts[self.way as usize].stay = self.accounts[way as usize].while_in_debt;
             for account in &mut self.accounts {
-                account.debt = 0.0;
+                (account.debt, account.while_in_debt) = (0.0, Spent::default());
             }
-            self.accounts[way as usize].stay = Spent::default();
             self.way = way;
         }
     }
@@ -170,18 +204,24 @@ impl Escape {
         self.reported_at = self.reported_at.max(report.now);
 
         let spent = Spent { seconds, wall_seconds: share * seconds, iterations: report.iterations.into() };
-        self.accounts[self.way as usize].stay.add(spent);
         self.accounts[self.way as usize].total.add(spent);
 
+        if self.way == Way::Paged && self.filling_faults > 0 {
+            self.filling_faults = self.filling_faults.saturating_sub(report.faults);
+            return;
+        }
+
         let (present, crawl, idleness) = (self.way, Self::crawl_seconds(report), self.idle_seconds(report));
+        let paging = self.paging_seconds(report);
         for way in Way::ALL.into_iter().filter(|&way| way != present) {
             let account = &mut self.accounts[way as usize];
             let saving = match account.stay.cost() {
                 Some(cost) => (seconds - cost * f64::from(report.iterations)).max(RENEWED_HOPE * crawl.max(idleness)),
+                None if (present, way) == (Way::Paged, Way::Planned) => paging,
                 None => crawl,
             };
-            // One report may include other code's waits, so those never move a nest at once. But a buffer's work comes in lumps.
-            let mut saving = (share * saving).min(self.price / 4.0);
+            // A buffer's work comes in lumps, so it alone may move a nest at once.
+            let mut saving = (share * saving).min(self.price / f64::from(REPORTS_PER_MOVE));
             if (present, way) == (Way::Planned, Way::Paged)
                 && account.stay.cost().is_none()
                 && report.all_iterations == report.iterations
@@ -189,6 +229,10 @@ impl Escape {
                 saving = saving.max(share * Self::labour_seconds(report));
             }
             account.debt = (account.debt + saving).max(0.0);
+            account.while_in_debt.add(spent);
+            if account.debt == 0.0 {
+                account.while_in_debt = Spent::default();
+            }
         }
 
         let is_due = |&way: &Way| {
@@ -207,6 +251,11 @@ impl Escape {
             - Self::added_seconds(report)
     }
 
+    /// What a plan that has never run would save. It is negative while page faults take less time than it would add.
+    fn paging_seconds(&self, report: &Report) -> f64 {
+        report.waited.min(LONGEST_WAIT * report.waits).as_secs_f64() - self.plan_share * report.running.as_secs_f64()
+    }
+
     /// What a way without buffers would save. It is negative unless they are used against their grain.
     fn labour_seconds(report: &Report) -> f64 {
         report.in_runtime.as_secs_f64() - Self::added_seconds(report)
@@ -222,6 +271,23 @@ impl Escape {
     fn idle_seconds(&self, report: &Report) -> f64 {
         let is_idle = self.way == Way::General && report.waits == 0;
         report.running.as_secs_f64() * if is_idle { 1.0 } else { -1.0 }
+    }
+}
+
+/// What page faults have cost a thread in an original version that nobody governs, beyond what the general version would.
+#[derive(Clone, Copy)]
+pub struct Overstay(Duration);
+
+impl Overstay {
+    /// Nothing has been lost.
+    pub const NONE: Self = Self(Duration::ZERO);
+
+    /// Takes in some iterations and their time in faults. True if the loop is to leave, as a governed one would.
+    pub fn is_crawling(&mut self, iterations: u32, fault_time: Duration) -> bool {
+        let loss =
+            (self.0 + fault_time.min(FIRST_PRICE / REPORTS_PER_MOVE)).saturating_sub(GENERAL_ITERATION * iterations);
+        self.0 = if loss < FIRST_PRICE { loss } else { Duration::ZERO };
+        loss >= FIRST_PRICE
     }
 }
 
@@ -276,6 +342,30 @@ mod tests {
     }
 
     #[test]
+    fn a_nest_that_begins_on_page_faults_tries_its_plan_only_if_they_go_on_after_filling_local_memory() {
+        let way_after = |faults| {
+            let (mut escape, waited) = (Escape::new(&Way::ALL), Duration::from_micros(300));
+            escape.page_tables_first(1000 * FIRST_RUN_PAGES * PAGE_BYTES);
+            for number in 1..=faults {
+                // So many iterations for each fault are no crawl.
+                let (iterations, all_iterations) = (10_000, 10_000);
+                let now = number * waited;
+                escape.report(&Report {
+                    now,
+                    waited,
+                    waits: 1,
+                    faults: 1,
+                    iterations,
+                    all_iterations,
+                    ..Report::default()
+                });
+            }
+            escape.way()
+        };
+        assert_eq!([1000, 1400].map(way_after), [Way::Paged, Way::Planned]);
+    }
+
+    #[test]
     fn a_crawl_ends_in_the_general_version() {
         assert!(run(&mut Escape::new(&Way::ALL), 10, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
     }
@@ -309,6 +399,15 @@ mod tests {
             escape.way()
         };
         assert_eq!([1000, 20_000].map(way_after_a_second), [Way::Paged, Way::Planned]);
+    }
+
+    #[test]
+    fn a_plan_that_begins_to_crawl_late_is_not_judged_by_its_healthy_start() {
+        let mut escape = Escape::new(&Way::ALL);
+        run(&mut escape, 100, [HEALTHY, GENERAL, CRAWLING]);
+        let began = escape.price;
+        assert!(run(&mut escape, 10, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
+        assert_eq!(escape.price, 2.0 * began, "it has moved more than once");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Statistics of each section, summed over threads; and the [boundaries](crate::boundaries) that its streams share.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,6 +28,15 @@ pub(crate) struct Counters {
 }
 
 static ALL: Mutex<BTreeMap<(String, &'static str), &'static Counters>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    static OWN_FETCHED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// What this thread's sections have fetched. It wraps around.
+pub(crate) fn own_fetched_bytes() -> usize {
+    OWN_FETCHED_BYTES.get()
+}
 
 impl Counters {
     /// The counters of a section's buffers.
@@ -58,6 +68,7 @@ impl Counters {
     }
 
     pub fn fetched(&self, bytes: usize) {
+        OWN_FETCHED_BYTES.set(OWN_FETCHED_BYTES.get().wrapping_add(bytes));
         self.fetched_bytes.fetch_add(bytes as u64, Relaxed);
     }
 

@@ -341,9 +341,9 @@ impl Section {
         }
     }
 
-    /// How many lines its tile may hold.
-    pub fn tile_lines(&self) -> usize {
-        self.tile.as_ref().map_or(0, Tile::width_lines)
+    /// The size of the objects that it uses pinned.
+    pub fn pinned_bytes(&self) -> usize {
+        self.pins.iter().map(|pin| pin.object.committed_bytes()).sum()
     }
 
     /// Notes that an object is reached through sectors, and returns a range that holds all such. One access often goes to
@@ -354,23 +354,23 @@ impl Section {
     }
 
     /// Prepares for an access in place, as [`Tile::reach`] does.
-    pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
+    pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>) -> Range<usize> {
         if self.pin(job, object) {
             return object.range();
         }
         if self.spec.kind == Kind::Shared {
             return self.share(object.range());
         }
-        // A random access that has no buffers for the moment would waste nearly all of each line.
-        let is_random = self.spec.density > 0.0 || self.spec.kind == Kind::Growth;
-        if self.is_paged || is_random && self.spec.kind != Kind::Tile {
+        // Page faults bring less than a line, and can keep what is wanted again.
+        let jumps = self.spec.density > 0.0 || self.spec.range_share > 0.0 || self.spec.kind == Kind::Growth;
+        if self.is_paged || jumps {
             return object.range();
         }
         let (spec, intent) = (self.spec, self.intent());
         let tile = self.tile.get_or_insert_with(|| Tile::new(spec, intent));
-        let retired = tile.last_retired();
-        let range = tile.reach(job, &object.range(), bytes, nest_lines);
-        if tile.last_retired() != retired {
+        let line = tile.line();
+        let range = tile.reach(job, &object.range(), bytes);
+        if tile.line() != line {
             self.handles.iter().for_each(|handle| handle.close_views());
         }
         range

@@ -25,7 +25,7 @@ use crate::shared::alarm;
 use crate::{frame, nests};
 
 /// Nests that take turns more quickly than this are parts of one phase.
-const TURN: Duration = Duration::from_millis(100);
+pub(crate) const TURN: Duration = Duration::from_millis(100);
 
 struct ThreadFrame {
     frame: NonNull<Frame>,

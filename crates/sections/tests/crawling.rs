@@ -14,12 +14,12 @@ const LINES: usize = 128;
 const ITERATIONS: usize = 16_384;
 
 #[test]
-fn a_tile_does_not_fetch_a_line_for_each_jump_until_the_next_poll() {
+fn a_tile_fetches_nothing_for_a_loop_that_jumps() {
     let cluster = Box::leak(Box::new(LocalCluster::start(2, 512 << 20)));
     let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
     let resident_bytes = 4096 * statm.split(' ').nth(1).unwrap().parse::<usize>().unwrap();
     let cache = Cache::start(farside_cache::Config::new(resident_bytes + (64 << 20)), cluster.store()).unwrap();
-    compiled::start_sections(cache, farside_launch::Governing::Measured);
+    compiled::start_sections(cache, farside_launch::Governing::Off);
     let address_bytes = LINES * LINE_BYTES;
     let spec = ObjectSpec { address_bytes, align_bytes: LINE_BYTES, site: "crawling", stripe_width: 0, density: 0.0 };
     let range = cache.space.allocate(spec).unwrap().range();
@@ -34,5 +34,5 @@ fn a_tile_does_not_fetch_a_line_for_each_jump_until_the_next_poll() {
     unsafe { nest.leave() };
     let tiles = farside_sections::stats().into_iter().filter(|section| section.kind == "tile");
     let lines: usize = tiles.map(|tile| tile.fetched_bytes as usize / LINE_BYTES).sum();
-    assert!(lines < ITERATIONS / 2, "it fetched {lines} lines");
+    assert_eq!(lines, 0);
 }

@@ -23,7 +23,7 @@ pub const MAX_RUN_PAGES: usize = 64;
 /// A run, with the pages that come because they lie beside it.
 pub const MAX_PIECE_PAGES: usize = MAX_RUN_PAGES + FIRST_RUN_PAGES;
 /// The run for a thread that mostly reads on, if nothing leads up to its fault. This many pages cost about as much as a fault.
-const FIRST_RUN_PAGES: usize = 32;
+pub(crate) const FIRST_RUN_PAGES: usize = 32;
 /// A fault next to this many mapped pages continues a stream. Fewer are often there by chance.
 const STREAM_PAGES: usize = 4;
 /// What a thread's [`Habits`] go by.

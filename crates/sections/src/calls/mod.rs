@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Runahead, SliceDescriptor, Switching, UNTIMED_ALLOWANCE};
+use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Runahead, SliceDescriptor, UNTIMED_ALLOWANCE};
 use farside_cache::Intent;
 use farside_critical::Critical;
 use farside_sampler::Cost;
@@ -102,8 +102,8 @@ fn original_allowance(known: &'static nests::NestState) -> usize {
 extern "C" fn farside_enter_2(nest: &'static Nest) -> Entry {
     let original = |allowance| Entry { frame: std::ptr::null_mut(), allowance };
     let Some(job) = job_short_of_memory() else { return original(UNTIMED_ALLOWANCE) };
-    let unplanned = || (nest.switching == Switching::OnlyToGeneral).then(|| outside_nest(|| nests::get(nest)));
-    if let Some(known) = nests::find(nest).or_else(unplanned).filter(|known| known.governed.runs_original()) {
+    let known = nests::find(nest).unwrap_or_else(|| outside_nest(|| nests::get(nest)));
+    if known.governed.runs_original() {
         return original(original_allowance(known));
     }
     enter(nest, job, true).map_or(original(UNTIMED_ALLOWANCE), |frame| Entry { frame: frame.as_ptr(), allowance: 0 })

@@ -2,6 +2,7 @@
 
 use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order, PAGE_BYTES};
 use farside_cache::Intent;
+use farside_governor::batch::TRIPS_PER_MISS;
 
 use super::Frame;
 use crate::buffers::{Ahead, Miss};
@@ -12,12 +13,8 @@ const MAX_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
 
 /// What a slice reads where there is nothing.
 static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
-
-/// What a snapshot costs a slice, in trips of an inner loop. It is a system call, and a slice that follows garbage may
-/// ask at every trip.
-const SNAPSHOT_FUEL: i64 = 512;
 /// What a read of an address that holds nothing costs a slice, in trips. That is only a call into the runtime.
-const WILD_READ_FUEL: i64 = 64;
+const WILD_READ_FUEL: usize = 64;
 
 impl Frame {
     /// Where the running slice may read the bytes of an access. Zero means that it must do without.
@@ -66,13 +63,13 @@ impl Frame {
 
     /// A slice may read what claims forbid the loop to: a stale value only makes a wrong prediction.
     fn access_in_place_ahead(&mut self, index: usize, address: usize, order: Order) -> usize {
-        let (job, handle, nest_lines) = (self.job, self.handles[index], self.tile_lines());
+        let (job, handle) = (self.job, self.handles[index]);
         let section = &mut self.sections[handle.access.section as usize];
         let in_place = |range: std::ops::Range<usize>| (range.start, range);
         let (first_byte, range) = if let Some(object) = job.cache.object_at(address) {
             let is_sweep = section.spec.density == 0.0 && !handle.stores() && section.spec.kind != Kind::Guard;
             let range = if is_sweep && self.claims.rivals(&(address..address + 1), false).next().is_none() {
-                section.reach(job, object, address..address + handle.width(), nest_lines)
+                section.reach(job, object, address..address + handle.width())
             } else {
                 if section.spec.kind != Kind::Guard {
                     section.pin(job, object);
@@ -110,16 +107,17 @@ impl Frame {
             // An empty container may point here.
             (0, 0..0)
         } else if FAR_RANGE.contains(&address) {
-            self.runaheads.spend(WILD_READ_FUEL, order);
+            self.runaheads.spend(WILD_READ_FUEL);
             (0, 0..0)
         } else if let Some(range) = job.readable.around(address) {
             in_place(range)
         } else if section.spec.kind == Kind::Gather {
             // Its view has no room for a translation. The slice has probably run past the end of its pointers.
-            self.runaheads.spend(WILD_READ_FUEL, order);
+            self.runaheads.spend(WILD_READ_FUEL);
             (0, 0..0)
         } else {
-            self.runaheads.spend(SNAPSHOT_FUEL, order);
+            // A snapshot is a system call, and a slice that follows garbage may ask at every trip.
+            self.runaheads.spend(TRIPS_PER_MISS);
             let Some((range, copy)) = self.runaheads.snapshot(index).take(address) else { return 0 };
             (copy, range)
         };

@@ -11,33 +11,28 @@
 use std::ptr::NonNull;
 
 use farside_cache::SignalMask;
-use farside_governor::batch::{Batch, Outcome};
+use farside_governor::batch::{Batch, MAX_ITERATIONS, Outcome};
 use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::Batched;
 use crate::buffers::pipeline::LOOP_STAGE;
-use crate::governing::meter::Stopwatch;
+use crate::counters::own_fetched_bytes;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
-use crate::runahead::{GroupPrefetch, Launch, Phase};
+use crate::runahead::{GroupPrefetch, Launch, PROCESSOR_CACHE_BYTES, Phase};
 use crate::section::Section;
 
 /// How many intervals a batch is cut into: several for each round that a hash probe may need, as replies may miss one.
 const INTERVALS: i64 = 48;
-/// The shortest batch after which a slice works on the next. Shorter ones are still growing, or their loop ends too
-/// often.
-const MIN_AHEAD_ITERATIONS: usize = 4096;
-/// The shortest such batch in a nest that uses the shared cache. There one iteration may want many sectors, so batches
-/// fill sooner.
+/// A slice works on the next batch only if this one is at least a step long: shorter ones are still growing, or their loop ends too
+/// often. But in a nest that uses the shared cache one iteration may want many sectors, so this many will do.
 const MIN_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// How many batches a slice that follows chains is ahead of its loop.
 const CHAIN_DEPTH: usize = 2;
 /// The length of a step, which takes about as long as a round trip.
 const STEP_ITERATIONS: usize = 4096;
-/// The batch of a slice that is not to run: longer than any loop. A miss ends it early.
-const RESTING_ITERATIONS: usize = 1 << 40;
 
 /// A frame while its slices run. They call back into it, so it is borrowed only between their runs.
 struct RunningFrame<'a> {
@@ -58,9 +53,7 @@ pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, runahead
     }
     let slice = &mut running.frame().runaheads.slices[runahead];
     if !slice.resume() && !slice.extend_countdown() {
-        let stopwatch = Stopwatch::start();
         running.advance(runahead, launch);
-        running.frame().runaheads.slices[runahead].cycles += stopwatch.cycles();
     }
 }
 
@@ -102,7 +95,7 @@ impl RunningFrame<'_> {
                 let slice = &mut frame.runaheads.slices[runahead];
                 slice.depth = 0;
                 slice.rounds.group_prefetch.begin(0);
-                return slice.open(Outcome { visited: RESTING_ITERATIONS, ..Outcome::default() }, 1);
+                return slice.open(Outcome { visited: MAX_ITERATIONS, ..Outcome::default() }, 1);
             };
             frame.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
             let slice = &mut frame.runaheads.slices[runahead];
@@ -115,7 +108,7 @@ impl RunningFrame<'_> {
 
         let frame = self.frame();
         let may_deepen = !frame.is_sharing && frame.feeds_only_traces(runahead);
-        let fewest = if frame.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { MIN_AHEAD_ITERATIONS };
+        let fewest = if frame.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { STEP_ITERATIONS };
         let slice = &mut frame.runaheads.slices[runahead];
         let outcome = slice.rounds.outcome;
         let goes_on = outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on();
@@ -258,10 +251,11 @@ impl Frame {
 
     /// The batch that a slice is to run next and the room for its contexts, or `None` if it is not worth running.
     fn next_batch(&mut self, runahead: usize) -> Option<(Batch, usize)> {
-        let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
-        let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)));
-        slice.is_local = batch.is_local;
-        if !self.job.config.prefetch || slice.is_local && (!slice.prefetches || slice.slot().strips_prefetch) {
+        let slice = &mut self.runaheads.slices[runahead];
+        let since = |earlier: &mut usize, now: usize| now.wrapping_sub(std::mem::replace(earlier, now));
+        let misses = since(&mut slice.sector_misses, farside_cache::own_sector_misses());
+        let batch = slice.batches.next(misses, since(&mut slice.fetched_bytes, own_fetched_bytes()));
+        if !self.job.config.prefetch || batch.is_local && self.is_idle(runahead) {
             return None;
         }
         if GroupPrefetch::is_for(batch.iterations) {
@@ -275,6 +269,14 @@ impl Frame {
             false => self.job.most_bytes(Use::Runahead),
         };
         Some((batch, room_bytes))
+    }
+
+    /// Whether a slice that has nothing to fetch could only prefetch for the processor what that has, or what the loop prefetches itself.
+    fn is_idle(&mut self, runahead: usize) -> bool {
+        let own = self.sections.iter().filter(|section| section.runahead() == Some(runahead));
+        let is_cached = (1..PROCESSOR_CACHE_BYTES).contains(&own.map(Section::pinned_bytes).sum());
+        let forecasts = self.sections.iter().any(|section| section.forecaster == Some(runahead));
+        is_cached && !forecasts || self.runaheads.slices[runahead].slot().strips_prefetch
     }
 
     fn feeds_only_traces(&mut self, runahead: usize) -> bool {

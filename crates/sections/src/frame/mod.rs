@@ -339,25 +339,19 @@ impl Frame {
         }
         self.make_way(&bytes, handle.stores(), None);
         let gap = self.tangle.beside(self.claims.gap(address, handle.stores()), address);
-        let nest_lines = self.tile_lines();
         let section = &mut self.sections[handle.access.section as usize];
         let hinted = match self.job.cache.object_at(address) {
             _ if section.spec.kind == Kind::Guard => {
                 start_sweep(bytes, if handle.stores() { Intent::Write } else { Intent::Read });
                 gap.clone()
             }
-            Some(object) => section.reach(self.job, object, bytes, nest_lines),
+            Some(object) => section.reach(self.job, object, bytes),
             None => unallocated_around(address),
         };
         let range = gap.start.max(hinted.start)..gap.end.min(hinted.end);
         if range.contains(&address) {
             section.open(handle, Side::Loop, &range, range.start, address);
         }
-    }
-
-    /// How many lines its tiles may hold together.
-    fn tile_lines(&self) -> usize {
-        self.sections.iter().map(Section::tile_lines).sum()
     }
 
     /// The range of the object around `address`, if `section` is to buffer it.

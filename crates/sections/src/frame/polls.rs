@@ -4,10 +4,7 @@ use farside_governor::escape::Way;
 
 use super::Frame;
 use crate::governing::meter::RENEWAL;
-use crate::mapped::pinned::PINNED;
-
-/// A frame that has claimed more objects than this asks for their pins in turns.
-const MAX_RECONSIDERED: usize = 256;
+use crate::mapped::pinned::{MANY_PINS, PINNED};
 
 impl Frame {
     /// The loop has used up its allowance, at a place where it `may_switch` versions or not. True if it is to switch.
@@ -74,7 +71,8 @@ impl Frame {
         if self.may_hold_stores() {
             crate::buffer_policy::look_for_debugger(now);
         }
-        let turns = self.claims.iter().count().div_ceil(MAX_RECONSIDERED) as u128;
+        // A frame that has claimed many objects asks for their pins in turns.
+        let turns = self.claims.iter().count().div_ceil(MANY_PINS) as u128;
         let due = self.claims.iter().zip(now.as_nanos() / RENEWAL.as_nanos()..).filter_map(|(claim, turn)| {
             (turn % turns == 0 || claim.range == self.sections[claim.section].claimed).then_some(claim)
         });

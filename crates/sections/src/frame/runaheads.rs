@@ -4,43 +4,27 @@ use std::ptr::NonNull;
 
 use farside_abi::{Order, Runahead};
 use farside_governor::backoff::Backoff;
-use farside_governor::batch::{Batches, Outcome};
+use farside_governor::batch::{Batches, FEW, Outcome};
 
 use crate::buffers::pipeline::{LOOP_STAGE, Pipeline};
 use crate::readable::Snapshot;
 use crate::runahead::{GroupPrefetch, Rounds};
-
-/// This many misses in a row mean that the loop is not where its slice went.
-const LOST_STREAK: u32 = 4;
-/// Misses count as in a row if they are at most this far apart.
-const STREAK_GAP_ITERATIONS: i64 = 4;
 /// A slice's first access to a stream tells the stream where the loop is, if it comes this early in a batch. It need
 /// not come in the first iteration, as a stream may be read only for rows that pass a filter.
 const ANCHOR_ITERATIONS: usize = 64;
 /// The countdown of a slice that stands by: longer than any batch.
 const STANDBY_ITERATIONS: i64 = 1 << 50;
-/// An inner slice takes over after this many misses. That costs the outer slice its batch, which is worth a few.
-const MAX_STANDBY_MISSES: u32 = 4;
 /// The page faults that a slice may cause in one step. One usually just spares the loop the same fault, and read-ahead
 /// keeps a sweep below this number. A slice that causes more is probably following garbage.
 const MAX_FAULTS: u64 = 16;
-/// The fuel that a slice may spend on wild reads for each iteration that it gets through: the price of four snapshots.
-const WILD_FUEL_PER_ITERATION: i64 = 2048;
-/// A slice may spend that for this many iterations in advance, since its first ones fill its views.
-const WILD_HEAD_START_ITERATIONS: i64 = 8;
 
 /// One slice, and how far the loop has got in its batch.
 pub(super) struct SliceState {
     slot: NonNull<Runahead>,
     pub batches: Batches,
-    /// The time that it has taken since the frame's last report.
-    pub cycles: u64,
-    /// Its last batch needed nothing from lenders.
-    pub is_local: bool,
-    /// The governor lets it run even then, for the sake of processor prefetches.
-    pub prefetches: bool,
-    /// How many sectors the thread had missed when its last batch began.
+    /// How many sectors the thread had missed when its last batch began, and how many bytes it had fetched.
     pub sector_misses: usize,
+    pub fetched_bytes: usize,
     pub rounds: Pipeline<Rounds>,
     /// How many batches after the loop's it has begun, and how many it is to.
     pub ahead: usize,
@@ -58,9 +42,9 @@ pub(super) struct SliceState {
     /// The iterations between two calls for group prefetches, if there are any to make.
     prefetch_gap: Option<i64>,
     /// How many iterations in a row have missed, and what was left of the batch at the last.
-    streak: (u32, i64),
+    streak: (usize, i64),
     /// How many accesses have missed since it last began to stand by.
-    standby_misses: u32,
+    standby_misses: usize,
     /// It only takes over from an outer slice, and has not done so at the moment.
     pub is_in_reserve: bool,
 }
@@ -72,8 +56,6 @@ pub(super) struct Runaheads {
     /// The slice that is running, and whether it has run out of room.
     running: usize,
     full: bool,
-    /// What it has spent on wild reads in this step.
-    wild_fuel: i64,
     /// By section: whether the stream knows where the loop is. The slice's first access in a batch tells it.
     anchored: Vec<bool>,
     /// By access.
@@ -169,11 +151,11 @@ impl SliceState {
         let countdown = self.slot().countdown;
         if countdown <= STANDBY_ITERATIONS / 2 && self.is_in_reserve {
             if countdown != self.streak.1 && self.extends_streak(countdown) {
-                (self.slot().countdown, self.standby_misses) = (0, MAX_STANDBY_MISSES);
+                (self.slot().countdown, self.standby_misses) = (0, FEW + 1);
             }
         } else if countdown > STANDBY_ITERATIONS / 2 {
             self.standby_misses += 1;
-            if self.standby_misses >= MAX_STANDBY_MISSES {
+            if self.standby_misses > FEW {
                 self.slot().countdown = 0;
             }
         }
@@ -181,7 +163,7 @@ impl SliceState {
 
     /// Whether it has stopped standing by because of misses. It says so once.
     pub fn has_stopped_standing_by(&mut self) -> bool {
-        std::mem::take(&mut self.standby_misses) >= MAX_STANDBY_MISSES
+        std::mem::take(&mut self.standby_misses) > FEW
     }
 
     /// Puts back the iterations that an alarm has set aside. False if there were none, or if so many sectors in a row
@@ -202,9 +184,9 @@ impl SliceState {
 
     /// Notes a miss with so many iterations `left`. True if so many have come in a row that no slice has been there.
     fn extends_streak(&mut self, left: i64) -> bool {
-        let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
+        let is_close = usize::try_from(self.streak.1 - left).is_ok_and(|gap| gap <= FEW + 1);
         self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);
-        self.streak.0 >= LOST_STREAK
+        self.streak.0 > FEW
     }
 
     /// The slot in which a miss of a sector cuts the countdown short.
@@ -241,10 +223,8 @@ impl Runaheads {
         let slice = |slot| SliceState {
             slot,
             batches: Batches::default(),
-            cycles: 0,
-            is_local: false,
-            prefetches: true,
             sector_misses: 0,
+            fetched_bytes: 0,
             rounds: Pipeline::default(),
             ahead: 0,
             depth: 0,
@@ -264,7 +244,6 @@ impl Runaheads {
             first_faults: None,
             running: 0,
             full: false,
-            wild_fuel: 0,
             anchored: vec![false; sections],
             snapshots,
             epoch: None,
@@ -294,7 +273,7 @@ impl Runaheads {
 
     /// A slice is about to run, from where the loop is if `from_loop`. True if its views are out of date.
     pub fn start(&mut self, runahead: usize, from_loop: bool, epoch: u64) -> bool {
-        (self.running, self.full, self.wild_fuel) = (runahead, false, 0);
+        (self.running, self.full) = (runahead, false);
         self.first_faults = None;
         if from_loop {
             self.anchored.fill(false);
@@ -335,14 +314,9 @@ impl Runaheads {
         slice.rounds.absorb(&slot, self.full)
     }
 
-    /// Charges the running slice for a *wild* read: one of memory that is not the job's data. If it makes many and gets
-    /// no further, it is going round in circles, and is stopped.
-    pub fn spend(&mut self, fuel: i64, order: Order) {
-        self.wild_fuel += fuel;
-        let is_lost = self.wild_fuel
-            > WILD_FUEL_PER_ITERATION * (WILD_HEAD_START_ITERATIONS + order.iteration().cast_signed() as i64);
-        let slot = self.slices[self.running].slot();
-        slot.fuel = if is_lost { 0 } else { slot.fuel - fuel };
+    /// Charges the running slice for a *wild* read: one of memory that is not the job's data.
+    pub fn spend(&mut self, trips: usize) {
+        self.slices[self.running].slot().fuel -= trips.cast_signed() as i64;
     }
 
     pub fn snapshot(&mut self, access: usize) -> &mut Snapshot {

@@ -14,15 +14,12 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::ways::Governed;
 use crate::job::Job;
+use crate::thread::TURN;
 
 /// The time between reports. It is also the longest that a signal or a change of way should wait.
 const REPORT_GAP: Duration = Duration::from_millis(1);
 /// What a thread asks for or declines at a report holds for this long, unless a later report renews it.
 pub(crate) const RENEWAL: Duration = REPORT_GAP.saturating_mul(4);
-/// A report that has taken this long, and not in Farside, shows that the thread was busy elsewhere.
-const ABSENCE: Duration = Duration::from_millis(50);
-/// Iterations in a new way may each take a round trip, so it starts with few.
-const FIRST_ALLOWANCE: usize = 8;
 /// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
 const MAX_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
 
@@ -146,7 +143,8 @@ impl Meter {
     pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
         let (now, way) = (job.now(), governed.way());
         let began = Totals::read(now);
-        Self { job, governed, way, allowance: FIRST_ALLOWANCE, polled_at: now, began, iterations: 0, is_first: true }
+        // Iterations in a new way may each take a round trip, so the allowance starts small.
+        Self { job, governed, way, allowance: 1, polled_at: now, began, iterations: 0, is_first: true }
     }
 
     /// Whether the governor has moved the nest since its way was adopted.
@@ -180,9 +178,10 @@ impl Meter {
     pub fn report(&mut self) {
         let ended = Totals::read(self.polled_at);
         let report = ended.report_since(self.began, self.iterations);
+        // A report that has taken long, and not in Farside, shows that the thread was busy with another phase.
         let has_run_others = report.all_iterations.saturating_sub(report.iterations) as usize > MAX_ALLOWANCE;
-        let has_run_long = report.running > ABSENCE + report.in_runtime + report.looking_ahead && report.iterations > 1;
-        let was_absent = has_run_long || has_run_others && ended.now - self.began.now > ABSENCE;
+        let has_run_long = report.running > TURN + report.in_runtime + report.looking_ahead && report.iterations > 1;
+        let was_absent = has_run_long || has_run_others && ended.now - self.began.now > TURN;
         if !self.is_first && !was_absent {
             self.governed.report(&self.job.config.governing, self.way, &report);
         }
@@ -192,7 +191,7 @@ impl Meter {
 
     fn apply_sharing(&self) {
         // Without its runahead slice, a nest's own use of the shared cache would cost a round trip for each sector.
-        if self.governed.has_plan || self.way == Way::General {
+        if self.governed.relies_on_plan || self.way == Way::General {
             DECLINES_SHARING_UNTIL.set((self.way == Way::Paged).then(|| self.polled_at + 2 * RENEWAL));
         }
     }

@@ -7,6 +7,8 @@ use farside_governor::escape::{Escape, Report, Spent, Way};
 use farside_launch::{Governing, LoopStats};
 use parking_lot::Mutex;
 
+use crate::job::Job;
+
 /// One nest's governor, for all threads and the whole job.
 pub(crate) struct Governed {
     /// Its name in statistics. Copies of a loop may share one.
@@ -15,18 +17,32 @@ pub(crate) struct Governed {
     /// A copy of its way, which threads read without the lock.
     way: AtomicU8,
     pub has_plan: bool,
-    /// A nest that walks long lists keeps its frame in every way. If a list has outgrown the budget, each of millions of links
+    /// Its plan does more than give hints to sweeps.
+    pub relies_on_plan: bool,
+    /// A nest that walks long lists keeps its frame on page faults. If a list has outgrown the budget, each of millions of links
     /// would cost its original version a page fault.
     keeps_frame: bool,
 }
 
 impl Governed {
     pub fn new(site: String, sections: &[Section], switching: Switching, governing: &Governing) -> Self {
+        let has_plan = switching != Switching::OnlyToGeneral;
+        let only_hints = |section: &Section| matches!(section.kind, Kind::Guard | Kind::Tile) && section.density == 0.0;
+        let relies_on_plan = !sections.iter().all(only_hints);
         let mut escape = Escape::new(match switching {
             Switching::OnEntry | Switching::BetweenIterations => &[Way::Planned, Way::Paged],
-            Switching::WithGeneral => &Way::ALL,
+            Switching::WithGeneral | Switching::FromOriginal => &Way::ALL,
             Switching::OnlyToGeneral => &[Way::Paged, Way::General],
         });
+        // See journal/page-faults-first.md.
+        match switching {
+            _ if *governing == Governing::Off => {}
+            Switching::FromOriginal => {
+                escape.page_tables_first(Job::current().map_or(0, |job| job.cache.budget_bytes()))
+            }
+            _ if !relies_on_plan => escape.page_sweeps_first(),
+            _ => {}
+        }
         match governing {
             Governing::General => escape.move_to(Way::General),
             Governing::Learnt(loops) => escape.learn(Way::ALL.map(|way| spent(loops, &site, way))),
@@ -36,7 +52,8 @@ impl Governed {
             site,
             way: AtomicU8::new(escape.way() as u8),
             escape: Mutex::new(escape),
-            has_plan: switching != Switching::OnlyToGeneral,
+            has_plan,
+            relies_on_plan,
             keeps_frame: sections.iter().any(|section| section.kind == Kind::ListRanking),
         }
     }
@@ -49,7 +66,7 @@ impl Governed {
     /// Whether a version without a frame is to run: the original, or the general one.
     #[inline]
     pub fn runs_original(&self) -> bool {
-        self.way() != Way::Planned && !self.keeps_frame
+        self.way() == Way::General || self.way() == Way::Paged && !self.keeps_frame
     }
 
     /// Whether the planned version cannot stand in for the one that is to run.
@@ -125,7 +142,12 @@ mod tests {
 
     #[test]
     fn a_loop_that_is_not_general_is_governed_as_usual() {
-        assert_eq!(after_a_crawl(Kind::Tile, Switching::OnEntry, &Governing::General).way(), Way::Paged);
+        assert_eq!(after_a_crawl(Kind::Stream, Switching::OnEntry, &Governing::General).way(), Way::Paged);
+    }
+
+    #[test]
+    fn a_nest_that_walks_long_lists_leaves_its_frame_for_its_general_version() {
+        assert!(after_a_crawl(Kind::ListRanking, Switching::WithGeneral, &Governing::General).runs_original());
     }
 
     #[test]

@@ -5,13 +5,12 @@ use std::ops::Range;
 use farside_abi::LINE_BYTES;
 use farside_cache::Intent;
 
+use super::prefetch::LINES_AHEAD;
 use crate::job::Job;
 
 /// Starts to fetch a range that is about to be swept by page faults.
 #[inline]
 pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
-    /// Two lines in a row are what the faults' read-ahead needs to go on by itself.
-    const FIRST_LINES: usize = 2;
     if bytes.len() < LINE_BYTES / 8 {
         return;
     }
@@ -21,7 +20,7 @@ pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
     farside_critical::run(|| {
         let Some(job) = Job::current() else { return };
         let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
-        for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
+        for line in lines.step_by(LINE_BYTES).take(LINES_AHEAD) {
             job.cache.pager.prefetch(line, intent);
         }
         job.cache.pager.require(bytes.start, intent);

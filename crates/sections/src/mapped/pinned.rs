@@ -10,13 +10,13 @@ use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Budget, FORGOTTEN, Fallback, Pinned};
 use parking_lot::Mutex;
 
-use super::prefetch::prefetch;
+use super::prefetch::{LINES_AHEAD, prefetch};
 use crate::counters::Counters;
 use crate::job::Job;
 
 /// Weighing a bid takes a time that grows with the number of pins, under a lock that all threads share. So beyond this many
 /// pins, other objects are refused for `REST_FACTOR` times as long as the last bid took.
-const MANY_PINS: usize = 256;
+pub(crate) const MANY_PINS: usize = 256;
 const REST_FACTOR: u32 = 16;
 
 /// A section's wish to use an object in place.
@@ -206,8 +206,6 @@ impl PinnedObjects {
     /// Maps all of an object, or stops if its pin ends, and returns how much that has fetched. Threads that call this together
     /// share the work, as each skips what is under way.
     pub fn load(&self, job: &Job, pin: &Pin, intent: Intent, counters: &Counters) -> u64 {
-        /// The lines that each thread has in flight: enough to overlap fetching with mapping.
-        const AHEAD_LINES: usize = 3;
         let (cache, object, lasts) = (job.cache, pin.object, |_: &usize| !pin.ended.load(Relaxed));
         let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
         let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
@@ -217,7 +215,7 @@ impl PinnedObjects {
                 mine.push_back(line);
                 fetched_lines += 1;
             }
-            if mine.len() > AHEAD_LINES {
+            if mine.len() > LINES_AHEAD {
                 mine.pop_front().into_iter().for_each(|line| _ = cache.pager.require(line, intent));
             }
         }

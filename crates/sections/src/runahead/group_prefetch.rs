@@ -11,22 +11,21 @@
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::ops::Range;
 
+use farside_abi::SECTOR_BYTES;
+use farside_governor::batch::MAX_ITERATIONS;
+
 /// A smaller object stays in the processor's caches by itself.
-const LEAST_OBJECT_BYTES: usize = 4 << 20;
+pub(crate) const PROCESSOR_CACHE_BYTES: usize = 4 << 20;
 /// The objects that one batch may adopt. Each load searches their list.
 const MAX_OBJECTS: usize = 8;
 /// What a shorter batch has touched is still in the processor's cache when the loop comes.
 const MIN_ITERATIONS: usize = 512;
-/// The touches that one batch may note, in 256 KiB. A longer list would itself crowd the processor's cache.
-const MAX_TOUCHES: usize = 32 << 10;
 /// The rounds that may note touches. Later ones resume too few iterations to be worth another round.
 const MAX_ROUNDS: usize = 3;
 /// A round that resumes fewer iterations notes none, for the same reason.
 const MIN_RESUMED: usize = 64;
 /// How far ahead to prefetch: about as many misses as a processor overlaps.
 const AHEAD_TOUCHES: usize = 12;
-/// A load this near the last is taken to be of the same record.
-const NEAR_BYTES: usize = 64;
 /// Most records end within this distance of their first field, so that address is prefetched too.
 const RECORD_BYTES: usize = 32;
 
@@ -100,7 +99,7 @@ impl GroupPrefetch {
 
     /// Takes charge of the slice's loads from a pinned object, if that is worth while.
     pub fn adopt(&mut self, object: &Range<usize>) -> bool {
-        let adopts = self.is_wanted && object.len() >= LEAST_OBJECT_BYTES && self.objects.len() < MAX_OBJECTS;
+        let adopts = self.is_wanted && object.len() >= PROCESSOR_CACHE_BYTES && self.objects.len() < MAX_OBJECTS;
         self.objects.extend(adopts.then(|| object.clone()));
         adopts
     }
@@ -115,10 +114,11 @@ impl GroupPrefetch {
     #[inline]
     pub fn is_ready(&mut self, iteration: usize, address: usize) -> bool {
         let touch = Touch::new(iteration, address);
-        if address.abs_diff(self.last_address) < NEAR_BYTES {
+        // A load this near the last is taken to be of the same record.
+        if address.abs_diff(self.last_address) < SECTOR_BYTES {
             return true;
         }
-        if !self.resume(touch) && self.is_noting && self.covered.all.len() < MAX_TOUCHES {
+        if !self.resume(touch) && self.is_noting && self.covered.all.len() < MAX_ITERATIONS {
             self.covered.all.push(touch);
             return false;
         }

@@ -12,5 +12,5 @@ pub mod group_prefetch;
 pub mod list_ranking;
 pub mod rounds;
 
-pub(crate) use self::group_prefetch::GroupPrefetch;
+pub(crate) use self::group_prefetch::{GroupPrefetch, PROCESSOR_CACHE_BYTES};
 pub(crate) use self::rounds::{Launch, Phase, Rounds};

@@ -166,6 +166,7 @@ impl Rounds {
         self.needed_bytes = self.needed_bytes.max(self.suspended.len() << u32::from(is_crowded));
         outcome.end = outcome.end.or((slot.end != usize::MAX).then_some(slot.end));
         outcome.full |= full;
+        outcome.is_dry |= slot.fuel <= 0 && !full;
         let has_paused = slot.paused != 0 && !full;
         if self.round == 0 {
             self.at = if has_paused { slot.at + 1 } else { usize::MAX };

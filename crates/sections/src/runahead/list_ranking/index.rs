@@ -17,13 +17,13 @@ use crate::buffers::{BufferMemory, narrow, span};
 use crate::job::Job;
 
 /// With fewer nodes in a cell, a walk along the splitters would cost as much as one along the list.
-const MIN_CELL_SLOTS: usize = 8;
+pub const MIN_CELL_SLOTS: usize = 8;
 /// An index takes at most this fraction of the budget. Beyond that its cells grow.
 const BUDGET_DIVISOR: usize = 16;
 /// A walker gives up after this many cells' worth of nodes. About one sublist in ten million is longer.
 const LONGEST_SUBLIST_CELLS: usize = 16;
 /// The most splitters that a thread walks from at once, and so the links in one round trip.
-const WALKERS: usize = 8 << 10;
+pub const WALKERS: usize = 8 << 10;
 
 /// In the table: nothing is known of the splitter, or its list ends before the next. Cells are numbered after these.
 const UNKNOWN: u32 = 0;
@@ -59,8 +59,13 @@ impl NodeLayout {
         Some((layout, object.spanned_bytes()))
     }
 
+    /// About how many round trips an index of this many bytes takes to make. The longest sublist takes some, however few there are.
+    pub fn rounds_to_index(self, bytes: usize) -> usize {
+        (self.slots(bytes) / WALKERS).max(LONGEST_SUBLIST_CELLS * MIN_CELL_SLOTS)
+    }
+
     /// How many nodes this many bytes can hold.
-    pub fn slots(self, bytes: usize) -> usize {
+    fn slots(self, bytes: usize) -> usize {
         bytes / self.slot_bytes
     }
 }

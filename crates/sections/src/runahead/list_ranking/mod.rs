@@ -15,22 +15,15 @@ pub mod links;
 use std::sync::Arc;
 
 use farside_abi::Section;
+use farside_governor::batch::MAX_ITERATIONS;
 use farside_governor::budget::Use;
 
-use self::index::{NodeLayout, Onward, SplitterIndex};
+use self::index::{MIN_CELL_SLOTS, NodeLayout, Onward, SplitterIndex, WALKERS};
 use self::links::{Links, is_link};
 use crate::buffers::memory::Array;
 use crate::buffers::{Ahead, Buffer, Miss, Served, narrow};
 use crate::counters::Counters;
 use crate::job::Job;
-
-/// An index is made when one round trip has been wasted for this many slots. Making it follows about that many in each
-/// of its own.
-const SLOTS_PER_WASTED_ROUND: usize = 8 << 10;
-/// No index takes fewer round trips to make than about this.
-const MIN_WASTED_ROUNDS: usize = 128;
-/// A round trip that brings fewer links than this counts as wasted.
-const MIN_ROUND_LINKS: usize = 8;
 /// This many links that were found without waste cancel one wasted round trip, so that rare changes never add up to a
 /// new index.
 const FORGIVING_LINKS: usize = 256;
@@ -39,12 +32,10 @@ const FORGIVING_LINKS: usize = 256;
 const GROWTH: usize = 8;
 /// They start from this many, which cost no more than one.
 const MIN_SUBLISTS: usize = 32;
-/// They end at this many, where the round trip is a small part of a request's cost.
-const MAX_SUBLISTS: usize = 16 << 10;
 /// How many links are found at once, as far as the budget allows: from 128 KiB to 2 MiB of addresses.
 const BATCH_LINKS: std::ops::Range<usize> = 16 << 10..256 << 10;
 /// The links that are kept behind the slice. It starts again from where the loop is, which is at most a batch back.
-const REMEMBERED_LINKS: usize = 32 << 10;
+const REMEMBERED_LINKS: usize = MAX_ITERATIONS;
 /// The links from whose distances the size of an array's elements is found. With this many, their common divisor is
 /// rarely a multiple of it.
 const SAMPLED_LINKS: usize = 24;
@@ -126,7 +117,8 @@ impl ListRanking {
         let (last, before) = (self.order[self.at], self.len);
         let walked = self.index.clone().and_then(|index| self.walk_sublists(&index, last));
         let rounds = walked.unwrap_or_else(|| self.step(last));
-        let wasted_rounds = rounds.saturating_sub((self.len - before) / MIN_ROUND_LINKS);
+        // A round trip that brings less than a sublist counts as wasted.
+        let wasted_rounds = rounds.saturating_sub((self.len - before) / MIN_CELL_SLOTS);
         if wasted_rounds > 0 {
             self.counters.missed();
             self.wasted_rounds += wasted_rounds;
@@ -176,9 +168,9 @@ impl ListRanking {
             numbers.truncate(kept);
         }
         let last = numbers.first().copied().unwrap_or(last);
-        self.sublists = (GROWTH * (last + 1)).clamp(MIN_SUBLISTS, MAX_SUBLISTS);
+        self.sublists = (GROWTH * (last + 1)).clamp(MIN_SUBLISTS, WALKERS);
         if matches!(goals[last], Onward::End) {
-            self.sublists = MAX_SUBLISTS;
+            self.sublists = WALKERS;
         }
         self.join(logged, &mut lengths[..=last]);
         Some(rounds)
@@ -203,7 +195,7 @@ impl ListRanking {
         let Some((layout, bytes)) = NodeLayout::of(self.job, &self.order[first..=self.at]) else { return };
         let is_own = |other: &Arc<SplitterIndex>| self.index.as_ref().is_some_and(|own| Arc::ptr_eq(own, other));
         let newer = SplitterIndex::newest(layout).filter(|newest| !is_own(newest));
-        let is_due = self.wasted_rounds >= MIN_WASTED_ROUNDS.max(layout.slots(bytes) / SLOTS_PER_WASTED_ROUND);
+        let is_due = self.wasted_rounds >= layout.rounds_to_index(bytes);
         if newer.is_some() || is_due {
             (self.index, self.wasted_rounds) = (None, 0);
             self.index = newer.or_else(|| SplitterIndex::begin(self.job, layout, bytes));
